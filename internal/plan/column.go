@@ -1,0 +1,33 @@
+package plan
+
+import (
+	"ordex/internal/sql/expr"
+	"ordex/internal/sql/types"
+)
+
+// Column is a slot and the type of its value.
+type Column struct {
+	Slot int
+	Type types.Type
+}
+
+// AggregateCall is one aggregate function of an Aggregate step.
+type AggregateCall struct {
+	Function *expr.Aggregate
+	// Argument is nil for count(*).
+	Argument expr.Expr
+	// Filter is the FILTER (WHERE ...) clause, or nil.
+	Filter   expr.Expr
+	Distinct bool
+	Slot     int
+}
+
+// Generator is a set-returning function, such as unnest or generate_series.
+type Generator interface {
+	// Start evaluates the arguments on row. Each call of the returned iterator sets the function's
+	// slots in row and reports true, or reports false after the last row.
+	Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error)
+	// GetInputSlots lists the slots that Start reads.
+	GetInputSlots() []int
+	String() string
+}
