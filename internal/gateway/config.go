@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"ordex/internal/kv"
+	"ordex/internal/transport"
+)
+
+const (
+	defaultListenAddress      = "127.0.0.1:5432"
+	defaultMemoryLimit        = "2GiB"
+	defaultMaxConnectionCount = 10000
+	defaultSlowQueryThreshold = time.Second
+	defaultDrainTimeout       = 10 * time.Second
+)
+
+// Config holds the settings of a gateway. ListenAddress is its SQL port. Zero values select the defaults.
+type Config struct {
+	transport.Config
+	KV kv.Config
+	// PasswordFile holds the password of the user "ordex". Without it, clients need no password,
+	// which is allowed only on loopback or with Insecure.
+	PasswordFile string
+	// MemoryLimit bounds the memory of the process, for example "2GiB".
+	MemoryLimit        string
+	MaxConnectionCount int
+	// SlowQueryThreshold is the duration above which a statement is logged. A negative value logs none.
+	SlowQueryThreshold time.Duration
+	// DrainTimeout is how long open transactions may continue after the context of Run has ended.
+	DrainTimeout time.Duration
+	// Ready, if set, is called once the gateway accepts connections.
+	Ready func()
+}
+
+// RegisterFlags registers the settings as flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	c.applyDefaults()
+	c.Config.RegisterFlags(flags)
+	c.KV.RegisterFlags(flags)
+	flags.StringVar(&c.PasswordFile, "password-file", c.PasswordFile, `file that holds the password of the user "ordex"`)
+	flags.StringVar(&c.MemoryLimit, "memory-limit", c.MemoryLimit, "limit on the memory of the process")
+	flags.IntVar(&c.MaxConnectionCount, "max-connections", c.MaxConnectionCount, "limit on client connections")
+	flags.DurationVar(&c.SlowQueryThreshold, "slow-query-threshold", c.SlowQueryThreshold,
+		"log statements that run longer than this; a negative value logs none")
+	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after SIGTERM")
+}
+
+func (c *Config) applyDefaults() {
+	c.ListenAddress = cmp.Or(c.ListenAddress, defaultListenAddress)
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, defaultMemoryLimit)
+	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, defaultMaxConnectionCount)
+	c.SlowQueryThreshold = cmp.Or(c.SlowQueryThreshold, defaultSlowQueryThreshold)
+	c.DrainTimeout = cmp.Or(c.DrainTimeout, defaultDrainTimeout)
+}
