@@ -1,0 +1,349 @@
+package parser
+
+import (
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex/internal/sqlerror"
+)
+
+// LiteralKind is the class of a literal that decides its type.
+type LiteralKind uint8
+
+// The kinds of literal. An integer has the narrowest kind that holds it without its sign.
+const (
+	Int4Literal LiteralKind = iota + 1
+	Int8Literal
+	NumericLiteral
+	StringLiteral
+)
+
+// Literal is an unsigned decimal number or a plain quoted string at text[Start:End].
+type Literal struct {
+	Start, End int32
+	Kind       LiteralKind
+}
+
+// GetValue returns the digits of a number, or the contents of a string with its quotes undone.
+func (l Literal) GetValue(text string) string {
+	if l.Kind != StringLiteral {
+		return text[l.Start:l.End]
+	}
+	return strings.ReplaceAll(text[l.Start+1:l.End-1], "''", "'")
+}
+
+// Scanner makes one pass over a query string, following PostgreSQL's lexical rules. It enforces the
+// size and depth limits, and separates the literals from the rest. It can be reused.
+type Scanner struct {
+	// Key is the text with each of Literals replaced by a zero byte and its kind. Two texts with
+	// the same Key have the same tokens, apart from the values of Literals.
+	Key []byte
+	// Literals omits the rarer forms (E'...', dollar quotes, 0x10, 1_000), which stay in Key.
+	Literals []Literal
+
+	text        string
+	copiedBytes int
+	// depth bounds the height of the syntax tree above the current token. levels holds, for each
+	// open parenthesis or CASE, the depths to return to.
+	depth  int
+	levels []nestingLevel
+}
+
+type nestingLevel struct {
+	// outerDepth is the depth before the level was opened.
+	outerDepth int32
+	// chainDepth is the depth after the level's latest join or set operation. Unlike operators,
+	// these nest across commas, AND and OR.
+	chainDepth int32
+	isCase     bool
+}
+
+// Scan fills Key and Literals from text. Malformed tokens are left for the parser to report.
+func (s *Scanner) Scan(text string) error {
+	if err := validateText(text); err != nil {
+		return err
+	}
+	*s = Scanner{Key: s.Key[:0], Literals: s.Literals[:0], text: text, levels: append(s.levels[:0], nestingLevel{})}
+	tokenCount := 0
+	for offset := 0; offset < len(text); {
+		if isSpace(text[offset]) {
+			offset++
+			continue
+		}
+		offset = s.scanToken(offset)
+		if s.depth > MaxDepth {
+			return newDepthError()
+		}
+		if tokenCount++; tokenCount > MaxTokenCount {
+			return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "query string has more than %d tokens", MaxTokenCount)
+		}
+	}
+	s.Key = append(s.Key, text[s.copiedBytes:]...)
+	s.text = ""
+	return nil
+}
+
+func validateText(text string) error {
+	if len(text) > MaxTextBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "query string of %d bytes exceeds the limit of %d bytes", len(text), MaxTextBytes)
+	}
+	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return sqlerror.New(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+	}
+	return nil
+}
+
+// scanToken consumes the token or comment at start and returns its end.
+func (s *Scanner) scanToken(start int) int {
+	first, second := s.text[start], s.getByte(start+1)
+	switch {
+	case isWordStart(first):
+		return s.scanWord(start)
+	case isDigit(first) || first == '.' && isDigit(second):
+		return s.scanNumber(start)
+	case first == '\'':
+		end, isPlain := s.skipString(start, false)
+		if isPlain {
+			s.addLiteral(start, end, StringLiteral)
+		}
+		return end
+	case first == '"':
+		return s.skipPast(start+1, `"`)
+	case first == '$':
+		return s.skipDollarToken(start)
+	case first == '-' && second == '-':
+		return s.skipLine(start)
+	case first == '/' && second == '*':
+		return s.skipBlockComment(start)
+	case first == '(' || first == '[':
+		s.openLevel(false)
+	case first == ')' || first == ']':
+		s.closeLevel()
+	case first == ',':
+		s.endOperand()
+	case first == ';' && len(s.levels) == 1:
+		s.depth, s.levels[0] = 0, nestingLevel{}
+	case first != '.':
+		s.depth++
+	}
+	return start + 1
+}
+
+func (s *Scanner) scanWord(start int) int {
+	end := start + 1
+	for end < len(s.text) && isWordPart[s.text[end]] {
+		end++
+	}
+	if end == start+1 && s.getByte(end) == '\'' && strings.IndexByte("bBeEnNxX", s.text[start]) >= 0 {
+		end, _ = s.skipString(end, s.text[start]|0x20 == 'e')
+		return end
+	}
+	if end-start <= maxKeywordLength {
+		s.applyKeyword(s.text[start:end])
+	}
+	return end
+}
+
+const maxKeywordLength = len("intersect")
+
+// applyKeyword updates the depth for the keywords that nest or end an operand. Other words only
+// nest through rules that PostgreSQL's parser stack already bounds.
+func (s *Scanner) applyKeyword(word string) {
+	var lowered [maxKeywordLength]byte
+	for i := range len(word) {
+		lowered[i] = word[i] | 0x20
+	}
+	switch string(lowered[:len(word)]) {
+	case "and", "or", "when", "then", "else":
+		s.endOperand()
+	case "case":
+		s.openLevel(true)
+	case "end":
+		if s.levels[len(s.levels)-1].isCase {
+			s.closeLevel()
+		}
+	case "join", "union", "intersect", "except":
+		s.levels[len(s.levels)-1].chainDepth++
+		s.endOperand()
+	case "between":
+		// Its AND does not end the operand, so it must outlast endOperand. Two lists cannot share it.
+		s.depth++
+	case "not", "is", "isnull", "notnull", "in", "like", "ilike", "similar", "collate", "at", "operator":
+		s.depth++
+	}
+}
+
+func (s *Scanner) openLevel(isCase bool) {
+	s.levels = append(s.levels, nestingLevel{outerDepth: int32(s.depth), chainDepth: int32(s.depth + 1), isCase: isCase})
+	s.depth++
+}
+
+func (s *Scanner) closeLevel() {
+	if last := len(s.levels) - 1; last > 0 {
+		s.depth, s.levels = int(s.levels[last].outerDepth), s.levels[:last]
+	}
+}
+
+func (s *Scanner) endOperand() { s.depth = int(s.levels[len(s.levels)-1].chainDepth) }
+
+func (s *Scanner) scanNumber(start int) int {
+	end := s.skipDigits(start)
+	kind := getIntegerKind(s.text[start:end])
+	if s.getByte(end) == '.' {
+		end, kind = s.skipDigits(end+1), NumericLiteral
+	}
+	if s.getByte(end)|0x20 == 'e' {
+		exponent := end + 1
+		if sign := s.getByte(exponent); sign == '+' || sign == '-' {
+			exponent++
+		}
+		if isDigit(s.getByte(exponent)) {
+			end, kind = s.skipDigits(exponent), NumericLiteral
+		}
+	}
+	touchesPrevious := start > 0 && (isWordPart[s.text[start-1]] || s.text[start-1] == '.')
+	if next := s.getByte(end); !touchesPrevious && !isWordPart[next] && next != '.' {
+		s.addLiteral(start, end, kind)
+	}
+	return end
+}
+
+func getIntegerKind(digits string) LiteralKind {
+	if len(digits) < 10 {
+		return Int4Literal
+	}
+	var value uint64
+	for i := range len(digits) {
+		if value > math.MaxInt64/10 {
+			return NumericLiteral
+		}
+		value = value*10 + uint64(digits[i]-'0')
+	}
+	switch {
+	case value <= math.MaxInt32:
+		return Int4Literal
+	case value <= math.MaxInt64:
+		return Int8Literal
+	}
+	return NumericLiteral
+}
+
+func (s *Scanner) addLiteral(start, end int, kind LiteralKind) {
+	s.Key = append(append(s.Key, s.text[s.copiedBytes:start]...), 0, byte(kind))
+	s.copiedBytes = end
+	s.Literals = append(s.Literals, Literal{Start: int32(start), End: int32(end), Kind: kind})
+}
+
+// skipString returns the end of the string whose opening quote is at start. A plain string is
+// terminated, and is neither continued on another line nor prefixed by U&.
+func (s *Scanner) skipString(start int, hasEscapes bool) (end int, isPlain bool) {
+	isPlain = start == 0 || s.text[start-1] != '&'
+	for offset := start + 1; offset < len(s.text); offset++ {
+		switch character := s.text[offset]; {
+		case character == '\\' && hasEscapes:
+			offset++
+		case character != '\'':
+		case s.getByte(offset+1) == '\'':
+			offset++
+		default:
+			next := s.skipSpacesAndLineComments(offset + 1)
+			if s.getByte(next) != '\'' || !strings.ContainsAny(s.text[offset:next], "\r\n") {
+				return offset + 1, isPlain
+			}
+			offset, isPlain = next, false
+		}
+	}
+	return len(s.text), false
+}
+
+// skipDollarToken returns the end of the parameter or dollar-quoted string at start.
+func (s *Scanner) skipDollarToken(start int) int {
+	end := start + 1
+	if isDigit(s.getByte(end)) {
+		return s.skipDigits(end)
+	}
+	for isWordPart[s.getByte(end)] && s.text[end] != '$' {
+		end++
+	}
+	if s.getByte(end) != '$' {
+		return start + 1
+	}
+	return s.skipPast(end+1, s.text[start:end+1])
+}
+
+func (s *Scanner) skipBlockComment(start int) int {
+	openCount := 0
+	for offset := start; offset+1 < len(s.text); offset++ {
+		switch s.text[offset : offset+2] {
+		case "/*":
+			openCount++
+			offset++
+		case "*/":
+			offset++
+			if openCount--; openCount == 0 {
+				return offset + 1
+			}
+		}
+	}
+	return len(s.text)
+}
+
+func (s *Scanner) skipSpacesAndLineComments(offset int) int {
+	for {
+		switch character := s.getByte(offset); {
+		case isSpace(character):
+			offset++
+		case character == '-' && s.getByte(offset+1) == '-':
+			offset = s.skipLine(offset)
+		default:
+			return offset
+		}
+	}
+}
+
+func (s *Scanner) skipLine(offset int) int {
+	if length := strings.IndexAny(s.text[offset:], "\r\n"); length >= 0 {
+		return offset + length
+	}
+	return len(s.text)
+}
+
+func (s *Scanner) skipPast(offset int, terminator string) int {
+	if length := strings.Index(s.text[offset:], terminator); length >= 0 {
+		return offset + length + len(terminator)
+	}
+	return len(s.text)
+}
+
+func (s *Scanner) skipDigits(offset int) int {
+	for isDigit(s.getByte(offset)) {
+		offset++
+	}
+	return offset
+}
+
+// getByte returns zero past the end of the text.
+func (s *Scanner) getByte(offset int) byte {
+	if offset < len(s.text) {
+		return s.text[offset]
+	}
+	return 0
+}
+
+func isDigit(character byte) bool { return character-'0' < 10 }
+
+func isSpace(character byte) bool { return character == ' ' || character-'\t' < 5 }
+
+func isWordStart(character byte) bool {
+	return (character|0x20)-'a' < 26 || character == '_' || character >= utf8.RuneSelf
+}
+
+var isWordPart = func() (table [256]bool) {
+	for i := range table {
+		table[i] = isWordStart(byte(i)) || isDigit(byte(i)) || i == '$'
+	}
+	return table
+}()
