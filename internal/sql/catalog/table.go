@@ -162,9 +162,3 @@ func (i *Index) ListKeyPositions() []int {
 	}
 	return positions
 }
-
-// SequenceSource generates the default values of identity columns. Sessions implement it.
-type SequenceSource interface {
-	// TakeSequenceValue returns a value of column.Sequence that no other call returns.
-	TakeSequenceValue(column *Column) (types.Datum, error)
-}
