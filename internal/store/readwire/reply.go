@@ -1,0 +1,132 @@
+package readwire
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// Code is the explicit outcome of one item (I13).
+type Code uint8
+
+const (
+	// Complete carries a point's value, or all the remaining entries of a span, perhaps none.
+	Complete Code = iota
+	// Absent means that a point's key does not exist.
+	Absent
+	// Filtered means that a point's key exists and the program rejected it.
+	Filtered
+	// Resume means that the byte cap, the row limit or the work limit stopped the item. A span
+	// carries the entries so far. The first item of a request makes progress or sets NeededBytes.
+	Resume
+	// StaleRoute means that the route version predates a move out of the group.
+	StaleRoute
+	// Unavailable means that this replica cannot answer now, and another may: it does not exist,
+	// lags behind the required position, is overloaded, or could not learn an intent's status.
+	Unavailable
+	// SnapshotTooOld means that the timestamp is below the GC watermark.
+	SnapshotTooOld
+	// Failed means that no replica would answer. Data holds the error message.
+	Failed
+)
+
+// Result is the answer to one item.
+type Result struct {
+	Code Code
+	// Data is a point's value, or a span's entries in scan order for NextEntry.
+	Data []byte
+	// ResumeKey is a span's new start, or in reverse its new exclusive end. Empty means no progress.
+	ResumeKey []byte
+	// NeededBytes is the length that the entry which did not fit would add to Data, or 0.
+	NeededBytes int
+}
+
+const replyHeaderBytes = 8 + 4
+
+// AppendReplyHeader begins the reply to request id.
+func AppendReplyHeader(buffer []byte, id uint64) []byte {
+	return append(binary.LittleEndian.AppendUint64(buffer, id), 0, 0, 0, 0)
+}
+
+// SetKeysRead records in reply, which begins with its header, how many keys the store examined.
+func SetKeysRead(reply []byte, count int) {
+	binary.LittleEndian.PutUint32(reply[8:], uint32(count))
+}
+
+// AppendComplete adds a result with code Complete.
+func AppendComplete(buffer, data []byte) []byte {
+	return appendBytes(append(buffer, byte(Complete)), data)
+}
+
+// AppendResult adds the result of the next item.
+func AppendResult(buffer []byte, result *Result) []byte {
+	buffer = append(buffer, byte(result.Code))
+	switch result.Code {
+	case Complete, Failed:
+		buffer = appendBytes(buffer, result.Data)
+	case Resume:
+		buffer = appendCount(appendBytes(appendBytes(buffer, result.Data), result.ResumeKey), result.NeededBytes)
+	}
+	return buffer
+}
+
+// ReplyReader iterates over the results of a reply.
+type ReplyReader struct {
+	ID       uint64
+	KeysRead int
+	cursor   cursor
+}
+
+// Reset decodes the header of message and positions the reader before the first result.
+func (r *ReplyReader) Reset(message []byte) error {
+	if len(message) < replyHeaderBytes {
+		r.cursor.fail()
+		return ErrMalformed
+	}
+	r.ID = binary.LittleEndian.Uint64(message)
+	r.KeysRead = int(binary.LittleEndian.Uint32(message[8:]))
+	r.cursor = cursor{data: message[replyHeaderBytes:]}
+	return nil
+}
+
+// Next decodes the next result. The caller knows the item count, so the end of the reply is an error.
+func (r *ReplyReader) Next(result *Result) error {
+	c := &r.cursor
+	*result = Result{Code: Code(c.readByte())}
+	switch result.Code {
+	case Complete, Failed:
+		result.Data = c.readBytes()
+	case Resume:
+		result.Data = c.readBytes()
+		result.ResumeKey = c.readBytes()
+		result.NeededBytes = c.readCount()
+	}
+	if c.failed || result.Code > Failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// AppendEntry adds one entry to the data of a span.
+func AppendEntry(data, key, value []byte) []byte {
+	return appendBytes(appendBytes(data, key), value)
+}
+
+// GetEntrySize returns the length that AppendEntry adds.
+func GetEntrySize(key, value []byte) int {
+	return getFieldSize(len(key)) + getFieldSize(len(value))
+}
+
+func getFieldSize(length int) int {
+	return length + (bits.Len(uint(length)|1)+6)/7
+}
+
+// NextEntry splits the first entry off the data of a span. key is nil if data is empty or malformed.
+func NextEntry(data []byte) (key, value, rest []byte) {
+	c := cursor{data: data}
+	key = c.readBytes()
+	value = c.readBytes()
+	if c.failed {
+		return nil, nil, nil
+	}
+	return key, value, c.data
+}

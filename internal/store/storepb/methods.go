@@ -1,0 +1,11 @@
+// Package storepb defines the write and control requests of a store. Package readwire defines reads.
+package storepb
+
+import "ordex/internal/transport"
+
+// Calls that go to the leader of a group. Each is answered with an Outcome.
+const (
+	MethodPrepare  transport.Method = 82 // PrepareRequest
+	MethodResolve  transport.Method = 83 // ResolveRequest
+	MethodBackfill transport.Method = 84 // BackfillRequest
+)
