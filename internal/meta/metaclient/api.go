@@ -87,8 +87,11 @@ func (c *Client) OpenMirror(ctx context.Context, observer Observer) (*Mirror, er
 // Close stops the heartbeats and fails the snapshots in progress.
 func (m *Mirror) Close() { panic("unimplemented") }
 
-// GatewayID returns the random ID to use in every TransactionRef.
+// GatewayID returns the ID to use in every TransactionRef.
 func (m *Mirror) GatewayID() uint64 { panic("unimplemented") }
+
+// NewTransactionID returns a nonzero ID that is unique in the cluster.
+func (m *Mirror) NewTransactionID() uint64 { panic("unimplemented") }
 
 // GetLatestView returns the newest view, without a call or a lock. Requests are routed with it, and
 // its Timestamp is their route version. To refresh routes, take and release a snapshot.

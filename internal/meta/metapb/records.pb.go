@@ -770,11 +770,11 @@ func (x *CatalogChange) GetDroppedCounters() []string {
 	return nil
 }
 
-// TransactionRef identifies a transaction. (gateway_id, sequence) is unique.
+// TransactionRef identifies a transaction. id alone is unique in the cluster.
 type TransactionRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	GatewayId     uint64                 `protobuf:"fixed64,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	GatewayId     uint64                 `protobuf:"varint,2,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -810,16 +810,16 @@ func (*TransactionRef) Descriptor() ([]byte, []int) {
 	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *TransactionRef) GetGatewayId() uint64 {
+func (x *TransactionRef) GetId() uint64 {
 	if x != nil {
-		return x.GatewayId
+		return x.Id
 	}
 	return 0
 }
 
-func (x *TransactionRef) GetSequence() uint64 {
+func (x *TransactionRef) GetGatewayId() uint64 {
 	if x != nil {
-		return x.Sequence
+		return x.GatewayId
 	}
 	return 0
 }
@@ -1186,11 +1186,11 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x128\n" +
 	"\x18expected_catalog_version\x18\x03 \x01(\x04R\x16expectedCatalogVersion\x12)\n" +
-	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\"g\n" +
-	"\x0eTransactionRef\x12\x1d\n" +
+	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\"[\n" +
+	"\x0eTransactionRef\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
+	"gateway_id\x18\x02 \x01(\x04R\tgatewayId\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"C\n" +
 	"\fTableVersion\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x18\n" +

@@ -386,7 +386,7 @@ func (x *CounterReply) GetFirst() uint64 {
 // PinRequest is a gateway's heartbeat.
 type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	GatewayId uint64                 `protobuf:"fixed64,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	GatewayId uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// oldest_snapshot is a lower bound of every snapshot that the gateway uses now or later.
 	OldestSnapshot uint64 `protobuf:"varint,2,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1045,7 +1045,7 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12'\n" +
+	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12'\n" +
 	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\"\a\n" +
 	"\x05Empty\"]\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
