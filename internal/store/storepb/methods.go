@@ -9,3 +9,11 @@ const (
 	MethodResolve  transport.Method = 83 // ResolveRequest
 	MethodBackfill transport.Method = 84 // BackfillRequest
 )
+
+// Control calls.
+const (
+	MethodTransfer   transport.Method = 85 // TransferRequest to the source's leader; TransferReply
+	MethodFinishMove transport.Method = 86 // FinishMoveRequest to a leader; Outcome
+	MethodMeasure    transport.Method = 87 // MeasureRequest to any replica; MeasureReply
+	MethodChecksum   transport.Method = 88 // ChecksumRequest to any replica; ChecksumReply
+)
