@@ -10,6 +10,7 @@ import (
 
 	"ordex/internal/meta/metapb"
 	"ordex/internal/meta/rangemap"
+	"ordex/internal/replication/replicationpb"
 	"ordex/internal/transport"
 )
 
@@ -141,7 +142,7 @@ type Topology struct {
 
 // Group is a group's membership and its required position.
 type Group struct {
-	*metapb.Group
+	*replicationpb.GroupRecord
 }
 
 // GetRequired returns the newest known required position. It is at least as new as any view that

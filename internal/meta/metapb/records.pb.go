@@ -256,157 +256,6 @@ func (x *Position) GetIndex() uint64 {
 	return 0
 }
 
-// Replica is one member of a group.
-type Replica struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	RaftId  uint64                 `protobuf:"varint,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	// A learner may lack data, so readers prefer the other replicas.
-	Learner       bool `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Replica) Reset() {
-	*x = Replica{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Replica) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Replica) ProtoMessage() {}
-
-func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
-func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Replica) GetStoreId() uint32 {
-	if x != nil {
-		return x.StoreId
-	}
-	return 0
-}
-
-func (x *Replica) GetRaftId() uint64 {
-	if x != nil {
-		return x.RaftId
-	}
-	return 0
-}
-
-func (x *Replica) GetLearner() bool {
-	if x != nil {
-		return x.Learner
-	}
-	return false
-}
-
-// Group is the membership of one Raft group.
-type Group struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// epoch rises when the group is re-formed (I11). Commits prepared in an older epoch are refused.
-	Epoch    uint32     `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// version is the number of updates of this record, for compare-and-set.
-	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	// preferred_leader_store_id is where a client first looks for the leader, or 0.
-	PreferredLeaderStoreId uint32 `protobuf:"varint,5,opt,name=preferred_leader_store_id,json=preferredLeaderStoreId,proto3" json:"preferred_leader_store_id,omitempty"`
-	// supervisor_state is the replica supervisor's record of an operation in progress.
-	SupervisorState []byte `protobuf:"bytes,6,opt,name=supervisor_state,json=supervisorState,proto3" json:"supervisor_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Group) Reset() {
-	*x = Group{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group) ProtoMessage() {}
-
-func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group.ProtoReflect.Descriptor instead.
-func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Group) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Group) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Group) GetReplicas() []*Replica {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *Group) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Group) GetPreferredLeaderStoreId() uint32 {
-	if x != nil {
-		return x.PreferredLeaderStoreId
-	}
-	return 0
-}
-
-func (x *Group) GetSupervisorState() []byte {
-	if x != nil {
-		return x.SupervisorState
-	}
-	return nil
-}
-
 // Store is a registered store.
 type Store struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -424,7 +273,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[3]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +285,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[3]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +298,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Store) GetId() uint32 {
@@ -505,7 +354,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[4]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +366,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[4]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +379,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Index) GetId() uint32 {
@@ -564,7 +413,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[5]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +425,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[5]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +438,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Table) GetId() uint32 {
@@ -649,7 +498,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +510,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +523,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableChange) GetTableId() uint32 {
@@ -714,7 +563,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +575,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +588,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogChange) GetTables() []*TableChange {
@@ -782,7 +631,7 @@ type TransactionRef struct {
 
 func (x *TransactionRef) Reset() {
 	*x = TransactionRef{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +643,7 @@ func (x *TransactionRef) String() string {
 func (*TransactionRef) ProtoMessage() {}
 
 func (x *TransactionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +656,7 @@ func (x *TransactionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRef.ProtoReflect.Descriptor instead.
 func (*TransactionRef) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransactionRef) GetId() uint64 {
@@ -841,7 +690,7 @@ type TableVersion struct {
 
 func (x *TableVersion) Reset() {
 	*x = TableVersion{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +702,7 @@ func (x *TableVersion) String() string {
 func (*TableVersion) ProtoMessage() {}
 
 func (x *TableVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +715,7 @@ func (x *TableVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableVersion.ProtoReflect.Descriptor instead.
 func (*TableVersion) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableVersion) GetTableId() uint32 {
@@ -900,7 +749,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +761,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +774,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -981,7 +830,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +842,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +855,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -1040,7 +889,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +901,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +914,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -1093,7 +942,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +954,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +967,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1144,18 +993,7 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"\bPosition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"W\n" +
-	"\aReplica\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
-	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xde\x01\n" +
-	"\x05Group\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12/\n" +
-	"\breplicas\x18\x03 \x03(\v2\x13.ordex.meta.ReplicaR\breplicas\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
-	"\x19preferred_leader_store_id\x18\x05 \x01(\rR\x16preferredLeaderStoreId\x12)\n" +
-	"\x10supervisor_state\x18\x06 \x01(\fR\x0fsupervisorState\"\xaa\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xaa\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1245,43 +1083,40 @@ func file_internal_meta_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_meta_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_meta_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
 	(Decision)(0),             // 2: ordex.meta.Decision
 	(*Position)(nil),          // 3: ordex.meta.Position
-	(*Replica)(nil),           // 4: ordex.meta.Replica
-	(*Group)(nil),             // 5: ordex.meta.Group
-	(*Store)(nil),             // 6: ordex.meta.Store
-	(*Index)(nil),             // 7: ordex.meta.Index
-	(*Table)(nil),             // 8: ordex.meta.Table
-	(*TableChange)(nil),       // 9: ordex.meta.TableChange
-	(*CatalogChange)(nil),     // 10: ordex.meta.CatalogChange
-	(*TransactionRef)(nil),    // 11: ordex.meta.TransactionRef
-	(*TableVersion)(nil),      // 12: ordex.meta.TableVersion
-	(*Commit)(nil),            // 13: ordex.meta.Commit
-	(*CommitResult)(nil),      // 14: ordex.meta.CommitResult
-	(*TransactionStatus)(nil), // 15: ordex.meta.TransactionStatus
-	(*Span)(nil),              // 16: ordex.meta.Span
+	(*Store)(nil),             // 4: ordex.meta.Store
+	(*Index)(nil),             // 5: ordex.meta.Index
+	(*Table)(nil),             // 6: ordex.meta.Table
+	(*TableChange)(nil),       // 7: ordex.meta.TableChange
+	(*CatalogChange)(nil),     // 8: ordex.meta.CatalogChange
+	(*TransactionRef)(nil),    // 9: ordex.meta.TransactionRef
+	(*TableVersion)(nil),      // 10: ordex.meta.TableVersion
+	(*Commit)(nil),            // 11: ordex.meta.Commit
+	(*CommitResult)(nil),      // 12: ordex.meta.CommitResult
+	(*TransactionStatus)(nil), // 13: ordex.meta.TransactionStatus
+	(*Span)(nil),              // 14: ordex.meta.Span
 }
 var file_internal_meta_metapb_records_proto_depIdxs = []int32{
-	4,  // 0: ordex.meta.Group.replicas:type_name -> ordex.meta.Replica
-	0,  // 1: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
-	7,  // 2: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
-	8,  // 3: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
-	9,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
-	11, // 5: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	12, // 6: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	3,  // 7: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	10, // 8: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	1,  // 9: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 10: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
+	5,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
+	6,  // 2: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
+	7,  // 3: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
+	9,  // 4: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	10, // 5: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	3,  // 6: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	8,  // 7: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	1,  // 8: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 9: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_records_proto_init() }
@@ -1295,7 +1130,7 @@ func file_internal_meta_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_records_proto_rawDesc), len(file_internal_meta_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ package metapb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	replicationpb "ordex/internal/replication/replicationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -749,17 +750,16 @@ func (x *GroupLoad) GetWriteSamples() [][]byte {
 }
 
 type HeartbeatRequest struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	StoreId            uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	DiskId             uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Groups             []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Loads              []*GroupLoad           `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
-	DiskCapacityBytes  uint64                 `protobuf:"varint,5,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	DiskAvailableBytes uint64                 `protobuf:"varint,6,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	// supervisor_report goes to the replica supervisor unchanged.
-	SupervisorReport []byte `protobuf:"bytes,7,opt,name=supervisor_report,json=supervisorReport,proto3" json:"supervisor_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState     `protogen:"open.v1"`
+	StoreId            uint32                     `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	DiskId             uint64                     `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Groups             []*GroupReport             `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Loads              []*GroupLoad               `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	DiskCapacityBytes  uint64                     `protobuf:"varint,5,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	DiskAvailableBytes uint64                     `protobuf:"varint,6,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	Replicas           *replicationpb.StoreReport `protobuf:"bytes,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -834,22 +834,21 @@ func (x *HeartbeatRequest) GetDiskAvailableBytes() uint64 {
 	return 0
 }
 
-func (x *HeartbeatRequest) GetSupervisorReport() []byte {
+func (x *HeartbeatRequest) GetReplicas() *replicationpb.StoreReport {
 	if x != nil {
-		return x.SupervisorReport
+		return x.Replicas
 	}
 	return nil
 }
 
 type HeartbeatReply struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp   uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	GcWatermark uint64                 `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	Membership  Membership             `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
-	// supervisor_reply comes from the replica supervisor unchanged.
-	SupervisorReply []byte `protobuf:"bytes,4,opt,name=supervisor_reply,json=supervisorReply,proto3" json:"supervisor_reply,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState           `protogen:"open.v1"`
+	Timestamp     uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GcWatermark   uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	Membership    Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
+	Instructions  *replicationpb.StoreInstructions `protobuf:"bytes,4,opt,name=instructions,proto3" json:"instructions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -903,9 +902,9 @@ func (x *HeartbeatReply) GetMembership() Membership {
 	return Membership_MEMBERSHIP_ACTIVE
 }
 
-func (x *HeartbeatReply) GetSupervisorReply() []byte {
+func (x *HeartbeatReply) GetInstructions() *replicationpb.StoreInstructions {
 	if x != nil {
-		return x.SupervisorReply
+		return x.Instructions
 	}
 	return nil
 }
@@ -956,8 +955,8 @@ func (x *TopologyRequest) GetGroupIds() []uint32 {
 }
 
 type TopologyReply struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Groups []*Group               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState       `protogen:"open.v1"`
+	Groups []*replicationpb.GroupRecord `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// required is parallel to groups.
 	Required      []*Position `protobuf:"bytes,2,rep,name=required,proto3" json:"required,omitempty"`
 	Stores        []*Store    `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -995,7 +994,7 @@ func (*TopologyReply) Descriptor() ([]byte, []int) {
 	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *TopologyReply) GetGroups() []*Group {
+func (x *TopologyReply) GetGroups() []*replicationpb.GroupRecord {
 	if x != nil {
 		return x.Groups
 	}
@@ -1021,7 +1020,7 @@ var File_internal_meta_metapb_service_proto protoreflect.FileDescriptor
 const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/meta/metapb/service.proto\x12\n" +
-	"ordex.meta\x1a\"internal/meta/metapb/records.proto\"=\n" +
+	"ordex.meta\x1a\"internal/meta/metapb/records.proto\x1a2internal/replication/replicationpb/placement.proto\"=\n" +
 	"\rCommitRequest\x12,\n" +
 	"\acommits\x18\x01 \x03(\v2\x12.ordex.meta.CommitR\acommits\"A\n" +
 	"\vCommitReply\x122\n" +
@@ -1068,26 +1067,26 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\x11written_key_count\x18\x03 \x01(\x04R\x0fwrittenKeyCount\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x04R\fwrittenBytes\x12!\n" +
 	"\fread_samples\x18\x05 \x03(\fR\vreadSamples\x12#\n" +
-	"\rwrite_samples\x18\x06 \x03(\fR\fwriteSamples\"\xb3\x02\n" +
+	"\rwrite_samples\x18\x06 \x03(\fR\fwriteSamples\"\xc2\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.ordex.meta.GroupReportR\x06groups\x12+\n" +
 	"\x05loads\x18\x04 \x03(\v2\x15.ordex.meta.GroupLoadR\x05loads\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x05 \x01(\x04R\x11diskCapacityBytes\x120\n" +
-	"\x14disk_available_bytes\x18\x06 \x01(\x04R\x12diskAvailableBytes\x12+\n" +
-	"\x11supervisor_report\x18\a \x01(\fR\x10supervisorReport\"\xb4\x01\n" +
+	"\x14disk_available_bytes\x18\x06 \x01(\x04R\x12diskAvailableBytes\x12:\n" +
+	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\"\xd3\x01\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\x0e2\x16.ordex.meta.MembershipR\n" +
-	"membership\x12)\n" +
-	"\x10supervisor_reply\x18\x04 \x01(\fR\x0fsupervisorReply\".\n" +
+	"membership\x12H\n" +
+	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\x97\x01\n" +
-	"\rTopologyReply\x12)\n" +
-	"\x06groups\x18\x01 \x03(\v2\x11.ordex.meta.GroupR\x06groups\x120\n" +
+	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
+	"\rTopologyReply\x126\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x120\n" +
 	"\brequired\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\brequired\x12)\n" +
 	"\x06stores\x18\x03 \x03(\v2\x11.ordex.meta.StoreR\x06storesB\x1cZ\x1aordex/internal/meta/metapbb\x06proto3"
 
@@ -1105,31 +1104,33 @@ func file_internal_meta_metapb_service_proto_rawDescGZIP() []byte {
 
 var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_meta_metapb_service_proto_goTypes = []any{
-	(*CommitRequest)(nil),        // 0: ordex.meta.CommitRequest
-	(*CommitReply)(nil),          // 1: ordex.meta.CommitReply
-	(*AbortRequest)(nil),         // 2: ordex.meta.AbortRequest
-	(*StatusRequest)(nil),        // 3: ordex.meta.StatusRequest
-	(*StatusReply)(nil),          // 4: ordex.meta.StatusReply
-	(*CounterRequest)(nil),       // 5: ordex.meta.CounterRequest
-	(*CounterReply)(nil),         // 6: ordex.meta.CounterReply
-	(*PinRequest)(nil),           // 7: ordex.meta.PinRequest
-	(*Empty)(nil),                // 8: ordex.meta.Empty
-	(*RegisterStoreRequest)(nil), // 9: ordex.meta.RegisterStoreRequest
-	(*RegisterStoreReply)(nil),   // 10: ordex.meta.RegisterStoreReply
-	(*GroupReport)(nil),          // 11: ordex.meta.GroupReport
-	(*GroupLoad)(nil),            // 12: ordex.meta.GroupLoad
-	(*HeartbeatRequest)(nil),     // 13: ordex.meta.HeartbeatRequest
-	(*HeartbeatReply)(nil),       // 14: ordex.meta.HeartbeatReply
-	(*TopologyRequest)(nil),      // 15: ordex.meta.TopologyRequest
-	(*TopologyReply)(nil),        // 16: ordex.meta.TopologyReply
-	(*Commit)(nil),               // 17: ordex.meta.Commit
-	(*CommitResult)(nil),         // 18: ordex.meta.CommitResult
-	(*TransactionRef)(nil),       // 19: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),    // 20: ordex.meta.TransactionStatus
-	(*Position)(nil),             // 21: ordex.meta.Position
-	(Membership)(0),              // 22: ordex.meta.Membership
-	(*Group)(nil),                // 23: ordex.meta.Group
-	(*Store)(nil),                // 24: ordex.meta.Store
+	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
+	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
+	(*AbortRequest)(nil),                    // 2: ordex.meta.AbortRequest
+	(*StatusRequest)(nil),                   // 3: ordex.meta.StatusRequest
+	(*StatusReply)(nil),                     // 4: ordex.meta.StatusReply
+	(*CounterRequest)(nil),                  // 5: ordex.meta.CounterRequest
+	(*CounterReply)(nil),                    // 6: ordex.meta.CounterReply
+	(*PinRequest)(nil),                      // 7: ordex.meta.PinRequest
+	(*Empty)(nil),                           // 8: ordex.meta.Empty
+	(*RegisterStoreRequest)(nil),            // 9: ordex.meta.RegisterStoreRequest
+	(*RegisterStoreReply)(nil),              // 10: ordex.meta.RegisterStoreReply
+	(*GroupReport)(nil),                     // 11: ordex.meta.GroupReport
+	(*GroupLoad)(nil),                       // 12: ordex.meta.GroupLoad
+	(*HeartbeatRequest)(nil),                // 13: ordex.meta.HeartbeatRequest
+	(*HeartbeatReply)(nil),                  // 14: ordex.meta.HeartbeatReply
+	(*TopologyRequest)(nil),                 // 15: ordex.meta.TopologyRequest
+	(*TopologyReply)(nil),                   // 16: ordex.meta.TopologyReply
+	(*Commit)(nil),                          // 17: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 18: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 19: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 20: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 21: ordex.meta.Position
+	(*replicationpb.StoreReport)(nil),       // 22: ordex.replication.StoreReport
+	(Membership)(0),                         // 23: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 24: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 25: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 26: ordex.meta.Store
 }
 var file_internal_meta_metapb_service_proto_depIdxs = []int32{
 	17, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
@@ -1140,15 +1141,17 @@ var file_internal_meta_metapb_service_proto_depIdxs = []int32{
 	21, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
 	12, // 7: ordex.meta.HeartbeatRequest.loads:type_name -> ordex.meta.GroupLoad
-	22, // 8: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	23, // 9: ordex.meta.TopologyReply.groups:type_name -> ordex.meta.Group
-	21, // 10: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	24, // 11: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	23, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	24, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	25, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	21, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	26, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_service_proto_init() }
