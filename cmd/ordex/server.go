@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ordex/internal/gateway"
+	"ordex/internal/node"
+	"ordex/internal/transport"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var config gateway.Config
+	return newServerCommand("gateway", "Run a gateway: the PostgreSQL protocol, the planner and the executor",
+		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+			config.Ready = markReady
+			return gateway.Run(ctx, config)
+		})
+}
+
+func newServerCommand(name, description string, registerFlags func(*pflag.FlagSet), network *transport.Config,
+	serve func(ctx context.Context, markReady func()) error) *cobra.Command {
+	var config node.Config
+	command := &cobra.Command{
+		Use:   name,
+		Short: description,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx := command.Context()
+			return node.Run(ctx, config, network, func(markReady func()) error { return serve(ctx, markReady) })
+		},
+	}
+	registerFlags(command.Flags())
+	config.RegisterFlags(command.Flags())
+	return command
+}

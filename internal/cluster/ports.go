@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Ports come from below the kernel's ephemeral range, so that no outgoing connection takes
+// the port of a process while it is down.
+const (
+	firstPort = 10000
+	lastPort  = 32767
+)
+
+// Ports reserves loopback TCP ports for processes that bind them later, possibly several times.
+// The reservation is a UDP socket on the same port number: it excludes every other Ports on the
+// machine, leaves the TCP port free, and ends with its owner. The zero value is ready for use.
+type Ports struct {
+	reservations []net.PacketConn
+}
+
+// ReserveAddress reserves the given host:port.
+func (p *Ports) ReserveAddress(address string) error {
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return fmt.Errorf("address %s is reserved by another process: %w", address, err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		_ = reservation.Close()
+		return fmt.Errorf("address %s is in use: %w", address, err)
+	}
+	p.reservations = append(p.reservations, reservation)
+	return listener.Close()
+}
+
+// ReserveFreeAddress reserves a free port and returns its host:port.
+func (p *Ports) ReserveFreeAddress() (string, error) {
+	const attemptCount = 1000
+	var err error
+	for range attemptCount {
+		address := formatLoopbackAddress(firstPort + rand.IntN(lastPort-firstPort+1))
+		if err = p.ReserveAddress(address); err == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("no free port between %d and %d: %w", firstPort, lastPort, err)
+}
+
+// Release ends all reservations.
+func (p *Ports) Release() {
+	for _, reservation := range p.reservations {
+		_ = reservation.Close()
+	}
+	p.reservations = nil
+}
+
+func formatLoopbackAddress(port int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+}

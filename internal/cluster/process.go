@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Role is the subcommand that a process runs.
+type Role string
+
+// The roles, in the order in which they start.
+const (
+	RoleMeta    Role = "meta"
+	RoleStore   Role = "store"
+	RoleGateway Role = "gateway"
+)
+
+// drainTimeout bounds the time between SIGTERM and SIGKILL.
+const drainTimeout = 15 * time.Second
+
+// ProcessInfo describes a process in cluster.json.
+type ProcessInfo struct {
+	Role Role   `json:"role"`
+	Name string `json:"name"`
+	// PID is the ID of the first execution. Process.GetPID follows restarts.
+	PID           int      `json:"pid"`
+	Zone          string   `json:"zone"`
+	Address       string   `json:"address"`
+	HTTPAddress   string   `json:"http_address"`
+	DataDirectory string   `json:"data_dir,omitempty"`
+	LogPath       string   `json:"log_path"`
+	Command       []string `json:"command"`
+}
+
+// Process is a node that can be stopped and started again on the same addresses and directory.
+// Its methods are safe for concurrent use.
+type Process struct {
+	ProcessInfo
+
+	mutex         sync.Mutex
+	child         *Child
+	stopRequested bool
+}
+
+// Start runs the process's command. It does nothing if the process is running.
+func (p *Process) Start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.child != nil && p.child.IsRunning() {
+		return nil
+	}
+	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	defer logFile.Close()
+	command := exec.Command(p.Command[0], p.Command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	child, err := StartChild(command, syscall.SIGKILL)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	p.child, p.stopRequested = child, false
+	return nil
+}
+
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() { p.stop(syscall.SIGKILL) }
+
+// Terminate sends SIGTERM and waits until the process has drained and exited.
+func (p *Process) Terminate() { p.stop(syscall.SIGTERM) }
+
+// Pause sends SIGSTOP.
+func (p *Process) Pause() { p.getChild().Signal(syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() { p.getChild().Signal(syscall.SIGCONT) }
+
+// IsRunning reports whether the process is alive. A paused process is alive.
+func (p *Process) IsRunning() bool { return p.getChild().IsRunning() }
+
+// Exited is closed once the current execution has exited.
+func (p *Process) Exited() <-chan struct{} { return p.getChild().Exited() }
+
+// GetPID returns the process ID of the latest execution.
+func (p *Process) GetPID() int { return p.getChild().PID() }
+
+// GetUsage returns the resource use of the current execution.
+func (p *Process) GetUsage() (Usage, error) { return GetUsage(p.GetPID()) }
+
+// GetCrashError describes an exit that neither Kill nor Terminate caused, and is nil otherwise.
+func (p *Process) GetCrashError() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.child == nil || p.child.IsRunning() || p.stopRequested {
+		return nil
+	}
+	return fmt.Errorf("%s exited (%s); from %s:\n%s", p.Name, p.child.state, p.LogPath, ReadLogExcerpt(p.LogPath))
+}
+
+func (p *Process) stop(signal syscall.Signal) {
+	p.mutex.Lock()
+	child := p.child
+	if child != nil && child.IsRunning() {
+		p.stopRequested = true
+	}
+	p.mutex.Unlock()
+	if child != nil {
+		child.Stop(signal, drainTimeout)
+	}
+}
+
+func (p *Process) getChild() *Child {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.child
+}
+
+// ReadLogExcerpt returns the start of the last Go crash report in a log file, or else its last lines.
+func ReadLogExcerpt(path string) string {
+	const excerptBytes = 3000
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	start := max(bytes.LastIndex(content, []byte("\npanic: ")), bytes.LastIndex(content, []byte("\nfatal error: ")))
+	if start < 0 {
+		start = max(0, len(content)-excerptBytes)
+	}
+	return string(bytes.TrimSpace(content[start:min(len(content), start+excerptBytes)]))
+}

@@ -1,0 +1,7 @@
+package cluster
+
+import "syscall"
+
+func setParentDeathSignal(attributes *syscall.SysProcAttr, signal syscall.Signal) {
+	attributes.Pdeathsig = signal
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package cluster
+
+import "syscall"
+
+// Only Linux has a parent-death signal.
+func setParentDeathSignal(*syscall.SysProcAttr, syscall.Signal) {}

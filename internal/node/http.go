@@ -1,0 +1,63 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"ordex/internal/transport"
+)
+
+// startHTTPServer serves the endpoints under the same rule as node traffic: loopback only, unless
+// clients must present a certificate of the cluster or --insecure is set.
+func startHTTPServer(address string, network *transport.Config, isReady func() bool) (*http.Server, error) {
+	if err := network.CheckListenAddress(address); err != nil {
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	tlsConfig, err := network.LoadMutualTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	server := &http.Server{Handler: newHandler(isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("HTTP server failed", "address", address, "error", err)
+		}
+	}()
+	return server, nil
+}
+
+func newHandler(isReady func() bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "healthy\n")
+	})
+	mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			http.Error(writer, "starting or draining", http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(writer, "ready\n")
+	})
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
