@@ -931,59 +931,6 @@ func (x *TransactionStatus) GetCommitTimestamp() uint64 {
 	return 0
 }
 
-// Span is the key interval [start, end).
-type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_records_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_records_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Span) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Span) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 var File_internal_meta_metapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metapb_records_proto_rawDesc = "" +
@@ -1046,10 +993,7 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"p\n" +
 	"\x11TransactionStatus\x120\n" +
 	"\bdecision\x18\x01 \x01(\x0e2\x14.ordex.meta.DecisionR\bdecision\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\".\n" +
-	"\x04Span\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*[\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp*[\n" +
 	"\n" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x1e\n" +
@@ -1083,7 +1027,7 @@ func file_internal_meta_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_meta_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_meta_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
@@ -1099,7 +1043,6 @@ var file_internal_meta_metapb_records_proto_goTypes = []any{
 	(*Commit)(nil),            // 11: ordex.meta.Commit
 	(*CommitResult)(nil),      // 12: ordex.meta.CommitResult
 	(*TransactionStatus)(nil), // 13: ordex.meta.TransactionStatus
-	(*Span)(nil),              // 14: ordex.meta.Span
 }
 var file_internal_meta_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
@@ -1130,7 +1073,7 @@ func file_internal_meta_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_records_proto_rawDesc), len(file_internal_meta_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

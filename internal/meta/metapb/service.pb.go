@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	replicationpb "ordex/internal/replication/replicationpb"
+	storepb "ordex/internal/store/storepb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -662,99 +663,12 @@ func (x *GroupReport) GetGcWatermark() uint64 {
 	return 0
 }
 
-// GroupLoad is the work of one replica since the previous heartbeat. Idle replicas omit it.
-type GroupLoad struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	ReadKeyCount uint64                 `protobuf:"varint,2,opt,name=read_key_count,json=readKeyCount,proto3" json:"read_key_count,omitempty"`
-	// The leader alone reports writes.
-	WrittenKeyCount uint64 `protobuf:"varint,3,opt,name=written_key_count,json=writtenKeyCount,proto3" json:"written_key_count,omitempty"`
-	WrittenBytes    uint64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	// The samples are a few uniformly drawn keys.
-	ReadSamples   [][]byte `protobuf:"bytes,5,rep,name=read_samples,json=readSamples,proto3" json:"read_samples,omitempty"`
-	WriteSamples  [][]byte `protobuf:"bytes,6,rep,name=write_samples,json=writeSamples,proto3" json:"write_samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupLoad) Reset() {
-	*x = GroupLoad{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupLoad) ProtoMessage() {}
-
-func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
-func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *GroupLoad) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *GroupLoad) GetReadKeyCount() uint64 {
-	if x != nil {
-		return x.ReadKeyCount
-	}
-	return 0
-}
-
-func (x *GroupLoad) GetWrittenKeyCount() uint64 {
-	if x != nil {
-		return x.WrittenKeyCount
-	}
-	return 0
-}
-
-func (x *GroupLoad) GetWrittenBytes() uint64 {
-	if x != nil {
-		return x.WrittenBytes
-	}
-	return 0
-}
-
-func (x *GroupLoad) GetReadSamples() [][]byte {
-	if x != nil {
-		return x.ReadSamples
-	}
-	return nil
-}
-
-func (x *GroupLoad) GetWriteSamples() [][]byte {
-	if x != nil {
-		return x.WriteSamples
-	}
-	return nil
-}
-
 type HeartbeatRequest struct {
 	state              protoimpl.MessageState     `protogen:"open.v1"`
 	StoreId            uint32                     `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	DiskId             uint64                     `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	Groups             []*GroupReport             `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Loads              []*GroupLoad               `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	Load               *storepb.LoadReport        `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	DiskCapacityBytes  uint64                     `protobuf:"varint,5,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	DiskAvailableBytes uint64                     `protobuf:"varint,6,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	Replicas           *replicationpb.StoreReport `protobuf:"bytes,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
@@ -764,7 +678,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +690,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +703,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint32 {
@@ -813,9 +727,9 @@ func (x *HeartbeatRequest) GetGroups() []*GroupReport {
 	return nil
 }
 
-func (x *HeartbeatRequest) GetLoads() []*GroupLoad {
+func (x *HeartbeatRequest) GetLoad() *storepb.LoadReport {
 	if x != nil {
-		return x.Loads
+		return x.Load
 	}
 	return nil
 }
@@ -853,7 +767,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +779,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +792,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatReply) GetTimestamp() uint64 {
@@ -919,7 +833,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +845,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +858,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyRequest) GetGroupIds() []uint32 {
@@ -966,7 +880,7 @@ type TopologyReply struct {
 
 func (x *TopologyReply) Reset() {
 	*x = TopologyReply{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +892,7 @@ func (x *TopologyReply) String() string {
 func (*TopologyReply) ProtoMessage() {}
 
 func (x *TopologyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +905,7 @@ func (x *TopologyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyReply.ProtoReflect.Descriptor instead.
 func (*TopologyReply) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopologyReply) GetGroups() []*replicationpb.GroupRecord {
@@ -1020,7 +934,7 @@ var File_internal_meta_metapb_service_proto protoreflect.FileDescriptor
 const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/meta/metapb/service.proto\x12\n" +
-	"ordex.meta\x1a\"internal/meta/metapb/records.proto\x1a2internal/replication/replicationpb/placement.proto\"=\n" +
+	"ordex.meta\x1a\"internal/meta/metapb/records.proto\x1a2internal/replication/replicationpb/placement.proto\x1a$internal/store/storepb/control.proto\"=\n" +
 	"\rCommitRequest\x12,\n" +
 	"\acommits\x18\x01 \x03(\v2\x12.ordex.meta.CommitR\acommits\"A\n" +
 	"\vCommitReply\x122\n" +
@@ -1060,19 +974,12 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\x16oldest_intent_snapshot\x18\x02 \x01(\x04R\x14oldestIntentSnapshot\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\xe5\x01\n" +
-	"\tGroupLoad\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
-	"\x0eread_key_count\x18\x02 \x01(\x04R\freadKeyCount\x12*\n" +
-	"\x11written_key_count\x18\x03 \x01(\x04R\x0fwrittenKeyCount\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x04R\fwrittenBytes\x12!\n" +
-	"\fread_samples\x18\x05 \x03(\fR\vreadSamples\x12#\n" +
-	"\rwrite_samples\x18\x06 \x03(\fR\fwriteSamples\"\xc2\x02\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\xc2\x02\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.ordex.meta.GroupReportR\x06groups\x12+\n" +
-	"\x05loads\x18\x04 \x03(\v2\x15.ordex.meta.GroupLoadR\x05loads\x12.\n" +
+	"\x04load\x18\x04 \x01(\v2\x17.ordex.store.LoadReportR\x04load\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x05 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x06 \x01(\x04R\x12diskAvailableBytes\x12:\n" +
 	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\"\xd3\x01\n" +
@@ -1102,7 +1009,7 @@ func file_internal_meta_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metapb_service_proto_rawDescData
 }
 
-var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1116,16 +1023,16 @@ var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*RegisterStoreRequest)(nil),            // 9: ordex.meta.RegisterStoreRequest
 	(*RegisterStoreReply)(nil),              // 10: ordex.meta.RegisterStoreReply
 	(*GroupReport)(nil),                     // 11: ordex.meta.GroupReport
-	(*GroupLoad)(nil),                       // 12: ordex.meta.GroupLoad
-	(*HeartbeatRequest)(nil),                // 13: ordex.meta.HeartbeatRequest
-	(*HeartbeatReply)(nil),                  // 14: ordex.meta.HeartbeatReply
-	(*TopologyRequest)(nil),                 // 15: ordex.meta.TopologyRequest
-	(*TopologyReply)(nil),                   // 16: ordex.meta.TopologyReply
-	(*Commit)(nil),                          // 17: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 18: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 19: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 20: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 21: ordex.meta.Position
+	(*HeartbeatRequest)(nil),                // 12: ordex.meta.HeartbeatRequest
+	(*HeartbeatReply)(nil),                  // 13: ordex.meta.HeartbeatReply
+	(*TopologyRequest)(nil),                 // 14: ordex.meta.TopologyRequest
+	(*TopologyReply)(nil),                   // 15: ordex.meta.TopologyReply
+	(*Commit)(nil),                          // 16: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 17: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 18: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 19: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 20: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 21: ordex.store.LoadReport
 	(*replicationpb.StoreReport)(nil),       // 22: ordex.replication.StoreReport
 	(Membership)(0),                         // 23: ordex.meta.Membership
 	(*replicationpb.StoreInstructions)(nil), // 24: ordex.replication.StoreInstructions
@@ -1133,19 +1040,19 @@ var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*Store)(nil),                           // 26: ordex.meta.Store
 }
 var file_internal_meta_metapb_service_proto_depIdxs = []int32{
-	17, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	18, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	19, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	19, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	20, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	21, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	16, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	17, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	18, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	18, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	19, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	20, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	12, // 7: ordex.meta.HeartbeatRequest.loads:type_name -> ordex.meta.GroupLoad
+	21, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
 	22, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
 	23, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
 	24, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
 	25, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	21, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	20, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
 	26, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -1166,7 +1073,7 @@ func file_internal_meta_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_service_proto_rawDesc), len(file_internal_meta_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
