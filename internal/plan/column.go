@@ -14,8 +14,6 @@ type Column struct {
 // AggregateCall is one aggregate function of an Aggregate step.
 type AggregateCall struct {
 	Function *expr.Aggregate
-	// Argument is nil for count(*).
-	Argument expr.Expr
 	// Filter is the FILTER (WHERE ...) clause, or nil.
 	Filter   expr.Expr
 	Distinct bool
