@@ -15,6 +15,10 @@ linters:
           msg: use a concrete type
   exclusions:
     generated: lax
+    rules:
+      # An unconstrained type parameter is not a dynamically typed value.
+      - linters: [forbidigo]
+        source: '\[.*\w any[],]'
     presets:
       - std-error-handling
 issues:

@@ -1,0 +1,104 @@
+package exec
+
+// collector turns a run of input rows into output rows.
+type collector interface {
+	// open returns the demand for the input.
+	open(demand demand) demand
+	// add takes the row that is in the shared row.
+	add() error
+	// finish ends the run and returns the number of output rows. isGroupEnd reports that the run is
+	// the last of its group, and is the only case in which a run can be empty.
+	finish(isGroupEnd bool) (int, error)
+	// emit puts an output row in the shared row.
+	emit(index int) error
+	// reset discards the run.
+	reset()
+	close()
+}
+
+// collect feeds a collector with each run of rows that are equal in the presorted columns, and emits
+// its output. Without presorted columns a run is a whole group.
+type collect struct {
+	input     operator
+	query     *Query
+	depth     int
+	collector collector
+	runs      runDetector
+	hasRows   bool
+	// heldEvent ended the run that is being emitted, and is eventPending at other times.
+	heldEvent              event
+	heldRow                heldRow
+	outputIndex, outputEnd int
+}
+
+func (c *collect) open(demand demand) {
+	c.heldEvent = eventPending
+	c.input.open(c.collector.open(demand))
+}
+
+func (c *collect) next(urgent bool) (event, error) {
+	row := c.query.row
+	if c.heldEvent == eventPending {
+		if err := c.takeInput(urgent); err != nil || c.heldEvent == eventPending {
+			return eventPending, err
+		}
+	}
+	if c.outputIndex < c.outputEnd {
+		if !c.hasRows {
+			c.heldRow.restore(row)
+		}
+		c.outputIndex++
+		return eventRow, c.collector.emit(c.outputIndex - 1)
+	}
+	e := c.heldEvent
+	c.discardRun()
+	c.heldEvent = eventPending
+	c.heldRow.restore(row)
+	if e != eventRow {
+		return e, nil
+	}
+	c.hasRows = true
+	if err := c.collector.add(); err != nil {
+		return eventPending, err
+	}
+	return c.next(urgent)
+}
+
+// takeInput adds rows to the run until it ends or the input is pending.
+func (c *collect) takeInput(urgent bool) error {
+	for {
+		e, err := c.input.next(urgent)
+		if err != nil || e == eventPending {
+			return err
+		}
+		if e != eventRow || c.runs.startsRun(c.query.row) && c.hasRows {
+			c.heldEvent = e
+			c.heldRow.save(c.query.row)
+			c.outputEnd, err = c.collector.finish(int(e) == c.depth)
+			return err
+		}
+		c.hasRows = true
+		if err := c.collector.add(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *collect) discardRun() {
+	c.collector.reset()
+	c.hasRows, c.outputIndex, c.outputEnd = false, 0, 0
+}
+
+func (c *collect) skipGroup(depth int) {
+	c.discardRun()
+	if !c.heldEvent.endsGroup(depth) {
+		c.heldEvent = eventPending
+		c.input.skipGroup(depth)
+	}
+}
+
+func (c *collect) close() {
+	c.discardRun()
+	c.collector.close()
+	clear(c.heldRow.values)
+}

@@ -1,0 +1,56 @@
+package exec
+
+import (
+	"ordex/internal/store/readwire"
+)
+
+// cursor iterates over the entries of one reply, and keeps the reply's page alive meanwhile.
+type cursor struct {
+	// key and value are the current entry.
+	key, value []byte
+	remaining  []byte
+	page       *page
+	// hasPoint is set while key and value hold a point's entry that advance has not reported yet.
+	hasPoint bool
+	// resumeKey backs the moving bound of the position that the cursor last took a reply from.
+	resumeKey []byte
+}
+
+// take moves the reply of a ready position into the closed cursor, and narrows the position to what
+// the reply left out.
+func (c *cursor) take(f *fetcher, ready *position) {
+	c.page = ready.page
+	if ready.end == nil {
+		c.key, c.value, c.hasPoint = ready.start, ready.data, true
+	} else {
+		c.remaining = ready.data
+	}
+	ready.state = positionDone
+	if ready.hasMore {
+		c.resumeKey = append(c.resumeKey[:0], ready.resumeKey...)
+		*f.getResumeBound(ready) = c.resumeKey
+		ready.state, ready.pageCount, ready.stallCount = positionUnrequested, min(ready.pageCount+1, 100), 0
+	}
+	ready.page, ready.data, ready.resumeKey = nil, nil, nil
+}
+
+// advance moves to the next entry and reports whether there is one.
+func (c *cursor) advance() bool {
+	if c.hasPoint {
+		c.hasPoint = false
+		return true
+	}
+	if len(c.remaining) == 0 {
+		return false
+	}
+	c.key, c.value, c.remaining = readwire.NextEntry(c.remaining)
+	return true
+}
+
+// close invalidates the entries.
+func (c *cursor) close(f *fetcher) {
+	if c.page != nil {
+		f.releasePage(c.page)
+		c.page, c.key, c.value, c.remaining, c.hasPoint = nil, nil, nil, nil, false
+	}
+}

@@ -1,0 +1,33 @@
+// Package exec runs physical plans: in order, at one snapshot, within a memory budget.
+//
+// A query is a chain of operators over one shared row of slots. The caller's goroutine pulls rows
+// through the chain, and the package starts no goroutine of its own. No operator blocks: one whose
+// next row depends on a reply returns eventPending, after it has started whatever reads it can, and
+// Query.Next waits for a reply in one place. Reads of all stages therefore overlap, and a query
+// stops completely when its caller stops pulling (I16).
+//
+// # Rows
+//
+// The slots that an operator sets, and the bytes that they refer to, are valid until its next call.
+// An operator that keeps rows copies them (rowBuffer). Any later operator may overwrite the shared
+// row with a row that it kept, so an operator that emits more than one event per input event
+// restores its input slots before each.
+//
+// # Groups
+//
+// Each row that enters a plan.Nested starts a group, which a group-end event closes. The event
+// travels through the nested operators in order with the rows, so lookups batch keys across groups
+// while Limit, Sort and Aggregate act on one group at a time. The whole query is the group of depth
+// 0, so the end of a result is an explicit event too (I13).
+//
+// # Demand
+//
+// A pull is urgent if the client is waiting for its result, and speculative if a lookup is filling
+// its window. Under a LIMIT, lookups size their reads from the limit and start them only for urgent
+// pulls. Without one they read ahead as far as the budget allows.
+//
+// # Memory
+//
+// Every buffered byte, and the byte cap of every request in flight, is reserved in an account of the
+// query's budget, which draws on the gateway's MemoryPool (I14, I15).
+package exec

@@ -1,0 +1,31 @@
+package exec
+
+import (
+	"ordex/internal/plan"
+	"ordex/internal/sql/expr"
+)
+
+type project struct {
+	operator
+	query *Query
+	step  *plan.Project
+}
+
+func (p *project) close() {}
+
+func (p *project) next(urgent bool) (event, error) {
+	e, err := p.operator.next(urgent)
+	if e != eventRow || err != nil {
+		return e, err
+	}
+	return eventRow, p.query.evaluateIntoSlots(p.step.Expressions, p.step.Slots)
+}
+
+func (q *Query) evaluateIntoSlots(expressions []expr.Expr, slots []int) (err error) {
+	for i, expression := range expressions {
+		if q.row[slots[i]], err = expression.Eval(q.context, q.row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

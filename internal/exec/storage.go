@@ -1,0 +1,29 @@
+package exec
+
+import (
+	"context"
+
+	"ordex/internal/kv"
+)
+
+// storage is the part of kv.Reader that queries use. Tests substitute one that delays, reorders and
+// truncates replies.
+type storage interface {
+	newBatch() readBatch
+	Wait(ctx context.Context) error
+}
+
+// readBatch is the part of kv.Batch that queries use.
+type readBatch interface {
+	AddPoint(key []byte)
+	AddSpan(start, end []byte, rowLimit int)
+	Start(options kv.ReadOptions)
+	Poll() (done bool, err error)
+	GetResult(index int) kv.Result
+	Stats() kv.Stats
+	Release()
+}
+
+type clusterStorage struct{ *kv.Reader }
+
+func (s clusterStorage) newBatch() readBatch { return s.NewBatch() }
