@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"golang.org/x/net/proxy"
+)
+
+const (
+	protocolMagic   = "ORDX"
+	protocolVersion = 1
+	helloBytes      = 16
+	// classStream marks a connection that carries one stream.
+	classStream Class = 255
+)
+
+// ErrClusterMismatch means that the peer belongs to another cluster.
+var ErrClusterMismatch = errors.New("the peer belongs to another cluster")
+
+// hello is what each side sends first. Only the dialer sets class and method.
+type hello struct {
+	class     Class
+	method    Method
+	clusterID ClusterID
+}
+
+func (h hello) encode() []byte {
+	data := binary.LittleEndian.AppendUint16([]byte(protocolMagic), protocolVersion)
+	return binary.LittleEndian.AppendUint64(append(data, byte(h.class), byte(h.method)), uint64(h.clusterID))
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var data [helloBytes]byte
+	if _, err := io.ReadFull(reader, data[:]); err != nil {
+		return hello{}, fmt.Errorf("reading the handshake (do both nodes use the same --certs-dir?): %w", err)
+	}
+	if string(data[:4]) != protocolMagic {
+		return hello{}, errors.New("the peer is not an Ordex node, or only one side uses --certs-dir")
+	}
+	if version := binary.LittleEndian.Uint16(data[4:]); version != protocolVersion {
+		return hello{}, fmt.Errorf("the peer uses protocol version %d, expected %d", version, protocolVersion)
+	}
+	result := hello{Class(data[6]), Method(data[7]), ClusterID(binary.LittleEndian.Uint64(data[8:]))}
+	if result.class >= classCount && result.class != classStream {
+		return hello{}, fmt.Errorf("unknown traffic class %d", result.class)
+	}
+	return result, nil
+}
+
+func checkClusterID(local, remote ClusterID) error {
+	if local != 0 && remote != 0 && local != remote {
+		return fmt.Errorf("%w: its ID is %016x, expected %016x", ErrClusterMismatch, remote, local)
+	}
+	return nil
+}
+
+// link is a TCP connection that has passed the handshake.
+type link struct {
+	socket *socket
+	// stream is socket, or the TLS connection over it.
+	stream      io.ReadWriter
+	isEncrypted bool
+	remote      hello
+}
+
+// dial connects to address and performs the handshake.
+func (n *Node) dial(ctx context.Context, address string, class Class, method Method) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.config.getPeerTimeout())
+	defer cancel()
+	direct := &directDialer{}
+	var dialer proxy.ContextDialer = direct
+	if n.config.ProxyAddress != "" {
+		socksDialer, err := proxy.SOCKS5("tcp", n.config.ProxyAddress, nil, direct)
+		if err != nil {
+			return nil, err
+		}
+		dialer = socksDialer.(proxy.ContextDialer)
+	}
+	if _, err := dialer.DialContext(ctx, "tcp", address); err != nil {
+		return nil, err
+	}
+	return n.performHandshake(ctx, direct.connection, tls.Client, hello{class, method, n.ClusterID()})
+}
+
+// directDialer keeps the TCP connection that it dials, which a SOCKS5 dialer would hide.
+type directDialer struct {
+	net.Dialer
+	connection *net.TCPConn
+}
+
+func (d *directDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := d.Dialer.DialContext(ctx, network, address)
+	d.connection, _ = connection.(*net.TCPConn)
+	return connection, err
+}
+
+// performHandshake exchanges hellos on either side. It closes connection on failure.
+func (n *Node) performHandshake(
+	ctx context.Context, connection *net.TCPConn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
+) (*link, error) {
+	stop := context.AfterFunc(ctx, func() { connection.Close() })
+	l, err := n.exchangeHellos(connection, wrapTLS, local)
+	if !stop() {
+		err = fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (n *Node) exchangeHellos(
+	connection *net.TCPConn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
+) (*link, error) {
+	s, err := newSocket(connection)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{socket: s, stream: s}
+	if n.tlsConfig != nil {
+		l.stream, l.isEncrypted = wrapTLS(s, n.tlsConfig), true
+	}
+	if _, err := l.stream.Write(local.encode()); err != nil {
+		return nil, fmt.Errorf("sending the handshake (do both nodes use the same --certs-dir?): %w", err)
+	}
+	if l.remote, err = readHello(l.stream); err != nil {
+		return nil, err
+	}
+	return l, checkClusterID(local.clusterID, l.remote.clusterID)
+}
