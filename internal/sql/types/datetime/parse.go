@@ -1,0 +1,397 @@
+package datetime
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The errors of the parsers, to which the caller adds the input and the SQLSTATE.
+var (
+	ErrSyntax      = errors.New("invalid date or time syntax")
+	ErrFieldRange  = errors.New("date/time field value out of range")
+	ErrOffsetRange = errors.New("time zone displacement out of range")
+)
+
+// scanner consumes a string from the left.
+type scanner struct{ rest string }
+
+func isDigit(character byte) bool  { return character-'0' <= 9 }
+func isLetter(character byte) bool { return character|0x20-'a' < 26 }
+func isSpace(character byte) bool  { return character == ' ' || character-'\t' <= '\r'-'\t' }
+
+// peek returns the byte at index, or zero beyond the end.
+func (s *scanner) peek(index int) byte {
+	if index < len(s.rest) {
+		return s.rest[index]
+	}
+	return 0
+}
+
+func (s *scanner) skipByte(expected byte) bool {
+	if s.peek(0) != expected {
+		return false
+	}
+	s.rest = s.rest[1:]
+	return true
+}
+
+func (s *scanner) readWhile(accept func(byte) bool) string {
+	length := 0
+	for length < len(s.rest) && accept(s.rest[length]) {
+		length++
+	}
+	token := s.rest[:length]
+	s.rest = s.rest[length:]
+	return token
+}
+
+// readSign consumes an optional sign and returns 1 or -1.
+func (s *scanner) readSign() int64 {
+	if s.skipByte('-') {
+		return -1
+	}
+	s.skipByte('+')
+	return 1
+}
+
+// readInteger consumes digits. The value saturates at math.MaxInt64.
+func (s *scanner) readInteger() (value int64, digitCount int) {
+	for ; digitCount < len(s.rest) && isDigit(s.rest[digitCount]); digitCount++ {
+		digit := int64(s.rest[digitCount] - '0')
+		if digitCount >= 18 && value > (math.MaxInt64-digit)/10 {
+			value = math.MaxInt64
+		} else {
+			value = value*10 + digit
+		}
+	}
+	s.rest = s.rest[digitCount:]
+	return value, digitCount
+}
+
+// readFraction consumes an optional decimal point and the digits after it.
+func (s *scanner) readFraction() float64 {
+	start := s.rest
+	if !s.skipByte('.') {
+		return 0
+	}
+	value, digitCount := s.readInteger()
+	const maxExactDigitCount = 15
+	if digitCount <= maxExactDigitCount {
+		return float64(value) / math.Pow10(digitCount)
+	}
+	fraction, _ := strconv.ParseFloat(start[:1+digitCount], 64) // A point and digits always parse.
+	return fraction
+}
+
+func (s *scanner) readMicroseconds() int64 {
+	return int64(math.RoundToEven(s.readFraction() * float64(Second)))
+}
+
+// readClock consumes the :MM[:SS[.F]] that follows first, or the :SS.F that makes first minutes.
+func (s *scanner) readClock(first int64) (hours, microseconds int64, err error) {
+	s.skipByte(':')
+	hours = first
+	minutes, _ := s.readInteger()
+	seconds := int64(0)
+	if s.skipByte(':') {
+		seconds, _ = s.readInteger()
+	} else if s.peek(0) == '.' {
+		hours, minutes, seconds = 0, first, minutes
+	}
+	fraction := s.readMicroseconds()
+	if minutes > 59 || seconds > 60 {
+		return 0, 0, ErrFieldRange
+	}
+	return hours, minutes*Minute + seconds*Second + fraction, nil
+}
+
+// literal holds the fields of a date or timestamp in text.
+type literal struct {
+	// numbers are the numeric parts of the date in input order, and widths their digit counts.
+	numbers     [3]int64
+	widths      [3]int
+	numberCount int
+	// namedMonth is the month that was given by name, or 0.
+	namedMonth int
+	// specialWord is "now", "epoch", "today", "tomorrow", "yesterday", "infinity" or "-infinity".
+	specialWord string
+	hasClock    bool
+	clock       int64
+	isBC        bool
+	// hasZone is set if the text names location or, when that is nil, gives offset in seconds.
+	hasZone  bool
+	location *time.Location
+	offset   int64
+}
+
+func (l *literal) isDateComplete() bool {
+	return l.numberCount == 3 || l.numberCount == 2 && l.namedMonth != 0 || l.specialWord != ""
+}
+
+func (l *literal) scan(text string) error {
+	input := scanner{text}
+	for input.rest != "" {
+		var err error
+		switch first := input.peek(0); {
+		case isSpace(first) || first == ',':
+			input.rest = input.rest[1:]
+		case isDigit(first):
+			err = l.scanNumber(&input)
+		case first|0x20 == 't' && isDigit(input.peek(1)) && l.isDateComplete():
+			input.rest = input.rest[1:]
+		case isLetter(first):
+			err = l.scanWord(&input)
+		case (first == '-' || first == '/' || first == '.') && !l.isDateComplete() && !l.hasClock &&
+			l.numberCount+l.namedMonth > 0:
+			input.rest = input.rest[1:]
+		case first == '+' || first == '-':
+			err = l.scanOffset(&input)
+		default:
+			err = ErrSyntax
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !l.isDateComplete() || l.namedMonth != 0 && l.numberCount != 2 || l.specialWord != "" && l.numberCount > 0 {
+		return ErrSyntax
+	}
+	return nil
+}
+
+func (l *literal) scanNumber(input *scanner) error {
+	value, width := input.readInteger()
+	switch {
+	case input.peek(0) == ':':
+		hours, microseconds, err := input.readClock(value)
+		if err != nil {
+			return err
+		}
+		return l.setClock(hours, microseconds)
+	case l.isDateComplete():
+		if width == 4 {
+			value *= 100
+		} else if width != 6 {
+			return ErrSyntax
+		}
+		if value/100%100 > 59 || value%100 > 60 {
+			return ErrFieldRange
+		}
+		return l.setClock(value/10000, value/100%100*Minute+value%100*Second+input.readMicroseconds())
+	case l.numberCount == 0 && l.namedMonth == 0 && width >= 6 && input.peek(0) != '-':
+		// YYYYMMDD or YYMMDD. A year width of 1 or 2 would mean month first, so expand it here.
+		year := value / 10000
+		if width == 6 {
+			year = expandYear(year)
+		}
+		l.numbers, l.widths, l.numberCount = [3]int64{year, value / 100 % 100, value % 100}, [3]int{4, 2, 2}, 3
+	default:
+		l.numbers[l.numberCount], l.widths[l.numberCount] = value, width
+		l.numberCount++
+	}
+	return nil
+}
+
+func (l *literal) setClock(hours, microseconds int64) error {
+	if l.hasClock {
+		return ErrSyntax
+	}
+	if hours > 24 || hours*Hour+microseconds > Day {
+		return ErrFieldRange
+	}
+	l.hasClock, l.clock = true, hours*Hour+microseconds
+	return nil
+}
+
+func (l *literal) scanOffset(input *scanner) error {
+	sign := input.readSign()
+	if strings.EqualFold(strings.TrimSpace(input.rest), "infinity") && l.specialWord == "" {
+		l.specialWord, input.rest = "infinity", ""
+		if sign < 0 {
+			l.specialWord = "-infinity"
+		}
+		return nil
+	}
+	input.readWhile(isSpace)
+	hours, width := input.readInteger()
+	if width == 0 || l.hasZone {
+		return ErrSyntax
+	}
+	minutes, seconds := int64(0), int64(0)
+	if input.skipByte(':') {
+		if minutes, _ = input.readInteger(); input.skipByte(':') {
+			seconds, _ = input.readInteger()
+		}
+	} else if width > 2 {
+		hours, minutes = hours/100, hours%100
+	}
+	if hours > maxZoneOffset/3600 || minutes > 59 || seconds > 59 {
+		return ErrOffsetRange
+	}
+	l.hasZone, l.offset = true, sign*(hours*3600+minutes*60+seconds)
+	return nil
+}
+
+func isAbbreviation(word, name string) bool {
+	return len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(word, name[:len(word)])
+}
+
+func (l *literal) scanWord(input *scanner) error {
+	start := input.rest
+	word := input.readWhile(isLetter)
+	if (word == "Z" || word == "UTC") && input.rest == "" && !l.hasZone {
+		l.hasZone = true
+		return nil
+	}
+	switch word = strings.ToLower(word); word {
+	case "now", "epoch", "today", "tomorrow", "yesterday", "infinity":
+		if l.specialWord != "" {
+			return ErrSyntax
+		}
+		l.specialWord = word
+		return nil
+	case "bc", "ad":
+		l.isBC = word == "bc"
+		return nil
+	case "am", "pm":
+		if l.clock >= 13*Hour {
+			return ErrFieldRange
+		}
+		if l.clock %= 12 * Hour; word == "pm" {
+			l.clock += 12 * Hour
+		}
+		return nil
+	}
+	for month := time.January; month <= time.December; month++ {
+		if isAbbreviation(word, month.String()) && l.namedMonth == 0 {
+			l.namedMonth = int(month)
+			return nil
+		}
+	}
+	for weekday := time.Sunday; weekday <= time.Saturday; weekday++ {
+		if isAbbreviation(word, weekday.String()) {
+			return nil
+		}
+	}
+	input.rest = start
+	name := input.readWhile(func(character byte) bool { return !isSpace(character) })
+	location, err := LoadZone(name)
+	if l.hasZone || err != nil && !strings.Contains(name, "/") {
+		return ErrSyntax
+	}
+	l.hasZone, l.location = true, location
+	return err
+}
+
+// expandYear maps a two-digit year to 1970 through 2069.
+func expandYear(year int64) int64 {
+	if year < 70 {
+		return year + 2000
+	}
+	return year + 1900
+}
+
+// getDate assigns the numbers to fields: year first if it has three or more digits, else last.
+func (l *literal) getDate() (int64, error) {
+	yearIndex, month, day := 0, l.numbers[1], l.numbers[2]
+	if l.widths[0] <= 2 {
+		yearIndex, month, day = l.numberCount-1, l.numbers[0], l.numbers[1]
+	}
+	if l.namedMonth != 0 {
+		month, day = int64(l.namedMonth), l.numbers[1-yearIndex]
+	}
+	year := l.numbers[yearIndex]
+	if l.widths[yearIndex] <= 2 && !l.isBC {
+		year = expandYear(year)
+	}
+	if year == 0 || year > math.MaxInt32 {
+		return 0, ErrFieldRange
+	}
+	if l.isBC {
+		year = 1 - year
+	}
+	if !IsValidDay(int(year), int(month), int(day)) {
+		return 0, ErrFieldRange
+	}
+	return CheckDate(MakeDate(int(year), int(month), int(day)))
+}
+
+// resolve returns the date of the literal, and sets the clock and zone of a special word.
+func (l *literal) resolve(now int64, location *time.Location) (int64, error) {
+	if l.specialWord == "" {
+		return l.getDate()
+	}
+	today, clock := divideFloor(ConvertToLocal(now, location), Day)
+	switch l.specialWord {
+	case "today":
+		return today, nil
+	case "tomorrow":
+		return today + 1, nil
+	case "yesterday":
+		return today - 1, nil
+	}
+	if l.hasClock || l.hasZone {
+		return 0, ErrSyntax
+	}
+	l.hasZone = true
+	switch l.specialWord {
+	case "now":
+		l.clock, l.offset = clock, GetOffset(now, location)
+		return today, nil
+	case "epoch":
+		return UnixEpoch / Day, nil
+	case "infinity":
+		return DateInfinity, nil
+	default:
+		return DateNegativeInfinity, nil
+	}
+}
+
+// ParseDate parses a date. now is the UTC timestamp to which words such as "today" refer.
+func ParseDate(text string, now int64, location *time.Location) (int64, error) {
+	var fields literal
+	if err := fields.scan(text); err != nil {
+		return 0, err
+	}
+	return fields.resolve(now, location)
+}
+
+// ParseTimestamp parses a timestamp. If hasZone, the result is in UTC, and location applies to
+// text without a zone; otherwise a zone in text is ignored.
+func ParseTimestamp(text string, hasZone bool, now int64, location *time.Location) (int64, error) {
+	var fields literal
+	if err := fields.scan(text); err != nil {
+		return 0, err
+	}
+	date, err := fields.resolve(now, location)
+	if err != nil {
+		return 0, err
+	}
+	timestamp := ConvertToTimestamp(date) + fields.clock
+	if hasZone {
+		if fields.hasZone {
+			location = fields.location
+		}
+		timestamp = ConvertToUTC(timestamp, location) - fields.offset*Second
+	}
+	return CheckTimestamp(timestamp)
+}
+
+// DependsOnSession reports whether the value of a date or timestamp literal depends on the
+// current time or, if hasZone, on the session's time zone.
+func DependsOnSession(text string, hasZone bool) bool {
+	var fields literal
+	if fields.scan(text) != nil {
+		return false
+	}
+	switch fields.specialWord {
+	case "":
+		return hasZone && !fields.hasZone
+	case "epoch", "infinity", "-infinity":
+		return false
+	}
+	return true
+}

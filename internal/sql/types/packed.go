@@ -1,0 +1,86 @@
+package types
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"unsafe"
+)
+
+// The packed form of a Datum is compact and self-delimiting without a type. Row values, arrays
+// and pushed-down operands use it, so it is a stored format. It starts with one tag byte:
+const (
+	packedNull = 0x00
+	// Tags 0x01 to 0x08 precede a scalar of that many little-endian bytes, to be sign-extended.
+	packedWidestScalar = 0x08
+	// packedLongBytes precedes a varint length and the bytes.
+	packedLongBytes = 0x09
+	// Tags from packedSmallScalar are the scalars 0 to 53.
+	packedSmallScalar = 0x0a
+	// Tags from packedShortBytes precede 0 to 191 bytes.
+	packedShortBytes = 0x40
+)
+
+// AppendPacked appends the packed form of d.
+func (d Datum) AppendPacked(buffer []byte) []byte {
+	switch {
+	case d.IsNull():
+		return append(buffer, packedNull)
+	case d.IsBytes() && d.bits <= 0xff-packedShortBytes:
+		return append(append(buffer, packedShortBytes+byte(d.bits)), d.Bytes()...)
+	case d.IsBytes():
+		return append(binary.AppendUvarint(append(buffer, packedLongBytes), d.bits), d.Bytes()...)
+	case d.bits < packedShortBytes-packedSmallScalar:
+		return append(buffer, packedSmallScalar+byte(d.bits))
+	}
+	width := bits.Len64(uint64(d.Int()^d.Int()>>63))/8 + 1
+	end := len(buffer) + 1 + width
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(width)), d.bits)[:end]
+}
+
+// ReadPacked decodes the packed value at data[offset:] and returns the offset after it, or a
+// negative offset if the value is truncated. The result points into data.
+func ReadPacked(data []byte, offset int) (value Datum, next int) {
+	if uint(offset) >= uint(len(data)) {
+		return Null, -1
+	}
+	tag := int(data[offset])
+	offset++
+	switch {
+	case tag >= packedShortBytes:
+		return readBytes(data, offset, uint64(tag-packedShortBytes))
+	case tag >= packedSmallScalar:
+		return NewInt(int64(tag - packedSmallScalar)), offset
+	case tag == packedNull:
+		return Null, offset
+	case tag <= packedWidestScalar:
+		next = offset + tag
+		if next > len(data) {
+			return Null, -1
+		}
+		var word uint64
+		if next >= 8 {
+			// One load that ends at the scalar's last byte replaces a loop over its bytes.
+			word = binary.LittleEndian.Uint64(data[next-8:])
+		} else {
+			for _, octet := range data[offset:next] {
+				word = word>>8 | uint64(octet)<<56
+			}
+		}
+		return NewInt(int64(word) >> (uint(64-8*tag) & 63)), next
+	}
+	length, lengthWidth := binary.Uvarint(data[offset:])
+	if lengthWidth <= 0 {
+		return Null, -1
+	}
+	return readBytes(data, offset+lengthWidth, length)
+}
+
+func readBytes(data []byte, offset int, length uint64) (value Datum, next int) {
+	if length > uint64(len(data)-offset) {
+		return Null, -1
+	}
+	return NewBytes(data[offset : offset+int(length)]), offset + int(length)
+}
+
+// viewString returns data as a string without copying. The string must not outlive the call.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
