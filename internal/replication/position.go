@@ -1,6 +1,13 @@
 package replication
 
-import "fmt"
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/replicationpb"
+)
 
 // epochShift is the number of low bits of a Raft term that count the elections
 // within one group epoch.
@@ -14,7 +21,7 @@ type Position struct {
 }
 
 // Epoch returns the group epoch in which the entry was created.
-func (p Position) Epoch() uint32 { return uint32(p.Term >> epochShift) }
+func (p Position) Epoch() uint32 { return getEpoch(p.Term) }
 
 // Covers reports whether a replica that has applied p has applied required.
 func (p Position) Covers(required Position) bool {
@@ -29,4 +36,25 @@ func (p Position) Less(other Position) bool {
 // String formats the position as epoch.election/index.
 func (p Position) String() string {
 	return fmt.Sprintf("%d.%d/%d", p.Epoch(), uint32(p.Term), p.Index)
+}
+
+func getEpoch(term uint64) uint32 { return uint32(term >> epochShift) }
+
+func getFirstTerm(epoch uint32) uint64 { return uint64(epoch) << epochShift }
+
+func (p Position) encode() *replicationpb.LogPosition {
+	return &replicationpb.LogPosition{Term: p.Term, Index: p.Index}
+}
+
+func decodePosition(position *replicationpb.LogPosition) Position {
+	return Position{Term: position.GetTerm(), Index: position.GetIndex()}
+}
+
+func getLastPosition(log *logstore.Log) Position {
+	term, index := log.GetLast()
+	return Position{Term: term, Index: index}
+}
+
+func getEntryPosition(entry *raftpb.Entry) Position {
+	return Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }

@@ -167,7 +167,7 @@ type ReplicaReport struct {
 	IsVoter       bool   `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// The node of the leader that the replica is in contact with, or 0.
 	LeaderNodeId uint32 `protobuf:"varint,7,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	// Set by the leader: the nodes of all voters, and of those that respond.
+	// Set by the leader: the nodes of all voters, and of those that respond and have caught up.
 	VoterNodeIds   []uint32 `protobuf:"varint,8,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
 	HealthyNodeIds []uint32 `protobuf:"varint,9,rep,packed,name=healthy_node_ids,json=healthyNodeIds,proto3" json:"healthy_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -321,6 +321,7 @@ type Assignment struct {
 	Voters []*Node `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The nodes that hold a replica until the voters have taken over.
 	Leaving       []*Node `protobuf:"bytes,4,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	Epoch         uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *Assignment) GetLeaving() []*Node {
 		return x.Leaving
 	}
 	return nil
+}
+
+func (x *Assignment) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // StoreInstructions is part of meta's reply to a heartbeat.
@@ -454,13 +462,14 @@ const file_internal_replication_replicationpb_placement_proto_rawDesc = "" +
 	"\x0evoter_node_ids\x18\b \x03(\rR\fvoterNodeIds\x12(\n" +
 	"\x10healthy_node_ids\x18\t \x03(\rR\x0ehealthyNodeIds\"K\n" +
 	"\vStoreReport\x12<\n" +
-	"\breplicas\x18\x01 \x03(\v2 .ordex.replication.ReplicaReportR\breplicas\"\xb2\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2 .ordex.replication.ReplicaReportR\breplicas\"\xc8\x01\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x0erecord_version\x18\x02 \x01(\x04R\rrecordVersion\x12/\n" +
 	"\x06voters\x18\x03 \x03(\v2\x17.ordex.replication.NodeR\x06voters\x121\n" +
-	"\aleaving\x18\x04 \x03(\v2\x17.ordex.replication.NodeR\aleaving\"T\n" +
+	"\aleaving\x18\x04 \x03(\v2\x17.ordex.replication.NodeR\aleaving\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"T\n" +
 	"\x11StoreInstructions\x12?\n" +
 	"\vassignments\x18\x01 \x03(\v2\x1d.ordex.replication.AssignmentR\vassignmentsB*Z(ordex/internal/replication/replicationpbb\x06proto3"
 

@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"ordex/internal/replication/replicationpb"
+)
+
+// BuildReport returns the state of all replicas, for a store's heartbeat to meta.
+func (h *Host) BuildReport() *replicationpb.StoreReport {
+	report := &replicationpb.StoreReport{}
+	for _, replica := range h.ListReplicas() {
+		report.Replicas = append(report.Replicas, replica.buildReport())
+	}
+	return report
+}
+
+func (r *Replica) buildReport() *replicationpb.ReplicaReport {
+	current := r.getStatus()
+	report := &replicationpb.ReplicaReport{
+		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
+		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
+	}
+	if current.leadership == nil {
+		return report
+	}
+	report.VoterNodeIds, report.HealthyNodeIds = []uint32{r.host.self.ID}, []uint32{r.host.self.ID}
+	for _, voter := range current.configuration.peers {
+		if voter.isLearner {
+			continue
+		}
+		report.VoterNodeIds = append(report.VoterNodeIds, voter.node.ID)
+		if r.host.isResponsive(voter) && voter.hasLog.Load() {
+			report.HealthyNodeIds = append(report.HealthyNodeIds, voter.node.ID)
+		}
+	}
+	return report
+}
+
+// ReportNeeded signals that a heartbeat should be sent before the next interval.
+func (h *Host) ReportNeeded() <-chan struct{} { return h.reportNeeded }
+
+// FollowInstructions acts on meta's reply to a heartbeat. It accepts nil.
+func (h *Host) FollowInstructions(instructions *replicationpb.StoreInstructions) {
+	for _, assignment := range instructions.GetAssignments() {
+		h.inbox.offerTask(func() {
+			replica, err := h.getOrAddReplica(assignment.GetGroupId())
+			if h.stopOnError(err); err == nil {
+				replica.member.followAssignment(assignment)
+			}
+		})
+	}
+}
+
+func (m *member) followAssignment(assignment *replicationpb.Assignment) {
+	if assignment.GetRecordVersion() < m.assignment.Load().GetRecordVersion() {
+		return
+	}
+	m.assignment.Store(assignment)
+	switch {
+	case m.isRestoring:
+	case !m.configuration.isAdmitted():
+		m.election.nextJoinTick = 0
+		m.broadcastJoin()
+	case m.configuration.getEpoch() < assignment.GetEpoch():
+		// Meta refuses the positions of this epoch.
+		m.restart()
+	}
+}

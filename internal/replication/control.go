@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/replicationpb"
+)
+
+// handleControl serves a Coordinator. It answers once the effect is durable.
+func (h *Host) handleControl(ctx context.Context, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
+	if request.GetNodeId() != h.self.ID {
+		return nil, fmt.Errorf("%s is node %d, not node %d", h.self.Address, h.self.ID, request.GetNodeId())
+	}
+	var state *replicationpb.ReplicaState
+	err := h.runInLoop(ctx, func() error {
+		if err := h.executeControl(request); err != nil {
+			return err
+		}
+		state = &replicationpb.ReplicaState{}
+		if replica := h.GetReplica(request.GetGroupId()); replica != nil {
+			state = replica.member.describeState(decodePosition(request.GetRequired()))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+func (h *Host) executeControl(request *replicationpb.ControlRequest) error {
+	replica := h.GetReplica(request.GetGroupId())
+	if replica != nil && replica.member.isRestoring {
+		return errRestoring
+	}
+	isAddressee := replica != nil && replica.member.replicaID == request.GetReplicaId()
+	switch request.GetAction() {
+	case replicationpb.ControlRequest_ACTION_INSPECT:
+		return nil
+	case replicationpb.ControlRequest_ACTION_FENCE:
+		replica, err := h.getOrAddReplica(request.GetGroupId())
+		if h.stopOnError(err); err != nil {
+			return err
+		}
+		return replica.member.fence(request.GetEpoch())
+	case replicationpb.ControlRequest_ACTION_FORM:
+		if isAddressee {
+			return replica.member.form(request.GetMembership())
+		}
+	case replicationpb.ControlRequest_ACTION_REMOVE:
+		if isAddressee && replica.member.getMinEpoch() <= request.GetEpoch() && replica.assignment.Load().GetRecordVersion() <= request.GetRecordVersion() {
+			err := h.removeReplica(replica)
+			h.stopOnError(err)
+			return err
+		}
+	}
+	return fmt.Errorf("%v does not apply to the replica of group %d on node %d", request.GetAction(), request.GetGroupId(), h.self.ID)
+}
+
+// fence accepts each epoch once, so that two coordinators cannot both form it.
+func (m *member) fence(epoch uint32) error {
+	if epoch <= m.log.GetPromisedEpoch() || epoch < m.getMinEpoch() {
+		return fmt.Errorf("group %d cannot be fenced at epoch %d, since it has reached epoch %d", m.groupID, epoch, m.getMinEpoch())
+	}
+	m.log.PromiseEpoch(epoch)
+	m.restart()
+	return nil
+}
+
+// form makes this replica the source of the epoch for which it was fenced.
+func (m *member) form(membership *replicationpb.Membership) error {
+	epoch := membership.GetEpoch()
+	if m.configuration.isAdmitted() || epoch != m.getMinEpoch() || findMember(membership, m.replicaID) == nil {
+		return fmt.Errorf("group %d is no longer fenced at epoch %d", m.groupID, epoch)
+	}
+	m.applier.mutex.Lock()
+	defer m.applier.unlock()
+	membership.Index = getLastPosition(m.log).Index + 1
+	m.log.Append([]*raftpb.Entry{logstore.NewEntry(getFirstTerm(epoch), membership.GetIndex(), raftpb.EntryNormal, nil)})
+	m.enterEpoch(membership)
+	// Raft takes the log for durable, so the campaign follows the fsync.
+	m.host.afterSync = append(m.host.afterSync, m.campaign)
+	return nil
+}
+
+func (m *member) describeState(required Position) *replicationpb.ReplicaState {
+	return &replicationpb.ReplicaState{
+		Report: m.buildReport(), PromisedEpoch: m.log.GetPromisedEpoch(), Last: getLastPosition(m.log).encode(),
+		HoldsRequired: m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required),
+	}
+}

@@ -1,0 +1,159 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/transport"
+)
+
+const (
+	inspectTimeout = time.Second
+	controlTimeout = 5 * time.Second
+)
+
+// Coordinator inspects, re-forms and removes the replicas of other processes.
+type Coordinator struct{ network network }
+
+// NewCoordinator returns a Coordinator that calls through node.
+func NewCoordinator(node *transport.Node) *Coordinator {
+	return &Coordinator{network: transportNetwork{node}}
+}
+
+// Response is the state of a group's replica on a node that answered.
+type Response struct {
+	Node  Node
+	State *replicationpb.ReplicaState
+}
+
+// ListResponders returns the nodes of responses.
+func ListResponders(responses []Response) []Node {
+	nodes := make([]Node, len(responses))
+	for i, response := range responses {
+		nodes[i] = response.Node
+	}
+	return nodes
+}
+
+// callAll returns the responses of the nodes that succeed, in the order of nodes.
+func (c *Coordinator) callAll(ctx context.Context, timeout time.Duration, nodes []Node, newRequest func() *replicationpb.ControlRequest) []Response {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	responses := make([]Response, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			if state, err := c.call(ctx, node, newRequest()); err == nil {
+				responses[i] = Response{Node: node, State: state}
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(responses, func(response Response) bool { return response.State == nil })
+}
+
+func (c *Coordinator) call(ctx context.Context, node Node, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	request.NodeId = node.ID
+	return c.network.callControl(ctx, node.Address, request)
+}
+
+// Inspect returns the state of a group on those of nodes that answer. It changes nothing.
+func (c *Coordinator) Inspect(ctx context.Context, groupID uint32, required Position, nodes []Node) []Response {
+	return c.callAll(ctx, inspectTimeout, nodes, func() *replicationpb.ControlRequest {
+		return &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()}
+	})
+}
+
+// Fence makes nodes leave the epochs below epoch, and returns the state of those that did.
+func (c *Coordinator) Fence(ctx context.Context, groupID, epoch uint32, required Position, nodes []Node) []Response {
+	return c.callAll(ctx, controlTimeout, nodes, func() *replicationpb.ControlRequest {
+		return &replicationpb.ControlRequest{
+			Action: replicationpb.ControlRequest_ACTION_FENCE, GroupId: groupID, Epoch: epoch, Required: required.encode(),
+		}
+	})
+}
+
+// ChooseSource returns the first of the most up-to-date replicas that hold the
+// required position.
+func ChooseSource(responses []Response) (source Response, found bool) {
+	for _, response := range responses {
+		if response.State.GetHoldsRequired() && (!found || decodePosition(source.State.GetLast()).Less(decodePosition(response.State.GetLast()))) {
+			source, found = response, true
+		}
+	}
+	return source, found
+}
+
+// Form starts epoch from the best of the fenced replicas. A source that is not
+// among voters is a voter too, until the group has replaced it.
+func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVersion uint64, voters []Node, fenced []Response) error {
+	source, found := ChooseSource(fenced)
+	if !found {
+		return errors.New("no fenced replica holds the required position")
+	}
+	if !slices.Contains(voters, source.Node) {
+		voters = append(slices.Clip(voters), source.Node)
+	}
+	membership := &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}
+	fencedVoterCount := 0
+	for _, node := range voters {
+		// An absent node gets an ID that no process has, so the quorum keeps its size.
+		voter := &replicationpb.Member{ReplicaId: newReplicaID(), Node: node.encode()}
+		if i := slices.IndexFunc(fenced, func(response Response) bool { return response.Node == node }); i >= 0 {
+			voter.ReplicaId = fenced[i].State.GetReport().GetReplicaId()
+			fencedVoterCount++
+		}
+		membership.Members = append(membership.Members, voter)
+	}
+	if 2*fencedVoterCount <= len(voters) {
+		return fmt.Errorf("only %d of %d voters were fenced", fencedVoterCount, len(voters))
+	}
+	_, err := c.call(ctx, source.Node, &replicationpb.ControlRequest{
+		Action: replicationpb.ControlRequest_ACTION_FORM, GroupId: groupID,
+		ReplicaId: source.State.GetReport().GetReplicaId(), Membership: membership,
+	})
+	return err
+}
+
+// Remove deletes a replica that record does not name, unless it knows of a later record.
+func (c *Coordinator) Remove(ctx context.Context, node Node, record *replicationpb.GroupRecord, replicaID uint64) error {
+	_, err := c.call(ctx, node, &replicationpb.ControlRequest{
+		Action: replicationpb.ControlRequest_ACTION_REMOVE, GroupId: record.GetId(), ReplicaId: replicaID,
+		Epoch: record.GetEpoch(), RecordVersion: record.GetVersion(),
+	})
+	return err
+}
+
+// Survey summarizes the responses to Inspect.
+type Survey struct {
+	// Epoch is the highest epoch that is recorded or promised.
+	Epoch uint32
+	// HasLeader is true if a replica of that epoch follows or is a leader.
+	HasLeader bool
+	// VoterCount counts the voters of that epoch.
+	VoterCount int
+}
+
+// SurveyGroup summarizes responses, for a group whose epoch is at least minEpoch.
+func SurveyGroup(responses []Response, minEpoch uint32) Survey {
+	survey := Survey{Epoch: minEpoch}
+	for _, response := range responses {
+		survey.Epoch = max(survey.Epoch, response.State.GetPromisedEpoch(), getEpoch(response.State.GetLast().GetTerm()))
+	}
+	for _, response := range responses {
+		if report := response.State.GetReport(); report.GetEpoch() == survey.Epoch {
+			survey.HasLeader = survey.HasLeader || report.GetLeaderNodeId() != 0
+			if report.GetIsVoter() {
+				survey.VoterCount++
+			}
+		}
+	}
+	return survey
+}

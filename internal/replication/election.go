@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	minCampaignIntervalTicks = 3
+	maxCampaignIntervalTicks = 12
+)
+
+// election holds the timers of a replica that is not the leader. They replace
+// Raft's own, because heartbeats do not pass through Raft.
+type election struct {
+	// failedCount counts the campaigns since the last contact with a leader.
+	failedCount      int64
+	nextCampaignTick int64
+	nextJoinTick     int64
+}
+
+func (m *member) getLeaderSilenceTicks() int64 {
+	return m.host.tick.Load() - m.leaderContactTick.Load()
+}
+
+func (m *member) handleTick() {
+	// A reader that lost the race for the applier's mutex may have missed its notification.
+	m.applier.notifyReaders()
+	if m.leading != nil {
+		m.handleLeaderTick()
+		return
+	}
+	silence := m.getLeaderSilenceTicks()
+	if m.configuration.isAdmitted() && silence < electionTimeoutTicks {
+		m.election.failedCount = 0
+		return
+	}
+	m.broadcastJoin()
+	if m.canCampaign() && silence >= electionTimeoutTicks+m.getCampaignRank() && m.host.tick.Load() >= m.election.nextCampaignTick {
+		m.campaign()
+	} else if silence >= 2*electionTimeoutTicks {
+		m.forgetLeader()
+	}
+}
+
+// getCampaignRank counts the voters that campaign before this one, a tick apart,
+// so that the first attempt does not split the vote.
+func (m *member) getCampaignRank() (rank int64) {
+	for _, voter := range m.configuration.peers {
+		if !voter.isLearner && voter.replicaID != m.leaderID && voter.replicaID < m.replicaID {
+			rank++
+		}
+	}
+	return rank
+}
+
+// canCampaign requires an entry of the current epoch. A log without one may lack
+// entries that the epoch took from its source (I11).
+func (m *member) canCampaign() bool {
+	return m.configuration.isVoter && !m.isRestoring && !m.host.isDraining.Load() &&
+		getLastPosition(m.log).Epoch() == m.configuration.getEpoch()
+}
+
+func (m *member) campaign() {
+	m.postponeCampaign()
+	m.election.failedCount++
+	_ = m.node.Campaign() // It has no failure of its own.
+	m.markDirty()
+}
+
+// postponeCampaign gives an election time to finish, more after each failure.
+func (m *member) postponeCampaign() {
+	interval := min(minCampaignIntervalTicks+m.election.failedCount, maxCampaignIntervalTicks)
+	m.election.nextCampaignTick = m.host.tick.Load() + interval + rand.Int64N(interval)
+}
+
+// prepareForVoteRequest lifts Raft's refusal to vote if the leader is silent.
+func (m *member) prepareForVoteRequest(request *raftpb.Message) {
+	if m.getLeaderSilenceTicks() >= leaderSilenceTicks {
+		m.forgetLeader()
+	}
+	if request.GetType() == raftpb.MsgVote {
+		m.postponeCampaign()
+	}
+}
+
+func (m *member) forgetLeader() {
+	if m.leaderID != raft.None {
+		_ = m.node.ForgetLeader() // It has no failure of its own, and no effect on a leader.
+		m.markDirty()
+	}
+}

@@ -1,0 +1,241 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/transport"
+)
+
+const (
+	// metaGroupID is the ID of meta's group. Store groups start at 1.
+	metaGroupID = 0
+
+	storeSegmentBytes = 16 << 20
+	// metaSegmentBytes is smaller because meta replays its whole log at start-up.
+	metaSegmentBytes = 4 << 20
+
+	drainPollInterval = 5 * time.Millisecond
+)
+
+// Node is a process that can hold replicas. ID is the store ID, or for meta the
+// member's index in the member list plus one.
+type Node struct {
+	ID      uint32
+	Address string
+}
+
+func (n Node) encode() *replicationpb.Node { return &replicationpb.Node{Id: n.ID, Address: n.Address} }
+
+func decodeNode(node *replicationpb.Node) Node {
+	return Node{ID: node.GetId(), Address: node.GetAddress()}
+}
+
+// Config configures a Host.
+type Config struct {
+	// Directory holds the log. It is created if it does not exist.
+	Directory string
+	// Transport carries the Host's messages. The Host registers methods 10 to 29.
+	Transport *transport.Node
+	// Self is this process and its advertised address.
+	Self Node
+}
+
+// environment is what a Host depends on. A simulation replaces it.
+type environment struct {
+	network      network
+	fileSystem   vfs.FS
+	segmentBytes uint32
+}
+
+func newEnvironment(config Config, segmentBytes uint32) environment {
+	return environment{network: transportNetwork{config.Transport}, fileSystem: vfs.Default, segmentBytes: segmentBytes}
+}
+
+// Host runs all replicas of one process over one log.
+type Host struct {
+	self             Node
+	network          network
+	openStateMachine func(groupID uint32) (StateMachine, error)
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeErr   error
+
+	// replicas is replaced, never modified, and only by the loop.
+	replicas atomic.Pointer[map[uint32]*Replica]
+	// tick counts heartbeat intervals. Timeouts are measured in ticks, so a
+	// process that was paused does not conclude that its peers were silent.
+	tick atomic.Int64
+	// loopTick is the last tick that the loop has processed.
+	loopTick     atomic.Int64
+	isDraining   atomic.Bool
+	reportNeeded chan struct{}
+	inbox        inbox
+
+	loop
+}
+
+// OpenStoreHost opens the Host of a store, and starts the replicas in its log.
+// openStateMachine is called, then and later, for each group that gets a replica
+// here. Removing a replica wipes its state machine.
+func OpenStoreHost(config Config, openStateMachine func(groupID uint32) (StateMachine, error)) (*Host, error) {
+	return openStoreHost(config, newEnvironment(config, storeSegmentBytes), openStateMachine)
+}
+
+func openStoreHost(config Config, env environment, openStateMachine func(uint32) (StateMachine, error)) (*Host, error) {
+	h, err := newHost(config, env, openStateMachine)
+	if err != nil {
+		return nil, err
+	}
+	h.start()
+	return h, nil
+}
+
+// OpenMetaHost opens the Host of a meta member and starts its only replica. The
+// group bootstraps, rejoins and re-forms by itself. memberAddresses is the same
+// list on all members, and config.Self.ID is the index in it plus one.
+func OpenMetaHost(config Config, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
+	return openMetaHost(config, newEnvironment(config, metaSegmentBytes), memberAddresses, stateMachine)
+}
+
+func openMetaHost(config Config, env environment, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
+	if id := int(config.Self.ID); id < 1 || id > len(memberAddresses) {
+		return nil, nil, fmt.Errorf("meta member ID %d is outside the list of %d members", id, len(memberAddresses))
+	}
+	h, err := newHost(config, env, func(uint32) (StateMachine, error) { return stateMachine, nil })
+	if err != nil {
+		return nil, nil, err
+	}
+	replica, err := h.getOrAddReplica(metaGroupID)
+	if err != nil {
+		return nil, nil, errors.Join(err, h.Close())
+	}
+	assignment := &replicationpb.Assignment{}
+	for i, address := range memberAddresses {
+		assignment.Voters = append(assignment.Voters, &replicationpb.Node{Id: uint32(i + 1), Address: address})
+	}
+	replica.assignment.Store(assignment)
+	h.start()
+	h.goroutines.Go(func() { h.superviseMetaGroup(replica) })
+	return h, replica, nil
+}
+
+func newHost(config Config, env environment, openStateMachine func(uint32) (StateMachine, error)) (*Host, error) {
+	logs, err := logstore.Open(env.fileSystem, config.Directory, env.segmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		self: config.Self, network: env.network, openStateMachine: openStateMachine,
+		reportNeeded: make(chan struct{}, 1),
+		inbox:        inbox{wakeUp: make(chan struct{}, 1)},
+		loop:         loop{logs: logs},
+	}
+	h.ctx, h.cancel = context.WithCancelCause(context.Background())
+	h.replicas.Store(&map[uint32]*Replica{})
+	for _, log := range logs.ListLogs() {
+		if _, err := h.getOrAddReplica(log.GroupID()); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
+	}
+	return h, nil
+}
+
+func (h *Host) start() {
+	h.network.serve(h)
+	h.goroutines.Go(h.runLoop)
+	h.goroutines.Go(h.runTicker)
+}
+
+func (h *Host) getReplicas() map[uint32]*Replica { return *h.replicas.Load() }
+
+// GetReplica returns the replica of a group, or nil. It takes no lock.
+func (h *Host) GetReplica(groupID uint32) *Replica { return h.getReplicas()[groupID] }
+
+// ListReplicas returns all replicas, in order of group ID.
+func (h *Host) ListReplicas() []*Replica {
+	return slices.SortedFunc(maps.Values(h.getReplicas()), func(a, b *Replica) int { return int(a.groupID) - int(b.groupID) })
+}
+
+func (h *Host) getOrAddReplica(groupID uint32) (*Replica, error) {
+	if replica := h.GetReplica(groupID); replica != nil {
+		return replica, nil
+	}
+	stateMachine, err := h.openStateMachine(groupID)
+	if err != nil {
+		return nil, fmt.Errorf("open the state machine of group %d: %w", groupID, err)
+	}
+	replica := newReplica(h, h.logs.OpenLog(groupID), stateMachine)
+	replicas := maps.Clone(h.getReplicas())
+	replicas[groupID] = replica
+	h.replicas.Store(&replicas)
+	return replica, nil
+}
+
+func (h *Host) removeReplica(replica *Replica) error {
+	replicas := maps.Clone(h.getReplicas())
+	delete(replicas, replica.groupID)
+	h.replicas.Store(&replicas)
+	replica.stop()
+	if err := replica.applier.stateMachine.Wipe(); err != nil {
+		return fmt.Errorf("wipe group %d: %w", replica.groupID, err)
+	}
+	h.logs.RemoveLog(replica.groupID)
+	replica.logger.Info("removed the replica")
+	return nil
+}
+
+// stopOnError stops the Host if err, which must be a storage error, is not nil.
+func (h *Host) stopOnError(err error) {
+	if err != nil {
+		h.cancel(err)
+	}
+}
+
+// Drain transfers the leadership of all groups to other nodes, before Close.
+func (h *Host) Drain(ctx context.Context) {
+	h.isDraining.Store(true)
+	for ctx.Err() == nil {
+		hasSuccessor := false
+		err := h.runInLoop(ctx, func() error {
+			for _, replica := range h.getReplicas() {
+				hasSuccessor = replica.member.resign() || hasSuccessor
+			}
+			return nil
+		})
+		if err != nil || !hasSuccessor {
+			return
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
+// Done is closed when the Host stops, by Close or by a storage error.
+func (h *Host) Done() <-chan struct{} { return h.ctx.Done() }
+
+// Close stops the Host, and returns the storage error that stopped it, if any.
+// No state machine is called after it returns.
+func (h *Host) Close() error {
+	h.closeOnce.Do(func() {
+		h.cancel(ErrStopped)
+		h.goroutines.Wait()
+		if cause := context.Cause(h.ctx); !errors.Is(cause, ErrStopped) {
+			h.closeErr = cause
+		}
+		h.closeErr = errors.Join(h.closeErr, h.logs.Close())
+	})
+	return h.closeErr
+}

@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/transport"
+)
+
+const joinIntervalTicks = 2
+
+// joiner is a replica that has asked the leader for admission.
+type joiner struct {
+	source  link
+	request *replicationpb.JoinRequest
+}
+
+// sendProto sends a message that is repeated if it is lost.
+func sendProto(destination link, method transport.Method, message proto.Message) {
+	if payload, err := proto.Marshal(message); err == nil {
+		sendNow(destination, method, payload)
+	}
+}
+
+func (m *member) sendJoin(destination link) {
+	sendProto(destination, methodJoin, &replicationpb.JoinRequest{
+		GroupId:  m.groupID,
+		Member:   &replicationpb.Member{ReplicaId: m.replicaID, Node: m.host.self.encode(), IsLearner: true},
+		Applied:  m.GetAppliedPosition().encode(),
+		MinEpoch: m.getMinEpoch(),
+	})
+}
+
+// listKnownNodes returns the nodes of the assignment and of the configuration, without duplicates.
+func (r *Replica) listKnownNodes() []Node {
+	assignment := r.assignment.Load()
+	var nodes []Node
+	for _, node := range slices.Concat(assignment.GetVoters(), assignment.GetLeaving()) {
+		nodes = append(nodes, decodeNode(node))
+	}
+	for _, known := range r.getStatus().configuration.peers {
+		if !slices.Contains(nodes, known.node) {
+			nodes = append(nodes, known.node)
+		}
+	}
+	return nodes
+}
+
+// broadcastJoin looks for a leader. A member that hears none does so too, since
+// it may have been removed or its group re-formed.
+func (m *member) broadcastJoin() {
+	if tick := m.host.tick.Load(); tick >= m.election.nextJoinTick {
+		m.election.nextJoinTick = tick + joinIntervalTicks
+		for _, node := range m.listKnownNodes() {
+			if node.ID != m.host.self.ID {
+				m.sendJoin(m.host.network.getLink(node.Address, transport.ClassControl))
+			}
+		}
+	}
+}
+
+func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
+	if m.leading == nil || request.GetMinEpoch() > m.configuration.getEpoch() {
+		return
+	}
+	candidate, node := joiner{source, request}, decodeNode(request.GetMember().GetNode())
+	if m.configuration.getPeer(request.GetMember().GetReplicaId()) != nil {
+		m.admit(candidate)
+		return
+	}
+	// Two live processes that claim one node ID must not keep replacing each other.
+	isTaken := node.ID == m.host.self.ID || slices.ContainsFunc(m.configuration.peers, func(holder *peer) bool {
+		return holder.node.ID == node.ID && holder.node.Address != node.Address && m.host.isResponsive(holder)
+	})
+	if !isTaken && containsNode(m.assignment.Load().GetVoters(), node.ID) {
+		m.leading.joiners[node.ID] = candidate
+		m.reconcileMembership()
+	}
+}
+
+// admit answers a joiner that is in the committed configuration.
+func (m *member) admit(admitted joiner) {
+	// Within one epoch, applied entries never differ. Across epochs, a position
+	// below the leader's log needs a snapshot, which replaces the state anyway.
+	applied := decodePosition(admitted.request.GetApplied())
+	firstIndex, _ := m.log.FirstIndex()
+	hasDiverged := applied.Epoch() < m.configuration.getEpoch() && applied.Index+1 >= firstIndex && !m.log.Holds(applied.Term, applied.Index)
+	sendProto(admitted.source, methodAdmission, &replicationpb.Admission{
+		GroupId: m.groupID, ReplicaId: admitted.request.GetMember().GetReplicaId(), Membership: m.configuration.membership,
+		Applied: admitted.request.GetApplied(), HasDiverged: hasDiverged,
+	})
+}
+
+func (m *member) handleAdmission(admission *replicationpb.Admission) {
+	membership := admission.GetMembership()
+	if admission.GetReplicaId() != m.replicaID || m.isRestoring || membership.GetEpoch() < m.getMinEpoch() {
+		return
+	}
+	if membership.GetEpoch() == m.configuration.getEpoch() {
+		if membership.GetIndex() > m.configuration.membership.GetIndex() {
+			m.startRaft(membership)
+		}
+		return
+	}
+	m.applier.mutex.Lock()
+	defer m.applier.unlock()
+	applied := m.GetAppliedPosition()
+	if applied != decodePosition(admission.GetApplied()) {
+		return
+	}
+	if admission.GetHasDiverged() {
+		m.logger.Warn("wiping the replica, which applied entries that the new epoch has discarded", "applied", applied, "epoch", membership.GetEpoch())
+		if err := m.applier.stateMachine.Wipe(); err != nil {
+			m.host.stopOnError(fmt.Errorf("wipe group %d: %w", m.groupID, err))
+			return
+		}
+		m.applier.reload()
+		m.log.Reset(0, 0)
+	}
+	m.enterEpoch(membership)
+}
+
+// enterEpoch makes the replica a member. The caller holds the applier's mutex.
+func (m *member) enterEpoch(membership *replicationpb.Membership) {
+	m.log.PromiseEpoch(membership.GetEpoch())
+	m.resumeFromApplied(membership.GetEpoch())
+	m.startRaft(membership)
+	m.logger.Info("joined the group", "epoch", membership.GetEpoch(), "applied", m.committed)
+}

@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// preferredLeaderTicks is how long the preferred leader must be a responsive
+// voter before it gets the leadership. A random part is added, so that a zone
+// that returns does not cause all its transfers at once.
+const preferredLeaderTicks = 30
+
+// leadership is the state of one period as Raft leader.
+type leadership struct {
+	term uint64
+	// inheritedIndex is the last index of the log when the term began.
+	inheritedIndex uint64
+	ctx            context.Context
+	cancel         context.CancelFunc
+	// isEstablished is set once an entry of term is applied.
+	isEstablished bool
+
+	// joiners holds the latest request of each node that waits for admission.
+	joiners map[uint32]joiner
+	// isChanging is set while a configuration change is uncommitted.
+	isChanging          bool
+	needsReconciliation bool
+	// caughtUpIndex is the commit index at the previous tick. A follower that has
+	// reached it counts as caught up.
+	caughtUpIndex, nextCaughtUpIndex uint64
+	preferredLeaderTickCount         int
+
+	// snapshots cancels the transfers in progress, by recipient.
+	snapshots        map[uint64]context.CancelFunc
+	nextSnapshotTick int64
+}
+
+func (m *member) newLeadership() *leadership {
+	_, lastIndex := m.log.GetLast()
+	l := &leadership{
+		term: m.term, inheritedIndex: lastIndex, caughtUpIndex: lastIndex, nextCaughtUpIndex: lastIndex,
+		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{},
+	}
+	l.ctx, l.cancel = context.WithCancel(m.host.ctx)
+	for _, follower := range m.configuration.peers {
+		follower.contactTick.Store(m.host.tick.Load())
+		follower.hasLog.Store(false)
+	}
+	return l
+}
+
+func (m *member) establishLeadership() {
+	m.leading.isEstablished, m.leading.needsReconciliation = true, true
+	m.reads.setTerm(m.term)
+	m.publishStatus()
+	electionsWon.Inc()
+	m.logger.Info("became the leader", "position", m.committed)
+}
+
+func (m *member) endLeadership(ended *leadership) {
+	ended.cancel()
+	m.reads.setTerm(0)
+	m.proposals.failAll(ErrOutcomeUnknown)
+	m.leaderContactTick.Store(m.host.tick.Load())
+	m.logger.Info("is no longer the leader")
+}
+
+// handleLeaderTick tells Raft which followers answer heartbeats. That feeds its
+// quorum check, and makes it repeat lost appends.
+func (m *member) handleLeaderTick() {
+	l := m.leading
+	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
+	l.needsReconciliation, m.sendsEmptyAppends = true, true
+	for _, follower := range m.configuration.peers {
+		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil
+		if follower.hasLog.Swap(hasLog) != hasLog {
+			signal(m.host.reportNeeded)
+		}
+		if m.host.isResponsive(follower) {
+			m.stepLocal(messageFields{messageType: raftpb.MsgHeartbeatResp, from: follower.replicaID, term: l.term})
+		} else {
+			m.node.ReportUnreachable(follower.replicaID)
+		}
+	}
+	for recipientID, cancel := range l.snapshots {
+		if recipient := m.configuration.getPeer(recipientID); recipient == nil || !m.host.isResponsive(recipient) {
+			cancel()
+		}
+	}
+	m.node.Tick()
+	m.markDirty()
+	m.transferToPreferredLeader()
+}
+
+func (m *member) getMatchIndex(follower *peer) (matchIndex uint64) {
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == follower.replicaID {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}
+
+func (m *member) isCaughtUp(follower *peer) bool {
+	return m.host.isResponsive(follower) && m.getMatchIndex(follower) >= m.leading.caughtUpIndex
+}
+
+// canSucceed is stricter than isCaughtUp, because a transfer to a dead follower
+// blocks proposals until it times out.
+func (m *member) canSucceed(follower *peer) bool {
+	const maxSilenceTicks = 2
+	return !follower.isLearner && m.host.tick.Load()-follower.contactTick.Load() <= maxSilenceTicks && m.isCaughtUp(follower)
+}
+
+func (m *member) transferLeadership(successor *peer) {
+	m.node.TransferLeader(successor.replicaID)
+	m.sendsEmptyAppends = true
+	m.markDirty()
+}
+
+func (m *member) transferToPreferredLeader() {
+	voters := m.assignment.Load().GetVoters()
+	if m.groupID == metaGroupID || len(voters) == 0 || voters[0].GetId() == m.host.self.ID {
+		return
+	}
+	for _, follower := range m.configuration.peers {
+		if follower.node.ID != voters[0].GetId() || !m.canSucceed(follower) {
+			continue
+		}
+		if m.leading.preferredLeaderTickCount++; m.leading.preferredLeaderTickCount >= preferredLeaderTicks+int(m.replicaID%preferredLeaderTicks) {
+			m.leading.preferredLeaderTickCount = 0
+			m.transferLeadership(follower)
+		}
+		return
+	}
+	m.leading.preferredLeaderTickCount = 0
+}
+
+// resign transfers the leadership to the first assigned voter that can take it,
+// and reports whether there is one.
+func (m *member) resign() bool {
+	if m.leading == nil {
+		return false
+	}
+	for _, node := range m.assignment.Load().GetVoters() {
+		for _, follower := range m.configuration.peers {
+			if follower.node.ID == node.GetId() && m.canSucceed(follower) {
+				m.transferLeadership(follower)
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,128 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A segment file is a header followed by frames, one per Sync:
+//
+//	header: magic[8] version:u32 number:u32 previousLength:u32 checksum:u32
+//	frame:  length:u32 checksum:u32 records[length]
+//
+// A frame's checksum is seeded with the segment number and the frame's offset,
+// so neither stale bytes nor a frame inside an entry's data pass as a frame.
+const (
+	segmentMagic       = "ORDEXLOG"
+	formatVersion      = 1
+	segmentHeaderBytes = 24
+	frameHeaderBytes   = 8
+	segmentNameFormat  = "%010d.log"
+)
+
+// ErrCorrupt is wrapped by errors that report damaged log data.
+var ErrCorrupt = errors.New("the replication log is corrupt")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+type segment struct {
+	number uint32
+	path   string
+	file   vfs.File
+	// length is the offset after the last frame.
+	length uint32
+}
+
+func encodeSegmentHeader(number, previousLength uint32) []byte {
+	header := []byte(segmentMagic)
+	for _, field := range []uint32{formatVersion, number, previousLength} {
+		header = binary.LittleEndian.AppendUint32(header, field)
+	}
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
+}
+
+// checkHeader verifies the header in content, and returns the length that the
+// previous segment must have.
+func (s *segment) checkHeader(content []byte) (previousLength uint32, err error) {
+	const checksumOffset = segmentHeaderBytes - 4
+	if len(content) < segmentHeaderBytes || string(content[:len(segmentMagic)]) != segmentMagic {
+		return 0, s.reportCorruption(0, "no segment header")
+	}
+	if version := binary.LittleEndian.Uint32(content[8:]); version != formatVersion {
+		return 0, fmt.Errorf("log segment %s has format version %d, but this binary supports version %d", s.path, version, formatVersion)
+	}
+	if crc32.Checksum(content[:checksumOffset], checksumTable) != binary.LittleEndian.Uint32(content[checksumOffset:]) ||
+		binary.LittleEndian.Uint32(content[12:]) != s.number {
+		return 0, s.reportCorruption(0, "invalid segment header")
+	}
+	return binary.LittleEndian.Uint32(content[16:]), nil
+}
+
+func (s *segment) reportCorruption(offset uint32, cause string) error {
+	return fmt.Errorf("%w: %s at offset %d of %s; restart with an empty data directory to copy the data from the other replicas",
+		ErrCorrupt, cause, offset, s.path)
+}
+
+func (s *segment) computeFrameChecksum(offset uint32, records []byte) uint32 {
+	return crc32.Update(s.number*0x9e3779b1+offset, checksumTable, records)
+}
+
+// getFrame returns the records of the frame at offset, or nil if there is no valid one.
+func (s *segment) getFrame(content []byte, offset uint32) []byte {
+	rest := content[offset:]
+	if len(rest) <= frameHeaderBytes {
+		return nil
+	}
+	length := binary.LittleEndian.Uint32(rest)
+	if length == 0 || uint64(length) > uint64(len(rest)-frameHeaderBytes) {
+		return nil
+	}
+	records := rest[frameHeaderBytes : frameHeaderBytes+length]
+	if !isRecordKind(records[0]) || s.computeFrameChecksum(offset, records) != binary.LittleEndian.Uint32(rest[4:]) {
+		return nil
+	}
+	return records
+}
+
+// checkTail distinguishes a torn last write from damage. A frame is written only
+// after the one before it is durable, so no valid frame can follow a torn one.
+func (s *segment) checkTail(content []byte) error {
+	for offset := s.length + 1; int(offset) < len(content); offset++ {
+		if s.getFrame(content, offset) != nil {
+			return s.reportCorruption(s.length, "frame checksum mismatch")
+		}
+	}
+	return nil
+}
+
+func (s *segment) readContent() ([]byte, error) {
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(s.file, 0, info.Size()), content); err != nil {
+		return nil, fmt.Errorf("read log segment %s: %w", s.path, err)
+	}
+	return content, nil
+}
+
+// writeFrame completes the header at the start of frame, and appends it durably.
+func (s *segment) writeFrame(frame []byte) error {
+	records := frame[frameHeaderBytes:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(records)))
+	binary.LittleEndian.PutUint32(frame[4:], s.computeFrameChecksum(s.length, records))
+	if _, err := s.file.WriteAt(frame, int64(s.length)); err != nil {
+		return fmt.Errorf("write log segment %s: %w", s.path, err)
+	}
+	if err := s.file.SyncData(); err != nil {
+		return fmt.Errorf("sync log segment %s: %w", s.path, err)
+	}
+	s.length += uint32(len(frame))
+	return nil
+}

@@ -1,0 +1,368 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/replicationpb"
+)
+
+const (
+	maxAppendBytes = 1 << 20
+	// maxInflightAppends and maxInflightBytes bound what a leader sends to one
+	// follower without an acknowledgment.
+	maxInflightAppends = 256
+	maxInflightBytes   = 16 << 20
+	// maxReplyLinks bounds member.replyLinks, which collects the IDs of past incarnations.
+	maxReplyLinks = 32
+)
+
+// raftLogger discards Raft's messages, which name no group or node. Its panics remain.
+var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type quietLogger struct{ *raft.DefaultLogger }
+
+// Infof avoids the formatting that DefaultLogger does before it discards a message.
+func (quietLogger) Infof(string, ...interface{}) {}
+
+// member is the Raft state of a Replica. Only the loop uses it.
+type member struct {
+	*Replica
+
+	replicaID     uint64
+	node          *raft.RawNode
+	configuration *configuration
+	// term and leaderID are those of the last Ready.
+	term, leaderID uint64
+	// committed is the highest position that Raft has delivered as committed.
+	committed Position
+	// replyLinks holds the connection on which each replica was last heard.
+	replyLinks      map[uint64]link
+	queuedProposals []proposal
+	// ready is valid between beginReady and finishReady, if hasReady is set.
+	ready    raft.Ready
+	hasReady bool
+	// sendsEmptyAppends lets appends without entries pass in the next Ready. Raft
+	// emits one per follower and commit, only to announce the commit index, which
+	// the next append or heartbeat carries anyway.
+	sendsEmptyAppends bool
+
+	isDirty, isStopped, isRestoring bool
+
+	election election
+	leading  *leadership
+}
+
+func newReplicaID() uint64 { return 1 + rand.Uint64N(1<<62) }
+
+func (m *member) markDirty() {
+	if !m.isDirty {
+		m.isDirty = true
+		m.host.dirty = append(m.host.dirty, m)
+	}
+}
+
+// getMinEpoch returns the lowest epoch that the replica may join.
+func (m *member) getMinEpoch() uint32 {
+	return max(m.log.GetPromisedEpoch(), getLastPosition(m.log).Epoch(), m.assignment.Load().GetEpoch())
+}
+
+// restart abandons the Raft identity, and keeps the log and the state (I10).
+func (m *member) restart() {
+	m.replicaID, m.replyLinks = newReplicaID(), map[uint64]link{}
+	m.configuration = &configuration{}
+	m.node, m.term, m.election = nil, 0, election{}
+	m.applier.mutex.Lock()
+	defer m.applier.unlock()
+	m.resumeFromApplied(0)
+	m.startRaft(nil)
+}
+
+// resumeFromApplied forgets what was known to be committed beyond the applied
+// position. The caller holds the applier's mutex.
+func (m *member) resumeFromApplied(admittedEpoch uint32) {
+	applied := m.GetAppliedPosition()
+	if !m.log.Holds(applied.Term, applied.Index) {
+		m.log.Reset(applied.Term, applied.Index)
+	}
+	m.committed, m.applier.admittedEpoch = applied, admittedEpoch
+}
+
+// startRaft replaces the Raft node by a follower with the given membership, and
+// the same term and vote. Output that the old node has not delivered is dropped.
+func (m *member) startRaft(membership *replicationpb.Membership) {
+	var vote uint64
+	if m.node != nil {
+		previous := m.node.BasicStatus()
+		m.term, vote = previous.GetTerm(), previous.GetVote()
+	}
+	if floor := max(getLastPosition(m.log).Term, getFirstTerm(membership.GetEpoch())); floor > m.term {
+		m.term, vote = floor, raft.None
+	}
+	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: m.replicaID,
+		Storage: &raftStorage{
+			Log: m.log, member: m,
+			hardState: &raftpb.HardState{Term: new(m.term), Vote: new(vote), Commit: new(m.committed.Index)},
+		},
+		Applied: m.committed.Index,
+		// Only a leader is ticked, and Raft's own heartbeats are not sent.
+		ElectionTick: checkQuorumTicks, HeartbeatTick: checkQuorumTicks - 1,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: raftLogger,
+	})
+	if err != nil {
+		panic(err) // NewRawNode has no failure of its own.
+	}
+	m.node, m.leaderID = node, raft.None
+	m.leaderContactTick.Store(m.host.tick.Load())
+	m.publishStatus()
+	m.markDirty()
+}
+
+func (m *member) stop() {
+	m.isStopped, m.leaderID = true, raft.None
+	m.proposals.failAll(ErrStopped)
+	failProposals(m.queuedProposals, ErrStopped)
+	m.clearQueuedProposals()
+	m.publishStatus()
+}
+
+// publishStatus shows the current state to other goroutines, and starts or ends
+// a period of leadership to match.
+func (m *member) publishStatus() {
+	ended := m.leading
+	isLeader := m.leaderID == m.replicaID
+	if isLeader && ended != nil && ended.term == m.term {
+		ended = nil
+	} else if m.leading = nil; isLeader {
+		m.leading = m.newLeadership()
+	}
+	next := status{replicaID: m.replicaID, term: m.term, leaderID: m.leaderID, configuration: m.configuration, isStopped: m.isStopped}
+	if leader := findMember(m.configuration.membership, m.leaderID); leader != nil {
+		next.leader = decodeNode(leader.GetNode())
+	}
+	if isLeader && m.leading.isEstablished {
+		next.leadership = m.leading.ctx
+	}
+	previous := m.getStatus()
+	if next.replaced = previous.replaced; next != *previous {
+		published := next
+		published.replaced = make(chan struct{})
+		m.status.Store(&published)
+		close(previous.replaced)
+		if isLeader || previous.replicaID != m.replicaID {
+			signal(m.host.reportNeeded)
+		}
+	}
+	m.processedIndex.Store(m.committed.Index)
+	if ended != nil {
+		m.endLeadership(ended)
+	}
+}
+
+// stepLocal passes a message that the driver has generated.
+func (m *member) stepLocal(fields messageFields) {
+	fields.to = m.replicaID
+	_ = m.node.Step(newMessage(fields)) // It fails only for a sender that has been removed.
+	m.markDirty()
+}
+
+// acceptsTerm keeps the terms of different epochs apart. A replica that is not
+// admitted only votes, in the epoch for which it was fenced.
+func (m *member) acceptsTerm(term uint64, isVoteRequest bool) bool {
+	if m.configuration.isAdmitted() {
+		return getEpoch(term) == m.configuration.getEpoch()
+	}
+	return isVoteRequest && getEpoch(term) == m.getMinEpoch()
+}
+
+func (m *member) receiveMessage(source link, message *raftpb.Message) {
+	if m.isStopped || message.GetTo() != m.replicaID {
+		return
+	}
+	messageType, from := message.GetType(), message.GetFrom()
+	isVoteRequest := messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote
+	if !m.acceptsTerm(message.GetTerm(), isVoteRequest) {
+		if messageType == raftpb.MsgApp {
+			m.sendJoin(source)
+		}
+		return
+	}
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.isRestoring && messageType == raftpb.MsgApp {
+			return
+		}
+		if message.GetTerm() >= m.term {
+			m.leaderContactTick.Store(m.host.tick.Load())
+		}
+	case raftpb.MsgAppResp:
+		m.sendsEmptyAppends = m.sendsEmptyAppends || message.GetReject()
+		if follower := m.configuration.getPeer(from); follower != nil {
+			follower.contactTick.Store(m.host.tick.Load())
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		m.prepareForVoteRequest(message)
+	case raftpb.MsgTimeoutNow:
+		if !m.canCampaign() {
+			return
+		}
+		m.postponeCampaign()
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	if m.replyLinks[from] != source {
+		if len(m.replyLinks) >= maxReplyLinks {
+			clear(m.replyLinks)
+		}
+		m.replyLinks[from] = source
+	}
+	_ = m.node.Step(message) // It fails only for a sender that has been removed.
+	m.markDirty()
+}
+
+// handleHeartbeat processes a heartbeat that brings a new term, leader or commit index.
+func (m *member) handleHeartbeat(source link, beat heartbeat) {
+	if beat.followerID == m.replicaID && !m.acceptsTerm(beat.term, false) {
+		m.sendJoin(source)
+		return
+	}
+	fields := messageFields{messageType: raftpb.MsgHeartbeat, to: beat.followerID, from: beat.leaderID, term: beat.term}
+	if m.log.Holds(beat.committed.Term, beat.committed.Index) {
+		fields.commit = beat.committed.Index
+	}
+	m.receiveMessage(source, newMessage(fields))
+}
+
+// isAcknowledgment reports whether a message must wait for the log to be durable.
+func isAcknowledgment(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgAppResp }
+
+// beginReady takes Raft's output, and does the part that precedes the fsync.
+func (m *member) beginReady() {
+	m.stepProposals()
+	if m.hasReady = m.node.HasReady(); !m.hasReady {
+		return
+	}
+	m.ready = m.node.Ready()
+	if m.ready.HardState != nil {
+		m.term = m.ready.GetTerm()
+	}
+	if m.ready.SoftState != nil {
+		m.leaderID = m.ready.Lead
+	}
+	if entries := m.ready.Entries; len(entries) > 0 {
+		m.proposals.add(m.queuedProposals, entries[len(entries)-len(m.queuedProposals):])
+		m.clearQueuedProposals()
+		m.log.Append(entries)
+	}
+	for _, entry := range m.ready.CommittedEntries {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			m.applyConfigurationChange(entry)
+		}
+		m.committed = getEntryPosition(entry)
+	}
+	m.publishStatus()
+	for _, message := range m.ready.Messages {
+		if !isAcknowledgment(message) {
+			m.sendMessage(message)
+		}
+	}
+	m.sendsEmptyAppends = false
+}
+
+func (m *member) applyCommitted() {
+	if m.isRestoring || m.GetAppliedPosition().Index >= m.committed.Index {
+		m.applier.notifyReaders()
+	} else {
+		m.applier.mutex.Lock()
+		for m.applier.applyBatch(m.committed, maxApplyBytes, true) {
+		}
+		m.applier.unlock()
+		if applied := m.GetAppliedPosition(); applied.Index < m.committed.Index {
+			m.host.stopOnError(fmt.Errorf("the log of group %d does not continue its applied position %v", m.groupID, applied))
+		}
+	}
+	if m.leading != nil && !m.leading.isEstablished && m.committed.Term == m.term {
+		m.establishLeadership()
+	}
+}
+
+// finishReady does the part that follows the fsync.
+func (m *member) finishReady() {
+	if m.hasReady {
+		for _, message := range m.ready.Messages {
+			if isAcknowledgment(message) {
+				m.sendMessage(message)
+			}
+		}
+		m.node.Advance(m.ready)
+		m.ready, m.hasReady = raft.Ready{}, false
+		m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+	}
+	if m.leading != nil && m.leading.needsReconciliation {
+		m.reconcileMembership()
+	}
+	if m.node.HasReady() {
+		m.markDirty()
+	}
+}
+
+func (m *member) sendMessage(message *raftpb.Message) {
+	var destination link
+	recipient := m.configuration.getPeer(message.GetTo())
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgSnap:
+		m.startSnapshot(recipient)
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		destination = m.replyLinks[message.GetTo()]
+	default:
+		isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0
+		if recipient != nil && (!isEmptyAppend || m.sendsEmptyAppends) {
+			destination = recipient.raftLink
+		}
+	}
+	if destination != nil && m.host.appendRaftMessage(destination, m.groupID, message) != nil && m.leading != nil {
+		m.node.ReportUnreachable(message.GetTo())
+	}
+}
+
+// raftStorage completes a Log to a raft.Storage.
+type raftStorage struct {
+	*logstore.Log
+	member    *member
+	hardState *raftpb.HardState
+}
+
+func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hardState, s.member.configuration.buildConfState(), nil
+}
+
+func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		panic(storageFailure{err})
+	}
+	return entries, err
+}
+
+// Snapshot only names a position. startSnapshot streams the state outside Raft.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if !s.member.canSendSnapshot() {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	committed := s.member.committed
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: new(committed.Term), Index: new(committed.Index)}}, nil
+}

@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/transport"
+)
+
+const (
+	methodRaft transport.Method = iota + 10
+	methodHeartbeats
+	methodHeartbeatAcks
+	methodJoin
+	methodAdmission
+	methodControl
+	methodSnapshot
+)
+
+const (
+	snapshotChunkBytes = 256 << 10
+	// snapshotIdleTimeout frees a replica whose snapshot sender has stalled.
+	snapshotIdleTimeout = 10 * time.Second
+)
+
+// link sends one-way messages, which may be lost.
+type link interface {
+	Append(method transport.Method, parts ...[]byte) error
+	Flush()
+}
+
+// network connects Hosts and Coordinators.
+type network interface {
+	// serve directs incoming traffic to host.
+	serve(host *Host)
+	getLink(address string, class transport.Class) link
+	callControl(ctx context.Context, address string, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error)
+	// sendSnapshot returns the result of the remote Host's receiveSnapshot.
+	sendSnapshot(ctx context.Context, address string, write func(io.Writer) error) error
+}
+
+type transportNetwork struct{ node *transport.Node }
+
+func (n transportNetwork) serve(host *Host) {
+	for method := methodRaft; method <= methodAdmission; method++ {
+		n.node.HandleMessages(method, func(conn *transport.Conn) transport.MessageHandler {
+			return &receiver{host: host, method: method, source: conn}
+		})
+	}
+	transport.HandleProto(n.node, methodControl, host.handleControl)
+	n.node.HandleStream(methodSnapshot, func(_ context.Context, stream *transport.Stream) error {
+		defer context.AfterFunc(host.ctx, stream.Close)()
+		return host.receiveSnapshot(&streamReader{stream: stream})
+	})
+}
+
+func (n transportNetwork) getLink(address string, class transport.Class) link {
+	return n.node.GetPeer(address, class)
+}
+
+func (n transportNetwork) callControl(ctx context.Context, address string, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
+	state := &replicationpb.ReplicaState{}
+	if err := n.node.GetPeer(address, transport.ClassControl).CallProto(ctx, methodControl, request, state); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+func (n transportNetwork) sendSnapshot(ctx context.Context, address string, write func(io.Writer) error) error {
+	stream, err := n.node.OpenStream(ctx, address, methodSnapshot)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	writer := bufio.NewWriterSize(streamWriter{stream}, snapshotChunkBytes)
+	if err := write(writer); err != nil {
+		return err
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	if err := stream.CloseSend(); err != nil {
+		return err
+	}
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+type streamWriter struct{ stream *transport.Stream }
+
+func (w streamWriter) Write(data []byte) (int, error) {
+	for written := 0; written < len(data); written += snapshotChunkBytes {
+		if err := w.stream.Send(data[written:min(written+snapshotChunkBytes, len(data))]); err != nil {
+			return written, err
+		}
+	}
+	return len(data), nil
+}
+
+type streamReader struct {
+	stream *transport.Stream
+	chunk  []byte
+	err    error
+}
+
+func (r *streamReader) Read(buffer []byte) (int, error) {
+	for len(r.chunk) == 0 {
+		if r.err != nil {
+			return 0, r.err
+		}
+		timer := time.AfterFunc(snapshotIdleTimeout, r.stream.Close)
+		r.chunk, r.err = r.stream.Receive()
+		timer.Stop()
+	}
+	copied := copy(buffer, r.chunk)
+	r.chunk = r.chunk[copied:]
+	return copied, nil
+}

@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// MaxProposalBytes is the size limit of one command.
+	MaxProposalBytes = 48 << 20
+	// maxUnappliedBytes bounds the proposals of one group that have no outcome yet.
+	maxUnappliedBytes     = 64 << 20
+	proposalOverheadBytes = 256
+)
+
+type proposal struct {
+	replica *Replica
+	data    []byte
+	done    func(position Position, result []byte, err error)
+	// position is set once the proposal is in the log.
+	position Position
+}
+
+func (p *proposal) getCost() int64 { return int64(len(p.data) + proposalOverheadBytes) }
+
+func (p *proposal) finish(position Position, result []byte, err error) {
+	p.replica.proposals.unappliedBytes.Add(-p.getCost())
+	p.done(position, result, err)
+}
+
+func failProposals(proposals []proposal, err error) {
+	for i := range proposals {
+		proposals[i].finish(Position{}, nil, err)
+	}
+}
+
+// proposalQueue holds the logged proposals of a replica until they are applied.
+type proposalQueue struct {
+	unappliedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// logged is in log order.
+	logged []proposal
+}
+
+// add assigns the positions of entries to proposals.
+func (q *proposalQueue) add(proposals []proposal, entries []*raftpb.Entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for i, p := range proposals {
+		p.position = getEntryPosition(entries[i])
+		q.logged = append(q.logged, p)
+	}
+}
+
+// claim removes the proposals of entries, sets HasProposer, and appends them to claimed.
+func (q *proposalQueue) claim(entries []Entry, claimed []proposal) []proposal {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for i := 0; i < len(entries) && count < len(q.logged); i++ {
+		if entries[i].Position == q.logged[count].position {
+			entries[i].HasProposer = true
+			count++
+		}
+	}
+	claimed = append(claimed, q.logged[:count]...)
+	q.logged = slices.Delete(q.logged, 0, count)
+	return claimed
+}
+
+func (q *proposalQueue) failAll(err error) {
+	q.mutex.Lock()
+	failed := q.logged
+	q.logged = nil
+	q.mutex.Unlock()
+	failProposals(failed, err)
+}
+
+// ProposeAsync logs a non-empty command and takes ownership of data. It calls
+// done exactly once, possibly before it returns; done must not block. For a
+// command of valid size, the error is a *NotLeaderError, ErrOverloaded,
+// ErrOutcomeUnknown or ErrStopped (after which the outcome is unknown too).
+func (r *Replica) ProposeAsync(data []byte, done func(position Position, result []byte, err error)) {
+	p := proposal{replica: r, data: data, done: done}
+	var err error
+	switch unappliedBytes := r.proposals.unappliedBytes.Add(p.getCost()); {
+	case len(data) == 0 || len(data) > MaxProposalBytes:
+		err = fmt.Errorf("a command has %d bytes, but must have 1 to %d", len(data), MaxProposalBytes)
+	case !r.getStatus().isRaftLeader():
+		err = r.newNotLeaderError()
+	case unappliedBytes > maxUnappliedBytes:
+		err = ErrOverloaded
+	case !r.host.inbox.addProposal(p):
+		err = ErrStopped
+	}
+	if err != nil {
+		p.finish(Position{}, nil, err)
+	}
+}
+
+// Propose is the blocking form of ProposeAsync.
+func (r *Replica) Propose(ctx context.Context, data []byte) (Position, []byte, error) {
+	outcomes := make(chan outcome, 1)
+	r.ProposeAsync(data, func(position Position, result []byte, err error) { outcomes <- outcome{position, result, err} })
+	return waitForOutcome(ctx, outcomes)
+}
+
+type outcome struct {
+	position Position
+	result   []byte
+	err      error
+}
+
+func waitForOutcome(ctx context.Context, outcomes <-chan outcome) (Position, []byte, error) {
+	select {
+	case received := <-outcomes:
+		return received.position, received.result, received.err
+	case <-ctx.Done():
+		return Position{}, nil, ctx.Err()
+	}
+}
+
+func (m *member) queueProposal(p proposal) {
+	if m.isStopped {
+		p.finish(Position{}, nil, ErrStopped)
+		return
+	}
+	m.queuedProposals = append(m.queuedProposals, p)
+	m.markDirty()
+}
+
+// stepProposals passes the queued proposals to Raft as one message, so that they
+// share one append per follower. If Raft refuses them, they are failed.
+func (m *member) stepProposals() {
+	if len(m.queuedProposals) == 0 {
+		return
+	}
+	message := newMessage(messageFields{messageType: raftpb.MsgProp, from: m.replicaID})
+	entries := make([]raftpb.Entry, len(m.queuedProposals))
+	message.Entries = make([]*raftpb.Entry, len(entries))
+	for i := range entries {
+		entries[i].Data = m.queuedProposals[i].data
+		message.Entries[i] = &entries[i]
+	}
+	if m.node.Step(message) != nil {
+		refusal := &NotLeaderError{GroupID: m.groupID}
+		if transferee := m.configuration.getPeer(m.node.BasicStatus().LeadTransferee); transferee != nil {
+			refusal.Leader = transferee.node
+		}
+		failProposals(m.queuedProposals, refusal)
+		m.clearQueuedProposals()
+	}
+}
+
+func (m *member) clearQueuedProposals() {
+	clear(m.queuedProposals)
+	m.queuedProposals = m.queuedProposals[:0]
+}

@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/replication/varint"
+	"ordex/internal/transport"
+)
+
+// receiver handles the messages of one method on one connection, on its reader goroutine.
+type receiver struct {
+	host   *Host
+	method transport.Method
+	source link
+
+	acks []byte
+	// leaderNodeID is the node whose heartbeats arrive here, or 0.
+	leaderNodeID uint32
+}
+
+// HandleMessage implements transport.MessageHandler.
+func (r *receiver) HandleMessage(payload []byte) error {
+	switch r.method {
+	case methodRaft:
+		groupID, message, err := decodeRaftMessage(payload)
+		if replica := r.host.GetReplica(groupID); replica != nil && err == nil {
+			r.host.inbox.addMessage(inboundMessage{replica: replica, source: r.source, message: message}, len(payload))
+		}
+		return err
+	case methodJoin:
+		request := &replicationpb.JoinRequest{}
+		if err := proto.Unmarshal(payload, request); err != nil {
+			return err
+		}
+		r.offerToMember(request.GetGroupId(), func(m *member) { m.handleJoin(r.source, request) })
+		return nil
+	case methodAdmission:
+		admission := &replicationpb.Admission{}
+		if err := proto.Unmarshal(payload, admission); err != nil {
+			return err
+		}
+		r.offerToMember(admission.GetGroupId(), func(m *member) { m.handleAdmission(admission) })
+		return nil
+	default:
+		return r.handleHeartbeats(payload)
+	}
+}
+
+func (r *receiver) offerToMember(groupID uint32, task func(*member)) {
+	r.host.inbox.offerTask(func() {
+		if replica := r.host.GetReplica(groupID); replica != nil {
+			task(&replica.member)
+		}
+	})
+}
+
+func (r *receiver) handleHeartbeats(payload []byte) error {
+	if r.host.isStalled() {
+		return nil
+	}
+	reader := varint.NewReader(payload)
+	r.acks = r.acks[:0]
+	for reader.Len() > 0 {
+		beat := readHeartbeat(&reader)
+		if reader.Err() != nil {
+			return reader.Err()
+		}
+		switch replica := r.host.GetReplica(beat.groupID); {
+		case replica == nil:
+		case r.method == methodHeartbeatAcks:
+			replica.receiveHeartbeatAck(beat)
+		default:
+			r.receiveHeartbeat(replica, beat)
+		}
+	}
+	if len(r.acks) > 0 {
+		_ = r.source.Append(methodHeartbeatAcks, r.acks) // The leader repeats its heartbeats.
+	}
+	return nil
+}
+
+// receiveHeartbeat acknowledges without the loop. That is safe for ReadIndex
+// because the loop publishes a higher term before it sends a vote in that term.
+func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
+	current := replica.getStatus()
+	if current.replicaID != beat.followerID {
+		return
+	}
+	if current.term == beat.term {
+		replica.leaderContactTick.Store(r.host.tick.Load())
+		r.acks = beat.appendTo(r.acks)
+		if current.leaderID == beat.leaderID {
+			r.leaderNodeID = current.leader.ID
+			if beat.committed.Index <= replica.processedIndex.Load() {
+				return
+			}
+		}
+	}
+	r.offerToMember(beat.groupID, func(m *member) { m.handleHeartbeat(r.source, beat) })
+}
+
+// EndBurst implements transport.MessageHandler.
+func (r *receiver) EndBurst() {
+	if r.method == methodRaft {
+		r.host.inbox.wakeLoop()
+	}
+}
+
+// Close implements transport.MessageHandler. A closed connection usually means
+// that the leader's process has died, so its followers skip the election timeout.
+// If it is alive, the pre-vote fails.
+func (r *receiver) Close() {
+	for _, replica := range r.host.getReplicas() {
+		if r.leaderNodeID != 0 && replica.getStatus().leader.ID == r.leaderNodeID {
+			replica.leaderContactTick.Store(r.host.tick.Load() - electionTimeoutTicks)
+		}
+	}
+}

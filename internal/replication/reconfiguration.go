@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication/replicationpb"
+)
+
+// reconcileMembership proposes the next single change toward the assignment. A
+// replacement is added as a learner and promoted before the voter that it replaces
+// is removed, so a group never has fewer voters than it should.
+func (m *member) reconcileMembership() {
+	l, assignment, membership := m.leading, m.assignment.Load(), m.configuration.membership
+	l.needsReconciliation = false
+	if !l.isEstablished || l.isChanging || assignment == nil || assignment.GetRecordVersion() < membership.GetRecordVersion() {
+		return
+	}
+	for _, learner := range m.configuration.peers {
+		successor, hasJoiner := l.joiners[learner.node.ID]
+		isSuperseded := hasJoiner && successor.request.GetMember().GetReplicaId() != learner.replicaID
+		if learner.isLearner && (isSuperseded || !containsNode(assignment.GetVoters(), learner.node.ID)) {
+			m.proposeChange(raftpb.ConfChangeRemoveNode, findMember(membership, learner.replicaID))
+			return
+		}
+	}
+	for nodeID, candidate := range l.joiners {
+		if added := candidate.request.GetMember(); findMember(membership, added.GetReplicaId()) != nil {
+			m.admit(candidate)
+		} else if containsNode(assignment.GetVoters(), nodeID) {
+			m.proposeChange(raftpb.ConfChangeAddLearnerNode, added)
+			return
+		}
+		delete(l.joiners, nodeID)
+	}
+	if obsolete := findSurplusVoter(membership, assignment.GetVoters(), m.isAvailable); obsolete != nil {
+		m.removeVoter(obsolete)
+		return
+	}
+	for _, learner := range m.configuration.peers {
+		if learner.isLearner && m.isCaughtUp(learner) {
+			m.proposeChange(raftpb.ConfChangeAddNode, &replicationpb.Member{ReplicaId: learner.replicaID, Node: learner.node.encode()})
+			return
+		}
+		// A learner is checked after each acknowledgment, not only at each tick.
+		l.needsReconciliation = l.needsReconciliation || learner.isLearner
+	}
+}
+
+func (m *member) isAvailable(replicaID uint64) bool {
+	other := m.configuration.getPeer(replicaID)
+	return other == nil || m.host.isResponsive(other)
+}
+
+// findSurplusVoter returns the voter to remove, or nil: an earlier incarnation of
+// another voter, or else, if there are too many, one on a node that is not assigned.
+func findSurplusVoter(membership *replicationpb.Membership, assigned []*replicationpb.Node, isAvailable func(replicaID uint64) bool) *replicationpb.Member {
+	var voters []*replicationpb.Member
+	var unassigned *replicationpb.Member
+	for _, voter := range membership.GetMembers() {
+		if voter.GetIsLearner() {
+			continue
+		}
+		for _, earlier := range voters {
+			if earlier.GetNode().GetId() == voter.GetNode().GetId() {
+				return earlier
+			}
+		}
+		voters = append(voters, voter)
+		if !containsNode(assigned, voter.GetNode().GetId()) && (unassigned == nil || !isAvailable(voter.GetReplicaId())) {
+			unassigned = voter
+		}
+	}
+	if len(voters) > len(assigned) {
+		return unassigned
+	}
+	return nil
+}
+
+func (m *member) removeVoter(obsolete *replicationpb.Member) {
+	if obsolete.GetReplicaId() == m.replicaID {
+		m.resign()
+	} else if m.configuration.hasQuorum(obsolete.GetReplicaId(), m.isCaughtUp) {
+		m.proposeChange(raftpb.ConfChangeRemoveNode, obsolete)
+	}
+}
+
+// proposeChange logs one change, together with the membership that results from it.
+func (m *member) proposeChange(changeType raftpb.ConfChangeType, subject *replicationpb.Member) {
+	next := &replicationpb.Membership{Epoch: m.configuration.getEpoch(), RecordVersion: m.assignment.Load().GetRecordVersion()}
+	next.Members = slices.DeleteFunc(slices.Clone(m.configuration.membership.GetMembers()), func(existing *replicationpb.Member) bool {
+		return existing.GetReplicaId() == subject.GetReplicaId()
+	})
+	if changeType != raftpb.ConfChangeRemoveNode {
+		next.Members = append(next.Members, subject)
+	}
+	encoded, err := proto.Marshal(next)
+	if err == nil {
+		// Raft refuses the change during a leadership transfer. The next tick repeats it.
+		err = m.node.ProposeConfChange(&raftpb.ConfChangeV2{
+			Changes: []*raftpb.ConfChangeSingle{{Type: changeType.Enum(), NodeId: new(subject.GetReplicaId())}},
+			Context: encoded,
+		})
+	}
+	m.leading.isChanging = err == nil
+	m.markDirty()
+}
+
+// applyConfigurationChange skips the changes that the configuration received at
+// admission already includes, among them all changes of earlier epochs.
+func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
+	if entry.GetIndex() <= m.configuration.membership.GetIndex() {
+		return
+	}
+	change, membership := &raftpb.ConfChangeV2{}, &replicationpb.Membership{}
+	if err := errors.Join(proto.Unmarshal(entry.GetData(), change), proto.Unmarshal(change.GetContext(), membership)); err != nil {
+		panic(storageFailure{fmt.Errorf("decode the configuration change at %v of group %d: %w", getEntryPosition(entry), m.groupID, err)})
+	}
+	membership.Index = entry.GetIndex()
+	m.node.ApplyConfChange(change)
+	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
+	if m.leading != nil {
+		m.leading.isChanging, m.leading.needsReconciliation, m.sendsEmptyAppends = false, true, true
+		m.logger.Info("changed the membership", "change", change.GetChanges()[0].GetType(), "member_count", len(membership.GetMembers()))
+	}
+}

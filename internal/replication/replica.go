@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/replicationpb"
+)
+
+// Replica is one member of a group. Its methods are safe for concurrent use.
+type Replica struct {
+	host    *Host
+	groupID uint32
+	log     *logstore.Log
+	logger  *slog.Logger
+
+	status     atomic.Pointer[status]
+	assignment atomic.Pointer[replicationpb.Assignment]
+	// leaderContactTick is the last tick at which the leader was heard.
+	leaderContactTick atomic.Int64
+	// processedIndex is the committed index up to which configuration changes
+	// are reflected in status.
+	processedIndex atomic.Uint64
+
+	proposals proposalQueue
+	applier   applier
+	reads     readIndexer
+	// member belongs to the loop.
+	member member
+}
+
+// status is the part of the loop's state that other goroutines may read.
+type status struct {
+	replicaID, term, leaderID uint64
+	leader                    Node
+	configuration             *configuration
+	// leadership is not nil while IsLeader is true, and is canceled afterwards.
+	leadership context.Context
+	isStopped  bool
+	// replaced is closed when a newer status is published.
+	replaced chan struct{}
+}
+
+func (s *status) isRaftLeader() bool { return s.leaderID == s.replicaID }
+
+func newReplica(host *Host, log *logstore.Log, stateMachine StateMachine) *Replica {
+	r := &Replica{host: host, groupID: log.GroupID(), log: log, logger: slog.With("group", log.GroupID())}
+	r.status.Store(&status{replaced: make(chan struct{})})
+	r.reads.replica = r
+	r.applier.replica, r.applier.stateMachine = r, stateMachine
+	r.applier.reload()
+	r.member.Replica = r
+	r.member.restart()
+	return r
+}
+
+func (r *Replica) getStatus() *status { return r.status.Load() }
+
+// stop runs on the loop. No state machine call is in progress when it returns.
+func (r *Replica) stop() {
+	r.member.stop()
+	r.applier.stop()
+}
+
+// GroupID returns the ID of the replica's group.
+func (r *Replica) GroupID() uint32 { return r.groupID }
+
+// GetLeader returns the node believed to be the leader, or the zero Node.
+func (r *Replica) GetLeader() Node { return r.getStatus().leader }
+
+// IsLeader reports whether the replica is the leader and has applied all
+// entries of earlier terms.
+func (r *Replica) IsLeader() bool { return r.getStatus().leadership != nil }
+
+// WaitForLeadership blocks until IsLeader is true, and returns a child of ctx
+// that is canceled when that leadership ends.
+func (r *Replica) WaitForLeadership(ctx context.Context) (context.Context, error) {
+	for ctx.Err() == nil {
+		current := r.getStatus()
+		if current.isStopped {
+			return nil, ErrStopped
+		}
+		if current.leadership != nil {
+			child, cancel := context.WithCancel(ctx)
+			context.AfterFunc(current.leadership, cancel)
+			return child, nil
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (r *Replica) newNotLeaderError() error {
+	return &NotLeaderError{GroupID: r.groupID, Leader: r.GetLeader()}
+}

@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex/internal/replication/logstore"
+	"ordex/internal/replication/varint"
+)
+
+// Raft messages and heartbeats are sequences of varints. Protocol Buffers would
+// allocate each of a Raft message's optional fields separately.
+
+// messageFields holds the scalar fields of a Raft message.
+type messageFields struct {
+	messageType                                  raftpb.MessageType
+	to, from, term, logTerm, index, commit, hint uint64
+	reject                                       bool
+}
+
+// newMessage allocates a message and its scalar fields together.
+func newMessage(fields messageFields) *raftpb.Message {
+	holder := &struct {
+		message raftpb.Message
+		messageFields
+	}{messageFields: fields}
+	m := &holder.message
+	m.Type, m.To, m.From, m.Term = &holder.messageType, &holder.to, &holder.from, &holder.term
+	m.LogTerm, m.Index, m.Commit = &holder.logTerm, &holder.index, &holder.commit
+	m.RejectHint, m.Reject = &holder.hint, &holder.reject
+	return m
+}
+
+func encodeRaftMessage(buffer []byte, groupID uint32, m *raftpb.Message) []byte {
+	var reject uint64
+	if m.GetReject() {
+		reject = 1
+	}
+	buffer = varint.Append(buffer, uint64(groupID), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(),
+		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), reject)
+	buffer = varint.AppendBytes(buffer, m.GetContext())
+	for _, entry := range m.GetEntries() {
+		buffer = varint.AppendBytes(varint.Append(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+	}
+	return buffer
+}
+
+// decodeRaftMessage returns a message that does not refer to payload.
+func decodeRaftMessage(payload []byte) (groupID uint32, m *raftpb.Message, err error) {
+	reader := varint.NewReader(payload)
+	groupID = reader.ReadUint32()
+	m = newMessage(messageFields{
+		messageType: raftpb.MessageType(reader.ReadUint32()), to: reader.ReadUint64(), from: reader.ReadUint64(),
+		term: reader.ReadUint64(), logTerm: reader.ReadUint64(), index: reader.ReadUint64(),
+		commit: reader.ReadUint64(), hint: reader.ReadUint64(), reject: reader.ReadUint64() != 0,
+	})
+	m.Context = bytes.Clone(reader.ReadBytes())
+	if reader.Len() > 0 {
+		reader = varint.NewReader(bytes.Clone(reader.ReadFixed(uint64(reader.Len()))))
+	}
+	for index := m.GetIndex() + 1; reader.Len() > 0; index++ {
+		m.Entries = append(m.Entries, logstore.NewEntry(reader.ReadUint64(), index, raftpb.EntryType(reader.ReadUint32()), reader.ReadBytes()))
+	}
+	return groupID, m, reader.Err()
+}
+
+// heartbeat is one group's part of a heartbeat message, or of its acknowledgment.
+type heartbeat struct {
+	groupID              uint32
+	leaderID, followerID uint64
+	term                 uint64
+	// round is the leader's latest ReadIndex round.
+	round uint64
+	// committed is a committed position, or zero.
+	committed Position
+}
+
+func (b heartbeat) appendTo(buffer []byte) []byte {
+	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index)
+}
+
+func readHeartbeat(reader *varint.Reader) heartbeat {
+	return heartbeat{
+		groupID: reader.ReadUint32(), leaderID: reader.ReadUint64(), followerID: reader.ReadUint64(), term: reader.ReadUint64(),
+		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()},
+	}
+}
