@@ -7,9 +7,19 @@ import (
 	"github.com/spf13/pflag"
 
 	"ordex/internal/gateway"
+	"ordex/internal/meta"
 	"ordex/internal/node"
 	"ordex/internal/transport"
 )
+
+func newMetaCommand() *cobra.Command {
+	var config meta.Config
+	return newServerCommand("meta", "Run a meta member: the commit order, the catalog and placement",
+		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+			config.Ready = markReady
+			return meta.Run(ctx, config)
+		})
+}
 
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config

@@ -266,7 +266,9 @@ type Store struct {
 	Live       bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	Membership Membership `protobuf:"varint,5,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
 	// disk_id is the random identity of the data directory.
-	DiskId        uint64 `protobuf:"fixed64,6,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId uint64 `protobuf:"fixed64,6,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// replaced is true if a store with another disk has registered at the address since.
+	Replaced      bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Store) GetDiskId() uint64 {
 		return x.DiskId
 	}
 	return 0
+}
+
+func (x *Store) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
 }
 
 // Index names one index of a table, the primary index included.
@@ -940,7 +949,7 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"\bPosition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xaa\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc6\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -949,7 +958,8 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\x0e2\x16.ordex.meta.MembershipR\n" +
 	"membership\x12\x17\n" +
-	"\adisk_id\x18\x06 \x01(\x06R\x06diskId\"+\n" +
+	"\adisk_id\x18\x06 \x01(\x06R\x06diskId\x12\x1a\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xca\x01\n" +

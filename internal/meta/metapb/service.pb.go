@@ -929,6 +929,451 @@ func (x *TopologyReply) GetStores() []*Store {
 	return nil
 }
 
+// LeaderReply is sent as soon as the member leads, or after a timeout.
+type LeaderReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// term is 0 unless the member leads.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// leader_address is the member's belief, or empty.
+	LeaderAddress string `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderReply) Reset() {
+	*x = LeaderReply{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderReply) ProtoMessage() {}
+
+func (x *LeaderReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderReply.ProtoReflect.Descriptor instead.
+func (*LeaderReply) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LeaderReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderReply) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
+// MovesReply lists the unfinished moves.
+type MovesReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MoveIds       []uint64               `protobuf:"varint,1,rep,packed,name=move_ids,json=moveIds,proto3" json:"move_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovesReply) Reset() {
+	*x = MovesReply{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovesReply) ProtoMessage() {}
+
+func (x *MovesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovesReply.ProtoReflect.Descriptor instead.
+func (*MovesReply) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MovesReply) GetMoveIds() []uint64 {
+	if x != nil {
+		return x.MoveIds
+	}
+	return nil
+}
+
+// ClusterStatus is the leader's report for operators.
+type ClusterStatus struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId              uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LeaderAddress          string                 `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	Timestamp              uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GcWatermark            uint64                 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	TransactionRecordCount uint64                 `protobuf:"varint,5,opt,name=transaction_record_count,json=transactionRecordCount,proto3" json:"transaction_record_count,omitempty"`
+	ActiveMoveCount        uint64                 `protobuf:"varint,6,opt,name=active_move_count,json=activeMoveCount,proto3" json:"active_move_count,omitempty"`
+	CompletedMoveCount     uint64                 `protobuf:"varint,7,opt,name=completed_move_count,json=completedMoveCount,proto3" json:"completed_move_count,omitempty"`
+	DroppedIndexCount      uint64                 `protobuf:"varint,8,opt,name=dropped_index_count,json=droppedIndexCount,proto3" json:"dropped_index_count,omitempty"`
+	GatewayCount           uint64                 `protobuf:"varint,9,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	Stores                 []*StoreStatus         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
+	Groups                 []*GroupStatus         `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
+	Tables                 []*TableStatus         `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ClusterStatus) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGcWatermark() uint64 {
+	if x != nil {
+		return x.GcWatermark
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetTransactionRecordCount() uint64 {
+	if x != nil {
+		return x.TransactionRecordCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetActiveMoveCount() uint64 {
+	if x != nil {
+		return x.ActiveMoveCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetCompletedMoveCount() uint64 {
+	if x != nil {
+		return x.CompletedMoveCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDroppedIndexCount() uint64 {
+	if x != nil {
+		return x.DroppedIndexCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGatewayCount() uint64 {
+	if x != nil {
+		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetStores() []*StoreStatus {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetGroups() []*GroupStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetTables() []*TableStatus {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type StoreStatus struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Store              *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	DiskCapacityBytes  uint64                 `protobuf:"varint,2,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	DiskAvailableBytes uint64                 `protobuf:"varint,3,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoreStatus) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetDiskCapacityBytes() uint64 {
+	if x != nil {
+		return x.DiskCapacityBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetDiskAvailableBytes() uint64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+type GroupStatus struct {
+	state           protoimpl.MessageState     `protogen:"open.v1"`
+	Record          *replicationpb.GroupRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	LeaderStoreId   uint32                     `protobuf:"varint,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	UnderReplicated bool                       `protobuf:"varint,3,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
+	Problem         string                     `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	SizeBytes       uint64                     `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	RangeCount      uint64                     `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupStatus) Reset() {
+	*x = GroupStatus{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStatus) ProtoMessage() {}
+
+func (x *GroupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
+func (*GroupStatus) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GroupStatus) GetRecord() *replicationpb.GroupRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetLeaderStoreId() uint32 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetUnderReplicated() bool {
+	if x != nil {
+		return x.UnderReplicated
+	}
+	return false
+}
+
+func (x *GroupStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+type TableStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IndexCount    uint64                 `protobuf:"varint,2,opt,name=index_count,json=indexCount,proto3" json:"index_count,omitempty"`
+	RangeCount    uint64                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	GroupCount    uint64                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableStatus) Reset() {
+	*x = TableStatus{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableStatus) ProtoMessage() {}
+
+func (x *TableStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
+func (*TableStatus) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TableStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableStatus) GetIndexCount() uint64 {
+	if x != nil {
+		return x.IndexCount
+	}
+	return 0
+}
+
+func (x *TableStatus) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *TableStatus) GetGroupCount() uint64 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
 var File_internal_meta_metapb_service_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metapb_service_proto_rawDesc = "" +
@@ -995,7 +1440,49 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\rTopologyReply\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x120\n" +
 	"\brequired\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\brequired\x12)\n" +
-	"\x06stores\x18\x03 \x03(\v2\x11.ordex.meta.StoreR\x06storesB\x1cZ\x1aordex/internal/meta/metapbb\x06proto3"
+	"\x06stores\x18\x03 \x03(\v2\x11.ordex.meta.StoreR\x06stores\"H\n" +
+	"\vLeaderReply\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"'\n" +
+	"\n" +
+	"MovesReply\x12\x19\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\x96\x04\n" +
+	"\rClusterStatus\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12!\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\x128\n" +
+	"\x18transaction_record_count\x18\x05 \x01(\x04R\x16transactionRecordCount\x12*\n" +
+	"\x11active_move_count\x18\x06 \x01(\x04R\x0factiveMoveCount\x120\n" +
+	"\x14completed_move_count\x18\a \x01(\x04R\x12completedMoveCount\x12.\n" +
+	"\x13dropped_index_count\x18\b \x01(\x04R\x11droppedIndexCount\x12#\n" +
+	"\rgateway_count\x18\t \x01(\x04R\fgatewayCount\x12/\n" +
+	"\x06stores\x18\n" +
+	" \x03(\v2\x17.ordex.meta.StoreStatusR\x06stores\x12/\n" +
+	"\x06groups\x18\v \x03(\v2\x17.ordex.meta.GroupStatusR\x06groups\x12/\n" +
+	"\x06tables\x18\f \x03(\v2\x17.ordex.meta.TableStatusR\x06tables\"\x98\x01\n" +
+	"\vStoreStatus\x12'\n" +
+	"\x05store\x18\x01 \x01(\v2\x11.ordex.meta.StoreR\x05store\x12.\n" +
+	"\x13disk_capacity_bytes\x18\x02 \x01(\x04R\x11diskCapacityBytes\x120\n" +
+	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\"\xf2\x01\n" +
+	"\vGroupStatus\x126\n" +
+	"\x06record\x18\x01 \x01(\v2\x1e.ordex.replication.GroupRecordR\x06record\x12&\n" +
+	"\x0fleader_store_id\x18\x02 \x01(\rR\rleaderStoreId\x12)\n" +
+	"\x10under_replicated\x18\x03 \x01(\bR\x0funderReplicated\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1f\n" +
+	"\vrange_count\x18\x06 \x01(\x04R\n" +
+	"rangeCount\"\x84\x01\n" +
+	"\vTableStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vindex_count\x18\x02 \x01(\x04R\n" +
+	"indexCount\x12\x1f\n" +
+	"\vrange_count\x18\x03 \x01(\x04R\n" +
+	"rangeCount\x12\x1f\n" +
+	"\vgroup_count\x18\x04 \x01(\x04R\n" +
+	"groupCountB\x1cZ\x1aordex/internal/meta/metapbb\x06proto3"
 
 var (
 	file_internal_meta_metapb_service_proto_rawDescOnce sync.Once
@@ -1009,7 +1496,7 @@ func file_internal_meta_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metapb_service_proto_rawDescData
 }
 
-var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1027,38 +1514,49 @@ var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*HeartbeatReply)(nil),                  // 13: ordex.meta.HeartbeatReply
 	(*TopologyRequest)(nil),                 // 14: ordex.meta.TopologyRequest
 	(*TopologyReply)(nil),                   // 15: ordex.meta.TopologyReply
-	(*Commit)(nil),                          // 16: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 17: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 18: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 19: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 20: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 21: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 22: ordex.replication.StoreReport
-	(Membership)(0),                         // 23: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 24: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 25: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 26: ordex.meta.Store
+	(*LeaderReply)(nil),                     // 16: ordex.meta.LeaderReply
+	(*MovesReply)(nil),                      // 17: ordex.meta.MovesReply
+	(*ClusterStatus)(nil),                   // 18: ordex.meta.ClusterStatus
+	(*StoreStatus)(nil),                     // 19: ordex.meta.StoreStatus
+	(*GroupStatus)(nil),                     // 20: ordex.meta.GroupStatus
+	(*TableStatus)(nil),                     // 21: ordex.meta.TableStatus
+	(*Commit)(nil),                          // 22: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 23: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 24: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 25: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 26: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 27: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 28: ordex.replication.StoreReport
+	(Membership)(0),                         // 29: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 30: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 31: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 32: ordex.meta.Store
 }
 var file_internal_meta_metapb_service_proto_depIdxs = []int32{
-	16, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	17, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	18, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	18, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	19, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	20, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	22, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	23, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	24, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	24, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	25, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	26, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	21, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	22, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	23, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	24, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	25, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	20, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	26, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	27, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	28, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	29, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	30, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	31, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	26, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	32, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	19, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	20, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	21, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	32, // 17: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	31, // 18: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_service_proto_init() }
@@ -1073,7 +1571,7 @@ func file_internal_meta_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_service_proto_rawDesc), len(file_internal_meta_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,61 @@
+package meta
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"ordex/internal/transport"
+)
+
+// Config holds the settings of a meta member. Zero values select the defaults.
+type Config struct {
+	transport.Config
+	DataDirectory string
+	// InitialStoreCount is the number of registered stores at which the first groups are created.
+	InitialStoreCount int
+	// GCDelay is how far the GC watermark stays behind the present, even if nothing is pinned.
+	GCDelay time.Duration
+	// MaxSnapshotAge is the age at which a pin no longer holds the GC watermark back.
+	MaxSnapshotAge time.Duration
+	// Ready, unless nil, is called once the member knows the cluster and its leader.
+	Ready func()
+}
+
+// RegisterFlags registers the settings as flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	c.setDefaults()
+	c.Config.RegisterFlags(flags)
+	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the log and the checkpoint")
+	flags.IntVar(&c.InitialStoreCount, "initial-stores", c.InitialStoreCount, "create the first groups once this many stores have registered")
+	flags.DurationVar(&c.GCDelay, "gc-delay", c.GCDelay, "keep overwritten versions and dropped indexes for at least this long")
+	flags.DurationVar(&c.MaxSnapshotAge, "max-snapshot-age", c.MaxSnapshotAge, "queries and transactions older than this fail with SQLSTATE 72000")
+}
+
+func (c *Config) setDefaults() {
+	c.InitialStoreCount = cmp.Or(c.InitialStoreCount, 3)
+	c.GCDelay = cmp.Or(c.GCDelay, 10*time.Second)
+	c.MaxSnapshotAge = cmp.Or(c.MaxSnapshotAge, 4*time.Hour)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.ListenAddress == "":
+		return errors.New("--listen is required")
+	case len(c.MetaAddresses) == 0:
+		return errors.New("--meta is required: the addresses of all meta members, in the same order on each")
+	case len(slices.Compact(slices.Sorted(slices.Values(c.MetaAddresses)))) < len(c.MetaAddresses):
+		return fmt.Errorf("--meta lists an address twice: %v", c.MetaAddresses)
+	case c.InitialStoreCount < 0:
+		return fmt.Errorf("--initial-stores is %d, expected at least 1", c.InitialStoreCount)
+	case c.GCDelay < 0 || c.MaxSnapshotAge < c.GCDelay:
+		return fmt.Errorf("--gc-delay is %s, expected a positive duration up to --max-snapshot-age (%s)", c.GCDelay, c.MaxSnapshotAge)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package meta
+
+import (
+	"context"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication"
+	"ordex/internal/replication/placement"
+	"ordex/internal/replication/replicationpb"
+)
+
+// directory implements placement.Directory over the state machine.
+type directory struct{ server *server }
+
+func (d directory) ListStores() []placement.Store {
+	var stores []placement.Store
+	for _, store := range d.server.machine.GetView().Topology.ListStores() {
+		if store.Membership != metapb.Membership_MEMBERSHIP_REMOVED {
+			stores = append(stores, placement.Store{
+				ID: store.Id, Address: store.Address, Zone: store.Zone,
+				Decommissioning: store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING,
+			})
+		}
+	}
+	return stores
+}
+
+func (d directory) ListGroups() []*replicationpb.GroupRecord {
+	var records []*replicationpb.GroupRecord
+	for _, group := range d.server.machine.GetView().Topology.ListGroups() {
+		records = append(records, group.GroupRecord)
+	}
+	return records
+}
+
+func (d directory) GetRequiredPosition(groupID uint32) (position replication.Position) {
+	if group := d.server.machine.GetView().Topology.GetGroup(groupID); group != nil {
+		position.Term, position.Index = group.GetRequired()
+	}
+	return position
+}
+
+func (d directory) PutGroups(ctx context.Context, records []*replicationpb.GroupRecord) error {
+	return d.server.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: records}, nil)
+}

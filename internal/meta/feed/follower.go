@@ -1,0 +1,154 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/metapb"
+)
+
+// RequestLength is the size of a snapshot request.
+const RequestLength = 8
+
+var errMalformed = errors.New("malformed snapshot message")
+
+// AppendRequest appends the request of a gateway whose view is at since.
+func AppendRequest(buffer []byte, since uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, since)
+}
+
+// DecodeRequest returns the timestamp of the requester's view.
+func DecodeRequest(request []byte) (since uint64, err error) {
+	if len(request) != RequestLength {
+		return 0, errMalformed
+	}
+	return binary.LittleEndian.Uint64(request), nil
+}
+
+// Observer follows the commit order. Its methods run one at a time, on a connection's reader
+// goroutine, before any view that includes the event is published. They must not block.
+type Observer interface {
+	// ObserveCommit receives every commit once, in order. The slices are valid until it returns.
+	ObserveCommit(timestamp uint64, writtenIndexIDs []uint32, writtenPrefixHashes []uint64)
+	// ObserveGap reports that commits up to timestamp were skipped. It is also the first call.
+	ObserveGap(timestamp uint64)
+}
+
+// Follower maintains a view from snapshot replies. It is not safe for concurrent use.
+type Follower struct {
+	view      *View
+	clusterID uint64
+	observer  Observer
+	indexIDs  []uint32
+	hashes    []uint64
+}
+
+// NewFollower returns a follower at timestamp 0. observer may be nil.
+func NewFollower(observer Observer) *Follower {
+	view := NewView()
+	return &Follower{view: &view, observer: observer}
+}
+
+// GetView returns the current view, which is never modified.
+func (f *Follower) GetView() *View { return f.view }
+
+// GetClusterID returns the cluster ID in the last reply.
+func (f *Follower) GetClusterID() uint64 { return f.clusterID }
+
+// ApplyReply applies the reply to a request that named the current view or an earlier one.
+func (f *Follower) ApplyReply(reply []byte) error {
+	input := decoder{data: reply}
+	timestamp, watermark, clusterID := input.readFixed(), input.readFixed(), input.readFixed()
+	if input.failed {
+		return errMalformed
+	}
+	if timestamp < f.view.Timestamp || timestamp == f.view.Timestamp && watermark <= f.view.GCWatermark {
+		return nil
+	}
+	next := *f.view
+	next.Timestamp, next.GCWatermark = timestamp, max(watermark, next.GCWatermark)
+	for len(input.data) > 0 && !input.failed {
+		switch eventType, eventTimestamp := input.readVarint(), input.readVarint(); eventType {
+		case uint64(eventCommit):
+			f.applyCommit(&next, eventTimestamp, &input)
+		case uint64(eventUpdate):
+			if err := f.applyUpdate(&next, eventTimestamp, input.readBytes(input.readVarint())); err != nil {
+				return fmt.Errorf("update at timestamp %d: %w", eventTimestamp, err)
+			}
+		default:
+			return errMalformed
+		}
+	}
+	if input.failed {
+		return errMalformed
+	}
+	f.view, f.clusterID = &next, clusterID
+	return nil
+}
+
+func (f *Follower) applyCommit(next *View, timestamp uint64, input *decoder) {
+	for count := input.readVarint(); count > 0 && !input.failed; count-- {
+		groupID, term, index := input.readVarint(), input.readVarint(), input.readVarint()
+		next.Topology.RaiseRequired(uint32(groupID), term, index)
+	}
+	f.indexIDs, f.hashes = f.indexIDs[:0], f.hashes[:0]
+	for count := input.readVarint(); count > 0 && !input.failed; count-- {
+		f.indexIDs = append(f.indexIDs, uint32(input.readVarint()))
+	}
+	for count := input.readVarint(); count > 0 && !input.failed; count-- {
+		f.hashes = append(f.hashes, input.readFixed())
+	}
+	if f.observer != nil && timestamp > f.view.Timestamp && !input.failed {
+		f.observer.ObserveCommit(timestamp, f.indexIDs, f.hashes)
+	}
+}
+
+func (f *Follower) applyUpdate(next *View, timestamp uint64, encoded []byte) error {
+	if timestamp <= f.view.Timestamp {
+		return nil
+	}
+	update := &metapb.Update{}
+	if err := proto.Unmarshal(encoded, update); err != nil {
+		return err
+	}
+	if update.Complete && f.observer != nil {
+		f.observer.ObserveGap(timestamp)
+	}
+	return next.Apply(update)
+}
+
+// decoder reads a byte slice. After a failure it returns zero values.
+type decoder struct {
+	data   []byte
+	failed bool
+}
+
+func (d *decoder) readVarint() uint64 {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 {
+		d.data, d.failed = nil, true
+		return 0
+	}
+	d.data = d.data[length:]
+	return value
+}
+
+func (d *decoder) readBytes(length uint64) []byte {
+	if length > uint64(len(d.data)) {
+		d.data, d.failed = nil, true
+		return nil
+	}
+	result := d.data[:length]
+	d.data = d.data[length:]
+	return result
+}
+
+func (d *decoder) readFixed() uint64 {
+	if data := d.readBytes(8); data != nil {
+		return binary.LittleEndian.Uint64(data)
+	}
+	return 0
+}

@@ -1,0 +1,91 @@
+package meta
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"ordex/internal/meta/metapb"
+)
+
+const (
+	// abandonTimeout is the silence after which a gateway's transactions may be aborted by others.
+	abandonTimeout = 5 * time.Second
+	// pinTimeout is the silence after which a gateway's pin expires.
+	pinTimeout = 15 * time.Second
+)
+
+// gatewayTracker holds the gateways' heartbeats. A gateway that has sent none to this leader counts as
+// heard from when the leadership began, with an unknown pin.
+type gatewayTracker struct {
+	startedAt time.Time
+	mutex     sync.Mutex
+	pins      map[uint64]pin
+}
+
+type pin struct {
+	oldestSnapshot uint64
+	receivedAt     time.Time
+}
+
+func newGatewayTracker(now time.Time) *gatewayTracker {
+	return &gatewayTracker{startedAt: now, pins: map[uint64]pin{}}
+}
+
+func (t *gatewayTracker) record(request *metapb.PinRequest, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now}
+}
+
+func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	last, found := t.pins[transaction.GatewayId]
+	if !found {
+		last.receivedAt = t.startedAt
+	}
+	return now.Sub(last.receivedAt) > abandonTimeout || transaction.Snapshot < last.oldestSnapshot
+}
+
+// getOldestPin returns the oldest pinned snapshot, 0 if it is not yet known, and the number of gateways.
+func (t *gatewayTracker) getOldestPin(now time.Time) (oldest uint64, gatewayCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.startedAt) > abandonTimeout {
+		oldest = math.MaxUint64
+	}
+	for gatewayID, last := range t.pins {
+		if now.Sub(last.receivedAt) > pinTimeout {
+			delete(t.pins, gatewayID)
+		} else if last.oldestSnapshot != math.MaxUint64 {
+			oldest = min(oldest, last.oldestSnapshot)
+			gatewayCount++
+		}
+	}
+	return oldest, gatewayCount
+}
+
+func (l *leader) recordPin(_ context.Context, request *metapb.PinRequest) (*metapb.Empty, error) {
+	l.gateways.record(request, time.Now())
+	return &metapb.Empty{}, nil
+}
+
+// abort logs only the transactions that are undecided and may be aborted.
+func (l *leader) abort(ctx context.Context, request *metapb.AbortRequest) (*metapb.StatusReply, error) {
+	reply, now := l.machine.GetStatuses(request.Transactions), time.Now()
+	command := &metapb.AbortRequest{}
+	for i, transaction := range request.Transactions {
+		if reply.Statuses[i].Decision == metapb.Decision_DECISION_PENDING && (!request.OnlyAbandoned || l.gateways.isAbandoned(transaction, now)) {
+			command.Transactions = append(command.Transactions, transaction)
+		}
+	}
+	if len(command.Transactions) == 0 {
+		return reply, nil
+	}
+	if err := l.propose(ctx, metapb.MethodAbort, command, nil); err != nil {
+		return nil, err
+	}
+	return l.machine.GetStatuses(request.Transactions), nil
+}

@@ -1,0 +1,141 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/state"
+	"ordex/internal/replication"
+	"ordex/internal/transport"
+)
+
+// leadershipPollTimeout ends a long poll at a member that has not become the leader.
+const leadershipPollTimeout = time.Second
+
+func (s *server) registerHandlers() {
+	for _, method := range []transport.Method{
+		metapb.MethodCommit, metapb.MethodReserveCounter, metapb.MethodRegisterStore,
+		metapb.MethodSetMembership, metapb.MethodEditRanges, metapb.MethodBeginMoves,
+	} {
+		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
+	}
+	s.node.HandleAsyncCall(metapb.MethodSnapshot, s.handleSnapshot)
+	handle(s, metapb.MethodAwaitLeadership, s.awaitLeadership)
+	handle(s, metapb.MethodGetStatuses, s.getStatuses)
+	handleAtLeader(s, metapb.MethodAbort, (*leader).abort)
+	handleAtLeader(s, metapb.MethodPin, (*leader).recordPin)
+	handleAtLeader(s, metapb.MethodHeartbeat, (*leader).recordHeartbeat)
+	handleAtLeader(s, metapb.MethodGetTopology, (*leader).getTopology)
+	handleAtLeader(s, metapb.MethodListMoves, (*leader).listMoves)
+	handleAtLeader(s, metapb.MethodGetClusterStatus, (*leader).getClusterStatus)
+}
+
+// message is a pointer to the Protocol Buffers message T.
+type message[T interface{}] interface {
+	*T
+	proto.Message
+}
+
+// handle registers handler with the reply format of metapb.EncodeReply.
+func handle[Request interface{}, Pointer message[Request], Reply proto.Message](
+	s *server, method transport.Method, handler func(context.Context, Pointer) (Reply, error),
+) {
+	s.node.HandleCall(method, func(ctx context.Context, encoded []byte) ([]byte, error) {
+		request := Pointer(new(Request))
+		if err := proto.Unmarshal(encoded, request); err != nil {
+			return metapb.EncodeReply(nil, err), nil
+		}
+		return metapb.EncodeReply(handler(ctx, request)), nil
+	})
+}
+
+func handleAtLeader[Request interface{}, Pointer message[Request], Reply proto.Message](
+	s *server, method transport.Method, handler func(*leader, context.Context, Pointer) (Reply, error),
+) {
+	handle(s, method, func(ctx context.Context, request Pointer) (reply Reply, err error) {
+		leader := s.leader.Load()
+		if leader == nil {
+			return reply, metapb.ErrRetry
+		}
+		return handler(leader, ctx, request)
+	})
+}
+
+// logRequest makes a request a log entry as it is, and answers with the entry's result.
+func (s *server) logRequest(method transport.Method, request []byte, responder transport.Responder) {
+	if s.leader.Load() == nil {
+		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
+		return
+	}
+	s.replica.ProposeAsync(state.WrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
+		if err != nil {
+			result = metapb.EncodeReply(nil, convertProposalError(err))
+		}
+		responder.Reply(result)
+	})
+}
+
+func (s *server) awaitLeadership(ctx context.Context, _ *metapb.Empty) (*metapb.LeaderReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, leadershipPollTimeout)
+	defer cancel()
+	reply := &metapb.LeaderReply{}
+	if _, err := s.replica.WaitForLeadership(ctx); err == nil {
+		reply.Term = s.replica.GetAppliedPosition().Term
+	}
+	reply.LeaderAddress = s.replica.GetLeader().Address
+	return reply, nil
+}
+
+// getStatuses answers on any member that has applied the reader's timestamp (I4).
+func (s *server) getStatuses(_ context.Context, request *metapb.StatusRequest) (*metapb.StatusReply, error) {
+	reply := s.machine.GetStatuses(request.Transactions)
+	if reply.Timestamp < request.Timestamp {
+		return nil, metapb.ErrRetry
+	}
+	return reply, nil
+}
+
+// confirmLeadership makes the applied state cover everything acknowledged before the call.
+func (l *leader) confirmLeadership(ctx context.Context) error {
+	if _, err := l.replica.ReadIndex(ctx); err != nil {
+		return metapb.ErrRetry
+	}
+	return nil
+}
+
+func (l *leader) getTopology(ctx context.Context, request *metapb.TopologyRequest) (*metapb.TopologyReply, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	topology := l.machine.GetView().Topology
+	reply := &metapb.TopologyReply{}
+	if len(request.GroupIds) == 0 {
+		reply.Stores = topology.ListStores()
+		for _, group := range topology.ListGroups() {
+			reply.Groups, reply.Required = append(reply.Groups, group.GroupRecord), append(reply.Required, group.GetRequiredPosition())
+		}
+	}
+	for _, groupID := range request.GroupIds {
+		if group := topology.GetGroup(groupID); group != nil {
+			reply.Groups, reply.Required = append(reply.Groups, group.GroupRecord), append(reply.Required, group.GetRequiredPosition())
+			for _, storeID := range group.StoreIds {
+				reply.Stores = append(reply.Stores, topology.GetStore(storeID))
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (l *leader) listMoves(ctx context.Context, _ *metapb.Empty) (*metapb.MovesReply, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	reply := &metapb.MovesReply{}
+	for _, record := range l.machine.ListMoves() {
+		reply.MoveIds = append(reply.MoveIds, record.Move.Id)
+	}
+	return reply, nil
+}

@@ -1,0 +1,251 @@
+package metaclient
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/sqlerror"
+	"ordex/internal/transport"
+)
+
+const (
+	// watchInterval is how often an overdue snapshot call is looked for, while calls are being made.
+	watchInterval = 25 * time.Millisecond
+	// snapshotTimeout is how long meta may be unreachable before waiting queries fail.
+	snapshotTimeout = 15 * time.Second
+)
+
+// Snapshot is a pinned timestamp, shared by the callers of one batch. A transaction holds it until
+// its commit or abort has returned.
+type Snapshot struct {
+	done     chan struct{}
+	view     *View
+	err      error
+	pinCount atomic.Int32
+}
+
+// Done is closed when Wait would not block.
+func (s *Snapshot) Done() <-chan struct{} { return s.done }
+
+// Wait returns the view as of the snapshot. It fails with context.Cause(ctx), or with SQLSTATE 58000
+// if meta stays unreachable.
+func (s *Snapshot) Wait(ctx context.Context) (*View, error) {
+	select {
+	case <-s.done:
+		return s.view, s.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// Release drops one caller's pin.
+func (s *Snapshot) Release() { s.pinCount.Add(-1) }
+
+// snapshotBatcher keeps one snapshot call in flight; callers that arrive meanwhile share the next.
+// In the steady state it has no goroutine on the path: a caller or the previous reply sends the call,
+// and the connection's reader applies the reply and wakes the callers. Only failures reach supervise.
+type snapshotBatcher struct {
+	client *Client
+	latest atomic.Pointer[View]
+	// follower belongs to the goroutine that has claimed the reply of the current attempt.
+	follower *feed.Follower
+	wake     chan struct{}
+
+	mutex sync.Mutex
+	// sent is the batch in flight and next the one that collects callers. Either may be nil.
+	sent, next *Snapshot
+	// callCount counts batches sent, so that supervise sees progress without a clock on the hot path.
+	callCount uint64
+	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
+	attempt    uint64
+	target     *leader
+	hasFailed  bool
+	isApplying bool
+	isWatched  bool
+	isClosed   bool
+	// pinned has the completed snapshots that may have holders, oldest first.
+	pinned      []*Snapshot
+	pruneLength int
+}
+
+func newSnapshotBatcher(client *Client, follower *feed.Follower) *snapshotBatcher {
+	b := &snapshotBatcher{client: client, follower: follower, wake: make(chan struct{}, 1)}
+	b.latest.Store(follower.GetView())
+	return b
+}
+
+func (b *snapshotBatcher) request() *Snapshot {
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = &Snapshot{done: make(chan struct{})}
+	}
+	snapshot := b.next
+	snapshot.pinCount.Add(1)
+	if b.isClosed {
+		b.failAll(ErrClosed)
+	}
+	b.sendNextAndUnlock()
+	return snapshot
+}
+
+// sendNextAndUnlock sends the next batch, if there is one and none is in flight.
+func (b *snapshotBatcher) sendNextAndUnlock() {
+	if b.sent != nil || b.next == nil {
+		b.mutex.Unlock()
+		return
+	}
+	b.sent, b.next = b.next, nil
+	b.callCount++
+	if !b.isWatched {
+		b.isWatched = true
+		b.wakeSupervisor()
+	}
+	b.sendAttemptAndUnlock()
+}
+
+func (b *snapshotBatcher) sendAttemptAndUnlock() {
+	b.attempt++
+	attempt, target := b.attempt, b.client.leaders.get()
+	b.target, b.hasFailed = target, false
+	b.mutex.Unlock()
+	if target.address == "" {
+		b.client.leaders.probe()
+		return
+	}
+	callback := func(reply []byte, err error) { b.receive(attempt, reply, err) }
+	request := feed.AppendRequest(make([]byte, 0, feed.RequestLength), b.latest.Load().Timestamp)
+	if err := b.client.node.GetPeer(target.address, transport.ClassRead).StartCall(metapb.MethodSnapshot, request, callback); err != nil {
+		callback(nil, err)
+	}
+}
+
+func (b *snapshotBatcher) receive(attempt uint64, reply []byte, err error) {
+	if err == nil {
+		reply, err = metapb.OpenReply(reply)
+	}
+	b.mutex.Lock()
+	if attempt != b.attempt {
+		b.mutex.Unlock()
+		return
+	}
+	if err == nil {
+		// A complete view takes milliseconds to decode, and request must not block.
+		b.isApplying = true
+		b.mutex.Unlock()
+		if err = b.follower.ApplyReply(reply); err != nil {
+			slog.Error("cannot apply a snapshot reply", "error", err)
+		}
+		b.mutex.Lock()
+		b.isApplying = false
+	}
+	if err != nil {
+		b.hasFailed = true
+		b.client.leaders.suspect(b.target)
+		b.mutex.Unlock()
+		return
+	}
+	snapshot := b.sent
+	b.sent, snapshot.view = nil, b.follower.GetView()
+	b.latest.Store(snapshot.view)
+	if b.pinned = append(b.pinned, snapshot); len(b.pinned) > b.pruneLength {
+		b.prunePins()
+	}
+	b.sendNextAndUnlock()
+	close(snapshot.done)
+}
+
+func (b *snapshotBatcher) prunePins() {
+	const minPruneLength = 64
+	b.pinned = slices.DeleteFunc(b.pinned, func(snapshot *Snapshot) bool { return snapshot.pinCount.Load() == 0 })
+	b.pruneLength = 2*len(b.pinned) + minPruneLength
+}
+
+// getOldestPin returns a lower bound of every snapshot that is in use or will be.
+func (b *snapshotBatcher) getOldestPin() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.prunePins(); len(b.pinned) > 0 {
+		return b.pinned[0].view.Timestamp
+	}
+	return b.latest.Load().Timestamp
+}
+
+// failAll fails the waiting batches, except one whose reply is being applied.
+func (b *snapshotBatcher) failAll(err error) {
+	failed := []*Snapshot{b.next}
+	if b.next = nil; !b.isApplying {
+		failed, b.sent = append(failed, b.sent), nil
+		b.attempt++
+	}
+	for _, snapshot := range failed {
+		if snapshot != nil {
+			snapshot.err = err
+			close(snapshot.done)
+		}
+	}
+}
+
+func (b *snapshotBatcher) wakeSupervisor() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// supervise repeats a call that failed or whose leader was replaced, and probes while one is overdue.
+// Its ticker stops when no calls are made.
+func (b *snapshotBatcher) supervise(ctx context.Context) {
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	var seenCallCount uint64
+	var seenAt, retriedAt time.Time
+	for known := b.client.leaders.get(); ; {
+		isTick := false
+		select {
+		case <-ctx.Done():
+			b.mutex.Lock()
+			b.isClosed = true
+			b.failAll(ErrClosed)
+			b.mutex.Unlock()
+			return
+		case <-b.wake:
+			ticker.Reset(watchInterval)
+		case <-known.replaced:
+		case <-ticker.C:
+			isTick = true
+		}
+		known = b.client.leaders.get()
+		now := time.Now()
+		b.mutex.Lock()
+		if b.callCount != seenCallCount {
+			seenCallCount, seenAt, retriedAt = b.callCount, now, time.Time{}
+		} else if isTick && b.sent == nil {
+			b.isWatched = false
+			ticker.Stop()
+		}
+		switch {
+		case b.sent == nil || b.isApplying:
+		case now.Sub(seenAt) > snapshotTimeout:
+			b.failAll(sqlerror.Newf(pgerrcode.SystemError, "no meta leader has answered for %s", snapshotTimeout))
+		case known.address == "":
+			if isTick || retriedAt.IsZero() {
+				b.client.leaders.probe()
+			}
+		case (b.hasFailed || b.target != known) && now.Sub(retriedAt) >= retryDelay:
+			retriedAt = now
+			b.sendAttemptAndUnlock()
+			continue
+		case now.Sub(seenAt) >= urgentProbeDelay:
+			b.client.leaders.probe()
+		}
+		b.mutex.Unlock()
+	}
+}

@@ -1,0 +1,94 @@
+// Package ranges places ranges on groups. It runs in the meta leader.
+//
+// The balancer decides what to split, merge and move, and records that in meta's log. The mover
+// runs every recorded move, whoever recorded it. A move is three log entries: begin; decide, which
+// switches the owner or cancels (I8); and end, once both groups have acted on the decision. Each step
+// can be repeated, so a new leader continues where the log says that the old one stopped.
+package ranges
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/state"
+	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
+)
+
+// Cluster is what the mover and the balancer use of the meta leader.
+type Cluster struct {
+	Machine *state.Machine
+	Node    *transport.Node
+	// Propose logs a command and decodes its result into reply, unless that is nil.
+	Propose func(ctx context.Context, method transport.Method, request, reply proto.Message) error
+	// GetLeaderStoreID returns the store that last reported leading the group, or 0.
+	GetLeaderStoreID func(groupID uint32) uint32
+}
+
+// ListAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.
+func ListAddresses(topology *feed.Topology, groupID, firstStoreID uint32) []string {
+	group := topology.GetGroup(groupID)
+	storeIDs := slices.Concat(group.StoreIds, group.TargetStoreIds)
+	getRank := func(storeID uint32) int {
+		if storeID == firstStoreID {
+			return 0
+		} else if topology.GetStore(storeID).Live {
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(storeIDs, func(a, b uint32) int { return getRank(a) - getRank(b) })
+	var addresses []string
+	for _, storeID := range storeIDs {
+		if address := topology.GetStore(storeID).Address; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (c Cluster) listAddresses(groupID uint32) []string {
+	return ListAddresses(c.Machine.GetView().Topology, groupID, c.GetLeaderStoreID(groupID))
+}
+
+// callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
+func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb.Outcome, error)) (*storepb.Outcome, error) {
+	var lastErr error
+	for _, address := range c.listAddresses(groupID) {
+		outcome, err := call(c.Node.GetPeer(address, transport.ClassControl))
+		if err == nil && outcome.GetCode() != storepb.Code_CODE_NOT_LEADER {
+			return outcome, checkOutcome(groupID, outcome)
+		}
+		if err != nil {
+			lastErr = fmt.Errorf("group %d at %s: %w", groupID, address, err)
+		} else if lastErr == nil {
+			lastErr = fmt.Errorf("group %d has no leader", groupID)
+		}
+	}
+	return nil, lastErr
+}
+
+func checkOutcome(groupID uint32, outcome *storepb.Outcome) error {
+	if outcome == nil {
+		return fmt.Errorf("group %d gave no outcome", groupID)
+	}
+	if outcome.Code != storepb.Code_CODE_OK {
+		return fmt.Errorf("group %d answered %s %s", groupID, outcome.Code, outcome.Message)
+	}
+	return nil
+}
+
+// Sleep waits for duration, and returns the error of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

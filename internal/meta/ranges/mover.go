@@ -1,0 +1,192 @@
+package ranges
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/state"
+	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
+)
+
+const (
+	// maxMovesPerGroup bounds the moves that run in one group, so that they leave room for queries.
+	maxMovesPerGroup = 4
+	// maxTransferAttempts is the number of failed transfers after which a move is cancelled. It is low,
+	// since a failed transfer may leave the spans frozen.
+	maxTransferAttempts = 3
+	transferTimeout     = 10 * time.Minute
+	finishTimeout       = 30 * time.Second
+	minRetryDelay       = 100 * time.Millisecond
+	maxRetryDelay       = 2 * time.Second
+	// scheduleDelay lets one pass over the moves serve several completions.
+	scheduleDelay = 2 * time.Millisecond
+)
+
+// RunMover runs the recorded moves until ctx ends.
+func RunMover(ctx context.Context, cluster Cluster) {
+	scheduler := moveScheduler{
+		cluster: cluster, running: map[uint64]bool{}, slotCounts: map[uint32]int{},
+		ended: make(chan struct{}, 1),
+	}
+	defer scheduler.workers.Wait()
+	for Sleep(ctx, scheduleDelay) == nil {
+		scheduler.startMoves(ctx)
+		select {
+		case <-ctx.Done():
+		case <-cluster.Machine.MovesChanged():
+		case <-scheduler.ended:
+		}
+	}
+}
+
+type moveScheduler struct {
+	cluster Cluster
+	workers sync.WaitGroup
+	ended   chan struct{}
+
+	mutex   sync.Mutex
+	running map[uint64]bool
+	// slotCounts has the number of undecided running moves of each group. A decided move holds no
+	// slot, so that an unavailable group cannot block the moves of the others.
+	slotCounts map[uint32]int
+}
+
+func (s *moveScheduler) startMoves(ctx context.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records := s.cluster.Machine.ListMoves()
+	for _, record := range records {
+		move := record.Move
+		if s.running[move.Id] || record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING &&
+			max(s.slotCounts[move.SourceGroupId], s.slotCounts[move.DestinationGroupId]) >= maxMovesPerGroup {
+			continue
+		}
+		s.running[move.Id] = true
+		s.slotCounts[move.SourceGroupId]++
+		s.slotCounts[move.DestinationGroupId]++
+		runner := &moveRunner{cluster: s.cluster, record: record, move: &storepb.Move{
+			Id: move.Id, MinActiveId: records[0].Move.Id, Spans: move.Spans,
+			SourceGroupId: move.SourceGroupId, DestinationGroupId: move.DestinationGroupId,
+		}}
+		s.workers.Go(func() {
+			runner.repeatStep(ctx, runner.decide)
+			s.update(func() { s.slotCounts[move.SourceGroupId]--; s.slotCounts[move.DestinationGroupId]-- })
+			runner.repeatStep(ctx, runner.finish)
+			s.update(func() { delete(s.running, move.Id) })
+		})
+	}
+}
+
+// update runs change under the mutex, and schedules another pass.
+func (s *moveScheduler) update(change func()) {
+	s.mutex.Lock()
+	change()
+	s.mutex.Unlock()
+	select {
+	case s.ended <- struct{}{}:
+	default:
+	}
+}
+
+// moveRunner takes one move through its steps.
+type moveRunner struct {
+	cluster Cluster
+	move    *storepb.Move
+	// record is the move's last known state in meta. It has no move once the move has ended.
+	record       *metapb.MoveRecord
+	attemptCount int
+}
+
+// repeatStep calls step until it succeeds or ctx ends.
+func (r *moveRunner) repeatStep(ctx context.Context, step func(context.Context) error) {
+	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		err := step(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if delay < maxRetryDelay {
+			slog.Info("repeating a step of a move", "move_id", r.move.Id, "phase", r.record.Phase.String(), "error", err)
+		}
+		_ = Sleep(ctx, delay)
+	}
+}
+
+// decide transfers the data and switches the owner, or cancels the move if transfers keep failing.
+func (r *moveRunner) decide(ctx context.Context) error {
+	if r.record.Phase != metapb.MovePhase_MOVE_PHASE_TRANSFERRING {
+		return nil
+	}
+	positions, err := r.transfer(ctx)
+	if err != nil {
+		if r.attemptCount++; r.attemptCount < maxTransferAttempts || ctx.Err() != nil {
+			return err
+		}
+		slog.Warn("cancelling a move", "move_id", r.move.Id, "error", err)
+	}
+	return r.proposeStep(ctx, metapb.MethodDecideMove, positions)
+}
+
+func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	request := &storepb.TransferRequest{Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId)}
+	reply := &storepb.TransferReply{}
+	_, err := r.cluster.callLeader(r.move.SourceGroupId, func(peer *transport.Peer) (*storepb.Outcome, error) {
+		err := peer.CallProto(ctx, storepb.MethodTransfer, request, reply)
+		return reply.Source, err
+	})
+	if err == nil {
+		err = checkOutcome(r.move.DestinationGroupId, reply.Destination)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []*metapb.Position{getPosition(r.move.SourceGroupId, reply.Source), getPosition(r.move.DestinationGroupId, reply.Destination)}, nil
+}
+
+// finish tells both groups the decision, independently, so that a failed destination cannot keep the
+// source frozen. Then it ends the move. If meta keeps the move, the scheduler starts it again.
+func (r *moveRunner) finish(ctx context.Context) error {
+	if r.record.Move == nil || r.record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	groupIDs := state.ListMoveGroups(r.move)
+	positions := make([]*metapb.Position, len(groupIDs))
+	var calls errgroup.Group
+	for i, groupID := range groupIDs {
+		calls.Go(func() error {
+			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp}
+			outcome, err := r.cluster.callLeader(groupID, func(peer *transport.Peer) (*storepb.Outcome, error) {
+				outcome := &storepb.Outcome{}
+				return outcome, peer.CallProto(ctx, storepb.MethodFinishMove, request, outcome)
+			})
+			positions[i] = getPosition(groupID, outcome)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	return r.proposeStep(ctx, metapb.MethodEndMove, positions)
+}
+
+func (r *moveRunner) proposeStep(ctx context.Context, method transport.Method, positions []*metapb.Position) error {
+	record := &metapb.MoveRecord{}
+	err := r.cluster.Propose(ctx, method, &metapb.StepMoveCommand{MoveId: r.move.Id, Positions: positions}, record)
+	if err == nil {
+		r.record = record
+	}
+	return err
+}
+
+func getPosition(groupID uint32, outcome *storepb.Outcome) *metapb.Position {
+	return &metapb.Position{GroupId: groupID, Term: outcome.GetTerm(), Index: outcome.GetIndex()}
+}

@@ -1,0 +1,139 @@
+// Package meta runs a member of the meta group, which orders commits and holds the cluster's metadata.
+//
+// All durable state is in package state, behind one Raft log. This package adds what is not
+// deterministic: the handlers, and the duties of the leader. Those duties work from heartbeats that
+// the leader keeps in memory. A new leader starts without them and waits for fresh ones, and no
+// invariant depends on them: a wrong guess aborts a transaction or expires a snapshot, explicitly.
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/state"
+	"ordex/internal/replication"
+	"ordex/internal/replication/placement"
+	"ordex/internal/transport"
+)
+
+const (
+	drainTimeout      = 2 * time.Second
+	readyPollInterval = 20 * time.Millisecond
+)
+
+type server struct {
+	config     Config
+	node       *transport.Node
+	machine    *state.Machine
+	replica    *replication.Replica
+	supervisor *placement.Supervisor
+	// leader is nil unless this member leads.
+	leader atomic.Pointer[leader]
+}
+
+// Run serves until ctx ends or the disk fails.
+func Run(ctx context.Context, config Config) (err error) {
+	config.setDefaults()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	s := &server{config: config}
+	if s.node, err = transport.NewNode(config.Config); err != nil {
+		return err
+	}
+	defer s.node.Close()
+	if err := s.node.Listen(); err != nil {
+		return err
+	}
+	host, err := s.openReplica()
+	if err != nil {
+		return err
+	}
+	s.supervisor = placement.NewSupervisor(placement.Config{Directory: directory{s}, Transport: s.node, InitialStoreCount: config.InitialStoreCount})
+	s.registerHandlers()
+	s.node.Serve()
+
+	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { s.announceReadiness(background) })
+	workers.Go(func() { s.leadRepeatedly(background) })
+	select {
+	case <-ctx.Done():
+		drain, cancelDrain := context.WithTimeout(background, drainTimeout)
+		host.Drain(drain)
+		cancelDrain()
+	case <-host.Done():
+	}
+	cancel()
+	workers.Wait()
+	return host.Close()
+}
+
+func (s *server) openReplica() (host *replication.Host, err error) {
+	address := s.node.Address()
+	index := slices.Index(s.config.MetaAddresses, address)
+	if index < 0 {
+		return nil, fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
+	}
+	if s.machine, err = state.Open(s.config.DataDirectory); err != nil {
+		return nil, err
+	}
+	s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
+	host, s.replica, err = replication.OpenMetaHost(replication.Config{
+		Directory: filepath.Join(s.config.DataDirectory, "log"),
+		Transport: s.node,
+		Self:      replication.Node{ID: uint32(index + 1), Address: address},
+	}, s.config.MetaAddresses, s.machine)
+	return host, err
+}
+
+// announceReadiness adopts the cluster ID once it is applied, and then reports readiness.
+func (s *server) announceReadiness(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(readyPollInterval) {
+		clusterID := transport.ClusterID(s.machine.GetClusterID())
+		if clusterID != s.node.ClusterID() {
+			s.node.SetClusterID(clusterID)
+		}
+		if clusterID != 0 && s.replica.GetLeader().ID != 0 {
+			slog.Info("meta member is ready", "address", s.node.Address(), "leader", s.replica.GetLeader().Address)
+			if s.config.Ready != nil {
+				s.config.Ready()
+			}
+			return
+		}
+	}
+}
+
+// propose logs a command and decodes its result into reply, unless that is nil.
+func (s *server) propose(ctx context.Context, method transport.Method, request, reply proto.Message) error {
+	command, err := state.EncodeCommand(method, request)
+	if err != nil {
+		return err
+	}
+	_, result, err := s.replica.Propose(ctx, command)
+	if err != nil {
+		return convertProposalError(err)
+	}
+	payload, err := metapb.OpenReply(result)
+	if err != nil || reply == nil {
+		return err
+	}
+	return proto.Unmarshal(payload, reply)
+}
+
+func convertProposalError(err error) error {
+	if _, notLeader := errors.AsType[*replication.NotLeaderError](err); notLeader || errors.Is(err, replication.ErrOverloaded) {
+		return fmt.Errorf("%w: %w", metapb.ErrRetry, err)
+	}
+	return fmt.Errorf("%w: %w", metapb.ErrUnknown, err)
+}

@@ -1,0 +1,138 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/rangemap"
+)
+
+// catalogChange is a metapb.CatalogChange that has passed its checks.
+type catalogChange struct {
+	tables          []*metapb.Table
+	droppedTableIDs []uint32
+	droppedIndexIDs []uint32
+	droppedCounters []string
+	// rangeStarts are the sorted starts of the ranges of new indexes.
+	rangeStarts [][]byte
+}
+
+func (s *state) checkCatalogChange(request *metapb.CatalogChange) (*catalogChange, *refusal) {
+	catalog := s.view.Catalog
+	if request.ExpectedCatalogVersion != 0 && request.ExpectedCatalogVersion != catalog.Version {
+		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
+	}
+	change := &catalogChange{droppedCounters: request.DroppedCounters}
+	for _, table := range request.Tables {
+		switch current := catalog.GetTable(table.TableId); {
+		case current.GetVersion() != table.ExpectedVersion:
+			return nil, &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, current.GetName()}
+		case table.Table == nil:
+			change.droppedTableIDs = append(change.droppedTableIDs, table.TableId)
+		case table.Table.Id != table.TableId || table.Table.Version <= table.ExpectedVersion:
+			return nil, &refusal{metapb.Outcome_OUTCOME_INVALID, fmt.Sprintf("table %d at version %d cannot replace table %d at version %d",
+				table.Table.Id, table.Table.Version, table.TableId, table.ExpectedVersion)}
+		default:
+			change.tables = append(change.tables, table.Table)
+		}
+	}
+	next := catalog.Change(0, change.tables, change.droppedTableIDs)
+	if name := findDuplicateName(next); name != "" {
+		return nil, &refusal{metapb.Outcome_OUTCOME_NAME_TAKEN, name}
+	}
+	if err := s.diffIndexes(change, collectIndexIDs(catalog), collectIndexIDs(next), request.SplitKeys); err != nil {
+		return nil, &refusal{metapb.Outcome_OUTCOME_INVALID, err.Error()}
+	}
+	return change, nil
+}
+
+// diffIndexes sets the dropped indexes and the new ranges of change.
+func (s *state) diffIndexes(change *catalogChange, before, after []uint32, splitKeys [][]byte) error {
+	for _, indexID := range before {
+		if _, found := slices.BinarySearch(after, indexID); !found {
+			change.droppedIndexIDs = append(change.droppedIndexIDs, indexID)
+		}
+	}
+	created := map[uint32]bool{}
+	for _, indexID := range after {
+		if _, found := slices.BinarySearch(before, indexID); found {
+			continue
+		}
+		if indexID == math.MaxUint32 || s.view.Ranges.GetIndex(indexID) != nil {
+			return fmt.Errorf("index ID %d is not available", indexID)
+		}
+		created[indexID] = true
+		change.rangeStarts = append(change.rangeStarts, rangemap.GetIndexStart(indexID))
+	}
+	if len(created) > 0 && len(s.groupProgress) == 0 {
+		return fmt.Errorf("the cluster has no group yet: %d stores have registered", len(s.view.Topology.ListStores()))
+	}
+	for _, key := range splitKeys {
+		if len(key) < rangemap.IndexIDLength || !created[rangemap.GetIndexID(key)] {
+			return fmt.Errorf("split key %x is not in a new index", key)
+		}
+	}
+	change.rangeStarts = sortKeys(append(change.rangeStarts, splitKeys...))
+	return nil
+}
+
+// sortKeys sorts keys and removes duplicates.
+func sortKeys(keys [][]byte) [][]byte {
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+func collectIndexIDs(catalog *feed.Catalog) []uint32 {
+	var indexIDs []uint32
+	for _, table := range catalog.Tables {
+		for _, index := range table.Indexes {
+			indexIDs = append(indexIDs, index.Id)
+		}
+	}
+	slices.Sort(indexIDs)
+	return slices.Compact(indexIDs)
+}
+
+// findDuplicateName returns a name that two tables or indexes have, or "".
+func findDuplicateName(catalog *feed.Catalog) string {
+	var names []string
+	for _, table := range catalog.Tables {
+		names = append(names, table.Name)
+		for _, index := range table.Indexes {
+			names = append(names, index.Name)
+		}
+	}
+	slices.Sort(names)
+	for i := 1; i < len(names); i++ {
+		if names[i] != "" && names[i] == names[i-1] {
+			return names[i]
+		}
+	}
+	return ""
+}
+
+// applyCatalogChange applies change at the current timestamp.
+func (s *state) applyCatalogChange(change *catalogChange) {
+	groups := s.view.Topology.ListGroups()
+	edits := make([]rangemap.Edit, len(change.rangeStarts))
+	for i, start := range change.rangeStarts {
+		edits[i] = rangemap.Edit{Start: start, GroupID: groups[s.placedRangeCount%uint64(len(groups))].Id}
+		s.placedRangeCount++
+	}
+	for _, indexID := range change.droppedIndexIDs {
+		s.droppedIndexes[indexID] = s.view.Timestamp
+	}
+	for _, name := range change.droppedCounters {
+		delete(s.counters, name)
+	}
+	s.applyUpdate(&metapb.Update{
+		CatalogVersion:  s.view.Timestamp,
+		Tables:          change.tables,
+		DroppedTableIds: change.droppedTableIDs,
+		RangeEdits:      rangemap.AppendEdits(nil, edits),
+	})
+}

@@ -1,0 +1,220 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication"
+)
+
+// A checkpoint, as a file or a Raft snapshot, is checkpointMagic, a version byte, a
+// metapb.Checkpoint, and the CRC-32 of all that.
+const (
+	checkpointMagic         = "ordex-meta"
+	checkpointFormatVersion = 1
+	checkpointFileName      = "checkpoint"
+)
+
+// Open returns the machine whose checkpoint is in directory, or an empty one if there is none.
+func Open(directory string) (*Machine, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	m := &Machine{
+		checkpointPath: filepath.Join(directory, checkpointFileName),
+		state:          newState(),
+		movesChanged:   make(chan struct{}, 1),
+	}
+	data, err := os.ReadFile(m.checkpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	if err == nil {
+		m.state, err = decodeCheckpoint(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot load %s: %w", m.checkpointPath, err)
+	}
+	return m, nil
+}
+
+// snapshot is an immutable capture of the state. The large parts are shared, and encoded later.
+type snapshot struct {
+	checkpoint   *metapb.Checkpoint
+	view         feed.View
+	required     []*metapb.Position
+	transactions []transactionRecord
+}
+
+func (m *Machine) capture() *snapshot {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	s := m.state
+	result := &snapshot{view: s.view, transactions: s.transactions.records, checkpoint: &metapb.Checkpoint{
+		Applied:            &metapb.Position{Term: s.applied.Term, Index: s.applied.Index},
+		ClusterId:          s.clusterID,
+		Timestamp:          s.view.Timestamp,
+		GcWatermark:        s.view.GCWatermark,
+		Counters:           maps.Clone(s.counters),
+		DroppedIndexes:     maps.Clone(s.droppedIndexes),
+		Moves:              s.moves.list(),
+		LastMoveId:         s.moves.lastID,
+		CompletedMoveCount: s.moves.completedCount,
+		PlacedRangeCount:   s.placedRangeCount,
+	}}
+	for _, group := range s.view.Topology.ListGroups() {
+		progress := s.groupProgress[group.Id]
+		result.required = append(result.required, group.GetRequiredPosition())
+		result.checkpoint.GroupProgress = append(result.checkpoint.GroupProgress, &metapb.GroupProgress{
+			GroupId: group.Id, LastCommit: progress.lastCommit,
+			Resolved: progress.resolved, ResolvedAt: progress.resolvedAt, Forgettable: progress.forgettable,
+		})
+	}
+	return result
+}
+
+func (s *snapshot) encode() ([]byte, error) {
+	s.checkpoint.View = s.view.BuildCompleteUpdate()
+	s.checkpoint.View.Required = s.required // The view's own positions have risen since the capture.
+	s.checkpoint.Transactions = make([]*metapb.TransactionRecord, len(s.transactions))
+	for i, record := range s.transactions {
+		s.checkpoint.Transactions[i] = &metapb.TransactionRecord{
+			Id: record.id, Timestamp: record.timestamp, Outcome: record.outcome, GroupIds: record.groupIDs,
+		}
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(append([]byte(checkpointMagic), checkpointFormatVersion), s.checkpoint)
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
+}
+
+func (s *snapshot) Write(writer io.Writer) error {
+	data, err := s.encode()
+	if err == nil {
+		_, err = writer.Write(data)
+	}
+	return err
+}
+
+func (s *snapshot) Close() error { return nil }
+
+func decodeCheckpoint(data []byte) (*state, error) {
+	const headerLength = len(checkpointMagic) + 1
+	end := len(data) - crc32.Size
+	if end < headerLength || !bytes.HasPrefix(data, []byte(checkpointMagic)) {
+		return nil, errors.New("not a meta checkpoint")
+	}
+	if version := data[headerLength-1]; version != checkpointFormatVersion {
+		return nil, fmt.Errorf("checkpoint has format version %d, expected %d", version, checkpointFormatVersion)
+	}
+	if crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil, errors.New("checkpoint is corrupt: checksum mismatch")
+	}
+	checkpoint := &metapb.Checkpoint{}
+	if err := proto.Unmarshal(data[headerLength:end], checkpoint); err != nil {
+		return nil, err
+	}
+	s := newState()
+	if err := s.view.Apply(checkpoint.View); err != nil {
+		return nil, err
+	}
+	s.applied = replication.Position{Term: checkpoint.Applied.GetTerm(), Index: checkpoint.Applied.GetIndex()}
+	s.clusterID, s.placedRangeCount = checkpoint.ClusterId, checkpoint.PlacedRangeCount
+	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
+	s.log = feed.NewLog(checkpoint.Timestamp)
+	maps.Copy(s.counters, checkpoint.Counters)
+	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
+	for _, record := range checkpoint.Transactions {
+		s.transactions.add(transactionRecord{decision{record.Timestamp, record.Outcome}, record.Id, record.GroupIds})
+	}
+	for _, progress := range checkpoint.GroupProgress {
+		s.groupProgress[progress.GroupId] = &groupProgress{progress.LastCommit, progress.Resolved, progress.ResolvedAt, progress.Forgettable}
+	}
+	for _, record := range checkpoint.Moves {
+		s.moves.add(record)
+	}
+	s.moves.lastID, s.moves.completedCount = checkpoint.LastMoveId, checkpoint.CompletedMoveCount
+	return s, nil
+}
+
+// OpenSnapshot implements replication.StateMachine.
+func (m *Machine) OpenSnapshot() (replication.Snapshot, error) { return m.capture(), nil }
+
+// MakeDurable implements replication.StateMachine.
+func (m *Machine) MakeDurable(replication.Position) error {
+	m.checkpointMutex.Lock()
+	defer m.checkpointMutex.Unlock()
+	data, err := m.capture().encode()
+	if err != nil {
+		return err
+	}
+	return m.writeCheckpoint(data)
+}
+
+// RestoreSnapshot implements replication.StateMachine.
+func (m *Machine) RestoreSnapshot(position replication.Position, reader io.Reader) error {
+	data, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	restored, err := decodeCheckpoint(data)
+	if err != nil {
+		return err
+	}
+	if restored.applied != position {
+		return fmt.Errorf("snapshot is at position %s, expected %s", restored.applied, position)
+	}
+	return m.replaceState(restored, data)
+}
+
+// Wipe implements replication.StateMachine.
+func (m *Machine) Wipe() error {
+	empty := &Machine{state: newState()}
+	data, err := empty.capture().encode()
+	if err != nil {
+		return err
+	}
+	return m.replaceState(empty.state, data)
+}
+
+func (m *Machine) replaceState(replacement *state, checkpoint []byte) error {
+	m.checkpointMutex.Lock()
+	defer m.checkpointMutex.Unlock()
+	if err := m.writeCheckpoint(checkpoint); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = replacement
+	return nil
+}
+
+// writeCheckpoint replaces the checkpoint file atomically and durably.
+func (m *Machine) writeCheckpoint(data []byte) error {
+	directoryPath := filepath.Dir(m.checkpointPath)
+	// A crash during an earlier write leaves its temporary file.
+	leftovers, _ := filepath.Glob(filepath.Join(directoryPath, "."+checkpointFileName+"*"))
+	for _, path := range leftovers {
+		_ = os.Remove(path)
+	}
+	if err := renameio.WriteFile(m.checkpointPath, data, 0o600, renameio.WithTempDir(directoryPath)); err != nil {
+		return err
+	}
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}

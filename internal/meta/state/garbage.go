@@ -1,0 +1,125 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/rangemap"
+	"ordex/internal/store/storepb"
+)
+
+// groupProgress is described by metapb.GroupProgress.
+type groupProgress struct {
+	lastCommit, resolved, resolvedAt, forgettable uint64
+}
+
+// needsResolution reports whether a resolution would let the group's progress advance. Only one waits
+// for the watermark at a time, so that a busy group cannot keep resolvedAt ahead of it forever.
+func (p *groupProgress) needsResolution() bool {
+	return p.lastCommit > p.resolved && p.forgettable == p.resolved
+}
+
+func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.Empty, error) {
+	s.view.GCWatermark = max(s.view.GCWatermark, min(request.GcWatermark, s.view.Timestamp))
+	for _, progress := range s.groupProgress {
+		if progress.resolvedAt <= s.view.GCWatermark {
+			progress.forgettable = progress.resolved
+		}
+	}
+	s.forgetTransactions()
+	s.deleteDroppedIndexes()
+
+	update := &metapb.Update{}
+	for _, resolution := range request.Resolutions {
+		if !s.isCurrentEpoch(resolution.Position) {
+			continue
+		}
+		if progress := s.groupProgress[resolution.Position.GroupId]; progress.needsResolution() && resolution.Timestamp > progress.resolved {
+			progress.resolved, progress.resolvedAt = resolution.Timestamp, s.view.Timestamp+1
+			update.Required = append(update.Required, resolution.Position)
+		}
+	}
+	// The watermark can only pass the last record of an idle cluster if a later timestamp exists.
+	records := s.transactions.records
+	if len(update.Required) > 0 || len(records) > 0 && records[len(records)-1].timestamp == s.view.Timestamp {
+		s.publish(update)
+	}
+	return &metapb.Empty{}, nil
+}
+
+// forgetTransactions drops the records below the watermark that no group needs (I5).
+func (s *state) forgetTransactions() {
+	table := &s.transactions
+	var kept []transactionRecord
+	count := 0
+	for ; count < len(table.records) && table.records[count].timestamp < s.view.GCWatermark; count++ {
+		record := table.records[count]
+		if slices.ContainsFunc(record.groupIDs, func(id uint32) bool { return s.groupProgress[id].forgettable < record.timestamp }) {
+			kept = append(kept, record)
+		} else {
+			delete(table.decisions, record.id)
+		}
+	}
+	if len(kept) < count {
+		table.records = append(kept, table.records[count:]...)
+	}
+}
+
+// deleteDroppedIndexes removes the indexes that no snapshot can read from the range map, and begins a
+// move without a destination in each of their groups. An index waits for its other moves to end.
+func (s *state) deleteDroppedIndexes() {
+	var edits []rangemap.Edit
+	spans := map[uint32][]*storepb.Span{}
+	for _, indexID := range slices.Sorted(maps.Keys(s.droppedIndexes)) {
+		span := &storepb.Span{Start: rangemap.GetIndexStart(indexID), End: rangemap.GetIndexStart(indexID + 1)}
+		if s.droppedIndexes[indexID] > s.view.GCWatermark || s.moves.overlaps(span) {
+			continue
+		}
+		delete(s.droppedIndexes, indexID)
+		edits = append(edits, rangemap.Edit{Start: span.Start})
+		for current := range s.view.Ranges.GetIndex(indexID).All() {
+			if owned := spans[current.GroupID]; len(owned) == 0 || owned[len(owned)-1] != span {
+				spans[current.GroupID] = append(owned, span)
+			}
+		}
+	}
+	if len(edits) == 0 {
+		return
+	}
+	s.publish(&metapb.Update{RangeEdits: rangemap.AppendEdits(nil, edits)})
+	for _, groupID := range slices.Sorted(maps.Keys(spans)) {
+		s.moves.lastID++
+		s.moves.add(&metapb.MoveRecord{
+			Move:            &storepb.Move{Id: s.moves.lastID, SourceGroupId: groupID, Spans: spans[groupID]},
+			Phase:           metapb.MovePhase_MOVE_PHASE_SWITCHED,
+			SwitchTimestamp: s.view.Timestamp,
+		})
+	}
+}
+
+// UnresolvedGroup is a group that needs a resolution before its commit records can be dropped.
+type UnresolvedGroup struct {
+	// Required covers the group's prepares of all commits up to Timestamp.
+	Required  *metapb.Position
+	Timestamp uint64
+	// Resolved is the timestamp that a resolution must exceed.
+	Resolved uint64
+}
+
+// ListUnresolvedGroups returns the groups that need a resolution.
+func (m *Machine) ListUnresolvedGroups() []UnresolvedGroup {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	var groups []UnresolvedGroup
+	for groupID, progress := range m.state.groupProgress {
+		if progress.needsResolution() {
+			groups = append(groups, UnresolvedGroup{
+				Required:  m.state.view.Topology.GetGroup(groupID).GetRequiredPosition(),
+				Timestamp: m.state.view.Timestamp,
+				Resolved:  progress.resolved,
+			})
+		}
+	}
+	return groups
+}

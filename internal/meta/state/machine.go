@@ -1,0 +1,215 @@
+// Package state is meta's replicated state machine: the commit order, the catalog, the range map,
+// the stores and groups, the moves and the GC watermark.
+//
+// It is deterministic and knows no clock or socket. A timestamp counts the changes that gateways can
+// observe, and each such change goes through the feed. Every command is safe to repeat, and a
+// malformed or inapplicable one is refused without effect. The state lives in memory; a checkpoint
+// file lets the Raft log be truncated.
+package state
+
+import (
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication"
+	"ordex/internal/transport"
+)
+
+// commandFormatVersion is the first byte of a log entry. The method and the request follow.
+const commandFormatVersion = 1
+
+// Machine implements replication.StateMachine. Its methods are safe for concurrent use.
+type Machine struct {
+	checkpointPath string
+	// checkpointMutex orders the writers of the checkpoint file. It is taken before mutex.
+	checkpointMutex sync.Mutex
+	mutex           sync.RWMutex
+	state           *state
+	movesChanged    chan struct{}
+}
+
+// state is what a checkpoint holds, with the indexes derived from it.
+type state struct {
+	applied   replication.Position
+	clusterID uint64
+	view      feed.View
+	log       *feed.Log
+	counters  map[string]uint64
+
+	transactions  transactionTable
+	groupProgress map[uint32]*groupProgress
+
+	// droppedIndexes maps an index ID to the timestamp of its drop, until its deletion begins.
+	droppedIndexes map[uint32]uint64
+	// placedRangeCount is the round-robin cursor for the ranges of new indexes.
+	placedRangeCount uint64
+	moves            moveTable
+}
+
+func newState() *state {
+	return &state{
+		view:           feed.NewView(),
+		log:            feed.NewLog(0),
+		counters:       map[string]uint64{},
+		transactions:   transactionTable{decisions: map[uint64]decision{}},
+		groupProgress:  map[uint32]*groupProgress{},
+		droppedIndexes: map[uint32]uint64{},
+		moves:          newMoveTable(),
+	}
+}
+
+// WrapCommand returns the log entry for an encoded request.
+func WrapCommand(method transport.Method, request []byte) []byte {
+	return append(append(make([]byte, 0, 2+len(request)), commandFormatVersion, byte(method)), request...)
+}
+
+// EncodeCommand returns the log entry for a request.
+func EncodeCommand(method transport.Method, request proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(WrapCommand(method, nil), request)
+}
+
+// command decodes and applies one request. An error is a refusal.
+type command func(s *state, request []byte) (proto.Message, error)
+
+func newCommand[Request interface{}, Pointer interface {
+	*Request
+	proto.Message
+}, Reply proto.Message](apply func(*state, Pointer) (Reply, error)) command {
+	return func(s *state, encoded []byte) (proto.Message, error) {
+		request := Pointer(new(Request))
+		if err := proto.Unmarshal(encoded, request); err != nil {
+			return nil, fmt.Errorf("malformed request: %w", err)
+		}
+		return apply(s, request)
+	}
+}
+
+var commands = map[transport.Method]command{
+	metapb.MethodBootstrap:      newCommand((*state).bootstrap),
+	metapb.MethodCommit:         newCommand((*state).commitAll),
+	metapb.MethodAbort:          newCommand((*state).abortAll),
+	metapb.MethodReserveCounter: newCommand((*state).reserveCounter),
+	metapb.MethodRegisterStore:  newCommand((*state).registerStore),
+	metapb.MethodSetMembership:  newCommand((*state).setMembership),
+	metapb.MethodSetLiveness:    newCommand((*state).setLiveness),
+	metapb.MethodPutGroups:      newCommand((*state).putGroups),
+	metapb.MethodEditRanges:     newCommand((*state).editRanges),
+	metapb.MethodBeginMoves:     newCommand((*state).beginMoves),
+	metapb.MethodDecideMove:     newCommand((*state).decideMove),
+	metapb.MethodEndMove:        newCommand((*state).endMove),
+	metapb.MethodCollectGarbage: newCommand((*state).collectGarbage),
+}
+
+// Apply implements replication.StateMachine. Results are encoded by metapb.EncodeReply.
+func (m *Machine) Apply(entries []replication.Entry) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lastMoveID := m.state.moves.lastID
+	for i := range entries {
+		entry := &entries[i]
+		if len(entry.Data) > 0 {
+			if len(entry.Data) < 2 || entry.Data[0] != commandFormatVersion || commands[transport.Method(entry.Data[1])] == nil {
+				return fmt.Errorf("meta log entry %s has unsupported header %x; it was written by a newer version",
+					entry.Position, entry.Data[:min(2, len(entry.Data))])
+			}
+			reply, err := commands[transport.Method(entry.Data[1])](m.state, entry.Data[2:])
+			if entry.HasProposer {
+				entry.Result = metapb.EncodeReply(reply, err)
+			}
+		}
+		m.state.applied = entry.Position
+	}
+	if m.state.moves.lastID != lastMoveID {
+		select {
+		case m.movesChanged <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// GetAppliedPosition implements replication.StateMachine.
+func (m *Machine) GetAppliedPosition() replication.Position {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.applied
+}
+
+// GetClusterID returns the cluster ID, or 0 before the bootstrap.
+func (m *Machine) GetClusterID() uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.clusterID
+}
+
+// GetView returns the applied view.
+func (m *Machine) GetView() feed.View {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.view
+}
+
+// AppendSnapshotReply is feed.Log.AppendReply for the applied view.
+func (m *Machine) AppendSnapshotReply(buffer []byte, since uint64) ([]byte, bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.log.AppendReply(buffer, since, &m.state.view, m.state.clusterID)
+}
+
+// Counts are the sizes of the parts of the state that no view shows.
+type Counts struct {
+	TransactionRecords, DroppedIndexes, ActiveMoves int
+	CompletedMoves                                  uint64
+}
+
+// GetCounts returns the current counts.
+func (m *Machine) GetCounts() Counts {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return Counts{
+		TransactionRecords: len(m.state.transactions.decisions),
+		DroppedIndexes:     len(m.state.droppedIndexes),
+		ActiveMoves:        len(m.state.moves.records),
+		CompletedMoves:     m.state.moves.completedCount,
+	}
+}
+
+// publish gives update the next timestamp.
+func (s *state) publish(update *metapb.Update) {
+	s.view.Timestamp++
+	s.applyUpdate(update)
+}
+
+// applyUpdate applies update at the current timestamp.
+func (s *state) applyUpdate(update *metapb.Update) {
+	err := s.view.Apply(update)
+	if err == nil {
+		err = s.log.AddUpdate(s.view.Timestamp, update)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("meta built an invalid update at timestamp %d: %v", s.view.Timestamp, err))
+	}
+}
+
+func (s *state) bootstrap(request *metapb.BootstrapCommand) (*metapb.Empty, error) {
+	if s.clusterID == 0 {
+		s.clusterID = request.ClusterId
+		s.publish(&metapb.Update{})
+		// A request that lacks its snapshot is refused from the start, not only after the first GC.
+		s.view.GCWatermark = s.view.Timestamp
+	}
+	return &metapb.Empty{}, nil
+}
+
+func (s *state) reserveCounter(request *metapb.CounterRequest) (*metapb.CounterReply, error) {
+	first := max(s.counters[request.Name], request.Minimum, 1)
+	if first+request.Count < first {
+		return nil, fmt.Errorf("counter %q overflows: next value %d, count %d", request.Name, first, request.Count)
+	}
+	s.counters[request.Name] = first + request.Count
+	return &metapb.CounterReply{First: first}, nil
+}

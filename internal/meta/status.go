@@ -1,0 +1,57 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"ordex/internal/meta/metapb"
+)
+
+func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb.ClusterStatus, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	view, counts := l.machine.GetView(), l.machine.GetCounts()
+	_, gatewayCount := l.gateways.getOldestPin(time.Now())
+	status := &metapb.ClusterStatus{
+		ClusterId:              l.machine.GetClusterID(),
+		LeaderAddress:          l.node.Address(),
+		Timestamp:              view.Timestamp,
+		GcWatermark:            view.GCWatermark,
+		TransactionRecordCount: uint64(counts.TransactionRecords),
+		ActiveMoveCount:        uint64(counts.ActiveMoves),
+		CompletedMoveCount:     counts.CompletedMoves,
+		DroppedIndexCount:      uint64(counts.DroppedIndexes),
+		GatewayCount:           uint64(gatewayCount),
+	}
+	for _, store := range view.Topology.ListStores() {
+		last := l.stores.getHeartbeat(store.Id)
+		status.Stores = append(status.Stores, &metapb.StoreStatus{
+			Store: store, DiskCapacityBytes: last.diskCapacityBytes, DiskAvailableBytes: last.diskAvailableBytes,
+		})
+	}
+	rangeCounts := make([]uint64, len(view.Topology.Groups))
+	for _, table := range view.Catalog.Tables {
+		tableStatus := &metapb.TableStatus{Name: table.Name, IndexCount: uint64(len(table.Indexes))}
+		isUsed := make([]bool, len(rangeCounts))
+		for _, index := range table.Indexes {
+			for current := range view.Ranges.GetIndex(index.Id).All() {
+				rangeCounts[current.GroupID]++
+				tableStatus.RangeCount++
+				if !isUsed[current.GroupID] {
+					isUsed[current.GroupID] = true
+					tableStatus.GroupCount++
+				}
+			}
+		}
+		status.Tables = append(status.Tables, tableStatus)
+	}
+	for _, group := range view.Topology.ListGroups() {
+		health := l.supervisor.GetGroupStatus(group.Id)
+		status.Groups = append(status.Groups, &metapb.GroupStatus{
+			Record: group.GroupRecord, LeaderStoreId: health.LeaderStoreID, UnderReplicated: health.UnderReplicated,
+			Problem: health.Problem, SizeBytes: l.stores.getGroupReport(group.Id).GetSizeBytes(), RangeCount: rangeCounts[group.Id],
+		})
+	}
+	return status, nil
+}
