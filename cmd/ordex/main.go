@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newMetaCommand(),
+		newCertsCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),
 	)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ordex/internal/bytepool"
 )
 
 const (
@@ -32,7 +34,7 @@ type Conn struct {
 	mutex sync.Mutex
 	// link is nil until the handshake has finished.
 	link       *link
-	pending    *buffer
+	pending    *bytepool.Buffer
 	isFlushing bool
 	// pendingTaken wakes a reader that waits under backpressure.
 	pendingTaken sync.Cond
@@ -97,17 +99,17 @@ func (c *Conn) appendFrameLocked(kind frameKind, method Method, prefix []byte, p
 		return ErrPayloadTooLarge
 	case c.ctx.Err() != nil:
 		return ErrUnavailable
-	case c.pending.length() >= maxBufferedBytes:
+	case c.pending.Len() >= maxBufferedBytes:
 		fullBuffers.Inc()
 		return ErrBufferFull
 	}
 	header := frameHeader{len(prefix) + payloadBytes, kind, method}
-	c.pending = c.pending.grow(frameHeaderBytes + header.bodyBytes)
-	data := append(header.appendTo(c.pending.data), prefix...)
+	c.pending = c.pending.Grow(frameHeaderBytes + header.bodyBytes)
+	data := append(header.appendTo(c.pending.Data), prefix...)
 	for _, part := range parts {
 		data = append(data, part...)
 	}
-	c.pending.data = data
+	c.pending.Data = data
 	return nil
 }
 
@@ -125,14 +127,14 @@ func (c *Conn) Flush() {
 	c.writeUntilEmpty(output)
 }
 
-func (c *Conn) takePendingLocked() *buffer {
+func (c *Conn) takePendingLocked() *bytepool.Buffer {
 	output := c.pending
 	c.pending, c.isFlushing = nil, output != nil
 	c.pendingTaken.Signal()
 	return output
 }
 
-func (c *Conn) takePending() *buffer {
+func (c *Conn) takePending() *bytepool.Buffer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.takePendingLocked()
@@ -140,20 +142,20 @@ func (c *Conn) takePending() *buffer {
 
 // writeUntilEmpty writes output and whatever is appended meanwhile. The caller has set isFlushing,
 // which stays set after an error.
-func (c *Conn) writeUntilEmpty(output *buffer) {
+func (c *Conn) writeUntilEmpty(output *bytepool.Buffer) {
 	for ; output != nil; output = c.takePending() {
 		if c.link.isEncrypted {
-			if _, err := c.link.stream.Write(output.data); err != nil {
+			if _, err := c.link.stream.Write(output.Data); err != nil {
 				c.cancel(err)
 				return
 			}
-			output.release()
+			output.Release()
 			output = c.link.socket.takeOutput()
 		}
 		c.isAwaitingPeer.Store(true)
 		writeCount.Inc()
-		sentBytes.Add(float64(len(output.data)))
-		unsent, err := c.link.socket.writeAvailable(output.data)
+		sentBytes.Add(float64(len(output.Data)))
+		unsent, err := c.link.socket.writeAvailable(output.Data)
 		if err != nil {
 			c.cancel(err)
 			return
@@ -162,17 +164,17 @@ func (c *Conn) writeUntilEmpty(output *buffer) {
 			go c.finishBlockedWrite(output, unsent)
 			return
 		}
-		output.release()
+		output.Release()
 	}
 }
 
-func (c *Conn) finishBlockedWrite(output *buffer, unsent []byte) {
+func (c *Conn) finishBlockedWrite(output *bytepool.Buffer, unsent []byte) {
 	timeout := blockedWriteTimeoutFactor * c.node.config.getPeerTimeout()
 	if err := c.link.socket.writeBlocking(unsent, timeout, func() { c.hasProgressed.Store(true) }); err != nil {
 		c.cancel(err)
 		return
 	}
-	output.release()
+	output.Release()
 	c.writeUntilEmpty(c.takePending())
 }
 
@@ -180,7 +182,7 @@ func (c *Conn) finishBlockedWrite(output *buffer, unsent []byte) {
 func (c *Conn) waitUntilWritable() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.pending.length() >= backpressureBytes && c.ctx.Err() == nil {
+	for c.pending.Len() >= backpressureBytes && c.ctx.Err() == nil {
 		c.pendingTaken.Wait()
 	}
 }

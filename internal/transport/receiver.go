@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+
+	"ordex/internal/bytepool"
 )
 
 const readBufferBytes = 64 << 10
@@ -45,7 +47,7 @@ func (n *Node) getHandler(method Method) handler {
 type receiver struct {
 	conn *Conn
 	// input holds an incomplete frame between reads, and is nil otherwise.
-	input    *buffer
+	input    *bytepool.Buffer
 	handlers []boundHandler
 	// needsFlush reports that the current burst may have appended frames.
 	needsFlush bool
@@ -93,12 +95,12 @@ func (r *receiver) readAvailable() error {
 // fillInput reads until the input buffer is full or the read fails, normally with EAGAIN.
 func (r *receiver) fillInput() error {
 	if r.input == nil {
-		r.input = acquireBuffer(readBufferBytes)
+		r.input = bytepool.Acquire(readBufferBytes)
 	}
-	for data := r.input.data; len(data) < cap(data); data = r.input.data {
+	for data := r.input.Data; len(data) < cap(data); data = r.input.Data {
 		count, err := r.conn.link.stream.Read(data[len(data):cap(data)])
 		if count > 0 {
-			r.input.data = data[:len(data)+count]
+			r.input.Data = data[:len(data)+count]
 			r.conn.hasProgressed.Store(true)
 			r.conn.isAwaitingPeer.Store(false)
 		}
@@ -111,17 +113,17 @@ func (r *receiver) fillInput() error {
 
 // handleInput dispatches the complete frames in the input buffer as one burst, and keeps the rest.
 func (r *receiver) handleInput() error {
-	rest, missingBytes, err := r.dispatchFrames(r.input.data)
+	rest, missingBytes, err := r.dispatchFrames(r.input.Data)
 	r.endBurst()
 	switch {
 	case len(rest) == 0:
-		r.input.release()
+		r.input.Release()
 		r.input = nil
-	case len(rest) < len(r.input.data):
-		r.input.data = append(r.input.data[:0], rest...)
+	case len(rest) < len(r.input.Data):
+		r.input.Data = append(r.input.Data[:0], rest...)
 		fallthrough
 	default:
-		r.input = r.input.grow(missingBytes)
+		r.input = r.input.Grow(missingBytes)
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"ordex/internal/bytepool"
 )
 
 // drainChunkBytes is the unit in which a blocked write reports progress.
@@ -26,7 +28,7 @@ type socket struct {
 
 	// outputMutex guards output, because crypto/tls may write an alert while it reads.
 	outputMutex sync.Mutex
-	output      *buffer
+	output      *bytepool.Buffer
 
 	// The remaining fields belong to the flushing goroutine. writeOnce is bound once, so that a
 	// write allocates no closure.
@@ -69,13 +71,13 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	s.output = s.output.grow(len(data))
-	s.output.data = append(s.output.data, data...)
+	s.output = s.output.Grow(len(data))
+	s.output.Data = append(s.output.Data, data...)
 	return len(data), nil
 }
 
 // takeOutput returns what Write has collected.
-func (s *socket) takeOutput() *buffer {
+func (s *socket) takeOutput() *bytepool.Buffer {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	output := s.output

@@ -1,0 +1,202 @@
+package kv
+
+import (
+	"sync"
+)
+
+// maxPooledItemCount keeps the slices of an unusually large batch out of the pool.
+const maxPooledItemCount = 16 << 10
+
+// ReadOptions apply to every item of a batch.
+type ReadOptions struct {
+	Reverse bool
+	// Program is a pushdown program, or empty. Start copies it.
+	Program []byte
+	// MaxBytes caps all replies together. The only item of a batch may use all of it.
+	MaxBytes int
+	// Bulk sends the batch on connections that do not delay page queries.
+	Bulk bool
+}
+
+// Status says whether an item has more to read.
+type Status uint8
+
+const (
+	// Complete means that nothing of the item is left.
+	Complete Status = iota
+	// Resume means that the result is partial or empty: a range boundary or a limit intervened.
+	Resume
+)
+
+// Result is the outcome of one item. Its slices are valid until the batch is released.
+type Result struct {
+	Status Status
+	// Found reports that a point's key exists, even if the program filtered it out.
+	Found    bool
+	Filtered bool
+	// Data is a point's value, or a span's entries in scan order for readwire.NextEntry.
+	Data []byte
+	// ResumeKey is a span's new start, or its new exclusive end in reverse. Empty means no progress.
+	ResumeKey []byte
+	// NeededBytes is the size of an entry that did not fit, or 0.
+	NeededBytes int
+}
+
+// Stats counts the work of a batch.
+type Stats struct {
+	KeysRead, Requests, StoresTouched, Hedges, Retries, CacheHits int
+}
+
+// item is one point or span. It holds no pointer.
+type item struct {
+	// The start key is keys[startOffset:endOffset], and a span's end key follows it up to limitOffset.
+	startOffset, endOffset, limitOffset int32
+	rowLimit                            int32
+	isSpan, isSettled                   bool
+	// inFlightCount is the number of unanswered requests that include the item.
+	inFlightCount uint8
+	// tried holds the replicas that were asked since the last backoff.
+	tried replicaSet
+}
+
+type batchState uint8
+
+const (
+	batchBuilding batchState = iota
+	batchReading
+	// batchValidating waits for the confirmation that the transaction's own writes still existed.
+	batchValidating
+	batchDone
+)
+
+// Batch is a set of points and spans that are read in parallel. Other goroutines touch only its inbox.
+type Batch struct {
+	inbox inbox
+	batchFields
+}
+
+// batchFields is the part of a Batch that belongs to the reader's goroutine.
+type batchFields struct {
+	reader  *Reader
+	state   batchState
+	options ReadOptions
+	err     error
+	stats   Stats
+	// ownWrites is the transaction whose finished statements the batch sees, or nil.
+	ownWrites *Transaction
+	sequence  uint32
+
+	keys    []byte
+	items   []item
+	results []Result
+	// unsettledCount items have no result yet, and the results of the others hold dataBytes.
+	unsettledCount, dataBytes int
+
+	requests   []request
+	members    []member
+	boundaries [][]byte
+	events     []event
+
+	// unsent lists the unsettled items that no request covers. They are sent at retryTime, if it is set.
+	unsent    []int32
+	retryTime instant
+	backoff   backoff
+	// backoffCount and firstFailureTime describe the retries since an item was last settled.
+	backoffCount     int
+	firstFailureTime instant
+}
+
+var batchPool = sync.Pool{New: newBatch}
+
+//nolint:forbidigo // sync.Pool's signature requires the empty interface.
+func newBatch() any { return &Batch{} }
+
+// NewBatch returns an empty pooled batch.
+func (r *Reader) NewBatch() *Batch {
+	b := batchPool.Get().(*Batch)
+	b.reader = r
+	return b
+}
+
+// AddPoint adds a copy of key.
+func (b *Batch) AddPoint(key []byte) {
+	startOffset := int32(len(b.keys))
+	b.keys = append(b.keys, key...)
+	b.items = append(b.items, item{startOffset: startOffset, endOffset: int32(len(b.keys))})
+}
+
+// AddSpan adds a copy of [start, end), which lies within one index. rowLimit 0 means none.
+func (b *Batch) AddSpan(start, end []byte, rowLimit int) {
+	b.AddPoint(start)
+	b.keys = append(b.keys, end...)
+	added := &b.items[len(b.items)-1]
+	added.isSpan, added.limitOffset, added.rowLimit = true, int32(len(b.keys)), int32(min(rowLimit, 1<<30))
+}
+
+// GetItem returns the bounds of item index. end is nil for a point.
+func (b *Batch) GetItem(index int) (start, end []byte) {
+	it := &b.items[index]
+	if it.isSpan {
+		end = b.keys[it.endOffset:it.limitOffset:it.limitOffset]
+	}
+	return b.keys[it.startOffset:it.endOffset:it.endOffset], end
+}
+
+// Start sends the requests. It never blocks.
+func (b *Batch) Start(options ReadOptions) {
+	options.Program = append(b.options.Program[:0], options.Program...)
+	b.options, b.state, b.unsettledCount = options, batchReading, len(b.items)
+	b.results = append(b.results, make([]Result, len(b.items))...)
+	b.reader.activeBatches = append(b.reader.activeBatches, b)
+	if t := b.reader.transaction; t != nil && t.hasVisibleWrites(b) {
+		b.ownWrites, b.sequence = t, t.visibleSequence
+	}
+	for index := range b.items {
+		b.unsent = append(b.unsent, int32(index))
+	}
+	b.sendUnsent(attemptFirst)
+	b.finishIfSettled()
+}
+
+// Poll reports whether every item has a result, or the batch has failed.
+func (b *Batch) Poll() (done bool, err error) {
+	if b.state != batchDone {
+		b.advance()
+	}
+	return b.state == batchDone, b.err
+}
+
+// GetResult returns the result of item index once Poll has reported success.
+func (b *Batch) GetResult(index int) Result { return b.results[index] }
+
+// Stats returns the counters of the batch.
+func (b *Batch) Stats() Stats { return b.stats }
+
+// Release returns the batch to the pool. It is legal at any time; late replies are dropped.
+func (b *Batch) Release() {
+	if b.state == batchReading || b.state == batchValidating {
+		b.reader.deactivate(b)
+	}
+	b.inbox.reset()
+	if len(b.items) > maxPooledItemCount {
+		return
+	}
+	clear(b.results)
+	clear(b.boundaries)
+	b.batchFields = batchFields{
+		options: ReadOptions{Program: b.options.Program[:0]},
+		keys:    b.keys[:0], items: b.items[:0], results: b.results[:0], requests: b.requests[:0],
+		members: b.members[:0], boundaries: b.boundaries[:0], events: b.events[:0], unsent: b.unsent[:0],
+	}
+	batchPool.Put(b)
+}
+
+// finish ends the batch, with an error or with every item settled.
+func (b *Batch) finish(err error) {
+	if b.state != batchDone {
+		b.state, b.err, b.retryTime = batchDone, err, 0
+		b.reader.deactivate(b)
+		b.reader.hasCompletion = true
+		b.inbox.close()
+	}
+}

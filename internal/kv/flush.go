@@ -1,0 +1,224 @@
+package kv
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/metaclient"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/rangemap"
+	"ordex/internal/sqlerror"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	// maxFlushCount flushes of a transaction may exist at once: one being sent and one being sorted.
+	maxFlushCount = 2
+	// targetRequestBytes is the size at which a group's writes are split into another request.
+	targetRequestBytes = 1 << 20
+	// maxParallelRequests bounds the goroutines of one flush.
+	maxParallelRequests = 256
+	// frozenTimeoutFactor times Config.UnavailableTimeout ends the wait for a range move.
+	frozenTimeoutFactor = 4
+)
+
+// flush sends one buffer of a transaction to the groups that own its keys. Flushes may write the
+// same key, so each waits for its predecessor before it sends.
+type flush struct {
+	transaction *Transaction
+	buffer      writeBuffer
+	sequence    uint32
+	sizeBytes   int
+
+	// A background flush sets err and then closes done.
+	cancel context.CancelFunc
+	done   chan struct{}
+	err    error
+}
+
+// writeRequest is some writes of one group.
+type writeRequest struct {
+	groupID      uint32
+	routeVersion uint64
+	// writes are packed in key order.
+	writes []byte
+	// needsRerouting reports that the group refused the writes because of a range move.
+	needsRerouting bool
+}
+
+func (t *Transaction) newFlush() *flush {
+	t.sequence++
+	f := &flush{transaction: t, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes()}
+	t.buffer = writeBuffer{}
+	return f
+}
+
+func (t *Transaction) startFlush() {
+	f := t.newFlush()
+	if f.sizeBytes >= flushThresholdBytes {
+		// The next buffer will probably be as large.
+		t.buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
+		t.buffer.writes = make([]bufferedWrite, 0, len(f.buffer.writes)*9/8)
+	}
+	var previous *flush
+	if len(t.flushes) > 0 {
+		previous = t.flushes[len(t.flushes)-1]
+	}
+	ctx, cancel := context.WithCancel(t.client.ctx)
+	f.cancel, f.done = cancel, make(chan struct{})
+	t.flushes = append(t.flushes, f)
+	t.client.goroutines.Go(func() {
+		defer close(f.done)
+		defer cancel()
+		f.err = f.run(ctx, previous)
+	})
+}
+
+// waitForFlushes waits until at most remainingCount flushes are running.
+func (t *Transaction) waitForFlushes(ctx context.Context, remainingCount int) error {
+	for t.err == nil && len(t.flushes) > remainingCount {
+		select {
+		case <-t.flushes[0].done:
+			_ = t.fail(t.flushes[0].err)
+			t.flushes = slices.Delete(t.flushes, 0, 1)
+		case <-ctx.Done():
+			return t.fail(context.Cause(ctx))
+		}
+	}
+	return t.err
+}
+
+func (f *flush) run(ctx context.Context, previous *flush) error {
+	client := f.transaction.client
+	requests, err := f.buildRequests(client.mirror.GetLatestView())
+	if previous != nil {
+		if <-previous.done; previous.err != nil {
+			return previous.err
+		}
+	}
+	var delays backoff
+	deadline := time.Now().Add(frozenTimeoutFactor * client.config.UnavailableTimeout)
+	for err == nil {
+		if err := f.sendRequests(ctx, requests); err != nil {
+			return err
+		}
+		if requests = slices.DeleteFunc(requests, func(r *writeRequest) bool { return !r.needsRerouting }); len(requests) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return errRangeFrozen
+		}
+		if err = delays.wait(ctx); err == nil {
+			requests, err = f.reroute(ctx, requests)
+		}
+	}
+	return err
+}
+
+// reroute groups the writes of refused requests again, with fresh routes.
+func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeRequest, error) {
+	view, err := f.transaction.client.refreshView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, request := range refused {
+		for rest := request.writes; len(rest) > 0; {
+			var write storepb.Write
+			if write, rest, err = storepb.NextWrite(rest); err == nil {
+				err = f.buffer.add(write.Kind, write.Key, write.Value)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return f.buildRequests(view)
+}
+
+// buildRequests empties the buffer into requests.
+func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
+	buffer := f.buffer
+	f.buffer = writeBuffer{}
+	if err := buffer.sortAndCollapse(); err != nil {
+		return nil, err
+	}
+	var requests []*writeRequest
+	openRequests := map[uint32]*writeRequest{}
+	var owner rangemap.Range
+	var current *writeRequest
+	for i := range buffer.writes {
+		write := &buffer.writes[i]
+		key := buffer.getKey(write)
+		if !owner.Contains(key) {
+			var isFound bool
+			if owner, isFound = view.Ranges.Find(key); !isFound {
+				return nil, newMissingIndexError(view, f.transaction.identity.Snapshot, key)
+			}
+			current = openRequests[owner.GroupID]
+		}
+		if current == nil || len(current.writes) >= targetRequestBytes {
+			current = &writeRequest{groupID: owner.GroupID, routeVersion: view.Timestamp}
+			openRequests[owner.GroupID], requests = current, append(requests, current)
+		}
+		current.writes = storepb.AppendWrite(current.writes, write.kind, key, buffer.getValue(write))
+	}
+	return requests, nil
+}
+
+func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
+	if len(requests) == 1 {
+		return f.sendRequest(ctx, requests[0])
+	}
+	senders, sendContext := errgroup.WithContext(ctx)
+	senders.SetLimit(maxParallelRequests)
+	for _, request := range requests {
+		senders.Go(func() error { return f.sendRequest(sendContext, request) })
+	}
+	return senders.Wait()
+}
+
+// sendRequest repeats a request until its group has accepted it, or refused it for good or for a move.
+func (f *flush) sendRequest(ctx context.Context, request *writeRequest) error {
+	t := f.transaction
+	method := storepb.MethodPrepare
+	var message proto.Message = &storepb.PrepareRequest{
+		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes,
+		Transaction: t.identity, Sequence: f.sequence,
+	}
+	if t.isBackfill {
+		method, message = storepb.MethodBackfill, &storepb.BackfillRequest{
+			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
+		}
+	}
+	_ = t.recordPosition(request.groupID, nil)
+	for {
+		outcome, err := t.client.callLeader(ctx, request.groupID, method, message)
+		if err != nil {
+			return err
+		}
+		switch outcome.Code {
+		case storepb.Code_CODE_OK:
+			return t.recordPosition(request.groupID, &metapb.Position{GroupId: request.groupID, Term: outcome.Term, Index: outcome.Index})
+		case storepb.Code_CODE_STALE_ROUTE, storepb.Code_CODE_FROZEN:
+			request.needsRerouting = true
+			return nil
+		case storepb.Code_CODE_BLOCKED:
+			if err := t.removeBlockers(ctx, request.groupID, outcome.Blockers); err != nil {
+				return err
+			}
+		case storepb.Code_CODE_CONFLICT:
+			return errConflict
+		case storepb.Code_CODE_DUPLICATE_KEY:
+			return &KeyExistsError{Key: outcome.Key}
+		case storepb.Code_CODE_SNAPSHOT_TOO_OLD:
+			return errSnapshotTooOld
+		default:
+			return sqlerror.Newf(pgerrcode.InternalError, "group %d refused a write with %s: %s", request.groupID, outcome.Code, outcome.Message)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/store/storepb"
+)
+
+// isOlder defines the total order of transactions that wound-wait needs.
+func isOlder(a, b *storepb.Transaction) bool {
+	return cmp.Or(cmp.Compare(a.Age, b.Age), cmp.Compare(a.Id, b.Id)) < 0
+}
+
+// removeBlockers returns once the intents of at least one blocker are gone from the group. It aborts
+// younger blockers, and waits for older ones to finish or be abandoned.
+func (t *Transaction) removeBlockers(ctx context.Context, groupID uint32, blockers []*storepb.Transaction) error {
+	blockedPrepares.Inc()
+	// The poll of the older blockers includes this transaction, which must stop waiting if it is aborted.
+	var younger, polled []*metapb.TransactionRef
+	for _, blocker := range blockers {
+		if isOlder(t.identity, blocker) {
+			younger = append(younger, getReference(blocker))
+		} else {
+			polled = append(polled, getReference(blocker))
+		}
+	}
+	polled = append(polled, getReference(t.identity))
+	for delays := (backoff{}); ; {
+		statuses, err := t.client.abortTransactions(ctx, polled, true)
+		if err != nil {
+			return err
+		}
+		if err := convertOwnDecision(statuses[len(polled)-1].Decision); err != nil {
+			return err
+		}
+		resolutions := appendResolutions(nil, polled, statuses)
+		if len(younger) > 0 {
+			if statuses, err = t.client.abortTransactions(ctx, younger, false); err != nil {
+				return err
+			}
+			resolutions = appendResolutions(resolutions, younger, statuses)
+		}
+		if len(resolutions) > 0 {
+			return t.client.resolveIntents(ctx, groupID, resolutions)
+		}
+		if err := delays.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) abortTransactions(ctx context.Context, references []*metapb.TransactionRef, onlyAbandoned bool) ([]*metapb.TransactionStatus, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.config.UnavailableTimeout)
+	defer cancel()
+	reply, err := c.meta.Abort(callContext, references, onlyAbandoned)
+	return reply.GetStatuses(), convertMetaError(ctx, err)
+}
+
+// appendResolutions appends a resolution for each decided transaction.
+func appendResolutions(resolutions []*storepb.Resolution, references []*metapb.TransactionRef, statuses []*metapb.TransactionStatus) []*storepb.Resolution {
+	for i, status := range statuses {
+		if status.Decision != metapb.Decision_DECISION_PENDING {
+			resolutions = append(resolutions, &storepb.Resolution{TransactionId: references[i].Id, CommitTimestamp: status.CommitTimestamp})
+		}
+	}
+	return resolutions
+}
