@@ -29,14 +29,17 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetOut(os.Stdout)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
 	root.AddCommand(
 		newMetaCommand(),
 		newCertsCommand(),
+		newDemoCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),
+		newWorkloadCommand(),
 	)
 	return root
 }

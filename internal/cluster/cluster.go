@@ -24,6 +24,8 @@ import (
 	"ordex/internal/transport"
 )
 
+const certificateValidity = 10 * 365 * 24 * time.Hour
+
 // Options configures a local cluster.
 type Options struct {
 	// Binary is the path of the ordex binary. The default is the running executable.
@@ -146,7 +148,9 @@ func (c *Cluster) configureTLS(enabled bool) error {
 		directory := filepath.Join(c.DataDirectory, "certs")
 		c.ClientConfig.CertsDirectory = directory
 		if _, err := os.Stat(directory); err != nil {
-			return err
+			if err := transport.GenerateCertificates(directory, []string{"127.0.0.1", "localhost"}, certificateValidity); err != nil {
+				return err
+			}
 		}
 	}
 	tlsConfig, err := c.ClientConfig.LoadMutualTLSConfig()

@@ -1,0 +1,150 @@
+package workload
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+)
+
+// maxExampleCount bounds the wrong answers that a result quotes.
+const maxExampleCount = 10
+
+// recorder accumulates a Result from concurrent workers.
+type recorder struct {
+	options *RunOptions
+
+	mutex      sync.Mutex
+	result     *Result
+	operations [operationCount]*OperationResult
+}
+
+func newRecorder(options *RunOptions) *recorder {
+	r := &recorder{options: options, result: newResult()}
+	r.result.Mix, r.result.Rate, r.result.ConnectionCount, r.result.Literal = options.Mix, options.Rate, options.ConnectionCount, options.Literal
+	for kind := range operationCount {
+		r.operations[kind] = newOperationResult(toMilliseconds(r.getLimit(kind)))
+	}
+	return r
+}
+
+// getLimit returns the latency limit. A write has none but the timeout.
+func (r *recorder) getLimit(kind operation) time.Duration {
+	switch {
+	case !kind.isRead():
+		return r.options.Timeout
+	case pageQueries[kind].isJoin:
+		return r.options.JoinLimit
+	default:
+		return r.options.PageLimit
+	}
+}
+
+// record counts a request in the second for which it was scheduled.
+func (r *recorder) record(kind operation, scheduledTime, latency time.Duration, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if errors.Is(err, ErrWrongAnswer) {
+		r.recordWrongAnswer(err)
+	}
+	if scheduledTime < r.options.Warmup {
+		return
+	}
+	counts := Counts{Count: 1}
+	if err != nil {
+		counts.ErrorCount = 1
+		r.recordError(err).Latency.record(latency)
+		// A quick failure must not improve the percentiles.
+		latency = max(latency, r.options.Timeout)
+	} else if latency > r.getLimit(kind) {
+		counts.SlowCount = 1
+	}
+	r.operations[kind].add(counts)
+	r.operations[kind].Latency.record(latency)
+	second := r.result.getSecond(int((scheduledTime - r.options.Warmup) / time.Second))
+	if kind.isRead() {
+		second.Reads.add(counts)
+		second.ReadLatency.record(latency)
+	} else {
+		second.Writes.add(counts)
+	}
+}
+
+func (r *recorder) recordWrongAnswer(err error) {
+	if r.result.WrongAnswerCount++; len(r.result.WrongAnswers) < maxExampleCount {
+		r.result.WrongAnswers = append(r.result.WrongAnswers, err.Error())
+	}
+}
+
+func (r *recorder) recordError(err error) *ErrorResult {
+	class := getSQLState(err)
+	switch {
+	case class != "":
+	case errors.Is(err, ErrWrongAnswer):
+		class = "wrong_answer"
+	case errors.Is(err, errDropped):
+		class = "dropped"
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		class = "timeout"
+	default:
+		class = "connection"
+	}
+	result := r.result.Errors[class]
+	if result == nil {
+		result = newErrorResult(err.Error())
+		r.result.Errors[class] = result
+	}
+	result.Count++
+	return result
+}
+
+func (r *recorder) recordReconnect(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.result.ReconnectCount++
+	} else {
+		r.result.FailedReconnectCount++
+	}
+}
+
+func (r *recorder) recordExport(client ExportClient, result ExportResult, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if errors.Is(err, ErrWrongAnswer) {
+		r.recordWrongAnswer(err)
+	}
+	if err != nil {
+		result.ErrorCount = 1
+		r.recordError(err)
+	}
+	r.result.Exports[client] = r.result.Exports[client].add(result)
+}
+
+// getSecond returns a summary of one second so far.
+func (r *recorder) getSecond(index int) Second {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	second := *r.result.getSecond(index)
+	second.summarize(r.options.Rate == 0)
+	second.ReadLatency.Histogram = nil
+	return second
+}
+
+func (r *recorder) finish(startTime time.Time, duration time.Duration) *Result {
+	r.result.StartTime, r.result.Seconds = startTime.UTC(), duration.Seconds()
+	for kind, result := range r.operations {
+		if result.Count > 0 {
+			r.result.Operations[operation(kind).String()] = result
+		}
+	}
+	if wholeSecondCount := int(duration / time.Second); wholeSecondCount > 0 {
+		r.result.getSecond(wholeSecondCount - 1) // seconds without a request belong in the timeline
+	}
+	r.result.summarize()
+	return r.result
+}
+
+func toMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}

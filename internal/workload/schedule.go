@@ -1,0 +1,60 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// clock measures time from the start of a run. It is monotonic, so a jump of the system clock
+// changes neither latencies nor the order of writes.
+type clock struct {
+	start time.Time
+}
+
+func (c clock) getElapsed() time.Duration { return time.Since(c.start) }
+
+func (c clock) getUnixMicroseconds(elapsed time.Duration) int64 {
+	return c.start.UnixMicro() + elapsed.Microseconds()
+}
+
+// sleepUntil reports whether the time was reached before ctx ended.
+func (c clock) sleepUntil(ctx context.Context, elapsed time.Duration) bool {
+	return sleep(ctx, elapsed-c.getElapsed())
+}
+
+// sleep reports whether the duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	// Most waits are short, and a shared Done channel would be a contended lock.
+	if duration < 100*time.Millisecond {
+		time.Sleep(duration)
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// schedule is a Poisson process of send times. Free connections claim them in order, so it acts
+// as the queue of an open loop without a dispatcher.
+type schedule struct {
+	mutex           sync.Mutex
+	random          *rand.Rand
+	meanNanoseconds float64
+	nextNanoseconds float64
+}
+
+func newSchedule(ratePerSecond float64, random *rand.Rand) *schedule {
+	return &schedule{random: random, meanNanoseconds: float64(time.Second) / ratePerSecond}
+}
+
+func (s *schedule) claim() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nextNanoseconds += s.random.ExpFloat64() * s.meanNanoseconds
+	return time.Duration(s.nextNanoseconds)
+}
