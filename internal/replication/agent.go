@@ -54,7 +54,11 @@ func (m *member) followAssignment(assignment *replicationpb.Assignment) {
 	if assignment.GetRecordVersion() < m.assignment.Load().GetRecordVersion() {
 		return
 	}
-	m.assignment.Store(assignment)
+	if m.assignment.Swap(assignment).GetRecordVersion() != assignment.GetRecordVersion() && m.leading != nil {
+		m.leading.needsReconciliation = true
+		m.markDirty()
+		signal(m.host.reportNeeded)
+	}
 	switch {
 	case m.isRestoring:
 	case !m.configuration.isAdmitted():

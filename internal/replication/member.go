@@ -268,9 +268,7 @@ func (m *member) beginReady() {
 		m.log.Append(entries)
 	}
 	for _, entry := range m.ready.CommittedEntries {
-		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			m.applyConfigurationChange(entry)
-		}
+		m.applyConfigurationChange(entry)
 		m.committed = getEntryPosition(entry)
 	}
 	m.publishStatus()

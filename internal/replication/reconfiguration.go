@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -110,17 +111,40 @@ func (m *member) proposeChange(changeType raftpb.ConfChangeType, subject *replic
 	m.markDirty()
 }
 
-// applyConfigurationChange skips the changes that the configuration received at
-// admission already includes, among them all changes of earlier epochs.
-func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
-	if entry.GetIndex() <= m.configuration.membership.GetIndex() {
-		return
+// decodeChange returns nil for other entries, and for the changes that the
+// configuration received at admission includes, among them all of earlier epochs.
+func (m *member) decodeChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *replicationpb.Membership) {
+	if entry.GetType() != raftpb.EntryConfChangeV2 || entry.GetIndex() <= m.configuration.membership.GetIndex() {
+		return nil, nil
 	}
 	change, membership := &raftpb.ConfChangeV2{}, &replicationpb.Membership{}
 	if err := errors.Join(proto.Unmarshal(entry.GetData(), change), proto.Unmarshal(change.GetContext(), membership)); err != nil {
 		panic(storageFailure{fmt.Errorf("decode the configuration change at %v of group %d: %w", getEntryPosition(entry), m.groupID, err)})
 	}
 	membership.Index = entry.GetIndex()
+	return change, membership
+}
+
+// getMembershipAt returns a membership that includes every change up to applied,
+// which readers may have advanced beyond Raft's commit index.
+func (m *member) getMembershipAt(applied Position) *replicationpb.Membership {
+	entries, err := m.log.ReadBetween(m.committed.Term, m.committed.Index, applied.Term, applied.Index, math.MaxUint64)
+	if err != nil {
+		panic(storageFailure{err})
+	}
+	for _, entry := range slices.Backward(entries) {
+		if change, membership := m.decodeChange(entry); change != nil {
+			return membership
+		}
+	}
+	return m.configuration.membership
+}
+
+func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
+	change, membership := m.decodeChange(entry)
+	if change == nil {
+		return
+	}
 	m.node.ApplyConfChange(change)
 	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
 	if m.leading != nil {

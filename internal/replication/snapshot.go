@@ -26,7 +26,7 @@ var (
 )
 
 func (m *member) canSendSnapshot() bool {
-	return m.leading != nil && m.leading.isEstablished && m.host.outgoingSnapshotCount < maxConcurrentSnapshots &&
+	return m.leading != nil && m.host.outgoingSnapshotCount < maxConcurrentSnapshots &&
 		m.host.tick.Load() >= m.leading.nextSnapshotTick
 }
 
@@ -40,16 +40,13 @@ func (m *member) startSnapshot(recipient *peer) {
 		m.node.ReportSnapshot(recipient.replicaID, raft.SnapshotFailure)
 		return
 	}
-	position := m.committed
-	snapshot, err := m.openSnapshot()
+	header := &replicationpb.SnapshotHeader{GroupId: m.groupID, ToReplicaId: recipient.replicaID, Term: l.term}
+	snapshot, position, err := m.openSnapshot()
 	if err != nil {
 		m.finishSnapshot(recipient, position, err)
 		return
 	}
-	header := &replicationpb.SnapshotHeader{
-		GroupId: m.groupID, ToReplicaId: recipient.replicaID, Term: l.term,
-		Position: position.encode(), Membership: m.configuration.membership,
-	}
+	header.Position, header.Membership = position.encode(), m.getMembershipAt(position)
 	ctx, cancel := context.WithCancel(l.ctx)
 	l.snapshots[recipient.replicaID] = cancel
 	h.outgoingSnapshotCount++
@@ -89,16 +86,12 @@ func (r *Replica) sendSnapshot(ctx context.Context, address string, header *repl
 	return errors.Join(err, snapshot.Close())
 }
 
-// openSnapshot captures the state at the committed position, which is the one
-// that the configuration belongs to.
-func (m *member) openSnapshot() (Snapshot, error) {
+func (m *member) openSnapshot() (Snapshot, Position, error) {
 	m.applyCommitted()
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
-	if applied := m.GetAppliedPosition(); applied != m.committed {
-		return nil, fmt.Errorf("the applied position %v is not the committed position %v", applied, m.committed)
-	}
-	return m.applier.stateMachine.OpenSnapshot()
+	snapshot, err := m.applier.stateMachine.OpenSnapshot()
+	return snapshot, m.GetAppliedPosition(), err
 }
 
 // receiveSnapshot returns nil once the replica durably holds the snapshot's position.

@@ -1,0 +1,405 @@
+package replication_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/replication"
+	"ordex/internal/replication/placement"
+	"ordex/internal/replication/replicationpb"
+)
+
+const (
+	requestTimeout       = time.Second
+	simulatedRepairDelay = 5 * time.Second
+	recoveryTimeout      = time.Minute
+	pollInterval         = 10 * time.Millisecond
+)
+
+var (
+	errDiskFull = errors.New("no space left on device")
+	errNoLeader = errors.New("no leader")
+)
+
+// machine is an address with a disk, on which a process may be running.
+type machine struct {
+	address, zone string
+	// metaID is 0 for a store.
+	metaID  uint32
+	disk    *disk
+	process atomic.Pointer[process]
+}
+
+// process is one run of a store or a meta member.
+type process struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	address    string
+	disk       *disk
+	host       *replication.Host
+	// directory and supervisor are set for meta.
+	directory  *metaDirectory
+	supervisor *placement.Supervisor
+}
+
+// cluster runs the real Hosts and Supervisors on simulated time, network and
+// disks. Only the test's goroutine starts and stops processes.
+type cluster struct {
+	t             *testing.T
+	random        *rand.Rand
+	network       *replication.SimulatedNetwork
+	counters      machineCounters
+	metas         []*machine
+	metaAddresses []string
+	initialStores int
+	lastStoreID   uint32
+	nextValue     atomic.Int64
+
+	mutex  sync.Mutex
+	stores []*machine
+	// acknowledged holds the values whose commit a client saw, by group.
+	acknowledged map[uint32][]string
+}
+
+// newCluster must be called in a synctest bubble.
+func newCluster(t *testing.T, seed uint64, metaCount, storeCount int) *cluster {
+	c := &cluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: replication.NewSimulatedNetwork(seed),
+		initialStores: storeCount, acknowledged: map[uint32][]string{},
+	}
+	t.Cleanup(func() {
+		c.crash(c.listMachines()...)
+		time.Sleep(recoveryTimeout) // The bubble's clock stops with the test, so timers must expire first.
+	})
+	for i := range metaCount {
+		c.metas = append(c.metas, &machine{address: fmt.Sprint("meta", i+1), metaID: uint32(i + 1), disk: newDisk(&c.counters)})
+		c.metaAddresses = append(c.metaAddresses, c.metas[i].address)
+	}
+	c.start(c.metas...)
+	for range storeCount {
+		c.addStore()
+	}
+	c.waitUntilHealthy()
+	return c
+}
+
+func (c *cluster) addStore() *machine {
+	c.mutex.Lock()
+	added := &machine{address: fmt.Sprint("store", len(c.stores)+1), zone: fmt.Sprint("zone", len(c.stores)%3), disk: newDisk(&c.counters)}
+	c.stores = append(c.stores, added)
+	c.mutex.Unlock()
+	c.start(added)
+	return added
+}
+
+func (c *cluster) listStores() []*machine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.stores)
+}
+
+func (c *cluster) listMachines() []*machine { return slices.Concat(c.metas, c.listStores()) }
+
+// start starts those of machines that are not running.
+func (c *cluster) start(machines ...*machine) {
+	for _, m := range machines {
+		if m.process.Load() != nil {
+			continue
+		}
+		p := &process{address: m.address, disk: m.disk}
+		p.ctx, p.cancel = context.WithCancel(context.Background())
+		if m.metaID != 0 {
+			c.startMeta(m, p)
+		} else {
+			c.startStore(m, p)
+		}
+		m.process.Store(p)
+	}
+}
+
+func (c *cluster) startMeta(m *machine, p *process) {
+	endpoint := c.network.NewEndpoint(p.ctx, m.address)
+	host, replica, err := endpoint.OpenMetaHost(m.metaID, m.disk.getFileSystem(), slices.Clone(c.metaAddresses), m.disk.getMachine(0))
+	require.NoError(c.t, err)
+	p.host, p.directory = host, newMetaDirectory(m.disk.getMachine(0), replica)
+	p.supervisor = placement.NewSupervisor(placement.Config{
+		Directory: p.directory, Coordinator: endpoint.NewCoordinator(), InitialStoreCount: c.initialStores, RepairDelay: simulatedRepairDelay,
+	})
+	p.goroutines.Go(func() {
+		for leadership, err := replica.WaitForLeadership(p.ctx); err == nil; leadership, err = replica.WaitForLeadership(p.ctx) {
+			p.supervisor.Run(leadership)
+		}
+	})
+}
+
+func (c *cluster) startStore(m *machine, p *process) {
+	if m.disk.storeID == 0 {
+		c.lastStoreID++
+		m.disk.storeID = c.lastStoreID
+	}
+	store := placement.Store{ID: m.disk.storeID, Address: m.address, Zone: m.zone}
+	host, err := c.network.NewEndpoint(p.ctx, m.address).OpenStoreHost(store.ID, m.disk.getFileSystem(),
+		func(groupID uint32) (replication.StateMachine, error) { return p.disk.getMachine(groupID), nil })
+	require.NoError(c.t, err)
+	p.host = host
+	p.goroutines.Go(func() {
+		for isRegistered := false; p.ctx.Err() == nil; {
+			interval := time.Second
+			var instructions *replicationpb.StoreInstructions
+			err := c.callMeta(p.ctx, m.address, func(ctx context.Context, meta *process) error {
+				if !isRegistered {
+					return meta.directory.execute(ctx, metaCommand{Store: &store})
+				}
+				instructions = meta.supervisor.HandleReport(store.ID, host.BuildReport())
+				return nil
+			})
+			if err != nil || !isRegistered {
+				interval = 100 * time.Millisecond
+			}
+			if err == nil {
+				isRegistered = true
+				host.FollowInstructions(instructions)
+			}
+			select {
+			case <-time.After(interval):
+			case <-host.ReportNeeded():
+			case <-p.ctx.Done():
+			}
+		}
+	})
+}
+
+// crash cuts the power of machines, all at one moment.
+func (c *cluster) crash(machines ...*machine) {
+	var crashed []*process
+	for _, m := range machines {
+		if p := m.process.Swap(nil); p != nil {
+			p.cancel()
+			m.disk = m.disk.copyAfterPowerLoss(c.random)
+			crashed = append(crashed, p)
+		}
+	}
+	for _, p := range crashed {
+		if err := p.host.Close(); err != nil && !p.disk.isFull.Load() {
+			c.t.Errorf("%s stopped: %v", p.address, err)
+		}
+		p.goroutines.Wait()
+	}
+}
+
+// findLeader returns a random process that believes that it leads a group, or nil.
+func findLeader(machines []*machine, groupID uint32) *process {
+	for _, i := range rand.Perm(len(machines)) {
+		if p := machines[i].process.Load(); p != nil {
+			if replica := p.host.GetReplica(groupID); replica != nil && replica.IsLeader() {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) findLeaderMachine(groupID uint32) *machine {
+	leader := findLeader(c.listMachines(), groupID)
+	require.NotNil(c.t, leader, "group %d has no leader", groupID)
+	return c.listMachines()[slices.IndexFunc(c.listMachines(), func(m *machine) bool { return m.address == leader.address })]
+}
+
+// call runs handler as a remote call to server. The reply of a process that has
+// crashed meanwhile is lost.
+func (c *cluster) call(ctx context.Context, from string, server *process, handler func(context.Context, *process) error) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if server == nil || !c.network.Travel(ctx, from, server.address) {
+		return errNoLeader
+	}
+	err := handler(ctx, server)
+	if server.ctx.Err() != nil || !c.network.Travel(ctx, server.address, from) {
+		return errNoLeader
+	}
+	return err
+}
+
+func (c *cluster) callMeta(ctx context.Context, from string, handler func(context.Context, *process) error) error {
+	return c.call(ctx, from, findLeader(c.metas, 0), handler)
+}
+
+// write logs a new value in a group and commits it in meta.
+func (c *cluster) write(groupID uint32) error {
+	commit := commitRecord{GroupID: groupID, Value: fmt.Sprint("value", c.nextValue.Add(1))}
+	err := c.call(c.t.Context(), "client", findLeader(c.listStores(), groupID), func(ctx context.Context, store *process) (err error) {
+		replica := store.host.GetReplica(groupID)
+		if replica == nil {
+			return errNoLeader
+		}
+		commit.Position, _, err = replica.Propose(ctx, []byte(commit.Value))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = c.callMeta(c.t.Context(), "client", func(ctx context.Context, meta *process) error {
+		return meta.directory.execute(ctx, metaCommand{Commit: &commit})
+	})
+	if err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.acknowledged[groupID] = append(c.acknowledged[groupID], commit.Value)
+	}
+	return err
+}
+
+// read takes a snapshot and reads a group on store. It fails the test if either
+// lacks a write that was acknowledged before (P1, P5).
+func (c *cluster) read(groupID uint32, store *process) error {
+	c.mutex.Lock()
+	expected := slices.Clip(c.acknowledged[groupID])
+	c.mutex.Unlock()
+	var required replication.Position
+	var committed []string
+	err := c.callMeta(c.t.Context(), "client", func(ctx context.Context, meta *process) error {
+		position, err := meta.directory.replica.ReadIndex(ctx)
+		required, committed = meta.directory.getCommits(groupID)
+		if err == nil && !meta.directory.machine.GetAppliedPosition().Covers(position) {
+			return errNoLeader
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.checkContains("meta's snapshot", committed, expected)
+	return c.call(c.t.Context(), "client", store, func(ctx context.Context, store *process) error {
+		replica := store.host.GetReplica(groupID)
+		if replica == nil {
+			return replication.ErrStopped
+		}
+		if !replica.TryApply(required) {
+			if err := replica.WaitApplied(ctx, required); err != nil {
+				return err
+			}
+		}
+		if state := store.disk.getMachine(groupID).getState(); state.Applied.Covers(required) {
+			c.checkContains(fmt.Sprintf("group %d on %s at %v", groupID, store.address, state.Applied), state.Commands, committed)
+		}
+		return nil
+	})
+}
+
+func (c *cluster) checkContains(name string, actual, expected []string) {
+	present := make(map[string]bool, len(actual))
+	for _, value := range actual {
+		present[value] = true
+	}
+	if i := slices.IndexFunc(expected, func(value string) bool { return !present[value] }); i >= 0 {
+		c.t.Errorf("%s lacks the committed %s", name, expected[i])
+	}
+}
+
+// waitUntil returns the time until check returned nil, and fails the test after recoveryTimeout.
+func (c *cluster) waitUntil(check func() error) time.Duration {
+	c.t.Helper()
+	start := time.Now()
+	for err := check(); err != nil; err = check() {
+		if time.Since(start) > recoveryTimeout {
+			c.t.Fatalf("timed out: %v\n%s", err, c.describe())
+		}
+		time.Sleep(pollInterval)
+	}
+	return time.Since(start)
+}
+
+func (c *cluster) describe() (description string) {
+	for _, m := range c.listMachines() {
+		if p := m.process.Load(); p != nil {
+			description += fmt.Sprintf("%s (store %d): %v\n", m.address, m.disk.storeID, p.host.BuildReport())
+		}
+	}
+	return description + fmt.Sprint(c.listGroups())
+}
+
+func (c *cluster) listGroups() []*replicationpb.GroupRecord {
+	if meta := findLeader(c.metas, 0); meta != nil {
+		return meta.directory.ListGroups()
+	}
+	return nil
+}
+
+func (c *cluster) findStore(storeID uint32) *process {
+	for _, m := range c.listStores() {
+		if m.disk.storeID == storeID {
+			return m.process.Load()
+		}
+	}
+	return nil
+}
+
+// checkHealthy returns nil if every group has exactly its recorded replicas, all voting.
+func (c *cluster) checkHealthy() error {
+	meta := findLeader(c.metas, 0)
+	if meta == nil {
+		return errNoLeader
+	}
+	if report := meta.host.BuildReport().GetReplicas()[0]; len(report.GetVoterNodeIds()) != len(c.metas) || len(report.GetHealthyNodeIds()) != len(c.metas) {
+		return fmt.Errorf("meta is not healthy: %v", report)
+	}
+	records := meta.directory.ListGroups()
+	if len(records) < c.initialStores {
+		return errors.New("the groups are not created")
+	}
+	voterCount := 0
+	for _, m := range c.listMachines() {
+		if p := m.process.Load(); p != nil {
+			for _, report := range p.host.BuildReport().GetReplicas() {
+				if voterCount++; !report.GetIsVoter() || report.GetLeaderNodeId() == 0 {
+					return fmt.Errorf("%s is not a voter with a leader: %v", m.address, report)
+				}
+			}
+		}
+	}
+	for _, record := range records {
+		status := meta.supervisor.GetGroupStatus(record.GetId())
+		if status.UnderReplicated || len(record.GetTargetStoreIds()) > 0 || slices.ContainsFunc(record.GetStoreIds(), func(id uint32) bool { return c.findStore(id) == nil }) {
+			return fmt.Errorf("group %v has status %+v", record, status)
+		}
+	}
+	if expected := len(c.metas) + placement.ReplicaCount*len(records); voterCount != expected {
+		return fmt.Errorf("%d replicas exist, expected %d", voterCount, expected)
+	}
+	return nil
+}
+
+func (c *cluster) waitUntilHealthy() time.Duration {
+	c.t.Helper()
+	return c.waitUntil(c.checkHealthy)
+}
+
+// checkProgress writes to every group, and reads it on each of its replicas.
+func (c *cluster) checkProgress() {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if err := c.checkHealthy(); err != nil {
+			return err
+		}
+		for _, record := range c.listGroups() {
+			err := c.write(record.GetId())
+			for _, storeID := range record.GetStoreIds() {
+				err = errors.Join(err, c.read(record.GetId(), c.findStore(storeID)))
+			}
+			if err != nil {
+				return fmt.Errorf("group %d: %w", record.GetId(), err)
+			}
+		}
+		return nil
+	})
+}
