@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"ordex/internal/meta/ranges"
+	"ordex/internal/replication/placement"
 	"ordex/internal/transport"
 )
 
@@ -22,6 +24,9 @@ type Config struct {
 	GCDelay time.Duration
 	// MaxSnapshotAge is the age at which a pin no longer holds the GC watermark back.
 	MaxSnapshotAge time.Duration
+	// RepairDelay is how long a store may be silent before its replicas are replaced.
+	RepairDelay time.Duration
+	Balancer    ranges.BalancerConfig
 	// Ready, unless nil, is called once the member knows the cluster and its leader.
 	Ready func()
 }
@@ -34,12 +39,15 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.InitialStoreCount, "initial-stores", c.InitialStoreCount, "create the first groups once this many stores have registered")
 	flags.DurationVar(&c.GCDelay, "gc-delay", c.GCDelay, "keep overwritten versions and dropped indexes for at least this long")
 	flags.DurationVar(&c.MaxSnapshotAge, "max-snapshot-age", c.MaxSnapshotAge, "queries and transactions older than this fail with SQLSTATE 72000")
+	flags.DurationVar(&c.RepairDelay, "repair-delay", c.RepairDelay, "replace the replicas of a store that is silent for this long")
+	c.Balancer.RegisterFlags(flags)
 }
 
 func (c *Config) setDefaults() {
 	c.InitialStoreCount = cmp.Or(c.InitialStoreCount, 3)
 	c.GCDelay = cmp.Or(c.GCDelay, 10*time.Second)
 	c.MaxSnapshotAge = cmp.Or(c.MaxSnapshotAge, 4*time.Hour)
+	c.RepairDelay = cmp.Or(c.RepairDelay, placement.DefaultRepairDelay)
 }
 
 func (c *Config) validate() error {
@@ -57,5 +65,5 @@ func (c *Config) validate() error {
 	case c.GCDelay < 0 || c.MaxSnapshotAge < c.GCDelay:
 		return fmt.Errorf("--gc-delay is %s, expected a positive duration up to --max-snapshot-age (%s)", c.GCDelay, c.MaxSnapshotAge)
 	}
-	return nil
+	return c.Balancer.Validate()
 }

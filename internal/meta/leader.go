@@ -17,6 +17,7 @@ type leader struct {
 	*server
 	gateways *gatewayTracker
 	stores   *storeTracker
+	balancer *ranges.Balancer
 }
 
 func (s *server) leadRepeatedly(ctx context.Context) {
@@ -40,21 +41,19 @@ func (s *server) lead(ctx context.Context) error {
 		s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
 	}
 	now := time.Now()
-	l := &leader{server: s, gateways: newGatewayTracker(now), stores: newStoreTracker(now)}
+	cluster := ranges.Cluster{Machine: s.machine, Node: s.node, Propose: s.propose, GetGroupStatus: s.supervisor.GetGroupStatus}
+	l := &leader{server: s, gateways: newGatewayTracker(now), stores: newStoreTracker(now), balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	leaderGauge.Set(1)
 	defer leaderGauge.Set(0)
 	slog.Info("leading meta", "position", s.replica.GetAppliedPosition().String())
 
-	cluster := ranges.Cluster{
-		Machine: s.machine, Node: s.node, Propose: s.propose,
-		GetLeaderStoreID: func(groupID uint32) uint32 { return s.supervisor.GetGroupStatus(groupID).LeaderStoreID },
-	}
 	collector := &collector{leader: l}
 	var duties sync.WaitGroup
 	duties.Go(func() { s.supervisor.Run(ctx) })
 	duties.Go(func() { ranges.RunMover(ctx, cluster) })
+	duties.Go(func() { l.balancer.Run(ctx) })
 	duties.Go(func() { repeatDuty(ctx, "updating stores", metapb.HeartbeatInterval/2, l.updateStores) })
 	duties.Go(func() {
 		repeatDuty(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)

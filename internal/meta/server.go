@@ -59,7 +59,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	s.supervisor = placement.NewSupervisor(placement.Config{Directory: directory{s}, Transport: s.node, InitialStoreCount: config.InitialStoreCount})
+	s.supervisor = placement.NewSupervisor(placement.Config{
+		Directory: directory{s}, Transport: s.node, InitialStoreCount: config.InitialStoreCount, RepairDelay: config.RepairDelay,
+	})
 	s.registerHandlers()
 	s.node.Serve()
 

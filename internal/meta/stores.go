@@ -66,6 +66,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		return nil, fmt.Errorf("store %d is registered with disk ID %x, not %x", store.Id, store.DiskId, request.DiskId)
 	}
 	l.stores.record(request, time.Now())
+	l.balancer.AddSamples(request.Load.GetSamples())
 	return &metapb.HeartbeatReply{
 		Timestamp:    view.Timestamp,
 		GcWatermark:  view.GCWatermark,

@@ -375,7 +375,9 @@ type EditRangesCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SplitKeys [][]byte               `protobuf:"bytes,1,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// Each merge key is a boundary to remove. It applies if one group owns both sides.
-	MergeKeys     [][]byte `protobuf:"bytes,2,rep,name=merge_keys,json=mergeKeys,proto3" json:"merge_keys,omitempty"`
+	MergeKeys [][]byte `protobuf:"bytes,2,rep,name=merge_keys,json=mergeKeys,proto3" json:"merge_keys,omitempty"`
+	// Unless the edit is automatic, the resulting range count of each index becomes its floor.
+	Automatic     bool `protobuf:"varint,3,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *EditRangesCommand) GetMergeKeys() [][]byte {
 	return nil
 }
 
+func (x *EditRangesCommand) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
 // MoveRecord is a move that has not finished in both groups. Without a destination, it is the
 // deletion of dropped indexes, and begins as switched.
 type MoveRecord struct {
@@ -431,8 +440,10 @@ type MoveRecord struct {
 	Move            *storepb.Move          `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	Phase           MovePhase              `protobuf:"varint,2,opt,name=phase,proto3,enum=ordex.meta.MovePhase" json:"phase,omitempty"`
 	SwitchTimestamp uint64                 `protobuf:"varint,3,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An automatic move is cancelled rather than abort a long transaction.
+	Automatic     bool `protobuf:"varint,4,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -486,11 +497,19 @@ func (x *MoveRecord) GetSwitchTimestamp() uint64 {
 	return 0
 }
 
+func (x *MoveRecord) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
 // BeginMovesCommand assigns IDs to moves. It leaves out the spans that the source does not own or
 // that are being moved, which also makes a repetition harmless.
 type BeginMovesCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Moves         []*storepb.Move        `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	Automatic     bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +549,13 @@ func (x *BeginMovesCommand) GetMoves() []*storepb.Move {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *BeginMovesCommand) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
 }
 
 type BeginMovesReply struct {
@@ -902,8 +928,10 @@ type Checkpoint struct {
 	LastMoveId         uint64            `protobuf:"varint,11,opt,name=last_move_id,json=lastMoveId,proto3" json:"last_move_id,omitempty"`
 	CompletedMoveCount uint64            `protobuf:"varint,12,opt,name=completed_move_count,json=completedMoveCount,proto3" json:"completed_move_count,omitempty"`
 	PlacedRangeCount   uint64            `protobuf:"varint,13,opt,name=placed_range_count,json=placedRangeCount,proto3" json:"placed_range_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// range_floors maps an index ID to the range count below which nothing merges automatically.
+	RangeFloors   map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1027,6 +1055,13 @@ func (x *Checkpoint) GetPlacedRangeCount() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetRangeFloors() map[uint32]uint64 {
+	if x != nil {
+		return x.RangeFloors
+	}
+	return nil
+}
+
 var File_internal_meta_metapb_log_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metapb_log_proto_rawDesc = "" +
@@ -1055,19 +1090,22 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\tstore_ids\x18\x01 \x03(\rR\bstoreIds\x126\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\x0e2\x16.ordex.meta.MembershipR\n" +
-	"membership\"Q\n" +
+	"membership\"o\n" +
 	"\x11EditRangesCommand\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x01 \x03(\fR\tsplitKeys\x12\x1d\n" +
 	"\n" +
-	"merge_keys\x18\x02 \x03(\fR\tmergeKeys\"\x8b\x01\n" +
+	"merge_keys\x18\x02 \x03(\fR\tmergeKeys\x12\x1c\n" +
+	"\tautomatic\x18\x03 \x01(\bR\tautomatic\"\xa9\x01\n" +
 	"\n" +
 	"MoveRecord\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12+\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.ordex.meta.MovePhaseR\x05phase\x12)\n" +
-	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\"<\n" +
+	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\x12\x1c\n" +
+	"\tautomatic\x18\x04 \x01(\bR\tautomatic\"Z\n" +
 	"\x11BeginMovesCommand\x12'\n" +
-	"\x05moves\x18\x01 \x03(\v2\x11.ordex.store.MoveR\x05moves\",\n" +
+	"\x05moves\x18\x01 \x03(\v2\x11.ordex.store.MoveR\x05moves\x12\x1c\n" +
+	"\tautomatic\x18\x02 \x01(\bR\tautomatic\",\n" +
 	"\x0fBeginMovesReply\x12\x19\n" +
 	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"^\n" +
 	"\x0fStepMoveCommand\x12\x17\n" +
@@ -1091,7 +1129,7 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1b\n" +
-	"\tgroup_ids\x18\x04 \x03(\rR\bgroupIds\"\x90\x06\n" +
+	"\tgroup_ids\x18\x04 \x03(\rR\bgroupIds\"\x9c\a\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1109,11 +1147,15 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\flast_move_id\x18\v \x01(\x04R\n" +
 	"lastMoveId\x120\n" +
 	"\x14completed_move_count\x18\f \x01(\x04R\x12completedMoveCount\x12,\n" +
-	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x1a;\n" +
+	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12J\n" +
+	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13DroppedIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10RangeFloorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*[\n" +
 	"\tMovePhase\x12\x1b\n" +
@@ -1134,7 +1176,7 @@ func file_internal_meta_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_meta_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_meta_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1154,40 +1196,42 @@ var file_internal_meta_metapb_log_proto_goTypes = []any{
 	(*Checkpoint)(nil),                // 15: ordex.meta.Checkpoint
 	nil,                               // 16: ordex.meta.Checkpoint.CountersEntry
 	nil,                               // 17: ordex.meta.Checkpoint.DroppedIndexesEntry
-	(*replicationpb.GroupRecord)(nil), // 18: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 19: ordex.meta.Store
-	(*Position)(nil),                  // 20: ordex.meta.Position
-	(*Table)(nil),                     // 21: ordex.meta.Table
-	(Membership)(0),                   // 22: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 23: ordex.store.Move
-	(Outcome)(0),                      // 24: ordex.meta.Outcome
+	nil,                               // 18: ordex.meta.Checkpoint.RangeFloorsEntry
+	(*replicationpb.GroupRecord)(nil), // 19: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 20: ordex.meta.Store
+	(*Position)(nil),                  // 21: ordex.meta.Position
+	(*Table)(nil),                     // 22: ordex.meta.Table
+	(Membership)(0),                   // 23: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 24: ordex.store.Move
+	(Outcome)(0),                      // 25: ordex.meta.Outcome
 }
 var file_internal_meta_metapb_log_proto_depIdxs = []int32{
-	18, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	19, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	20, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	21, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	18, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	22, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	23, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	19, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	20, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	21, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	22, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	19, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	23, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	24, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
 	0,  // 7: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	23, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	20, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	20, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	24, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	21, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	21, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
 	11, // 11: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	24, // 12: ordex.meta.TransactionRecord.outcome:type_name -> ordex.meta.Outcome
-	20, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	25, // 12: ordex.meta.TransactionRecord.outcome:type_name -> ordex.meta.Outcome
+	21, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
 	1,  // 14: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
 	16, // 15: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
 	14, // 16: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecord
 	13, // 17: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
 	17, // 18: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
 	7,  // 19: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 20: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_log_proto_init() }
@@ -1202,7 +1246,7 @@ func file_internal_meta_metapb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_log_proto_rawDesc), len(file_internal_meta_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,7 @@ import (
 
 	"ordex/internal/meta/feed"
 	"ordex/internal/meta/state"
+	"ordex/internal/replication/placement"
 	"ordex/internal/store/storepb"
 	"ordex/internal/transport"
 )
@@ -25,9 +26,8 @@ type Cluster struct {
 	Machine *state.Machine
 	Node    *transport.Node
 	// Propose logs a command and decodes its result into reply, unless that is nil.
-	Propose func(ctx context.Context, method transport.Method, request, reply proto.Message) error
-	// GetLeaderStoreID returns the store that last reported leading the group, or 0.
-	GetLeaderStoreID func(groupID uint32) uint32
+	Propose        func(ctx context.Context, method transport.Method, request, reply proto.Message) error
+	GetGroupStatus func(groupID uint32) placement.GroupStatus
 }
 
 // ListAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.
@@ -53,7 +53,7 @@ func ListAddresses(topology *feed.Topology, groupID, firstStoreID uint32) []stri
 }
 
 func (c Cluster) listAddresses(groupID uint32) []string {
-	return ListAddresses(c.Machine.GetView().Topology, groupID, c.GetLeaderStoreID(groupID))
+	return ListAddresses(c.Machine.GetView().Topology, groupID, c.GetGroupStatus(groupID).LeaderStoreID)
 }
 
 // callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
@@ -71,6 +71,20 @@ func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb
 		}
 	}
 	return nil, lastErr
+}
+
+// MeasureSpans asks the stores of a group, in turn, until one answers.
+func MeasureSpans(ctx context.Context, node *transport.Node, addresses []string, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, err error) {
+	for _, address := range addresses {
+		reply := &storepb.MeasureReply{}
+		err = node.GetPeer(address, transport.ClassBulk).CallProto(ctx, storepb.MethodMeasure, request, reply)
+		if err == nil && len(reply.Sizes) == len(request.Spans) {
+			return reply.Sizes, nil
+		} else if err == nil {
+			err = fmt.Errorf("got %d sizes for %d spans", len(reply.Sizes), len(request.Spans))
+		}
+	}
+	return nil, fmt.Errorf("cannot measure group %d at %v: %w", request.GroupId, addresses, err)
 }
 
 func checkOutcome(groupID uint32, outcome *storepb.Outcome) error {

@@ -122,6 +122,7 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	for i, start := range change.rangeStarts {
 		edits[i] = rangemap.Edit{Start: start, GroupID: groups[s.placedRangeCount%uint64(len(groups))].Id}
 		s.placedRangeCount++
+		s.rangeFloors[rangemap.GetIndexID(start)]++
 	}
 	for _, indexID := range change.droppedIndexIDs {
 		s.droppedIndexes[indexID] = s.view.Timestamp

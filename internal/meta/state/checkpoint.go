@@ -70,6 +70,7 @@ func (m *Machine) capture() *snapshot {
 		GcWatermark:        s.view.GCWatermark,
 		Counters:           maps.Clone(s.counters),
 		DroppedIndexes:     maps.Clone(s.droppedIndexes),
+		RangeFloors:        maps.Clone(s.rangeFloors),
 		Moves:              s.moves.list(),
 		LastMoveId:         s.moves.lastID,
 		CompletedMoveCount: s.moves.completedCount,
@@ -133,6 +134,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.clusterID, s.placedRangeCount = checkpoint.ClusterId, checkpoint.PlacedRangeCount
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
 	s.log = feed.NewLog(checkpoint.Timestamp)
+	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
 	for _, record := range checkpoint.Transactions {

@@ -77,6 +77,7 @@ func (s *state) deleteDroppedIndexes() {
 			continue
 		}
 		delete(s.droppedIndexes, indexID)
+		delete(s.rangeFloors, indexID)
 		edits = append(edits, rangemap.Edit{Start: span.Start})
 		for current := range s.view.Ranges.GetIndex(indexID).All() {
 			if owned := spans[current.GroupID]; len(owned) == 0 || owned[len(owned)-1] != span {

@@ -45,6 +45,8 @@ type state struct {
 
 	// droppedIndexes maps an index ID to the timestamp of its drop, until its deletion begins.
 	droppedIndexes map[uint32]uint64
+	// rangeFloors maps an index ID to the range count that a user asked for.
+	rangeFloors map[uint32]uint64
 	// placedRangeCount is the round-robin cursor for the ranges of new indexes.
 	placedRangeCount uint64
 	moves            moveTable
@@ -58,6 +60,7 @@ func newState() *state {
 		transactions:   transactionTable{decisions: map[uint64]decision{}},
 		groupProgress:  map[uint32]*groupProgress{},
 		droppedIndexes: map[uint32]uint64{},
+		rangeFloors:    map[uint32]uint64{},
 		moves:          newMoveTable(),
 	}
 }

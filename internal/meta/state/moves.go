@@ -86,7 +86,7 @@ func (s *state) beginMoves(request *metapb.BeginMovesCommand) (*metapb.BeginMove
 		if len(move.Spans) > 0 {
 			s.moves.lastID++
 			move.Id, reply.MoveIds[i] = s.moves.lastID, s.moves.lastID
-			s.moves.add(&metapb.MoveRecord{Move: move})
+			s.moves.add(&metapb.MoveRecord{Move: move, Automatic: request.Automatic})
 		}
 	}
 	return reply, nil

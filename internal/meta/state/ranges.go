@@ -28,7 +28,20 @@ func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, er
 		rangemap.SortEdits(edits)
 		s.publish(&metapb.Update{RangeEdits: rangemap.AppendEdits(nil, edits)})
 	}
+	if !request.Automatic {
+		for _, edit := range slices.Concat(merges, splits) {
+			indexID := rangemap.GetIndexID(edit.Start)
+			s.rangeFloors[indexID] = uint64(s.view.Ranges.GetIndex(indexID).Len())
+		}
+	}
 	return &metapb.Empty{}, nil
+}
+
+// GetRangeFloor returns the range count that a user last asked for, by pre-splitting, splitting or merging.
+func (m *Machine) GetRangeFloor(indexID uint32) int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return int(m.state.rangeFloors[indexID])
 }
 
 // isOwner reports whether span is a valid span within one live index, all of which groupID owns.

@@ -1,0 +1,255 @@
+package ranges
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"ordex/internal/meta/feed"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/rangemap"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	minRoundInterval = time.Second
+	// roundIntervalPerRange lengthens the rounds of a large cluster, since each visits every range.
+	roundIntervalPerRange = 10 * time.Microsecond
+	// maxQueuedSamples bounds the samples that wait for the next round.
+	maxQueuedSamples = 1 << 19
+	// scrubBytesPerSecond bounds the scans that no decision is waiting for.
+	scrubBytesPerSecond       = 1 << 20
+	maxConcurrentMeasurements = 64
+	measureTimeout            = time.Minute
+)
+
+// BalancerConfig holds the settings of automatic range placement. Zero values select the defaults.
+type BalancerConfig struct {
+	// Disabled leaves splits, merges and moves to the operator.
+	Disabled      bool
+	MaxRangeBytes uint64
+	// HotLoad is the load, in keys read a second, below which a group is never relieved.
+	HotLoad float64
+}
+
+func (c *BalancerConfig) setDefaults() {
+	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 64<<20)
+	c.HotLoad = cmp.Or(c.HotLoad, 100_000)
+}
+
+// RegisterFlags registers the settings as flags.
+func (c *BalancerConfig) RegisterFlags(flags *pflag.FlagSet) {
+	c.setDefaults()
+	flags.BoolVar(&c.Disabled, "disable-balancer", c.Disabled, "never split, merge or move ranges automatically")
+	flags.Float64Var(&c.HotLoad, "hot-group-load", c.HotLoad, "keys read a second above which a group with twice the mean load sheds ranges")
+	flags.Func("max-range-size", "`size` above which a range splits (default "+humanize.IBytes(c.MaxRangeBytes)+")", func(value string) (err error) {
+		c.MaxRangeBytes, err = humanize.ParseBytes(value)
+		return err
+	})
+}
+
+// Validate returns an error that names the flag of an invalid setting.
+func (c BalancerConfig) Validate() error {
+	const minRangeBytes = 16 << 10
+	if c.setDefaults(); c.MaxRangeBytes < minRangeBytes {
+		return fmt.Errorf("--max-range-size is %d bytes, expected at least %d", c.MaxRangeBytes, minRangeBytes)
+	} else if c.HotLoad < 0 {
+		return fmt.Errorf("--hot-group-load is %g, expected a positive number", c.HotLoad)
+	}
+	return nil
+}
+
+// Balancer splits, merges and moves ranges by size and load, for one period of leadership. Stores do
+// not know range boundaries, so it attributes their sampled keys to ranges. See plan for the policy.
+type Balancer struct {
+	cluster Cluster
+	config  BalancerConfig
+	random  *rand.Rand
+	// measure is MeasureSpans, unless a test replaces it.
+	measure func(context.Context, *storepb.MeasureRequest) ([]*storepb.SpanSize, error)
+	indexes map[uint32]*indexStatistics
+	// scrubBudget is in bytes, and is negative after a scan that exceeded it.
+	scrubBudget float64
+
+	mutex   sync.Mutex
+	samples []*storepb.LoadSample
+}
+
+// NewBalancer returns a balancer to which the sizes of all existing ranges are unknown.
+func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
+	config.setDefaults()
+	b := &Balancer{cluster: cluster, config: config, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, error) {
+		return MeasureSpans(ctx, cluster.Node, cluster.listAddresses(request.GroupId), request)
+	}
+	return b
+}
+
+// AddSamples queues the samples of a heartbeat. It does not block.
+func (b *Balancer) AddSamples(samples []*storepb.LoadSample) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.config.Disabled && len(b.samples) < maxQueuedSamples {
+		b.samples = append(b.samples, samples...)
+	}
+}
+
+// Run balances until ctx ends.
+func (b *Balancer) Run(ctx context.Context) {
+	if b.config.Disabled {
+		return
+	}
+	view := b.cluster.Machine.GetView()
+	b.followView(&view, time.Now())
+	for last := time.Now(); ; {
+		interval := max(minRoundInterval, time.Duration(b.cluster.Machine.GetView().Ranges.Len())*roundIntervalPerRange)
+		if Sleep(ctx, interval) != nil {
+			return
+		}
+		now := time.Now()
+		if err := b.runRound(ctx, now, now.Sub(last)); err != nil && ctx.Err() == nil {
+			slog.Warn("balancing ranges failed", "error", err)
+		}
+		last = now
+	}
+}
+
+// followView aligns the statistics with the indexes in the catalog, and returns them. An index that
+// appears after the first call was created empty.
+func (b *Balancer) followView(view *feed.View, now time.Time) []*indexStatistics {
+	var indexes []*indexStatistics
+	current := map[uint32]*indexStatistics{}
+	for _, table := range view.Catalog.Tables {
+		for _, index := range table.Indexes {
+			x := b.indexes[index.Id]
+			if x == nil {
+				x = newIndexStatistics(index.Id, view.Ranges.GetIndex(index.Id), b.indexes != nil)
+			}
+			x.realign(view.Ranges.GetIndex(index.Id), now.Add(mergeDelay))
+			indexes, current[index.Id] = append(indexes, x), x
+		}
+	}
+	b.indexes = current
+	return indexes
+}
+
+func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Duration) error {
+	// The moves are read before the view, so that a switch in between cannot go unnoticed by both.
+	isMoving := slices.ContainsFunc(b.cluster.Machine.ListMoves(), func(record *metapb.MoveRecord) bool {
+		return record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING
+	})
+	view := b.cluster.Machine.GetView()
+	indexes := b.followView(&view, now)
+	b.applySamples()
+	for _, x := range indexes {
+		x.endRound(elapsed)
+	}
+	groupIDs := b.listHealthyGroups(view.Topology)
+	if len(groupIDs) == 0 {
+		return nil
+	}
+
+	p := newPlan(b.config, now, b.random, groupIDs, len(view.Topology.Groups), indexes)
+	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
+	b.scrubBudget = min(b.scrubBudget, 0) + scrubBytesPerSecond*elapsed.Seconds()
+	for _, x := range indexes {
+		p.splitLargeRanges(x)
+		if !x.isLoading && !isMoving {
+			p.balanceData(x)
+			p.mergeSmallRanges(x, b.cluster.Machine.GetRangeFloor(x.id))
+		}
+		b.scrubBudget = p.scrub(x, b.scrubBudget)
+	}
+	if !isMoving {
+		p.balanceLoad(indexes)
+	}
+	return b.executePlan(ctx, p)
+}
+
+func (b *Balancer) applySamples() {
+	b.mutex.Lock()
+	samples := b.samples
+	b.samples = nil
+	b.mutex.Unlock()
+	for _, sample := range samples {
+		if len(sample.Key) >= rangemap.IndexIDLength {
+			if x := b.indexes[rangemap.GetIndexID(sample.Key)]; x != nil {
+				x.addSample(sample)
+			}
+		}
+	}
+}
+
+func (b *Balancer) listHealthyGroups(topology *feed.Topology) (groupIDs []uint32) {
+	for _, group := range topology.ListGroups() {
+		if status := b.cluster.GetGroupStatus(group.Id); status.LeaderStoreID != 0 && !status.UnderReplicated {
+			groupIDs = append(groupIDs, group.Id)
+		}
+	}
+	return groupIDs
+}
+
+func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
+	if len(p.moves) > 0 {
+		slog.Info("moving ranges", "move_count", len(p.moves))
+		if err := b.cluster.Propose(ctx, metapb.MethodBeginMoves, &metapb.BeginMovesCommand{Moves: p.moves, Automatic: true}, nil); err != nil {
+			return err
+		}
+	}
+	splitKeys, measureErr := b.measureRanges(ctx, p.measurements)
+	edits := &metapb.EditRangesCommand{SplitKeys: append(splitKeys, p.splitKeys...), MergeKeys: p.mergeKeys, Automatic: true}
+	if len(edits.SplitKeys)+len(edits.MergeKeys) == 0 {
+		return measureErr
+	}
+	slog.Info("editing ranges", "split_count", len(edits.SplitKeys), "merge_count", len(edits.MergeKeys))
+	return cmp.Or(b.cluster.Propose(ctx, metapb.MethodEditRanges, edits, nil), measureErr)
+}
+
+// measureRanges makes one request per group and split size, and returns the split keys of the ranges
+// that proved too large.
+func (b *Balancer) measureRanges(ctx context.Context, measurements []measurement) (splitKeys [][]byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	defer cancel()
+	type requestKey struct {
+		groupID    uint32
+		splitBytes uint64
+	}
+	batches := map[requestKey][]*rangeStatistics{}
+	for _, m := range measurements {
+		key := requestKey{m.target.GroupID, m.splitBytes}
+		batches[key] = append(batches[key], m.target)
+	}
+	var calls errgroup.Group
+	var mutex sync.Mutex
+	calls.SetLimit(maxConcurrentMeasurements)
+	for key, targets := range batches {
+		calls.Go(func() error {
+			request := &storepb.MeasureRequest{GroupId: key.groupID, SplitBytes: key.splitBytes}
+			for _, target := range targets {
+				request.Spans = append(request.Spans, target.getSpan())
+			}
+			sizes, err := b.measure(ctx, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i, size := range sizes {
+				targets[i].setMeasurement(size)
+				if key.splitBytes > 0 && size.Bytes > 2*key.splitBytes {
+					splitKeys = append(splitKeys, size.SplitKeys...)
+					targets[i].isUnsplittable = len(size.SplitKeys) == 0
+				}
+			}
+			return err
+		})
+	}
+	err = calls.Wait()
+	return splitKeys, err
+}
