@@ -1,7 +1,94 @@
 // Package gateway runs the process that serves SQL clients. It holds no durable state.
 package gateway
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+
+	"ordex/internal/kv"
+	"ordex/internal/pgwire"
+	"ordex/internal/sql/session"
+	"ordex/internal/transport"
+)
 
 // Run serves clients until ctx ends, and then drains.
-func Run(ctx context.Context, config Config) error { panic("unimplemented") }
+func Run(ctx context.Context, config Config) error {
+	config.applyDefaults()
+	memory, err := planMemory(config.MemoryLimit)
+	if err != nil {
+		return err
+	}
+	serverConfig, err := newServerConfig(config)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	defer listener.Close()
+	node, err := transport.NewNode(config.Config)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	client, err := kv.Open(ctx, node, config.KV)
+	if ctx.Err() != nil && err != nil {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	defer client.Close()
+
+	engine := session.NewEngine(client, session.Config{
+		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes, SlowQueryThreshold: config.SlowQueryThreshold,
+	})
+	server, err := pgwire.NewServer(engine, serverConfig)
+	if err != nil {
+		return err
+	}
+	defer memory.apply(engine.GetMemoryPool())()
+	var cleanup sync.WaitGroup
+	defer cleanup.Wait()
+	cleanup.Go(func() { engine.RunCleanup(ctx) })
+	slog.Info("gateway accepts clients", "address", listener.Addr().String(), "tls", serverConfig.TLS != nil)
+	if config.Ready != nil {
+		config.Ready()
+	}
+	server.Serve(ctx, listener.(*net.TCPListener))
+	return nil
+}
+
+// newServerConfig loads the secrets. Beyond loopback, TLS and a password are required unless Insecure is set.
+func newServerConfig(config Config) (result pgwire.Config, err error) {
+	if err := config.CheckListenAddress(config.ListenAddress); err != nil {
+		return result, err
+	}
+	isExposed := (&transport.Config{Insecure: config.Insecure}).CheckListenAddress(config.ListenAddress) != nil
+	result = pgwire.Config{RequireTLS: isExposed, MaxConnectionCount: config.MaxConnectionCount, DrainTimeout: config.DrainTimeout}
+	if config.CertsDirectory != "" {
+		if result.TLS, err = config.LoadServerTLSConfig(); err != nil {
+			return result, err
+		}
+	}
+	if config.PasswordFile == "" {
+		if isExposed {
+			return result, errors.New("refusing to listen beyond loopback without a password: set --password-file or --insecure")
+		}
+		return result, nil
+	}
+	content, err := os.ReadFile(config.PasswordFile)
+	if err != nil {
+		return result, fmt.Errorf("read --password-file: %w", err)
+	}
+	if result.Password = strings.TrimRight(string(content), "\r\n"); result.Password == "" {
+		return result, fmt.Errorf("--password-file %s is empty", config.PasswordFile)
+	}
+	return result, nil
+}

@@ -52,11 +52,11 @@ func (t *Table) BuildLayouts() {
 		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique}
 		keyPositions := index.ListKeyPositions()
 		for _, column := range index.KeyColumns {
-			layout.KeyColumns = append(layout.KeyColumns, t.newKeyColumn(column))
+			layout.KeyColumns = append(layout.KeyColumns, t.NewKeyColumn(column))
 		}
 		for _, column := range primary.KeyColumns {
 			if !slices.Contains(keyPositions, column.Position) {
-				layout.SuffixColumns = append(layout.SuffixColumns, t.newKeyColumn(column))
+				layout.SuffixColumns = append(layout.SuffixColumns, t.NewKeyColumn(column))
 				keyPositions = append(keyPositions, column.Position)
 			}
 		}
@@ -71,7 +71,8 @@ func (t *Table) BuildLayouts() {
 	}
 }
 
-func (t *Table) newKeyColumn(column KeyColumn) encoding.KeyColumn {
+// NewKeyColumn returns the encoding of a key column of t.
+func (t *Table) NewKeyColumn(column KeyColumn) encoding.KeyColumn {
 	return encoding.KeyColumn{
 		Column: column.Position, Type: t.Columns[column.Position].Type,
 		IsDescending: column.Descending, NullsFirst: column.NullsFirst,

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strconv"
 
 	"ordex/internal/encoding"
 	"ordex/internal/sql/types"
@@ -33,6 +34,9 @@ const (
 	IdentityAlways
 )
 
+// MaxColumnCount is the limit on the columns of a table.
+const MaxColumnCount = 1600
+
 // Column is a column of a table.
 type Column struct {
 	Name    string     `json:"name"`
@@ -50,11 +54,18 @@ type Column struct {
 	Hidden bool `json:"hidden,omitempty"`
 }
 
-// Sequence maps the values 0, 1, ... of a durable counter to Start, Start+Increment, ...
+// Sequence maps the values 1, 2, ... of a durable counter to First, First+Increment, ...
 type Sequence struct {
 	CounterID uint32 `json:"counter_id"`
-	Start     int64  `json:"start"`
-	Increment int64  `json:"increment"`
+	// Start is the declared START WITH. First differs from it after RESTART WITH.
+	Start     int64 `json:"start"`
+	First     int64 `json:"first"`
+	Increment int64 `json:"increment"`
+}
+
+// GetCounterName returns the name of the sequence's counter in meta.
+func (s Sequence) GetCounterName() string {
+	return "sequence/" + strconv.FormatUint(uint64(s.CounterID), 10)
 }
 
 // Check is a CHECK constraint.
@@ -70,8 +81,11 @@ type IndexState uint8
 const (
 	// IndexPublic marks an index that has an entry for every row.
 	IndexPublic IndexState = iota
-	// IndexBuilding marks an index whose backfill has not finished.
+	// IndexBuilding marks an index whose transaction has not committed. Its name is not yet taken.
 	IndexBuilding
+	// IndexBuilt is IndexBuilding as the transaction itself sees it after the backfill, which is newer
+	// than its snapshot. It is never stored.
+	IndexBuilt
 )
 
 // Index is an ordered copy of some columns of a table. The primary index holds all of them.
@@ -81,9 +95,12 @@ type Index struct {
 	Name   string `json:"name"`
 	Unique bool   `json:"unique,omitempty"`
 	// IsConstraint marks an index that a PRIMARY KEY or UNIQUE constraint declared.
-	IsConstraint bool        `json:"is_constraint,omitempty"`
-	State        IndexState  `json:"state,omitempty"`
-	KeyColumns   []KeyColumn `json:"key_columns"`
+	IsConstraint bool       `json:"is_constraint,omitempty"`
+	State        IndexState `json:"state,omitempty"`
+	// BuilderSnapshot is the snapshot that the transaction of a building index has pinned. Once the
+	// GC watermark has passed it, the index is abandoned.
+	BuilderSnapshot uint64      `json:"builder_snapshot,omitempty"`
+	KeyColumns      []KeyColumn `json:"key_columns"`
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
@@ -124,7 +141,17 @@ func (t *Table) FindColumn(name string) (position int, found bool) {
 // FindIndex returns the index with the given name, or nil.
 func (t *Table) FindIndex(name string) *Index {
 	for _, index := range t.Indexes {
-		if index.Name == name {
+		if index.Name == name && index.State != IndexBuilding {
+			return index
+		}
+	}
+	return nil
+}
+
+// FindIndexByID returns the index with the given ID, in any state, or nil.
+func (t *Table) FindIndexByID(id uint32) *Index {
+	for _, index := range t.Indexes {
+		if index.ID == id {
 			return index
 		}
 	}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"runtime/debug"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ordex/internal/exec"
+)
+
+const (
+	minMemoryLimitBytes = 128 << 20
+	// unmanagedBytes is set aside for what the Go runtime does not count: the binary and the C parser.
+	unmanagedBytes    = 48 << 20
+	maxPlanCacheBytes = 64 << 20
+)
+
+// memoryPlan divides --memory-limit. What it leaves over is for connections, routes and garbage.
+type memoryPlan struct {
+	runtimeBytes   int64
+	poolBytes      int64
+	planCacheBytes int
+}
+
+func planMemory(limit string) (memoryPlan, error) {
+	limitBytes, err := humanize.ParseBytes(limit)
+	if err != nil || limitBytes < minMemoryLimitBytes || limitBytes > math.MaxInt64 {
+		return memoryPlan{}, fmt.Errorf("invalid --memory-limit %q: expected a size of at least %s", limit, humanize.IBytes(minMemoryLimitBytes))
+	}
+	runtimeBytes := int64(limitBytes) - unmanagedBytes
+	return memoryPlan{
+		runtimeBytes: runtimeBytes, poolBytes: runtimeBytes / 2, planCacheBytes: int(min(runtimeBytes/16, maxPlanCacheBytes)),
+	}, nil
+}
+
+// apply limits the runtime and exports the use of pool. It returns the function that undoes both.
+func (m memoryPlan) apply(pool *exec.MemoryPool) (undo func()) {
+	previousLimitBytes := debug.SetMemoryLimit(m.runtimeBytes)
+	gauge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ordex_gateway_reserved_bytes", Help: "Memory reserved by queries, transactions and COPY streams.",
+	}, func() float64 { return float64(pool.GetReservedBytes()) })
+	isRegistered := prometheus.Register(gauge) == nil // It fails for a second gateway in one process.
+	return func() {
+		debug.SetMemoryLimit(previousLimitBytes)
+		if isRegistered {
+			prometheus.Unregister(gauge)
+		}
+	}
+}

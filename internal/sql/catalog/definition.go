@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// QuoteName returns name as an SQL identifier, in double quotes only if it needs them.
+func QuoteName(name string) string {
+	if scan, err := pg.Scan(name); err == nil && len(scan.Tokens) == 1 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
+		if token := scan.Tokens[0]; token.Token == pg.Token_IDENT || token.KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD {
+			return name
+		}
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// FormatDefinition returns the CREATE TABLE statement of t, with its constraints but not its other indexes.
+func (t *Table) FormatDefinition() string {
+	var elements []string
+	for _, position := range t.ListVisibleColumns() {
+		elements = append(elements, t.Columns[position].formatDefinition())
+	}
+	for _, index := range t.ListVisibleIndexes() {
+		if index.IsConstraint {
+			elements = append(elements, "CONSTRAINT "+QuoteName(index.Name)+" "+t.FormatConstraint(index))
+		}
+	}
+	for _, check := range t.Checks {
+		elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
+	}
+	return "CREATE TABLE " + QuoteName(t.Name) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)"
+}
+
+func (c *Column) formatDefinition() string {
+	definition := QuoteName(c.Name) + " " + c.Type.String()
+	if c.NotNull {
+		definition += " NOT NULL"
+	}
+	if c.Default != "" {
+		definition += " DEFAULT (" + c.Default + ")"
+	}
+	if c.Identity != IdentityNone {
+		definition += fmt.Sprintf(" GENERATED %s AS IDENTITY (START WITH %d INCREMENT BY %d)", c.Identity, c.Sequence.Start, c.Sequence.Increment)
+	}
+	return definition
+}
+
+// String returns the words between GENERATED and AS IDENTITY.
+func (i Identity) String() string { return [...]string{"", "BY DEFAULT", "ALWAYS"}[i] }
+
+// ListVisibleIndexes returns the public indexes, without the primary index of a hidden key.
+func (t *Table) ListVisibleIndexes() (indexes []*Index) {
+	for _, index := range t.Indexes {
+		if index.State != IndexBuilding && !t.Columns[index.KeyColumns[0].Position].Hidden {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// FormatIndex returns the CREATE INDEX statement of an index of t.
+func (t *Table) FormatIndex(index *Index) string {
+	command := "CREATE INDEX"
+	if index.Unique {
+		command = "CREATE UNIQUE INDEX"
+	}
+	return fmt.Sprintf("%s %s ON %s.%s USING btree %s", command, QuoteName(index.Name), SchemaName, QuoteName(t.Name), t.formatIndexColumns(index))
+}
+
+// FormatConstraint returns the PRIMARY KEY or UNIQUE clause that declares an index of t.
+func (t *Table) FormatConstraint(index *Index) string {
+	if index == t.GetPrimaryIndex() {
+		return "PRIMARY KEY " + t.formatIndexColumns(index)
+	}
+	return "UNIQUE " + t.formatIndexColumns(index)
+}
+
+// FormatConstraint returns the CHECK clause.
+func (c Check) FormatConstraint() string { return "CHECK (" + c.Expression + ")" }
+
+func (t *Table) formatIndexColumns(index *Index) string {
+	var keys, included []string
+	for _, column := range index.KeyColumns {
+		key := QuoteName(t.Columns[column.Position].Name)
+		switch {
+		case column.Descending && column.NullsFirst:
+			key += " DESC"
+		case column.Descending:
+			key += " DESC NULLS LAST"
+		case column.NullsFirst:
+			key += " NULLS FIRST"
+		}
+		keys = append(keys, key)
+	}
+	for _, position := range index.IncludeColumns {
+		included = append(included, QuoteName(t.Columns[position].Name))
+	}
+	text := "(" + strings.Join(keys, ", ") + ")"
+	if len(included) > 0 {
+		text += " INCLUDE (" + strings.Join(included, ", ") + ")"
+	}
+	return text
+}

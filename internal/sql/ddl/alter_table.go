@@ -1,0 +1,170 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/expr"
+	"ordex/internal/sql/mutation"
+	"ordex/internal/sql/types"
+	"ordex/internal/sqlerror"
+)
+
+func (s *statement) alterTable(node *pg.AlterTableStmt) error {
+	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
+	}
+	s.isAlone = s.isAlone && len(node.Cmds) == 1
+	for _, command := range node.Cmds {
+		table, err := s.resolveTable(node.Relation)
+		if err != nil {
+			return s.skipOrFail(err, node.MissingOk)
+		}
+		if err := s.runAlterCommand(table, command.GetAlterTableCmd()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTableCmd) (err error) {
+	next := table.Clone()
+	switch command.Subtype {
+	case pg.AlterTableType_AT_AddColumn:
+		err = s.addColumnToRows(next, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_ColumnDefault:
+		err = changeDefault(next, command.Name, command.Def)
+	case pg.AlterTableType_AT_SetIdentity:
+		err = s.restartIdentity(next, command.Name, command.Def.GetList().Items)
+	case pg.AlterTableType_AT_DropConstraint:
+		err = s.dropConstraint(next, command.Name, command.MissingOk)
+	case pg.AlterTableType_AT_AddConstraint:
+		return s.addConstraintToRows(table, command.Def.GetConstraint())
+	default:
+		return sqlerror.NewUnsupported("the ALTER TABLE action " + strings.TrimPrefix(command.Subtype.String(), "AT_"))
+	}
+	if err == nil {
+		s.replaceTable(table, next, false)
+	}
+	return err
+}
+
+// addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value.
+func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, isOptional bool) error {
+	if _, isTaken := table.FindColumn(node.Colname); isTaken {
+		return s.skipOrFail(newDuplicateColumnError(table, node.Colname), isOptional)
+	}
+	constraints, err := s.addColumn(table, node)
+	if err != nil {
+		return err
+	}
+	column := &table.Columns[len(table.Columns)-1]
+	if len(constraints) > 0 || column.Identity != catalog.IdentityNone {
+		return sqlerror.NewUnsupported("ADD COLUMN with a key, CHECK, identity or serial type")
+	}
+	if column.Default != "" {
+		if column.Missing, err = s.evaluateDefault(column); err != nil {
+			return err
+		}
+	}
+	if column.NotNull && column.Missing.IsNull() && !s.isUnstaged(table.GetPrimaryIndex()) {
+		return s.refuseNullColumn(table, column)
+	}
+	return nil
+}
+
+func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
+	expression, err := mutation.BindDefault(column)
+	if err != nil {
+		return types.Null, err
+	}
+	if expr.IsVolatile(expression) {
+		return types.Null, sqlerror.NewUnsupported("ADD COLUMN with a volatile DEFAULT").
+			WithHint("Add the column, then use ALTER COLUMN ... SET DEFAULT and UPDATE.")
+	}
+	value, err := expression.Eval(s.evaluation, nil)
+	return value.Clone(), err
+}
+
+// refuseNullColumn returns the error for a NOT NULL column without a default. An empty table is refused
+// too, since a concurrent transaction may insert a row before the change commits.
+func (s *statement) refuseNullColumn(table *catalog.Table, column *catalog.Column) error {
+	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), nil, keySpan{}, func([]types.Datum) error {
+		return sqlerror.Newf(pgerrcode.NotNullViolation, `column "%s" of relation "%s" contains null values`, column.Name, table.Name)
+	})
+	if err != nil {
+		return err
+	}
+	return sqlerror.NewUnsupported("ADD COLUMN ... NOT NULL without a DEFAULT")
+}
+
+func changeDefault(table *catalog.Table, name string, node *pg.Node) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	column := &table.Columns[positions[0]]
+	if column.Identity != catalog.IdentityNone {
+		return sqlerror.NewUnsupported("changing the default of an identity or serial column")
+	}
+	if column.Default = ""; node == nil {
+		return nil
+	}
+	return setDefault(column, node)
+}
+
+// restartIdentity runs ALTER COLUMN ... RESTART [WITH value].
+func (s *statement) restartIdentity(table *catalog.Table, name string, options []*pg.Node) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	column, option := &table.Columns[positions[0]], options[0].GetDefElem()
+	if column.Identity == catalog.IdentityNone {
+		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not an identity column`, name, table.Name)
+	}
+	if len(options) > 1 || option.Defname != "restart" {
+		return sqlerror.NewUnsupported("changing an identity column other than by RESTART")
+	}
+	first := column.Sequence.Start
+	if option.Arg != nil {
+		if first, err = parseIntegerOption(option); err != nil {
+			return err
+		}
+	}
+	return s.restartSequence(&column.Sequence, first)
+}
+
+func (s *statement) addConstraintToRows(table *catalog.Table, node *pg.Constraint) error {
+	if err := checkConstraintClauses(node); err != nil {
+		return err
+	}
+	if node.Contype != pg.ConstrType_CONSTR_UNIQUE {
+		return sqlerror.NewUnsupported("adding a PRIMARY KEY or CHECK constraint to an existing table")
+	}
+	constraint := tableConstraint{node, listNames(node.Keys)}
+	index, err := newConstraintIndex(table, constraint)
+	if err != nil {
+		return err
+	}
+	return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), node.Options)
+}
+
+func (s *statement) dropConstraint(table *catalog.Table, name string, isOptional bool) error {
+	index, checkCount := table.FindIndex(name), len(table.Checks)
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
+	switch {
+	case index == table.GetPrimaryIndex():
+		return sqlerror.NewUnsupported("dropping a primary key")
+	case index != nil && index.IsConstraint:
+		removeIndex(table, index.ID)
+	case len(table.Checks) == checkCount:
+		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedObject,
+			`constraint "%s" of relation "%s" does not exist`, name, table.Name), isOptional)
+	}
+	return nil
+}

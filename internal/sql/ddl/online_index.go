@@ -1,0 +1,103 @@
+package ddl
+
+import (
+	"slices"
+
+	"ordex/internal/kv"
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/types"
+)
+
+// buildIndexOnline adds index to a table that other transactions may be writing, without blocking them:
+//
+//  1. The index is added in the building state. Writers of older table versions can no longer commit,
+//     so every later commit maintains the index.
+//  2. The backfill reads the rows at a later snapshot and writes their entries at that timestamp,
+//     beneath the entries and deletions of later commits.
+//  3. A unique index is validated.
+//  4. The index is published, at once or by the commit of the enclosing transaction.
+func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index, splitKeys [][]byte) error {
+	committed := s.getCommittedTable(table)
+	lastPosition := slices.Max(slices.Concat(index.ListKeyPositions(), index.IncludeColumns))
+	if lastPosition >= len(committed.Columns) || s.host.HasWritten(table.ID) {
+		return newIndexAndWriteError()
+	}
+	// editCommitted fails if the table changes in a way that the remaining steps cannot carry forward.
+	editCommitted := func(edit tableEdit) (err error) {
+		apply := edit.apply
+		edit.apply = func(schema *catalog.Catalog, current *catalog.Table) error {
+			if current.GetPrimaryIndex().ID != committed.GetPrimaryIndex().ID || !s.isAlone && current.Version != committed.Version {
+				return newConcurrentChangeError(table)
+			}
+			return apply(schema, current)
+		}
+		committed, err = s.manager.editTable(s.ctx, table, edit)
+		return err
+	}
+	s.markBuilding(index)
+	err := editCommitted(tableEdit{splitKeys: splitKeys, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		current.Indexes = append(current.Indexes, index)
+		return nil
+	}})
+	if err != nil {
+		return err
+	}
+	err = s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error {
+		backfill := reader.BeginBackfill()
+		defer backfill.Rollback()
+		return s.writeEntries(reader, backfill, committed, index, backfill.Commit)
+	})
+	if err == nil && index.Unique {
+		// The new version stops the writers that found a key absent before the backfill wrote it.
+		if err = editCommitted(tableEdit{apply: func(*catalog.Catalog, *catalog.Table) error { return nil }}); err == nil {
+			err = s.validateUniqueIndex(committed, index)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if s.isAlone {
+		return editCommitted(tableEdit{keepsWriters: true, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
+			return publishIndex(schema, current, index.ID)
+		}})
+	}
+	next, built := table.Clone(), *index
+	built.State = catalog.IndexBuilt
+	next.Indexes = append(next.Indexes, &built)
+	s.replaceTable(table, next, true)
+	s.changes[table.ID].committed = committed
+	return nil
+}
+
+func publishIndex(schema *catalog.Catalog, table *catalog.Table, indexID uint32) error {
+	index := table.FindIndexByID(indexID)
+	if index == nil {
+		return newConcurrentChangeError(table)
+	}
+	if schema.HasRelation(index.Name) {
+		return newDuplicateRelationError(index.Name)
+	}
+	index.State, index.BuilderSnapshot = catalog.IndexPublic, 0
+	return nil
+}
+
+// validateUniqueIndex detects a row that was written during the backfill with the key of an older row.
+// Every entry belongs to one row, and two such rows share an entry, so it suffices to count.
+func (s *statement) validateUniqueIndex(table *catalog.Table, index *catalog.Index) error {
+	return s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error {
+		var entryCounts [2]int
+		for i, counted := range []*catalog.Index{table.GetPrimaryIndex(), index} {
+			err := s.scanIndex(reader, table, counted, nil, keySpan{}, func([]types.Datum) error {
+				entryCounts[i]++
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if entryCounts[0] != entryCounts[1] {
+			return newDuplicateEntryError(index, "A concurrent transaction wrote a duplicate key.")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,306 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex/internal/encoding"
+	"ordex/internal/kv"
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/ddl"
+	"ordex/internal/sql/mutation"
+	"ordex/internal/sql/types"
+	"ordex/internal/sqlerror"
+)
+
+// Status is the transaction status that ReadyForQuery reports.
+type Status byte
+
+const (
+	// StatusIdle means no transaction, or an implicit one.
+	StatusIdle Status = 'I'
+	// StatusInBlock means that BEGIN has run.
+	StatusInBlock Status = 'T'
+	// StatusFailed means that a block was rolled back by an error, and awaits ROLLBACK.
+	StatusFailed Status = 'E'
+)
+
+var errTransactionFailed = sqlerror.New(pgerrcode.InFailedSQLTransaction,
+	"current transaction is aborted, commands ignored until end of transaction block")
+
+// transaction is the state of the current transaction, implicit or not.
+type transaction struct {
+	// status is 0 before the first BEGIN, which means StatusIdle. sharedStatus is its copy for the
+	// activity listing.
+	status       Status
+	sharedStatus atomic.Uint32
+	// startTime is the value of now(), or 0 before the first statement.
+	startTime int64
+	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
+	schema *catalog.Catalog
+	// isSnapshotUsed reports that a statement has run on the snapshot, and not merely been planned.
+	isSnapshotUsed bool
+	// writes and schemaChanges are nil until they are needed.
+	writes        *kv.Transaction
+	writtenTables []*catalog.Table
+	schemaChanges *ddl.Transaction
+	// writeMemory covers the buffers of writes.
+	writeMemory reservation
+}
+
+// GetStatus returns the transaction status.
+func (s *Session) GetStatus() Status {
+	if s.transaction.status == 0 {
+		return StatusIdle
+	}
+	return s.transaction.status
+}
+
+func (s *Session) setStatus(status Status) {
+	if s.transaction.status != status {
+		s.transaction.status = status
+		s.transaction.sharedStatus.Store(uint32(status))
+	}
+}
+
+func (s *Session) getTransactionTime() int64 {
+	if s.transaction.startTime == 0 {
+		s.transaction.startTime = types.ConvertFromTime(time.Now())
+	}
+	return s.transaction.startTime
+}
+
+// getCatalog returns the transaction's catalog. It takes the snapshot if there is none.
+func (s *Session) getCatalog() (*catalog.Catalog, error) {
+	t := &s.transaction
+	if t.schema != nil {
+		return t.schema, nil
+	}
+	err := s.reader.Begin(s.activity.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.schema, err = s.engine.schemas.LoadCatalog(s.reader.Snapshot()); err != nil {
+		s.reader.End()
+	}
+	return t.schema, err
+}
+
+// useSnapshot must precede a statement's first read or write, and follow getCatalog.
+func (s *Session) useSnapshot() error {
+	if s.transaction.isSnapshotUsed = true; s.transaction.schemaChanges == nil {
+		return nil
+	}
+	return s.transaction.schemaChanges.StageIndexes(s.activity.ctx)
+}
+
+// ReleaseUnusedSnapshot must be called before more input is read. A snapshot that was taken for
+// planning may serve only the statements that had already arrived (I1).
+func (s *Session) ReleaseUnusedSnapshot() {
+	if t := &s.transaction; t.schema != nil && !t.isSnapshotUsed {
+		s.releaseSnapshot()
+	}
+}
+
+// releaseSnapshot discards the uncommitted writes and schema changes, and unpins the snapshot.
+func (s *Session) releaseSnapshot() {
+	t := &s.transaction
+	if t.writes != nil {
+		t.writes.Rollback()
+		t.writeMemory.release(s.engine.pool)
+		clear(t.writtenTables)
+		t.writes, t.writtenTables = nil, t.writtenTables[:0]
+	}
+	if t.schemaChanges != nil {
+		t.schemaChanges.Rollback()
+		t.schemaChanges = nil
+	}
+	if t.schema != nil {
+		s.reader.End()
+		t.schema, t.isSnapshotUsed = nil, false
+	}
+}
+
+func (s *Session) getWrites() *kv.Transaction {
+	if s.transaction.writes == nil {
+		s.transaction.writes = s.reader.BeginTransaction()
+	}
+	return s.transaction.writes
+}
+
+func (s *Session) checkWritable(command string) error {
+	if s.settings.current.isReadOnly {
+		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	return nil
+}
+
+// useTable makes the commit depend on the version of a table that the transaction writes.
+func (s *Session) useTable(table *catalog.Table) (err error) {
+	t := &s.transaction
+	writes, isChanged := s.getWrites(), false
+	if t.schemaChanges != nil {
+		isChanged, err = t.schemaChanges.CheckWrite(table)
+	}
+	if err != nil || slices.Contains(t.writtenTables, table) {
+		return err
+	}
+	if t.writtenTables = append(t.writtenTables, table); !isChanged {
+		writes.UseTable(table.ID, table.Version)
+	}
+	return nil
+}
+
+// flushWritesIfFull bounds the transaction's buffers, and counts them against the gateway's memory.
+func (s *Session) flushWritesIfFull() error {
+	t := &s.transaction
+	if err := t.writeMemory.growTo(s.activity.ctx, s.engine.pool, t.writes.GetSizeBytes()); err != nil {
+		return err
+	}
+	return s.convertWriteError(t.writes.FlushIfFull(s.activity.ctx))
+}
+
+// convertWriteError turns a duplicate key into the violation of its index.
+func (s *Session) convertWriteError(err error) error {
+	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
+		for _, table := range s.transaction.writtenTables {
+			if table.FindIndexByID(encoding.GetIndexID(duplicate.Key)) != nil {
+				return mutation.NewUniqueViolation(table, duplicate.Key)
+			}
+		}
+	}
+	return err
+}
+
+func (t *transaction) hasChanges() bool { return t.writes != nil || t.schemaChanges != nil }
+
+// commitChanges makes the writes and schema changes durable, and releases the snapshot. No query is open.
+func (s *Session) commitChanges() error {
+	t := &s.transaction
+	if t.schemaChanges != nil {
+		if err := t.schemaChanges.PrepareCommit(); err != nil {
+			return err
+		}
+	}
+	if t.writes != nil {
+		if err := t.writes.Commit(s.activity.ctx); err != nil {
+			return s.convertWriteError(err)
+		}
+	}
+	t.schemaChanges = nil
+	s.releaseSnapshot()
+	return nil
+}
+
+// commitTransaction ends the transaction, whether or not the commit succeeds.
+func (s *Session) commitTransaction() error {
+	s.closePortals()
+	err := s.commitChanges()
+	s.endTransaction(err == nil)
+	return err
+}
+
+func (s *Session) endTransaction(isCommitted bool) {
+	s.closePortals()
+	s.releaseSnapshot()
+	s.settings.endTransaction(isCommitted)
+	s.transaction.startTime = 0
+	s.setStatus(StatusIdle)
+}
+
+// Sync commits the implicit transaction, if there is one.
+func (s *Session) Sync() error {
+	if s.GetStatus() != StatusIdle {
+		return nil
+	}
+	if s.transaction.hasChanges() {
+		s.beginStatement("COMMIT")
+		defer s.endStatement()
+	}
+	return s.commitTransaction()
+}
+
+func isTransactionEnd(node *pg.Node) bool {
+	kind := node.GetTransactionStmt().GetKind()
+	return kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT || kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK
+}
+
+func (s *Session) runTransactionStatement(p *portal, node *pg.TransactionStmt) error {
+	switch node.Kind {
+	case pg.TransactionStmtKind_TRANS_STMT_BEGIN:
+		p.command = "BEGIN"
+		return s.beginBlock(node.Options)
+	case pg.TransactionStmtKind_TRANS_STMT_START:
+		p.command = "START TRANSACTION"
+		return s.beginBlock(node.Options)
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return s.endBlock(p, node)
+	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg.TransactionStmtKind_TRANS_STMT_RELEASE, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return sqlerror.NewUnsupported("SAVEPOINT")
+	}
+	return sqlerror.NewUnsupported("a prepared transaction")
+}
+
+func (s *Session) beginBlock(modes []*pg.Node) error {
+	if s.GetStatus() == StatusInBlock {
+		s.sendWarning(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress")
+	}
+	if err := s.setTransactionModes(modes, true); err != nil {
+		return err
+	}
+	s.setStatus(StatusInBlock)
+	return nil
+}
+
+func (s *Session) endBlock(p *portal, node *pg.TransactionStmt) error {
+	if node.Chain {
+		return sqlerror.NewUnsupported("AND CHAIN")
+	}
+	if s.GetStatus() == StatusIdle {
+		s.sendWarning(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress")
+	}
+	if node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK || s.GetStatus() == StatusFailed {
+		p.command = "ROLLBACK"
+		s.endTransaction(false)
+		return nil
+	}
+	p.command = "COMMIT"
+	return s.commitTransaction()
+}
+
+// schemaHost implements ddl.Host.
+type schemaHost struct {
+	Client
+	session *Session
+}
+
+func (h schemaHost) GetReader() *kv.Reader      { return h.session.reader }
+func (h schemaHost) GetWrites() *kv.Transaction { return h.session.getWrites() }
+
+func (h schemaHost) HasWritten(tableID uint32) bool {
+	return slices.ContainsFunc(h.session.transaction.writtenTables, func(table *catalog.Table) bool { return table.ID == tableID })
+}
+
+func (s *Session) runSchemaStatement(p *portal, node *pg.Node, isLast bool) error {
+	if err := s.checkWritable(p.command); err != nil {
+		return err
+	}
+	schema, err := s.getCatalog()
+	if err != nil {
+		return err
+	}
+	t := &s.transaction
+	isAlone := isLast && !t.isSnapshotUsed
+	if t.isSnapshotUsed = true; t.schemaChanges == nil {
+		t.schemaChanges = s.engine.schemas.Begin(schemaHost{s.client, s}, schema)
+	}
+	s.detachPortals(p)
+	err = t.schemaChanges.Execute(s.activity.ctx, node, &p.context, isAlone)
+	t.schema = t.schemaChanges.GetCatalog()
+	return err
+}
