@@ -19,6 +19,7 @@ type election struct {
 	failedCount      int64
 	nextCampaignTick int64
 	nextJoinTick     int64
+	lastLeaderID     uint64
 }
 
 func (m *member) getLeaderSilenceTicks() int64 {
@@ -49,7 +50,7 @@ func (m *member) handleTick() {
 // so that the first attempt does not split the vote.
 func (m *member) getCampaignRank() (rank int64) {
 	for _, voter := range m.configuration.peers {
-		if !voter.isLearner && voter.replicaID != m.leaderID && voter.replicaID < m.replicaID {
+		if !voter.isLearner && voter.replicaID != m.election.lastLeaderID && voter.replicaID < m.replicaID {
 			rank++
 		}
 	}

@@ -68,9 +68,14 @@ func (m *member) endLeadership(ended *leadership) {
 	m.logger.Info("is no longer the leader")
 }
 
-// handleLeaderTick tells Raft which followers answer heartbeats. That feeds its
-// quorum check, and makes it repeat lost appends.
+// handleLeaderTick tells Raft which followers answer heartbeats, which makes it
+// repeat lost appends.
 func (m *member) handleLeaderTick() {
+	// Raft's own quorum check would step down up to two of its periods later.
+	if !m.configuration.hasQuorum(raft.None, m.host.isResponsive) {
+		m.startRaft(m.configuration.membership)
+		return
+	}
 	l := m.leading
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
 	l.needsReconciliation, m.sendsEmptyAppends = true, true

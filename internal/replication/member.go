@@ -206,6 +206,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		}
 		if message.GetTerm() >= m.term {
 			m.leaderContactTick.Store(m.host.tick.Load())
+			m.election.lastLeaderID = from
 		}
 	case raftpb.MsgAppResp:
 		m.sendsEmptyAppends = m.sendsEmptyAppends || message.GetReject()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
 )
 
 type readCallback = func(position Position, err error)
@@ -89,7 +91,7 @@ func (x *readIndexer) advanceAndUnlock() {
 }
 
 func (x *readIndexer) hasQuorum(c *configuration) bool {
-	return c.hasQuorum(0, func(voter *peer) bool { return slices.Contains(x.acknowledgers, voter.replicaID) })
+	return c.hasQuorum(raft.None, func(voter *peer) bool { return slices.Contains(x.acknowledgers, voter.replicaID) })
 }
 
 func (x *readIndexer) sendRound(current *status, round uint64) {

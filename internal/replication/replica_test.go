@@ -1,0 +1,160 @@
+package replication_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/replication"
+)
+
+func TestFollowerRefersToTheLeader(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		follower := getReplica(c.listFollowers(1)[0], 1)
+		_, _, proposeErr := follower.Propose(t.Context(), []byte("command"))
+		_, readErr := follower.ReadIndex(t.Context())
+		for _, err := range []error{proposeErr, readErr} {
+			var notLeader *replication.NotLeaderError
+			require.ErrorAs(t, err, &notLeader)
+			assert.Equal(t, c.findLeaderMachine(1).address, notLeader.Leader.Address)
+		}
+	})
+}
+
+func TestFollowerServesACommittedPositionWithoutALeader(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		c.isolate(followers[1], true, true)
+		position, _, err := getReplica(leader, 1).Propose(t.Context(), []byte("command"))
+		require.NoError(t, err)
+		c.isolate(leader, true, true)
+
+		holder := getReplica(followers[0], 1)
+		assert.False(t, holder.TryApply(replication.Position{Term: position.Term + 1, Index: position.Index}))
+		assert.True(t, holder.TryApply(position))
+		assert.Contains(t, followers[0].disk.getMachine(1).getState().Commands, "command")
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, getReplica(followers[1], 1).WaitApplied(ctx, position), context.DeadlineExceeded)
+		c.network.Heal()
+		require.NoError(t, getReplica(followers[1], 1).WaitApplied(t.Context(), position))
+	})
+}
+
+func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		machine := c.findLeaderMachine(0)
+		leader := getReplica(machine, 0)
+		leadership, err := leader.WaitForLeadership(t.Context())
+		require.NoError(t, err)
+		// One follower is one too few for a quorum of five.
+		for _, follower := range c.listFollowers(0)[1:] {
+			c.network.Cut(follower.address, machine.address)
+		}
+		proposeErr := make(chan error, 1)
+		leader.ProposeAsync([]byte("{}"), func(_ replication.Position, _ []byte, err error) { proposeErr <- err })
+		_, err = leader.ReadIndex(t.Context())
+		require.ErrorAs(t, err, new(*replication.NotLeaderError))
+		require.ErrorIs(t, <-proposeErr, replication.ErrOutcomeUnknown)
+		<-leadership.Done()
+		c.network.Heal()
+	})
+}
+
+func TestUnappliedProposalsAreBounded(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		machine := c.findLeaderMachine(1)
+		leader := getReplica(machine, 1)
+		_, _, err := leader.Propose(t.Context(), nil)
+		require.ErrorContains(t, err, "has 0 bytes")
+
+		// The loop is kept in an fsync, so the proposals stay in its inbox.
+		machine.disk.syncDelay.Store(int64(time.Second))
+		outcomes := make(chan error, 3)
+		collect := func(_ replication.Position, _ []byte, err error) { outcomes <- err }
+		leader.ProposeAsync([]byte("command"), collect)
+		synctest.Wait()
+		command := make([]byte, replication.MaxProposalBytes)
+		leader.ProposeAsync(command, collect)
+		leader.ProposeAsync(command, collect)
+		require.ErrorIs(t, <-outcomes, replication.ErrOverloaded)
+		c.crash(machine)
+		for range 2 {
+			require.ErrorIs(t, <-outcomes, replication.ErrStopped)
+		}
+		c.start(machine)
+	})
+}
+
+func TestMetaFailsOverWithinASecond(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		checkRead := func() error { return c.read(1, c.findStore(1)) }
+		var partitionTimes, crashTimes []time.Duration
+		for range 11 {
+			leader := c.findLeaderMachine(0)
+			c.isolate(leader, true, true)
+			partitionTimes = append(partitionTimes, c.waitUntil(checkRead))
+			c.network.Heal()
+			c.waitUntilHealthy()
+
+			leader = c.findLeaderMachine(0)
+			c.crash(leader)
+			crashTimes = append(crashTimes, c.waitUntil(checkRead))
+			c.start(leader)
+			c.waitUntilHealthy()
+		}
+		// A split vote is possible, so the medians are checked.
+		slices.Sort(partitionTimes)
+		slices.Sort(crashTimes)
+		t.Log("after a partition:", partitionTimes, "after a crash:", crashTimes)
+		assert.Less(t, partitionTimes[len(partitionTimes)/2], time.Second)
+		assert.Less(t, crashTimes[len(crashTimes)/2], 300*time.Millisecond)
+	})
+}
+
+func (c *cluster) listTerms() (terms []uint64) {
+	for _, m := range c.listMachines() {
+		for _, report := range m.process.Load().host.BuildReport().GetReplicas() {
+			terms = append(terms, report.GetTerm())
+		}
+	}
+	return terms
+}
+
+func TestSlowNetworkAndDisksCauseNoElection(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(10 * time.Second) // The preferred leaders take over.
+		terms := c.listTerms()
+		c.startClients(1)
+		for _, m := range c.listMachines() {
+			c.network.Delay(m.address, 60*time.Millisecond)
+			m.disk.syncDelay.Store(int64(800 * time.Millisecond))
+		}
+		time.Sleep(30 * time.Second)
+		follower := c.listFollowers(0)[0]
+		c.isolate(follower, false, true)
+		time.Sleep(10 * time.Second)
+		(&episode{cluster: c}).heal()
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, terms, c.listTerms())
+	})
+}
+
+func TestDrainHandsOverLeadership(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		for _, groupID := range []uint32{0, 1} {
+			leader := c.findLeaderMachine(groupID)
+			leader.process.Load().host.Drain(t.Context())
+			assert.False(t, getReplica(leader, groupID).IsLeader())
+			assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 100*time.Millisecond)
+			c.crash(leader)
+			c.start(leader)
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package replication_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/replication/placement"
+)
+
+func TestLostStoreIsReplacedInItsZone(t *testing.T) {
+	runScenario(t, 6, func(t *testing.T, c *cluster) {
+		lost, sameZone := c.listStores()[0], c.listStores()[3]
+		c.crash(lost)
+		time.Sleep(simulatedRepairDelay - time.Second)
+		assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(1).UnderReplicated)
+		c.waitUntilHealthy()
+		assert.Len(t, sameZone.process.Load().host.ListReplicas(), len(c.listGroups()))
+
+		// Its old replicas are removed, and it gets its share again.
+		c.start(lost)
+		time.Sleep(30 * time.Second)
+		assert.Len(t, lost.process.Load().host.ListReplicas(), len(c.listGroups())/2)
+	})
+}
+
+func TestEmptiedStoreIsRepairedWithoutDelay(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		victim := c.listStores()[0]
+		c.crash(victim)
+		victim.disk = newDisk(&c.counters)
+		c.start(victim)
+		assert.Less(t, c.waitUntilHealthy(), simulatedRepairDelay)
+		assert.Len(t, c.listGroups(), 3)
+	})
+}
+
+func TestZoneOutageMovesNothing(t *testing.T) {
+	runScenario(t, 9, func(t *testing.T, c *cluster) {
+		before := fmt.Sprint(c.listGroups())
+		zone := slices.DeleteFunc(c.listStores(), func(m *machine) bool { return m.zone != "zone0" })
+		c.crash(zone...)
+		time.Sleep(5 * simulatedRepairDelay)
+		c.writeValues(1, 1)
+		for _, store := range zone {
+			c.start(store)
+			time.Sleep(2 * time.Second)
+		}
+		c.waitUntilHealthy()
+		assert.Equal(t, before, fmt.Sprint(c.listGroups()))
+	})
+}
+
+func TestAddedStoresGetReplicasAndLeaders(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.startClients(1)
+		for range 3 {
+			c.addStore()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(40 * time.Second)
+		for _, store := range c.listStores() {
+			replicas, leaderCount := store.process.Load().host.ListReplicas(), 0
+			for _, replica := range replicas {
+				if replica.IsLeader() {
+					leaderCount++
+				}
+			}
+			assert.Len(t, replicas, placement.ReplicaCount, store.address)
+			assert.InDelta(t, 1, leaderCount, 1, store.address)
+		}
+	})
+}
+
+func TestDecommissionedStoreIsEmptied(t *testing.T) {
+	runScenario(t, 4, func(t *testing.T, c *cluster) {
+		c.startClients(1)
+		epoch, leaving := c.getEpoch(1), c.findLeaderMachine(1)
+		store := placement.Store{ID: leaving.disk.storeID, Address: leaving.address, Zone: leaving.zone, Decommissioning: true}
+		require.NoError(t, findLeader(c.metas, 0).directory.execute(t.Context(), metaCommand{Store: &store}))
+		c.waitUntil(func() error {
+			if len(leaving.process.Load().host.ListReplicas()) > 0 {
+				return errors.New("the store has replicas")
+			}
+			return nil
+		})
+		assert.Empty(t, leaving.disk.getMachine(1).getState().Commands)
+		assert.Equal(t, epoch, c.getEpoch(1))
+	})
+}
