@@ -19,17 +19,13 @@ func (r *Replica) buildReport() *replicationpb.ReplicaReport {
 		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
 		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
 	}
-	if current.leadership == nil {
-		return report
-	}
-	report.VoterNodeIds, report.HealthyNodeIds = []uint32{r.host.self.ID}, []uint32{r.host.self.ID}
-	for _, voter := range current.configuration.peers {
-		if voter.isLearner {
-			continue
-		}
-		report.VoterNodeIds = append(report.VoterNodeIds, voter.node.ID)
-		if r.host.isResponsive(voter) && voter.hasLog.Load() {
-			report.HealthyNodeIds = append(report.HealthyNodeIds, voter.node.ID)
+	term, members := r.AppendMembers(nil)
+	for _, voter := range members {
+		if voter.IsVoter && term == current.term {
+			report.VoterNodeIds = append(report.VoterNodeIds, voter.Node.ID)
+			if voter.IsResponsive && voter.HasLog {
+				report.HealthyNodeIds = append(report.HealthyNodeIds, voter.Node.ID)
+			}
 		}
 	}
 	return report

@@ -24,7 +24,7 @@ type peer struct {
 type peerHealth struct {
 	// contactTick is the last tick at which the follower answered.
 	contactTick atomic.Int64
-	// hasLog is true if the follower holds all entries of earlier terms and needs no snapshot.
+	// hasLog is the value of Member.HasLog.
 	hasLog atomic.Bool
 }
 

@@ -98,3 +98,38 @@ func (r *Replica) WaitForLeadership(ctx context.Context) (context.Context, error
 func (r *Replica) newNotLeaderError() error {
 	return &NotLeaderError{GroupID: r.groupID, Leader: r.GetLeader()}
 }
+
+// Member is one incarnation of a replica, as the leader sees it.
+type Member struct {
+	Node                  Node
+	ReplicaID             uint64
+	IsVoter, IsResponsive bool
+	// HasLog is true if the member holds all entries of earlier terms and needs no snapshot.
+	HasLog bool
+}
+
+// AppendMembers appends the members of the group to buffer, this replica first.
+// Unless IsLeader is true, it appends none and term is 0. It takes no lock.
+func (r *Replica) AppendMembers(buffer []Member) (term uint64, members []Member) {
+	current := r.getStatus()
+	if current.leadership == nil {
+		return 0, buffer
+	}
+	buffer = append(buffer, Member{Node: r.host.self, ReplicaID: current.replicaID, IsVoter: true, IsResponsive: true, HasLog: true})
+	for _, follower := range current.configuration.peers {
+		buffer = append(buffer, Member{
+			Node: follower.node, ReplicaID: follower.replicaID, IsVoter: !follower.isLearner,
+			IsResponsive: r.host.isResponsive(follower), HasLog: follower.hasLog.Load(),
+		})
+	}
+	return current.term, buffer
+}
+
+// GetWitness returns the replica's Raft ID and its term, which rises before the
+// replica votes or acknowledges in a higher one. A client can thus confirm a
+// leader as ReadIndex does: it needs the leader's term from a majority of the
+// voters of AppendMembers, all obtained after its read began. It takes no lock.
+func (r *Replica) GetWitness() (replicaID, term uint64) {
+	current := r.getStatus()
+	return current.replicaID, current.term
+}
