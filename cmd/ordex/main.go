@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newMetaCommand(),
+		newStoreCommand(),
 		newCertsCommand(),
 		newDemoCommand(),
 		newGatewayCommand(),

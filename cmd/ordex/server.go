@@ -9,6 +9,7 @@ import (
 	"ordex/internal/gateway"
 	"ordex/internal/meta"
 	"ordex/internal/node"
+	"ordex/internal/store"
 	"ordex/internal/transport"
 )
 
@@ -18,6 +19,15 @@ func newMetaCommand() *cobra.Command {
 		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
 			return meta.Run(ctx, config)
+		})
+}
+
+func newStoreCommand() *cobra.Command {
+	var config store.Config
+	return newServerCommand("store", "Run a store: replicas of rows and index entries",
+		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+			config.Ready = markReady
+			return store.Run(ctx, config)
 		})
 }
 

@@ -152,3 +152,12 @@ func (r *RequestReader) Err() error {
 	}
 	return nil
 }
+
+// IsBulk reports whether request has Header.Bulk set.
+func IsBulk(request []byte) bool {
+	c := cursor{data: request}
+	c.readUint64()
+	c.readUvarint()
+	c.readUvarint()
+	return c.readByte()&flagBulk != 0
+}

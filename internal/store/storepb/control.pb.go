@@ -161,8 +161,11 @@ type TransferRequest struct {
 	Move  *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// destination_addresses are the stores of the destination group, the likely leader first.
 	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A transaction that keeps intents in the spans for about a second makes the transfer end with
+	// CODE_BLOCKED, after which the move must be cancelled or repeated. abort_undecided aborts it instead.
+	AbortUndecided bool `protobuf:"varint,3,opt,name=abort_undecided,json=abortUndecided,proto3" json:"abort_undecided,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
@@ -207,6 +210,13 @@ func (x *TransferRequest) GetDestinationAddresses() []string {
 		return x.DestinationAddresses
 	}
 	return nil
+}
+
+func (x *TransferRequest) GetAbortUndecided() bool {
+	if x != nil {
+		return x.AbortUndecided
+	}
+	return false
 }
 
 // TransferReply holds the positions that the switch must require. The switch must be refused if
@@ -779,10 +789,11 @@ const file_internal_store_storepb_control_proto_rawDesc = "" +
 	"\rmin_active_id\x18\x02 \x01(\x04R\vminActiveId\x12&\n" +
 	"\x0fsource_group_id\x18\x03 \x01(\rR\rsourceGroupId\x120\n" +
 	"\x14destination_group_id\x18\x04 \x01(\rR\x12destinationGroupId\x12'\n" +
-	"\x05spans\x18\x05 \x03(\v2\x11.ordex.store.SpanR\x05spans\"m\n" +
+	"\x05spans\x18\x05 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\x96\x01\n" +
 	"\x0fTransferRequest\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x123\n" +
-	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\"\x98\x01\n" +
+	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\x12'\n" +
+	"\x0fabort_undecided\x18\x03 \x01(\bR\x0eabortUndecided\"\x98\x01\n" +
 	"\rTransferReply\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\x06source\x126\n" +
 	"\vdestination\x18\x02 \x01(\v2\x14.ordex.store.OutcomeR\vdestination\x12!\n" +

@@ -17,3 +17,6 @@ const (
 	MethodMeasure    transport.Method = 87 // MeasureRequest to any replica; MeasureReply
 	MethodChecksum   transport.Method = 88 // ChecksumRequest to any replica; ChecksumReply
 )
+
+// MethodImport goes from the source of a move to the destination's leader: ImportRequest; Outcome.
+const MethodImport transport.Method = 89

@@ -187,9 +187,11 @@ type Outcome struct {
 	Message       string         `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	// unfinished lists the large transactions of a ResolveRequest that still have intents in the
 	// group, since one request does bounded work. Repeat the request for them.
-	Unfinished    []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// has_more_garbage means that repeating a CollectGarbageRequest would delete more.
+	HasMoreGarbage bool `protobuf:"varint,9,opt,name=has_more_garbage,json=hasMoreGarbage,proto3" json:"has_more_garbage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -276,6 +278,13 @@ func (x *Outcome) GetUnfinished() []uint64 {
 		return x.Unfinished
 	}
 	return nil
+}
+
+func (x *Outcome) GetHasMoreGarbage() bool {
+	if x != nil {
+		return x.HasMoreGarbage
+	}
+	return false
 }
 
 // PrepareRequest logs writes as intents, all or none. It is idempotent.
@@ -546,7 +555,7 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x04R\x03age\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x04 \x01(\x04R\tgatewayId\"\x84\x02\n" +
+	"gateway_id\x18\x04 \x01(\x04R\tgatewayId\"\xae\x02\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -557,7 +566,8 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\b \x03(\x06R\n" +
-	"unfinished\"\xc0\x01\n" +
+	"unfinished\x12(\n" +
+	"\x10has_more_garbage\x18\t \x01(\bR\x0ehasMoreGarbage\"\xc0\x01\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +

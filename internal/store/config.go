@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"ordex/internal/transport"
+)
+
+const (
+	minCacheBytes        = 1 << 20
+	maxDefaultCacheBytes = 2 << 30
+	cgroupMemoryLimit    = "/sys/fs/cgroup/memory.max"
+)
+
+// Config holds the settings of a store.
+type Config struct {
+	transport.Config
+	// DataDirectory holds the store's identity, log and data. It is created if it does not exist.
+	DataDirectory string
+	// CacheBytes is the memory for caches. 0 selects a quarter of the machine's, at most 2 GiB.
+	CacheBytes int64
+	// Ready, if set, is called once the store has registered with meta and accepts requests.
+	Ready func()
+}
+
+// RegisterFlags registers the settings as flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	if c.ListenAddress == "" {
+		c.ListenAddress = "127.0.0.1:0"
+	}
+	c.Config.RegisterFlags(flags)
+	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
+	flags.Func("cache-size", "memory for caches, as a `size` such as 512MiB (default: a quarter of the machine's memory, at most 2GiB)",
+		func(text string) error {
+			size, err := humanize.ParseBytes(text)
+			if err != nil || size < minCacheBytes || size > math.MaxInt64 {
+				return fmt.Errorf("expected a size of at least %s", humanize.IBytes(minCacheBytes))
+			}
+			c.CacheBytes = int64(size)
+			return nil
+		})
+}
+
+func (c *Config) validate() error {
+	if c.DataDirectory == "" {
+		return errors.New("--data-dir is required")
+	}
+	if len(c.MetaAddresses) == 0 {
+		return errors.New("--meta is required")
+	}
+	return nil
+}
+
+func (c *Config) getCacheBytes() int64 {
+	if c.CacheBytes != 0 {
+		return c.CacheBytes
+	}
+	return min(getMemoryBytes()/4, maxDefaultCacheBytes)
+}
+
+// getMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+func getMemoryBytes() int64 {
+	memoryBytes := int64(4 * maxDefaultCacheBytes)
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) == nil {
+		memoryBytes = int64(info.Totalram) * int64(info.Unit)
+	}
+	if text, err := os.ReadFile(cgroupMemoryLimit); err == nil {
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			memoryBytes = min(memoryBytes, limit)
+		}
+	}
+	return memoryBytes
+}

@@ -1,0 +1,79 @@
+package disk
+
+import "github.com/cockroachdb/pebble/v2"
+
+// Batch collects writes that commit atomically. It is reusable, and not safe for concurrent use.
+//
+// Pebble's batch methods fail only for indexed batches, which this type does not use.
+type Batch struct {
+	db       *DB
+	batch    *pebble.Batch
+	key, end []byte
+}
+
+// NewBatch returns an empty batch.
+func (db *DB) NewBatch() *Batch { return &Batch{db: db} }
+
+func (b *Batch) get() *pebble.Batch {
+	if b.batch == nil {
+		b.batch = b.db.pebble.NewBatch()
+	}
+	return b.batch
+}
+
+// PutRecord sets an unversioned record.
+func (b *Batch) PutRecord(space Space, name, value []byte) {
+	b.key = space.appendRecordKey(b.key[:0], name)
+	_ = b.get().Set(b.key, value, nil)
+}
+
+// DeleteRecord removes an unversioned record.
+func (b *Batch) DeleteRecord(space Space, name []byte) {
+	b.key = space.appendRecordKey(b.key[:0], name)
+	_ = b.get().Delete(b.key, nil)
+}
+
+// DeleteRecordPutOnce removes a record that was put exactly once. Unlike DeleteRecord, it leaves
+// nothing on disk if the record is still in the memtable.
+func (b *Batch) DeleteRecordPutOnce(space Space, name []byte) {
+	b.key = space.appendRecordKey(b.key[:0], name)
+	_ = b.get().SingleDelete(b.key, nil)
+}
+
+// DeleteRecords removes the records with names in [start, end).
+func (b *Batch) DeleteRecords(space Space, start, end []byte) {
+	b.key, b.end = space.appendRecordKey(b.key[:0], start), space.appendRecordKey(b.end[:0], end)
+	_ = b.get().DeleteRange(b.key, b.end, nil)
+}
+
+// PutVersion sets one version of key to the concatenation of header and value.
+func (b *Batch) PutVersion(space Space, key []byte, timestamp uint64, header, value []byte) {
+	b.key = space.appendVersionKey(b.key[:0], key, timestamp)
+	operation := b.get().SetDeferred(len(b.key), len(header)+len(value))
+	copy(operation.Key, b.key)
+	copy(operation.Value[copy(operation.Value, header):], value)
+	_ = operation.Finish()
+}
+
+// DeleteVersion removes one version of key, whose value has valueBytes. The size lets Pebble
+// schedule the compaction that reclaims it.
+func (b *Batch) DeleteVersion(space Space, key []byte, timestamp uint64, valueBytes int) {
+	b.key = space.appendVersionKey(b.key[:0], key, timestamp)
+	_ = b.get().DeleteSized(b.key, uint32(valueBytes), nil)
+}
+
+// DeleteVersions removes all versions of the keys in [start, end). A nil end is the end of space.
+func (b *Batch) DeleteVersions(space Space, start, end []byte) {
+	b.key, b.end = space.appendBound(b.key[:0], start), space.appendEnd(b.end[:0], end)
+	_ = b.get().DeleteRange(b.key, b.end, nil)
+}
+
+// Commit makes the writes visible to new cursors, without making them durable, and empties the batch.
+func (b *Batch) Commit() error {
+	batch := b.get()
+	b.batch = nil
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return b.db.Fail(err)
+	}
+	return b.db.check(batch.Close())
+}

@@ -1,0 +1,289 @@
+package disk
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ordex/internal/encoding"
+)
+
+// maxVersionSteps is the number of versions of one key after which a scan seeks instead of stepping.
+const maxVersionSteps = 8
+
+// Version is one version of a key. Its slices are valid until the cursor moves.
+type Version struct {
+	Key       []byte
+	Timestamp uint64
+	// Value is nil if the key has no version at or below the requested timestamp.
+	Value []byte
+}
+
+// View selects how a Cursor reads.
+type View uint8
+
+const (
+	// ReadView expects most keys to exist, so it skips the bloom filters of the last level.
+	ReadView View = iota
+	// CheckView expects most keys to be absent.
+	CheckView
+	// DurableView omits what a crash would lose.
+	DurableView
+)
+
+// Cursor reads one immutable view of the database. The zero value is closed. It is not safe for
+// concurrent use, and its visit callbacks must not move it.
+//
+// An I/O error fails the DB and makes reads return nothing, so check Err before using results.
+type Cursor struct {
+	db        *DB
+	iterator  *pebble.Iterator
+	hasBounds bool
+	err       error
+
+	lower, upper, target []byte
+	// current is the encoded key that a scan is on, and key and value are the copies that it visits.
+	current, key, value []byte
+	// probed is the target of the last GetNewestAscending, or empty if the cursor has moved since.
+	probed []byte
+}
+
+// Open closes the current view, if any, and captures a new one.
+func (c *Cursor) Open(db *DB, view View) {
+	c.Close()
+	iterator, err := db.pebble.NewIter(&pebble.IterOptions{
+		UseL6Filters:              view == CheckView,
+		OnlyReadGuaranteedDurable: view == DurableView,
+	})
+	if err != nil {
+		// Pebble refuses only invalid options.
+		panic(err)
+	}
+	c.db, c.iterator, c.hasBounds, c.err, c.probed = db, iterator, false, nil, c.probed[:0]
+}
+
+// IsOpen reports whether the cursor has a view.
+func (c *Cursor) IsOpen() bool { return c.iterator != nil }
+
+// Close releases the view, if any. Err keeps its value.
+func (c *Cursor) Close() {
+	if c.iterator != nil {
+		c.setError(c.iterator.Close())
+		c.iterator = nil
+	}
+}
+
+// Err returns the first error since Open.
+func (c *Cursor) Err() error { return c.err }
+
+func (c *Cursor) setError(err error) {
+	if err != nil && c.err == nil {
+		c.err = c.db.Fail(err)
+	}
+}
+
+// check returns the result of a move, after recording the error that may have ended it.
+func (c *Cursor) check(isValid bool) bool {
+	if !isValid {
+		c.setError(c.iterator.Error())
+	}
+	return isValid
+}
+
+func (c *Cursor) getValue() []byte {
+	value, err := c.iterator.ValueAndErr()
+	c.setError(err)
+	return value
+}
+
+func (c *Cursor) setBounds() {
+	c.iterator.SetBounds(c.lower, c.upper)
+	c.hasBounds, c.probed = true, c.probed[:0]
+}
+
+func (c *Cursor) clearBounds() {
+	if c.hasBounds {
+		c.iterator.SetBounds(nil, nil)
+	}
+	c.hasBounds, c.probed = false, c.probed[:0]
+}
+
+// GetRecord returns the value of an unversioned record, or nil.
+func (c *Cursor) GetRecord(space Space, name []byte) []byte {
+	c.clearBounds()
+	c.target = space.appendRecordKey(c.target[:0], name)
+	if !c.check(c.iterator.SeekPrefixGE(c.target)) {
+		return nil
+	}
+	return c.getValue()
+}
+
+// ScanRecords visits the records from the name start onwards, until visit returns false.
+func (c *Cursor) ScanRecords(space Space, start []byte, visit func(name, value []byte) bool) {
+	c.lower, c.upper = space.appendRecordKey(c.lower[:0], start), space.appendEnd(c.upper[:0], nil)
+	c.setBounds()
+	for isValid := c.iterator.First(); c.check(isValid); isValid = c.iterator.Next() {
+		key := c.iterator.Key()
+		if value := c.getValue(); c.err != nil || !visit(key[spaceBytes:len(key)-1], value) {
+			return
+		}
+	}
+}
+
+// GetVersion returns the newest version of key at or below timestamp.
+func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
+	c.clearBounds()
+	c.target = space.appendVersionKey(c.target[:0], key, timestamp)
+	c.check(c.iterator.SeekPrefixGE(c.target))
+	return c.getTargetVersion(key)
+}
+
+// ScanKeyVersions visits the versions of key at or below timestamp, newest first.
+func (c *Cursor) ScanKeyVersions(space Space, key []byte, timestamp uint64, visit func(Version)) {
+	for version := c.GetVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {
+		visit(version)
+		c.check(c.iterator.Next())
+	}
+}
+
+// getTargetVersion returns the version under the iterator if it belongs to the key of c.target.
+func (c *Cursor) getTargetVersion(key []byte) Version {
+	if !c.iterator.Valid() || !isSameUserKey(c.target, c.iterator.Key()) {
+		return Version{Key: key}
+	}
+	return Version{Key: key, Timestamp: getTimestamp(c.iterator.Key()), Value: c.getValue()}
+}
+
+// GetNewestAscending returns the newest version of key, for a long run of ascending keys. Keys in
+// a gap between stored keys share one seek.
+func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
+	c.target = space.appendBound(c.target[:0], key)
+	isContinued := len(c.probed) > 0 && bytes.Equal(c.probed[:spaceBytes], c.target[:spaceBytes]) &&
+		compareKeys(c.probed, c.target) <= 0
+	if !isContinued {
+		c.lower, c.upper = append(c.lower[:0], c.target...), space.appendEnd(c.upper[:0], nil)
+		c.setBounds()
+	}
+	if !isContinued || c.iterator.Valid() && compareKeys(c.iterator.Key(), c.target) < 0 {
+		c.check(c.iterator.SeekGE(c.target))
+	}
+	c.probed = append(c.probed[:0], c.target...)
+	return c.getTargetVersion(key)
+}
+
+// ScanVersions visits every version of the keys in [start, end), until visit returns false.
+// A nil end is the end of space.
+func (c *Cursor) ScanVersions(space Space, start, end []byte, visit func(Version) bool) {
+	c.lower, c.upper = space.appendBound(c.lower[:0], start), space.appendEnd(c.upper[:0], end)
+	if compareKeys(c.lower, c.upper) >= 0 {
+		return
+	}
+	c.setBounds()
+	for isValid := c.iterator.First(); c.check(isValid); isValid = c.iterator.Next() {
+		encoded := c.iterator.Key()
+		c.key = appendUserKey(c.key[:0], encoded)
+		if value := c.getValue(); c.err != nil || !visit(Version{c.key, getTimestamp(encoded), value}) {
+			return
+		}
+	}
+}
+
+// GetSharedPrefix returns the index ID and first column that all keys in [start, end) share, or nil.
+func GetSharedPrefix(start, end []byte) []byte {
+	prefix := start[:encoding.GetPrefixLength(start)]
+	if !bytes.HasPrefix(end, prefix) || encoding.GetPrefixLength(end) != len(prefix) {
+		return nil
+	}
+	return prefix
+}
+
+// Scan visits each key in [start, end) once, with its newest version at or below timestamp, until
+// visit returns false. It also visits keys without such a version, so that callers can bound work.
+func (c *Cursor) Scan(space Space, start, end []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
+	c.lower, c.upper = space.appendBound(c.lower[:0], start), space.appendEnd(c.upper[:0], end)
+	switch {
+	case compareKeys(c.lower, c.upper) >= 0:
+	case reverse:
+		c.setBounds()
+		c.scanBackward(space, timestamp, visit)
+	case GetSharedPrefix(start, end) != nil:
+		c.clearBounds()
+		c.scanForward(space, timestamp, true, visit)
+	default:
+		c.setBounds()
+		c.scanForward(space, timestamp, false, visit)
+	}
+}
+
+// seekForward moves to the first key at or after target, with bloom filters if isOnePrefix.
+func (c *Cursor) seekForward(target []byte, isOnePrefix bool) bool {
+	if isOnePrefix {
+		return c.check(c.iterator.SeekPrefixGE(target))
+	}
+	return c.check(c.iterator.SeekGE(target))
+}
+
+// enterKey makes the key under the iterator the current key of a scan.
+func (c *Cursor) enterKey() {
+	c.current = append(c.current[:0], c.iterator.Key()...)
+	c.key = appendUserKey(c.key[:0], c.current)
+}
+
+func (c *Cursor) isOnCurrentKey() bool { return isSameUserKey(c.current, c.iterator.Key()) }
+
+func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, visit func(Version) bool) {
+	isValid := c.seekForward(c.lower, isOnePrefix)
+	for isValid && (!isOnePrefix || compareKeys(c.iterator.Key(), c.upper) < 0) {
+		c.enterKey()
+		if getTimestamp(c.current) > timestamp {
+			c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
+			isValid = c.seekForward(c.target, isOnePrefix)
+		}
+		version := Version{Key: c.key}
+		if isValid && c.isOnCurrentKey() {
+			version.Timestamp, version.Value = getTimestamp(c.iterator.Key()), c.getValue()
+		}
+		if c.err != nil || !visit(version) {
+			return
+		}
+		for steps := 0; isValid && c.isOnCurrentKey(); steps++ {
+			if steps == maxVersionSteps {
+				c.target = space.appendVersionKey(c.target[:0], c.key, 0)
+				isValid = c.seekForward(c.target, isOnePrefix)
+			} else {
+				isValid = c.check(c.iterator.Next())
+			}
+		}
+	}
+}
+
+// scanBackward meets the versions of each key oldest first, so it keeps a copy of the best so far.
+func (c *Cursor) scanBackward(space Space, timestamp uint64, visit func(Version) bool) {
+	for isValid := c.check(c.iterator.Last()); isValid; {
+		c.enterKey()
+		version := Version{Key: c.key}
+		for steps := 0; isValid && c.isOnCurrentKey(); steps++ {
+			if steps == maxVersionSteps {
+				c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
+				if c.check(c.iterator.SeekGE(c.target)) && c.isOnCurrentKey() {
+					c.copyVersion(&version)
+				}
+				c.target = space.appendBound(c.target[:0], c.key)
+				isValid = c.check(c.iterator.SeekLT(c.target))
+				break
+			}
+			if getTimestamp(c.iterator.Key()) <= timestamp {
+				c.copyVersion(&version)
+			}
+			isValid = c.check(c.iterator.Prev())
+		}
+		if c.err != nil || !visit(version) {
+			return
+		}
+	}
+}
+
+func (c *Cursor) copyVersion(version *Version) {
+	c.value = append(c.value[:0], c.getValue()...)
+	version.Timestamp, version.Value = getTimestamp(c.iterator.Key()), c.value
+}

@@ -1,0 +1,231 @@
+// Package disk lays the groups of a store out in one Pebble database.
+//
+// A Space holds either unversioned records or versioned keys:
+//
+//	record:  group ID | kind | name | 0x00
+//	version: group ID | kind | index ID, first column | 0x00 | other columns | ^timestamp | suffix length
+//
+// Pebble's prefix ends at the 0x00 sentinel, so one bloom filter entry serves both a point read and
+// a scan under one first column. Versions of a key sort newest first.
+//
+// There is no write-ahead log, because the Raft log is one: a crash loses a suffix of the batches.
+// Any I/O error or corruption fails the whole DB, and the process must then stop.
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	minMemtableBytes = 4 << 20
+	maxMemtableBytes = 64 << 20
+	// throttleSublevels is the L0 depth at which bulk writes wait for compactions.
+	throttleSublevels = 12
+	throttleInterval  = 20 * time.Millisecond
+)
+
+// Config configures a DB.
+type Config struct {
+	Directory string
+	// CacheBytes is the size of the block cache. Each memtable has half of it, within 4 to 64 MiB.
+	CacheBytes int64
+	// FS replaces the operating system's file system in tests.
+	FS vfs.FS
+}
+
+// DB is the database of a store. It is safe for concurrent use.
+type DB struct {
+	pebble          *pebble.DB
+	options         *pebble.Options
+	ingestDirectory string
+	ingestFileCount atomic.Uint64
+
+	failOnce sync.Once
+	failed   chan struct{}
+	failure  error
+}
+
+// Open opens or creates the database in config.Directory.
+func Open(config Config) (*DB, error) {
+	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
+	db.options = db.buildOptions(config)
+	var err error
+	if db.pebble, err = pebble.Open(config.Directory, db.options); err != nil {
+		return nil, fmt.Errorf("open database in %s: %w", config.Directory, err)
+	}
+	fs := db.options.FS
+	if err := errors.Join(fs.RemoveAll(db.ingestDirectory), fs.MkdirAll(db.ingestDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, db.pebble.Close())
+	}
+	return db, nil
+}
+
+func (db *DB) buildOptions(config Config) *pebble.Options {
+	memtableBytes := min(max(config.CacheBytes/2, minMemtableBytes), maxMemtableBytes)
+	options := &pebble.Options{
+		FS:                 config.FS,
+		Comparer:           comparer,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		// Pebble charges the current and the recycled memtable to the block cache.
+		CacheSize:                   config.CacheBytes + 2*memtableBytes,
+		MemTableSize:                uint64(memtableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A stall would stop the applying of all groups. WaitForCapacity slows bulk writers instead.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              8 * memtableBytes,
+		FlushDelayDeleteRange:      10 * time.Second,
+		MaxOpenFiles:               4096,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
+		Logger:                     logger{},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					_ = db.Fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = db.Fail(info.Details) },
+		},
+	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 256 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+		}
+	}
+	// Value blocks are a precondition of the columnar format, but none is written: keys that share a
+	// Pebble prefix are different rows, so their values belong beside them.
+	options.Experimental.EnableValueBlocks = func() bool { return true }
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	// An ingest that is queued as a memtable is durable only through the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	return options
+}
+
+// Close flushes the memtable and closes the database. Every Cursor and Snapshot must be closed.
+// After a failure it only returns that failure, since flushing could block forever.
+func (db *DB) Close() error {
+	if err := db.Flush(); err != nil {
+		return err
+	}
+	return db.pebble.Close()
+}
+
+// Fail records err as the reason to stop the store, unless there is one, and returns the reason.
+func (db *DB) Fail(err error) error {
+	db.failOnce.Do(func() {
+		switch {
+		case errors.Is(err, syscall.ENOSPC):
+			err = fmt.Errorf("the disk is full; free space and restart the store: %w", err)
+		case pebble.IsCorruptionError(err):
+			err = fmt.Errorf("the data directory is corrupt; empty it and restart the store to copy from other replicas: %w", err)
+		default:
+			err = fmt.Errorf("storage failure: %w", err)
+		}
+		db.failure = err
+		close(db.failed)
+	})
+	return db.failure
+}
+
+// check passes a non-nil err to Fail.
+func (db *DB) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	return db.Fail(err)
+}
+
+// Failed is closed after the first failure.
+func (db *DB) Failed() <-chan struct{} { return db.failed }
+
+// Err returns the first failure, or nil.
+func (db *DB) Err() error {
+	select {
+	case <-db.failed:
+		return db.failure
+	default:
+		return nil
+	}
+}
+
+// Flush makes all committed batches durable.
+func (db *DB) Flush() error {
+	if err := db.Err(); err != nil {
+		return err
+	}
+	done, err := db.pebble.AsyncFlush()
+	if err != nil {
+		return db.Fail(err)
+	}
+	select {
+	case <-done:
+		return nil
+	case <-db.failed:
+		return db.failure
+	}
+}
+
+// WaitForCapacity blocks while compactions are behind.
+func (db *DB) WaitForCapacity(ctx context.Context) error {
+	for db.pebble.Metrics().Levels[0].Sublevels >= throttleSublevels {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(throttleInterval):
+		}
+	}
+	return nil
+}
+
+// EstimateGroupBytes returns the approximate size of a group's files. It omits the memtable.
+func (db *DB) EstimateGroupBytes(groupID uint32) (uint64, error) {
+	span := getGroupSpan(groupID)
+	size, err := db.pebble.EstimateDiskUsage(span.Start, span.End)
+	return size, db.check(err)
+}
+
+// GetMetrics returns Pebble's metrics.
+func (db *DB) GetMetrics() *pebble.Metrics { return db.pebble.Metrics() }
+
+// logger sends Pebble's messages to slog.
+type logger struct{}
+
+func (logger) Infof(format string, arguments ...interface{}) {
+	slog.Debug(fmt.Sprintf(format, arguments...), "component", "pebble")
+}
+
+func (logger) Errorf(format string, arguments ...interface{}) {
+	slog.Error(fmt.Sprintf(format, arguments...), "component", "pebble")
+}
+
+// Fatalf must not return: Pebble calls it when its manifest cannot be written.
+func (logger) Fatalf(format string, arguments ...interface{}) {
+	slog.Error("stopping after a storage failure", "error", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
+}

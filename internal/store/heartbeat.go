@@ -1,0 +1,122 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication"
+	"ordex/internal/store/mvcc"
+)
+
+const (
+	heartbeatTimeout = 2 * metapb.HeartbeatInterval
+	// minHeartbeatGap limits the early heartbeats that replication asks for.
+	minHeartbeatGap = 10 * time.Millisecond
+	// sizeRefreshInterval is the age at which a group's size is estimated again.
+	sizeRefreshInterval = 5 * time.Second
+)
+
+// groupSize is an estimate of a group's bytes on disk.
+type groupSize struct {
+	bytes      uint64
+	measuredAt time.Time
+}
+
+// runHeartbeats reports to meta and follows its replies, until ctx ends or the store must stop.
+func (s *server) runHeartbeats(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watermarks := make(chan uint64, 1)
+	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
+	ticker := time.NewTicker(metapb.HeartbeatInterval)
+	defer ticker.Stop()
+	sizes := map[uint32]groupSize{}
+	for {
+		reply, err := s.sendHeartbeat(ctx, sizes)
+		switch {
+		case err != nil:
+			slog.Debug("heartbeat failed", "error", err)
+		case reply.Membership == metapb.Membership_MEMBERSHIP_REMOVED:
+			return fmt.Errorf("store %d was removed from the cluster; empty %s to join as a new store", s.identity.StoreID, s.config.DataDirectory)
+		default:
+			s.host.FollowInstructions(reply.Instructions)
+			select {
+			case watermarks <- reply.GcWatermark:
+			default:
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.host.Done():
+			return nil
+		case <-ticker.C:
+		case <-s.host.ReportNeeded():
+			time.Sleep(minHeartbeatGap)
+		}
+	}
+}
+
+func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) (*metapb.HeartbeatReply, error) {
+	request := &metapb.HeartbeatRequest{
+		StoreId:  s.identity.StoreID,
+		DiskId:   s.identity.DiskID,
+		Load:     s.engine.TakeLoadReport(),
+		Replicas: s.host.BuildReport(),
+	}
+	var statistics unix.Statfs_t
+	if unix.Statfs(s.config.DataDirectory, &statistics) == nil {
+		request.DiskCapacityBytes = statistics.Blocks * uint64(statistics.Bsize)
+		request.DiskAvailableBytes = statistics.Bavail * uint64(statistics.Bsize)
+	}
+	for _, group := range s.listLedGroups() {
+		size := sizes[group.ID()]
+		if time.Since(size.measuredAt) >= sizeRefreshInterval {
+			// An error stops the store through db.Failed.
+			size.bytes, _ = s.db.EstimateGroupBytes(group.ID())
+			size.measuredAt = time.Now()
+			sizes[group.ID()] = size
+		}
+		if report := buildGroupReport(group); report != nil {
+			report.SizeBytes = size.bytes
+			request.Groups = append(request.Groups, report)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	return s.meta.SendHeartbeat(ctx, request)
+}
+
+// buildGroupReport returns nil for a group that is empty or being replaced.
+func buildGroupReport(group *mvcc.Group) *metapb.GroupReport {
+	applied, transactions := group.ListTransactions()
+	if applied == (replication.Position{}) {
+		return nil
+	}
+	report := &metapb.GroupReport{
+		Applied:              &metapb.Position{GroupId: group.ID(), Term: applied.Term, Index: applied.Index},
+		OldestIntentSnapshot: math.MaxUint64,
+		GcWatermark:          group.GetGCWatermark(),
+	}
+	for _, transaction := range transactions {
+		report.OldestIntentSnapshot = min(report.OldestIntentSnapshot, transaction.Record.Snapshot)
+	}
+	return report
+}
+
+// listLedGroups returns the groups whose leader is this store.
+func (s *server) listLedGroups() []*mvcc.Group {
+	var groups []*mvcc.Group
+	for _, replica := range s.host.ListReplicas() {
+		if group := s.engine.GetGroup(replica.GroupID()); group != nil && replica.IsLeader() {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}

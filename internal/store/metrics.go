@@ -1,0 +1,58 @@
+package store
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ordex/internal/store/disk"
+	"ordex/internal/store/mvcc"
+)
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "ordex_store_" + name, Help: help})
+}
+
+var (
+	readItems         = newCounter("read_items_total", "Points and spans that were read.")
+	readKeys          = newCounter("read_keys_total", "Keys that reads examined.")
+	deferredReads     = newCounter("deferred_reads_total", "Read requests that were large or had to wait.")
+	refusedReads      = newCounter("refused_reads_total", "Read requests that were refused because too many were waiting.")
+	statusCalls       = newCounter("status_calls_total", "Calls to meta for the status of intents that readers met.")
+	sweptTransactions = newCounter("swept_transactions_total", "Transactions whose intents the store resolved on its own initiative.")
+)
+
+// recordReadStatistics moves statistics into the counters.
+func recordReadStatistics(statistics *mvcc.Statistics) {
+	readItems.Add(float64(statistics.ItemCount))
+	readKeys.Add(float64(statistics.KeyCount))
+	*statistics = mvcc.Statistics{}
+}
+
+func newDescription(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("ordex_store_"+name, help, nil, nil)
+}
+
+var (
+	diskBytes         = newDescription("disk_bytes", "Size of the database files, without the Raft log.")
+	readAmplification = newDescription("read_amplification", "Sorted runs that a read may have to search.")
+	compactionDebt    = newDescription("compaction_debt_bytes", "Bytes that compactions still have to rewrite.")
+	blockCacheHits    = newDescription("block_cache_hits_total", "Block reads that the block cache served.")
+	blockCacheMisses  = newDescription("block_cache_misses_total", "Block reads that went to the file system.")
+)
+
+// registerStorageMetrics exports the metrics of db until the returned function is called. Only the
+// first store of a process is exported.
+func registerStorageMetrics(db *disk.DB) (unregister func()) {
+	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		metrics := db.GetMetrics()
+		output <- prometheus.MustNewConstMetric(diskBytes, prometheus.GaugeValue, float64(metrics.DiskSpaceUsage()))
+		output <- prometheus.MustNewConstMetric(readAmplification, prometheus.GaugeValue, float64(metrics.ReadAmp()))
+		output <- prometheus.MustNewConstMetric(compactionDebt, prometheus.GaugeValue, float64(metrics.Compact.EstimatedDebt))
+		output <- prometheus.MustNewConstMetric(blockCacheHits, prometheus.CounterValue, float64(metrics.BlockCache.Hits))
+		output <- prometheus.MustNewConstMetric(blockCacheMisses, prometheus.CounterValue, float64(metrics.BlockCache.Misses))
+	})
+	if prometheus.Register(collector) != nil {
+		return func() {}
+	}
+	return func() { prometheus.Unregister(collector) }
+}

@@ -1,0 +1,180 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/storepb"
+)
+
+// retainedWriteCount is the capacity above which an idle group releases its buffers.
+const retainedWriteCount = 256
+
+// command applies one entry at a time, in the order that the package comment gives.
+type command struct {
+	group    *Group
+	position replication.Position
+	batch    *disk.Batch
+	cursor   disk.Cursor
+	// isSampled makes the writes count as load. Only the proposer's replica samples them.
+	isSampled bool
+
+	writes []storepb.Write
+	name   []byte
+	effects
+}
+
+// effects are the changes in memory that follow the commit of a command's batch.
+type effects struct {
+	state *storepb.GroupState
+	// hasNewData is set if the batch has versions or spilled intents.
+	hasNewData bool
+	prepared   *storepb.PrepareRequest
+	spilled    *storepb.SpilledTransaction
+	resolved   []resolvedTransaction
+}
+
+type resolvedTransaction struct {
+	owner     *Transaction
+	remaining *storepb.SpilledTransaction
+}
+
+func (c *command) apply(entry *replication.Entry) error {
+	c.position, c.isSampled, c.effects = entry.Position, entry.HasProposer, effects{}
+	var outcome *storepb.Outcome
+	var err error
+	if len(entry.Data) > 0 {
+		outcome, err = c.execute(CommandKind(entry.Data[0]), entry.Data[1:])
+		c.cursor.Close()
+	}
+	if err == nil {
+		err = c.commit()
+	}
+	if clear(c.writes); cap(c.writes) > retainedWriteCount {
+		c.writes = nil
+	}
+	if entry.HasProposer {
+		if outcome == nil {
+			outcome = &storepb.Outcome{}
+		}
+		outcome.Term, outcome.Index = entry.Position.Term, entry.Position.Index
+		entry.Result = appendMessage(nil, outcome)
+	}
+	return err
+}
+
+// execute adds the command's writes to the batch, or returns a refusal before adding any.
+func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, error) {
+	switch kind {
+	case CommandPrepare:
+		return decodeAndRun(request, c.prepare), nil
+	case CommandResolve:
+		return decodeAndRun(request, c.resolve), nil
+	case CommandBackfill:
+		return decodeAndRun(request, c.backfill), nil
+	case CommandCollectGarbage:
+		return decodeAndRun(request, c.collectGarbage), nil
+	case CommandBeginExport:
+		return decodeAndRun(request, c.beginExport), nil
+	case CommandFreeze:
+		return decodeAndRun(request, c.freeze), nil
+	case CommandImport:
+		return decodeAndRun(request, c.importVersions), nil
+	case CommandFinishMove:
+		return decodeAndRun(request, c.finishMove), nil
+	}
+	return nil, fmt.Errorf("unknown command kind %d: the log was written by a newer version", kind)
+}
+
+func decodeAndRun[Request interface{}, Pointer interface {
+	*Request
+	proto.Message
+}](encoded []byte, run func(Pointer) *storepb.Outcome) *storepb.Outcome {
+	request := Pointer(new(Request))
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return refuseInvalid("undecodable request")
+	}
+	return run(request)
+}
+
+func refuse(code storepb.Code, key []byte) *storepb.Outcome {
+	return &storepb.Outcome{Code: code, Key: key}
+}
+
+func refuseInvalid(message string) *storepb.Outcome {
+	return &storepb.Outcome{Code: storepb.Code_CODE_INVALID, Message: message}
+}
+
+// getCursor returns a view of the state before the command.
+func (c *command) getCursor() *disk.Cursor {
+	if !c.cursor.IsOpen() {
+		c.cursor.Open(c.group.engine.db, disk.CheckView)
+	}
+	return &c.cursor
+}
+
+// editState returns the state that the command will store.
+func (c *command) editState() *storepb.GroupState {
+	if c.state == nil {
+		c.state = proto.CloneOf(c.group.state)
+	}
+	return c.state
+}
+
+func (c *command) commit() error {
+	group, engine := c.group, c.group.engine
+	// A cursor that failed has returned wrong answers.
+	if err := engine.db.Err(); err != nil {
+		return err
+	}
+	if c.state != nil {
+		c.batch.PutRecord(group.getSpace(spaceState), stateRecord, appendMessage(nil, c.state))
+		engine.mutex.Lock()
+		group.setStateLocked(c.state)
+		engine.mutex.Unlock()
+	}
+	c.name = appendApplied(c.name[:0], c.position)
+	c.batch.PutRecord(group.getSpace(spaceState), appliedRecord, c.name)
+	if err := c.batch.Commit(); err != nil {
+		return err
+	}
+
+	if c.prepared != nil {
+		group.intents.addPrepare(c.prepared, c.writes, c.position.Index)
+	}
+	if c.spilled != nil {
+		group.intents.setSpilled(c.spilled)
+	}
+	engine.mutex.Lock()
+	group.applied = c.position
+	if c.hasNewData {
+		group.markChangedLocked()
+	}
+	engine.mutex.Unlock()
+	for _, resolved := range c.resolved {
+		group.intents.removeResolved(resolved.owner, resolved.remaining)
+	}
+	c.effects = effects{}
+	return nil
+}
+
+// putVersion stores a committed write, and notes it for GC and for the moves that include it.
+func (c *command) putVersion(write storepb.Write, timestamp uint64) {
+	group, header := c.group, liveHeader
+	if write.Kind == storepb.Delete {
+		header = tombstoneHeader
+	}
+	c.batch.PutVersion(group.getSpace(spaceVersions), write.Key, timestamp, header, write.Value)
+	c.hasNewData = true
+	if write.Kind != storepb.Insert {
+		c.noteGarbage(write.Key, timestamp)
+	}
+	if move := findMove(group.state, write.Key); move != nil && move.Move.SourceGroupId == group.id {
+		c.name = append(appendUint64s(c.name[:0], move.Move.Id, timestamp), write.Key...)
+		c.batch.PutRecord(group.getSpace(spaceRemainder), c.name, slices.Concat(header, write.Value))
+	}
+}

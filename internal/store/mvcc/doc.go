@@ -1,0 +1,23 @@
+// Package mvcc is the multi-version state of a store's groups: it applies their logs and reads them.
+//
+// # State
+//
+// A group has committed versions on disk and the intents of unresolved transactions. Intents are
+// normally in a B-tree in memory, and each prepare is stored as one record from which a restart
+// rebuilds them. Above fixed size limits a transaction spills further intents to disk, key by key.
+// The outcome of every command is a function of the log alone.
+//
+// # Concurrency
+//
+// Groups apply independently. Engine.mutex orders readers with what a command publishes, and is
+// never held during I/O. A reader checks the group's state, collects intents and opens its cursor
+// under one read lock, which gives it one view (I3) because each command acts in this order:
+//
+//  1. It publishes any new refusal (route version, GC watermark) before deleting what that protects.
+//  2. It commits its batch, with the applied position (I7).
+//  3. It adds its intents, and then publishes the applied position.
+//  4. It removes the intents that it resolved. Until then they duplicate the new versions.
+//
+// So a cursor may be ahead of the state that the reader checked, but only by versions that the
+// reader's timestamp hides or that equal an intent which it has seen.
+package mvcc

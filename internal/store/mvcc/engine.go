@@ -1,0 +1,90 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"ordex/internal/store/disk"
+)
+
+// maxGroupID bounds the table of groups.
+const maxGroupID = 1 << 22
+
+// Engine holds the groups of one store. It is safe for concurrent use.
+type Engine struct {
+	db     *disk.DB
+	limits limits
+	load   loadSampler
+
+	mutex sync.RWMutex
+	// groups is indexed by ID. A removed replica stays as an empty group.
+	groups []*Group
+	// changeCount counts the publications of new stored data. It dates cursors.
+	changeCount uint64
+}
+
+// limits are part of the replicated state machine: all replicas must use the same values.
+type limits struct {
+	// A prepare spills if it takes the intents in memory above transactionBytes for its transaction,
+	// or above groupBytes for the group. A small prepare may use twice groupBytes.
+	transactionBytes, groupBytes, smallPrepareBytes int
+	// commandBytes and commandKeys bound the work of one resolve or GC command.
+	commandBytes, commandKeys int
+}
+
+var defaultLimits = limits{
+	transactionBytes:  16 << 20,
+	groupBytes:        24 << 20,
+	smallPrepareBytes: 16 << 10,
+	commandBytes:      4 << 20,
+	commandKeys:       16 << 10,
+}
+
+// NewEngine returns an engine without groups.
+func NewEngine(db *disk.DB) *Engine {
+	return &Engine{db: db, limits: defaultLimits}
+}
+
+// OpenGroup loads a group from disk, or returns the group that is already open.
+// Calls for one group must not run concurrently.
+func (e *Engine) OpenGroup(id uint32) (*Group, error) {
+	if id > maxGroupID {
+		return nil, fmt.Errorf("group ID %d is above the limit of %d", id, maxGroupID)
+	}
+	if group := e.GetGroup(id); group != nil {
+		return group, nil
+	}
+	group := newGroup(e, id)
+	if err := group.load(); err != nil {
+		return nil, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if missing := int(id) + 1 - len(e.groups); missing > 0 {
+		e.groups = append(e.groups, make([]*Group, missing)...)
+	}
+	e.groups[id] = group
+	return group, nil
+}
+
+// GetGroup returns an open group, or nil.
+func (e *Engine) GetGroup(id uint32) *Group {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.getGroupLocked(id)
+}
+
+func (e *Engine) getGroupLocked(id uint32) *Group {
+	if int(id) >= len(e.groups) {
+		return nil
+	}
+	return e.groups[id]
+}
+
+// ListGroups returns the open groups.
+func (e *Engine) ListGroups() []*Group {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(e.groups), func(group *Group) bool { return group == nil })
+}

@@ -1,0 +1,54 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"ordex/internal/store/disk"
+	"ordex/internal/store/storepb"
+)
+
+// exportChunkBytes is the size of the versions in one import request.
+const exportChunkBytes = 1 << 20
+
+// ErrStaleMove means that the group has finished, cancelled or never begun a move.
+var ErrStaleMove = errors.New("the move is not in progress in this group")
+
+// Export passes the versions of an outgoing move to send, in at least one request, which is valid
+// until send returns. With isRemainder it passes only those written since CommandBeginExport.
+func (g *Group) Export(move *storepb.Move, isRemainder bool, send func(*storepb.ImportRequest) error) error {
+	var cursor disk.Cursor
+	defer cursor.Close()
+	g.engine.mutex.RLock()
+	state := g.state
+	cursor.Open(g.engine.db, disk.ReadView)
+	g.engine.mutex.RUnlock()
+	if findMoveByID(state, move.Id) == nil {
+		return ErrStaleMove
+	}
+
+	request := &storepb.ImportRequest{Move: move, IsRemainder: isRemainder, GcWatermark: state.GcWatermark}
+	var err error
+	addVersion := func(version disk.Version) bool {
+		if len(request.Versions) >= exportChunkBytes {
+			err = send(request)
+			request.Versions = request.Versions[:0]
+		}
+		request.Versions = appendVersion(request.Versions, version)
+		return err == nil
+	}
+	if isRemainder {
+		cursor.ScanRecords(g.getSpace(spaceRemainder), appendUint64s(nil, move.Id), func(name, value []byte) bool {
+			return binary.BigEndian.Uint64(name) == move.Id &&
+				addVersion(disk.Version{Key: name[16:], Timestamp: binary.BigEndian.Uint64(name[8:]), Value: value})
+		})
+	} else {
+		for index := 0; index < len(move.Spans) && err == nil; index++ {
+			cursor.ScanVersions(g.getSpace(spaceVersions), move.Spans[index].Start, move.Spans[index].End, addVersion)
+		}
+	}
+	if err := errors.Join(err, cursor.Err()); err != nil {
+		return err
+	}
+	return send(request)
+}

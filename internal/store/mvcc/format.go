@@ -1,0 +1,120 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/storepb"
+)
+
+// The kinds of a group's spaces. docs/storage.md describes their contents.
+const (
+	// spaceRemainder has the versions written to outgoing spans: move ID, timestamp, key -> value.
+	spaceRemainder = 'd'
+	// spaceGarbage lists the versions that supersede another: timestamp, key -> nothing.
+	spaceGarbage = 'g'
+	// spaceSpilledIntents is versioned by sequence: key -> transaction ID, write kind, value.
+	spaceSpilledIntents = 'i'
+	// spacePrepares has the intents that are in memory: transaction ID, log index -> PrepareRequest.
+	spacePrepares = 'p'
+	// spaceState has the records appliedRecord and stateRecord.
+	spaceState = 's'
+	// spaceSpilledTransactions has transaction ID -> SpilledTransaction.
+	spaceSpilledTransactions = 't'
+	// spaceVersions is versioned by commit timestamp: key -> liveHeader and value, or tombstoneHeader.
+	spaceVersions = 'v'
+)
+
+var (
+	appliedRecord = []byte("applied")
+	stateRecord   = []byte("state")
+
+	liveHeader      = []byte{1}
+	tombstoneHeader = []byte{0}
+)
+
+// formatVersion starts the applied record, and covers all of a group's spaces.
+const formatVersion = 1
+
+const appliedRecordBytes = 1 + 8 + 8
+
+func appendApplied(buffer []byte, position replication.Position) []byte {
+	return appendUint64s(append(buffer, formatVersion), position.Term, position.Index)
+}
+
+func decodeApplied(record []byte) (replication.Position, error) {
+	if record == nil {
+		return replication.Position{}, nil
+	}
+	if len(record) != appliedRecordBytes || record[0] != formatVersion {
+		return replication.Position{}, fmt.Errorf("applied record %x does not have format version %d", record, formatVersion)
+	}
+	return replication.Position{Term: binary.BigEndian.Uint64(record[1:]), Index: binary.BigEndian.Uint64(record[9:])}, nil
+}
+
+func appendUint64s(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+// getLiveValue returns the value of a stored version, unless it is absent or a tombstone.
+func getLiveValue(stored []byte) (value []byte, isLive bool) {
+	if len(stored) == 0 || stored[0] != liveHeader[0] {
+		return nil, false
+	}
+	return stored[1:], true
+}
+
+const spilledHeaderBytes = 8 + 1
+
+func appendSpilledHeader(buffer []byte, transactionID uint64, kind storepb.WriteKind) []byte {
+	return append(appendUint64s(buffer, transactionID), byte(kind))
+}
+
+// decodeSpilledIntent returns the owner's ID and the write of a version in spaceSpilledIntents.
+func decodeSpilledIntent(version disk.Version) (uint64, storepb.Write) {
+	stored := version.Value
+	return binary.BigEndian.Uint64(stored),
+		storepb.Write{Kind: storepb.WriteKind(stored[8]), Key: version.Key, Value: stored[spilledHeaderBytes:]}
+}
+
+// CommandKind is the first byte of a log entry. The encoded request follows.
+type CommandKind byte
+
+// The values are stored in logs. A new encoding of a command needs a new value.
+const (
+	CommandPrepare        CommandKind = 1 // PrepareRequest
+	CommandResolve        CommandKind = 2 // ResolveRequest
+	CommandBackfill       CommandKind = 3 // BackfillRequest
+	CommandCollectGarbage CommandKind = 4 // CollectGarbageRequest
+	CommandBeginExport    CommandKind = 5 // Move
+	CommandFreeze         CommandKind = 6 // Move
+	CommandImport         CommandKind = 7 // ImportRequest
+	CommandFinishMove     CommandKind = 8 // FinishMoveRequest
+)
+
+// EncodeCommand returns the log entry for a request. Its result is an encoded storepb.Outcome.
+func EncodeCommand(kind CommandKind, request proto.Message) []byte {
+	return appendMessage([]byte{byte(kind)}, request)
+}
+
+// WrapCommand is EncodeCommand for a request that is already encoded.
+func WrapCommand(kind CommandKind, request []byte) []byte {
+	return slices.Concat([]byte{byte(kind)}, request)
+}
+
+// appendMessage encodes a message. That fails only for invalid UTF-8, which no message here has.
+func appendMessage(buffer []byte, message proto.Message) []byte {
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	if err != nil {
+		panic(err)
+	}
+	return buffer
+}

@@ -1,0 +1,221 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"ordex/internal/store/disk"
+	"ordex/internal/store/storepb"
+)
+
+func containsKey(spans []*storepb.Span, key []byte) bool {
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(key, spans[index].End) < 0 })
+	return index < len(spans) && bytes.Compare(spans[index].Start, key) <= 0
+}
+
+// findMove returns the unfinished move that includes key, or nil.
+func findMove(state *storepb.GroupState, key []byte) *storepb.MoveState {
+	for _, move := range state.Moves {
+		if containsKey(move.Move.Spans, key) {
+			return move
+		}
+	}
+	return nil
+}
+
+// findMoveByID returns the unfinished move with that ID, or nil.
+func findMoveByID(state *storepb.GroupState, id uint64) *storepb.MoveState {
+	for _, move := range state.Moves {
+		if move.Move.Id == id {
+			return move
+		}
+	}
+	return nil
+}
+
+func isValidSpan(start, end []byte) bool {
+	return len(start) <= disk.MaxKeyBytes && len(end) <= disk.MaxKeyBytes && bytes.Compare(start, end) < 0
+}
+
+// checkMove refuses a malformed move, one in which this group is not groupID, and a finished one (I8).
+func (c *command) checkMove(move *storepb.Move, groupID uint32) *storepb.Outcome {
+	if move.GetId() == 0 || groupID != c.group.id || move.SourceGroupId == move.DestinationGroupId {
+		return refuseInvalid("the move has no ID or names the wrong groups")
+	}
+	var previousEnd []byte
+	for _, span := range move.Spans {
+		if !isValidSpan(span.Start, span.End) || bytes.Compare(span.Start, previousEnd) < 0 {
+			return refuseInvalid("the spans of the move are not sorted, disjoint and non-empty")
+		}
+		previousEnd = span.End
+	}
+	state := c.group.state
+	if findMoveByID(state, move.Id) == nil && (move.Id < state.MinActiveMoveId || slices.Contains(state.FinishedMoveIds, move.Id)) {
+		return refuse(storepb.Code_CODE_STALE_MOVE, nil)
+	}
+	return nil
+}
+
+func (c *command) beginMove(move *storepb.Move) {
+	if findMoveByID(c.group.state, move.Id) == nil {
+		state := c.editState()
+		state.Moves = append(state.Moves, &storepb.MoveState{Move: move})
+	}
+}
+
+// beginExport makes every later version in the spans part of the remainder (I9).
+func (c *command) beginExport(move *storepb.Move) *storepb.Outcome {
+	refusal := c.checkMove(move, move.SourceGroupId)
+	if refusal == nil {
+		c.beginMove(move)
+	}
+	return refusal
+}
+
+// freeze closes the spans to all transactions that have no intent there. It succeeds once none
+// has, and nothing is written there afterwards. Until then it reports the others as blockers.
+func (c *command) freeze(move *storepb.Move) *storepb.Outcome {
+	if findMoveByID(c.group.state, move.Id) == nil {
+		return refuse(storepb.Code_CODE_STALE_MOVE, nil)
+	}
+	state := findMoveByID(c.editState(), move.Id)
+	state.IsFrozen, state.DrainingIds = true, nil
+	var refusal *storepb.Outcome
+	for _, owner := range c.group.findOwners(state.Move.Spans, c.getCursor()) {
+		state.DrainingIds = append(state.DrainingIds, owner.Record.Id)
+		refusal = addBlocker(refusal, nil, owner.Record)
+	}
+	return refusal
+}
+
+// FindOwners returns the transactions that have intents in spans.
+func (g *Group) FindOwners(spans []*storepb.Span) []*Transaction {
+	var cursor disk.Cursor
+	cursor.Open(g.engine.db, disk.ReadView)
+	defer cursor.Close()
+	return g.findOwners(spans, &cursor)
+}
+
+// findOwners examines a bounded number of spilled intents. It may omit owners, but not all of them.
+func (g *Group) findOwners(spans []*storepb.Span, cursor *disk.Cursor) []*Transaction {
+	var spilledIDs []uint64
+	if g.intents.spilledCount.Load() > 0 {
+		keyCount := 0
+		for _, span := range spans {
+			cursor.ScanVersions(g.getSpace(spaceSpilledIntents), span.Start, span.End, func(version disk.Version) bool {
+				if id, _ := decodeSpilledIntent(version); !slices.Contains(spilledIDs, id) {
+					spilledIDs = append(spilledIDs, id)
+				}
+				keyCount++
+				return keyCount < g.engine.limits.commandKeys
+			})
+		}
+	}
+	g.intents.mutex.RLock()
+	defer g.intents.mutex.RUnlock()
+	var owners []*Transaction
+	addOwner := func(owner *Transaction) {
+		if owner != nil && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	for _, id := range spilledIDs {
+		addOwner(g.intents.transactions[id])
+	}
+	var start, end intent
+	for _, span := range spans {
+		start.Key, end.Key = span.Start, span.End
+		g.intents.tree.AscendRange(&start, &end, func(found *intent) bool {
+			addOwner(found.owner)
+			return true
+		})
+	}
+	return owners
+}
+
+func appendVersion(packed []byte, version disk.Version) []byte {
+	packed = append(binary.AppendUvarint(packed, uint64(len(version.Key))), version.Key...)
+	packed = binary.AppendUvarint(packed, version.Timestamp)
+	return append(binary.AppendUvarint(packed, uint64(len(version.Value))), version.Value...)
+}
+
+// decodeVersions returns views of the versions that appendVersion packed.
+func decodeVersions(packed []byte) (versions []disk.Version, ok bool) {
+	for len(packed) > 0 {
+		var version disk.Version
+		var size int
+		if version.Key, packed, ok = storepb.CutBytes(packed); !ok || !isValidKey(version.Key) {
+			return nil, false
+		}
+		if version.Timestamp, size = binary.Uvarint(packed); size <= 0 || version.Timestamp == 0 {
+			return nil, false
+		}
+		if version.Value, packed, ok = storepb.CutBytes(packed[size:]); !ok || len(version.Value) == 0 {
+			return nil, false
+		}
+		versions = append(versions, version)
+	}
+	return versions, true
+}
+
+func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcome {
+	if refusal := c.checkMove(request.Move, request.Move.GetDestinationGroupId()); refusal != nil {
+		return refusal
+	}
+	versions, ok := decodeVersions(request.Versions)
+	if !ok || slices.ContainsFunc(versions, func(v disk.Version) bool { return !containsKey(request.Move.Spans, v.Key) }) {
+		return refuseInvalid("the imported versions are malformed or outside the spans of the move")
+	}
+	c.beginMove(request.Move)
+	if request.GcWatermark > c.group.state.GcWatermark {
+		c.editState().GcWatermark = request.GcWatermark
+	}
+	for index, version := range versions {
+		c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, nil, version.Value)
+		// The version after the last is in the next request, and may have the same key.
+		hasOlder := index+1 == len(versions) || bytes.Equal(version.Key, versions[index+1].Key)
+		if _, isLive := getLiveValue(version.Value); hasOlder || !isLive || request.IsRemainder {
+			c.noteGarbage(version.Key, version.Timestamp)
+		}
+	}
+	c.hasNewData = true
+	return nil
+}
+
+// finishMove follows meta's decision. It also deletes dropped indexes, which are switched moves
+// without a destination. Intents that remain in those are resolved as usual, into unreachable versions.
+func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcome {
+	group, move := c.group, request.Move
+	isSource, isSwitched := move.GetSourceGroupId() == group.id, request.SwitchTimestamp != 0
+	groupID := move.GetDestinationGroupId()
+	if isSource {
+		groupID = group.id
+	}
+	if refusal := c.checkMove(move, groupID); refusal.GetCode() == storepb.Code_CODE_STALE_MOVE {
+		return nil
+	} else if refusal != nil {
+		return refusal
+	}
+	hasBegun := findMoveByID(group.state, move.Id) != nil
+	state := c.editState()
+	state.Moves = slices.DeleteFunc(state.Moves, func(other *storepb.MoveState) bool { return other.Move.Id == move.Id })
+	state.MinActiveMoveId = max(state.MinActiveMoveId, move.MinActiveId)
+	state.FinishedMoveIds = slices.DeleteFunc(append(state.FinishedMoveIds, move.Id),
+		func(id uint64) bool { return id < state.MinActiveMoveId })
+
+	if isSource && hasBegun {
+		c.batch.DeleteRecords(group.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1))
+	}
+	if isSource && isSwitched {
+		state.MinRouteVersion = max(state.MinRouteVersion, request.SwitchTimestamp)
+	}
+	if isSource && isSwitched || !isSource && !isSwitched && hasBegun {
+		for _, span := range move.Spans {
+			c.batch.DeleteVersions(group.getSpace(spaceVersions), span.Start, span.End)
+		}
+		c.hasNewData = true
+	}
+	return nil
+}

@@ -1,0 +1,277 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ordex/internal/encoding"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	// maxBlockers bounds the transactions in one refusal.
+	maxBlockers = 64
+	// ascendingLookupCount is the number of writes from which ordered seeks beat bloom filters.
+	ascendingLookupCount = 32
+)
+
+// decodeWrites appends views of the packed writes, after checking their sizes and order.
+func decodeWrites(writes []storepb.Write, packed []byte) ([]storepb.Write, error) {
+	if len(packed) > storepb.MaxWritesBytes {
+		return writes, fmt.Errorf("writes of %d bytes exceed the limit of %d", len(packed), storepb.MaxWritesBytes)
+	}
+	var previous []byte
+	for len(packed) > 0 {
+		write, rest, err := storepb.NextWrite(packed)
+		switch {
+		case err != nil:
+			return writes, err
+		case !isValidKey(write.Key):
+			return writes, fmt.Errorf("key of %d bytes is outside the limits of %d to %d", len(write.Key), encoding.IndexIDLength, storepb.MaxKeyBytes)
+		case bytes.Compare(previous, write.Key) >= 0:
+			return writes, errors.New("keys are not in strictly ascending order")
+		}
+		writes, packed, previous = append(writes, write), rest, write.Key
+	}
+	return writes, nil
+}
+
+func isValidKey(key []byte) bool {
+	return len(key) >= encoding.IndexIDLength && len(key) <= storepb.MaxKeyBytes
+}
+
+// admitWrites decodes packed into c.writes, and checks that the group accepts writes to their keys.
+func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transactionID uint64) *storepb.Outcome {
+	var err error
+	state := c.group.state
+	switch c.writes, err = decodeWrites(c.writes[:0], packed); {
+	case err != nil:
+		return refuseInvalid(err.Error())
+	case routeVersion < state.MinRouteVersion:
+		return refuse(storepb.Code_CODE_STALE_ROUTE, nil)
+	case snapshot < state.GcWatermark:
+		return refuse(storepb.Code_CODE_SNAPSHOT_TOO_OLD, nil)
+	}
+	for _, move := range state.Moves {
+		if !move.IsFrozen || slices.Contains(move.DrainingIds, transactionID) {
+			continue
+		}
+		for _, write := range c.writes {
+			if containsKey(move.Move.Spans, write.Key) {
+				return refuse(storepb.Code_CODE_FROZEN, write.Key)
+			}
+		}
+	}
+	return nil
+}
+
+// getNewestVersion returns the newest committed version of key, which is one of c.writes.
+func (c *command) getNewestVersion(key []byte) disk.Version {
+	if len(c.writes) >= ascendingLookupCount {
+		return c.getCursor().GetNewestAscending(c.group.getSpace(spaceVersions), key)
+	}
+	return c.getCursor().GetVersion(c.group.getSpace(spaceVersions), key, disk.MaxTimestamp)
+}
+
+// heldIntent summarizes the newest intent on a key. owner is nil if there is none.
+type heldIntent struct {
+	owner    *Transaction
+	sequence uint32
+	kind     storepb.WriteKind
+}
+
+// findIntents returns the newest intent on each key of c.writes, or nil if no key has one.
+func (c *command) findIntents() []heldIntent {
+	table := &c.group.intents
+	if len(table.transactions) == 0 {
+		return nil
+	}
+	var held []heldIntent
+	var indexID uint32
+	var hasSpilled bool
+	for index, write := range c.writes {
+		var found heldIntent
+		if id := encoding.GetIndexID(write.Key); index == 0 || id != indexID {
+			indexID, hasSpilled = id, table.hasSpilledIndexLocked(id)
+		}
+		if hasSpilled {
+			if version := c.getCursor().GetNewestAscending(c.group.getSpace(spaceSpilledIntents), write.Key); version.Value != nil {
+				ownerID, spilled := decodeSpilledIntent(version)
+				found = heldIntent{table.transactions[ownerID], uint32(version.Timestamp), spilled.Kind}
+			}
+		}
+		if found.owner == nil {
+			if inMemory := table.get(write.Key); inMemory != nil {
+				found = heldIntent{inMemory.owner, inMemory.sequence, inMemory.Kind}
+			}
+		}
+		if found.owner != nil {
+			if held == nil {
+				held = make([]heldIntent, len(c.writes))
+			}
+			held[index] = found
+		}
+	}
+	return held
+}
+
+func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
+	record := request.Transaction
+	if record.GetId() == 0 || request.Sequence == 0 {
+		return refuseInvalid("the transaction ID and the sequence must not be 0")
+	}
+	if refusal := c.admitWrites(request.Writes, request.RouteVersion, record.Snapshot, record.Id); refusal != nil {
+		return refusal
+	}
+	accepted, refusal := c.checkWrites(request)
+	if refusal != nil || len(accepted) == 0 {
+		return refusal
+	}
+	// The request now holds only the accepted writes, and c.writes are views into it.
+	request.Writes = accepted
+	c.writes, _ = decodeWrites(c.writes[:0], accepted)
+	if c.isSampled {
+		c.group.engine.load.recordWrites(c.group.id, c.writes)
+	}
+	if owner := c.group.intents.transactions[record.Id]; c.mustSpill(owner, getMemoryBytes(request, len(c.writes))) {
+		c.spill(owner, request)
+		return nil
+	}
+	c.name = appendUint64s(c.name[:0], record.Id, c.position.Index)
+	c.batch.PutRecord(c.group.getSpace(spacePrepares), c.name, appendMessage(nil, request))
+	c.prepared = request
+	return nil
+}
+
+// checkWrites returns the packed writes that add an intent, or the refusal of the whole request.
+// A conflict outranks a blocker, since waiting cannot remove it, and a blocker outranks a duplicate
+// key, since the blocker may delete that key.
+func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb.Outcome) {
+	accepted := make([]byte, 0, len(request.Writes))
+	held := c.findIntents()
+	var blocked, duplicate *storepb.Outcome
+	for index, write := range c.writes {
+		var holder heldIntent
+		if held != nil {
+			holder = held[index]
+		}
+		isOwn := holder.owner != nil && holder.owner.Record.Id == request.Transaction.Id
+		if isOwn && (holder.sequence >= request.Sequence || write.Kind == storepb.Lock) {
+			continue
+		}
+		if holder.owner != nil && !isOwn {
+			blocked = addBlocker(blocked, write.Key, holder.owner.Record)
+			continue
+		}
+		hasHistory, exists := true, holder.kind != storepb.Delete
+		if !isOwn || holder.kind == storepb.Lock {
+			version := c.getNewestVersion(write.Key)
+			if version.Timestamp > request.Transaction.Snapshot {
+				return nil, refuse(storepb.Code_CODE_CONFLICT, write.Key)
+			}
+			_, exists = getLiveValue(version.Value)
+			hasHistory = isOwn || version.Value != nil
+		}
+		if write.Kind == storepb.Insert && exists && duplicate == nil {
+			duplicate = refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
+		}
+		accepted = appendIntent(accepted, write, hasHistory)
+	}
+	if blocked != nil {
+		return nil, blocked
+	}
+	return accepted, duplicate
+}
+
+// appendIntent appends write in the form that intents have.
+func appendIntent(packed []byte, write storepb.Write, hasHistory bool) []byte {
+	switch {
+	case write.Kind == storepb.Delete || write.Kind == storepb.Lock:
+		return storepb.AppendWrite(packed, write.Kind, write.Key, nil)
+	case hasHistory:
+		return storepb.AppendWrite(packed, storepb.Put, write.Key, write.Value)
+	}
+	return storepb.AppendWrite(packed, storepb.Insert, write.Key, write.Value)
+}
+
+// addBlocker adds blocker to refusal, which is nil before the first.
+func addBlocker(refusal *storepb.Outcome, key []byte, blocker *storepb.Transaction) *storepb.Outcome {
+	if refusal == nil {
+		refusal = refuse(storepb.Code_CODE_BLOCKED, bytes.Clone(key))
+	}
+	if len(refusal.Blockers) < maxBlockers && !slices.Contains(refusal.Blockers, blocker) {
+		refusal.Blockers = append(refusal.Blockers, blocker)
+	}
+	return refusal
+}
+
+// mustSpill decides where size bytes of intents go. A transaction that has spilled keeps spilling,
+// so its spilled intent on a key is newer than its intents in memory.
+func (c *command) mustSpill(owner *Transaction, size int) bool {
+	limits := &c.group.engine.limits
+	groupLimit, transactionBytes := limits.groupBytes, size
+	if size <= limits.smallPrepareBytes {
+		groupLimit *= 2
+	}
+	if owner != nil {
+		if owner.spilled != nil {
+			return true
+		}
+		transactionBytes += owner.memoryBytes
+	}
+	return transactionBytes > limits.transactionBytes || c.group.intents.memoryBytes+size > groupLimit
+}
+
+// spill stores c.writes as intents on disk. owner is nil for a new transaction.
+func (c *command) spill(owner *Transaction, request *storepb.PrepareRequest) {
+	record := &storepb.SpilledTransaction{Transaction: request.Transaction, FirstIndex: c.position.Index}
+	if owner != nil {
+		record.FirstIndex, record.IndexIds = owner.firstIndex, slices.Clone(owner.spilled.GetIndexIds())
+	}
+	for _, write := range c.writes {
+		c.name = appendSpilledHeader(c.name[:0], request.Transaction.Id, write.Kind)
+		c.batch.PutVersion(c.group.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence), c.name, write.Value)
+		if indexID := encoding.GetIndexID(write.Key); !slices.Contains(record.IndexIds, indexID) {
+			record.IndexIds = append(record.IndexIds, indexID)
+		}
+	}
+	c.putSpilledRecord(record)
+	c.spilled, c.hasNewData = record, true
+}
+
+func (c *command) putSpilledRecord(record *storepb.SpilledTransaction) {
+	c.name = appendUint64s(c.name[:0], record.Transaction.Id)
+	c.batch.PutRecord(c.group.getSpace(spaceSpilledTransactions), c.name, appendMessage(nil, record))
+}
+
+func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
+	if request.Timestamp == 0 {
+		return refuseInvalid("the timestamp of a backfill must not be 0")
+	}
+	if refusal := c.admitWrites(request.Writes, request.RouteVersion, request.Timestamp, 0); refusal != nil {
+		return refusal
+	}
+	for _, write := range c.writes {
+		if write.Kind != storepb.Put && write.Kind != storepb.Insert {
+			return refuseInvalid("a backfill has only puts and inserts")
+		}
+		if write.Kind == storepb.Put {
+			continue
+		}
+		version := c.getNewestVersion(write.Key)
+		if version.Timestamp > request.Timestamp {
+			version = c.getCursor().GetVersion(c.group.getSpace(spaceVersions), write.Key, request.Timestamp)
+		}
+		if value, isLive := getLiveValue(version.Value); isLive && !bytes.Equal(value, write.Value) {
+			return refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
+		}
+	}
+	for _, write := range c.writes {
+		write.Kind = storepb.Insert
+		c.putVersion(write, request.Timestamp)
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"ordex/internal/encoding"
+	"ordex/internal/pushdown"
+	"ordex/internal/replication"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/readwire"
+)
+
+// Limits bound one request, beyond the limits that it carries.
+type Limits struct {
+	// KeyCount is the number of keys to examine before the remaining items get readwire.Resume.
+	KeyCount int
+	// DataBytes caps the data of the reply, unless its first entry is larger.
+	DataBytes int
+}
+
+// Obstacles lists the reasons for which items of a request were answered with readwire.Unavailable,
+// and would not be after some waiting.
+type Obstacles struct {
+	// Lagging are the groups that have not applied their required positions.
+	Lagging []readwire.Group
+	// Undecided are the transactions that need a status at the request's timestamp.
+	Undecided []*Transaction
+}
+
+// IsEmpty reports whether waiting would not improve the reply.
+func (o *Obstacles) IsEmpty() bool { return len(o.Lagging) == 0 && len(o.Undecided) == 0 }
+
+// Statistics count the work of a Reader.
+type Statistics struct {
+	ItemCount, KeyCount int
+}
+
+// Reader executes read requests without allocating or waiting. It is not safe for concurrent use.
+// Consecutive requests share a cursor until EndBurst.
+type Reader struct {
+	// Header and Obstacles describe the last request.
+	Header    readwire.Header
+	Obstacles Obstacles
+	// Statistics accumulate until the caller resets them.
+	Statistics Statistics
+
+	engine    *Engine
+	evaluator pushdown.Evaluator
+	cursor    disk.Cursor
+	// cursorChangeCount is engine.changeCount when the cursor was opened.
+	cursorChangeCount uint64
+	isLocked          bool
+	sampleCountdown   int
+
+	request readwire.RequestReader
+	item    readwire.Item
+	budget  budget
+	overlay overlay
+	span    spanWriter
+}
+
+// budget is what is left of the limits of a request.
+type budget struct {
+	keyCount int
+	// hardBytes is the request's own cap. softBytes does not apply to the first entry.
+	hardBytes, softBytes int
+	hasData              bool
+}
+
+// reserve takes size bytes from the budget, if it has them.
+func (b *budget) reserve(size int) bool {
+	if size > b.hardBytes || size > b.softBytes && b.hasData {
+		return false
+	}
+	b.hardBytes, b.softBytes, b.hasData = b.hardBytes-size, b.softBytes-size, true
+	return true
+}
+
+// NewReader returns a reader of the engine's groups.
+func (e *Engine) NewReader() *Reader {
+	reader := &Reader{engine: e}
+	reader.span.reader = reader
+	return reader
+}
+
+// Execute appends the reply to the request in message. It fails only if message is malformed.
+func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
+	r.Obstacles.Lagging, r.Obstacles.Undecided = r.Obstacles.Lagging[:0], nil
+	if err := r.request.Reset(message, &r.Header); err != nil {
+		return reply, err
+	}
+	r.budget = budget{keyCount: limits.KeyCount, hardBytes: r.Header.MaxBytes, softBytes: limits.DataBytes}
+	programError := r.evaluator.Load(r.Header.Program)
+	start := len(reply)
+	reply = readwire.AppendReplyHeader(reply, r.Header.ID)
+	for r.request.Next(&r.item) {
+		if programError != nil {
+			reply = appendFailure(reply, programError)
+		} else {
+			reply = r.readItem(reply)
+		}
+		r.Statistics.ItemCount++
+	}
+	r.unlock()
+	keyCount := limits.KeyCount - r.budget.keyCount
+	readwire.SetKeysRead(reply[start:], keyCount)
+	r.Statistics.KeyCount += keyCount
+	return reply, r.request.Err()
+}
+
+// EndBurst releases the cursor. An idle Reader must not keep one, since it pins files and memtables.
+func (r *Reader) EndBurst() { r.cursor.Close() }
+
+func appendCode(reply []byte, code readwire.Code) []byte {
+	return readwire.AppendResult(reply, &readwire.Result{Code: code})
+}
+
+func appendFailure(reply []byte, err error) []byte {
+	return readwire.AppendResult(reply, &readwire.Result{Code: readwire.Failed, Data: []byte(err.Error())})
+}
+
+func (r *Reader) lock() {
+	if !r.isLocked {
+		r.engine.mutex.RLock()
+		r.isLocked = true
+	}
+}
+
+func (r *Reader) unlock() {
+	if r.isLocked {
+		r.engine.mutex.RUnlock()
+		r.isLocked = false
+	}
+}
+
+// useDisk gives the cursor a view at least as new as the state that the current item has seen, and
+// releases the lock. The item must not consult the group's state afterwards.
+func (r *Reader) useDisk(group *Group) {
+	if !r.isLocked {
+		return
+	}
+	if !r.cursor.IsOpen() || group.changedAt > r.cursorChangeCount {
+		r.cursor.Open(r.engine.db, disk.ReadView)
+		r.cursorChangeCount = r.engine.changeCount
+	}
+	r.unlock()
+}
+
+// checkGroup returns the group of the current item, or nil and the reason to refuse the item (I3).
+func (r *Reader) checkGroup() (*Group, readwire.Code) {
+	target := &r.request.Group
+	group := r.engine.getGroupLocked(target.ID)
+	switch {
+	case group == nil:
+		return nil, readwire.Unavailable
+	case !group.applied.Covers(replication.Position{Term: target.RequiredTerm, Index: target.RequiredIndex}):
+		if !slices.Contains(r.Obstacles.Lagging, *target) {
+			r.Obstacles.Lagging = append(r.Obstacles.Lagging, *target)
+		}
+		return nil, readwire.Unavailable
+	case group.minRouteVersion == routeVersionCleared:
+		return nil, readwire.Unavailable
+	case r.Header.RouteVersion < group.minRouteVersion:
+		return nil, readwire.StaleRoute
+	case r.Header.Timestamp < group.gcWatermark:
+		return nil, readwire.SnapshotTooOld
+	}
+	return group, readwire.Complete
+}
+
+func (r *Reader) readItem(reply []byte) []byte {
+	item := &r.item
+	if len(item.Start) < encoding.IndexIDLength || max(len(item.Start), len(item.End)) > disk.MaxKeyBytes {
+		return appendFailure(reply, fmt.Errorf("key of %d or %d bytes is outside the limits of %d to %d",
+			len(item.Start), len(item.End), encoding.IndexIDLength, disk.MaxKeyBytes))
+	}
+	if r.budget.keyCount <= 0 {
+		return appendCode(reply, readwire.Resume)
+	}
+	r.lock()
+	group, code := r.checkGroup()
+	if group == nil {
+		return appendCode(reply, code)
+	}
+	if r.sampleCountdown--; r.sampleCountdown < 0 {
+		r.sampleCountdown = readSampleInterval - 1
+		r.engine.load.recordRead(group.id, item.Start)
+	}
+	if item.End == nil {
+		return r.readPoint(reply, group)
+	}
+	if bytes.Compare(item.Start, item.End) >= 0 {
+		return readwire.AppendComplete(reply, nil)
+	}
+	return r.readSpan(reply, group)
+}
+
+func (r *Reader) readPoint(reply []byte, group *Group) []byte {
+	key := r.item.Start
+	r.budget.keyCount--
+	if group.intents.mayHavePrefix(hashPrefix(key)) {
+		if code := r.collectIntents(group); code != readwire.Complete {
+			return appendCode(reply, code)
+		}
+		if writes := r.overlay.writes; len(writes) > 0 {
+			return r.appendPoint(reply, writes[0].Value, isLive(writes[0]))
+		}
+	}
+	r.useDisk(group)
+	value, exists := getLiveValue(r.cursor.GetVersion(group.getSpace(spaceVersions), key, r.Header.Timestamp).Value)
+	if r.cursor.Err() != nil {
+		return appendCode(reply, readwire.Unavailable)
+	}
+	return r.appendPoint(reply, value, exists)
+}
+
+func (r *Reader) appendPoint(reply, value []byte, exists bool) []byte {
+	if !exists {
+		return appendCode(reply, readwire.Absent)
+	}
+	if len(r.Header.Program) > 0 {
+		projected, isMatch, err := r.evaluator.Apply(r.item.Start, value)
+		if err != nil {
+			return appendFailure(reply, err)
+		}
+		if !isMatch {
+			return appendCode(reply, readwire.Filtered)
+		}
+		value = projected
+	}
+	if !r.budget.reserve(len(value)) {
+		return readwire.AppendResult(reply, &readwire.Result{Code: readwire.Resume, NeededBytes: len(value)})
+	}
+	return readwire.AppendComplete(reply, value)
+}
+
+func (r *Reader) readSpan(reply []byte, group *Group) []byte {
+	r.overlay.reset(&r.item)
+	if prefix := disk.GetSharedPrefix(r.item.Start, r.item.End); prefix == nil || group.intents.mayHavePrefix(hashPrefix(prefix)) {
+		if code := r.collectIntents(group); code != readwire.Complete {
+			return appendCode(reply, code)
+		}
+	}
+	r.span.reset()
+	r.useDisk(group)
+	r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.start, r.overlay.end, r.Header.Timestamp, r.Header.Reverse,
+		func(version disk.Version) bool {
+			value, exists := getLiveValue(version.Value)
+			return r.span.merge(version.Key, value, exists)
+		})
+	if r.cursor.Err() != nil {
+		return appendCode(reply, readwire.Unavailable)
+	}
+	return r.span.finish(reply)
+}

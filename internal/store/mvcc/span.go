@@ -1,0 +1,96 @@
+package mvcc
+
+import (
+	"ordex/internal/store/readwire"
+	"ordex/internal/store/storepb"
+)
+
+// spanWriter builds the result of one span from its committed entries and its overlay.
+type spanWriter struct {
+	reader *Reader
+	// pending is the part of the overlay that the scan has not reached.
+	pending     []storepb.Write
+	data        []byte
+	rowCount    int
+	hasProgress bool
+
+	isStopped   bool
+	resumeKey   []byte
+	neededBytes int
+	err         error
+}
+
+func (w *spanWriter) reset() {
+	*w = spanWriter{reader: w.reader, pending: w.reader.overlay.writes, data: w.data[:0], resumeKey: w.resumeKey[:0]}
+}
+
+// merge takes the next committed key in scan order, and reports whether the scan should continue.
+func (w *spanWriter) merge(key, value []byte, exists bool) bool {
+	for len(w.pending) > 0 {
+		write := w.pending[0]
+		order := w.reader.compareInScanOrder(write.Key, key)
+		if order > 0 {
+			break
+		}
+		w.pending = w.pending[1:]
+		if isContinued := w.add(write.Key, write.Value, isLive(write)); !isContinued || order == 0 {
+			return isContinued
+		}
+	}
+	return w.add(key, value, exists)
+}
+
+// add consumes one key, or stops the span before it.
+func (w *spanWriter) add(key, value []byte, exists bool) bool {
+	reader := w.reader
+	if reader.budget.keyCount <= 0 || w.rowCount == reader.item.RowLimit && w.rowCount > 0 {
+		return w.stopBefore(key)
+	}
+	reader.budget.keyCount--
+	if exists && len(reader.Header.Program) > 0 {
+		if value, exists, w.err = reader.evaluator.Apply(key, value); w.err != nil {
+			return w.stopBefore(key)
+		}
+	}
+	if exists {
+		if size := readwire.GetEntrySize(key, value); !reader.budget.reserve(size) {
+			w.neededBytes = size
+			return w.stopBefore(key)
+		}
+		w.data = readwire.AppendEntry(w.data, key, value)
+		w.rowCount++
+	}
+	w.hasProgress = true
+	return true
+}
+
+func (w *spanWriter) stopBefore(key []byte) bool {
+	w.isStopped = true
+	if w.hasProgress && w.reader.Header.Reverse {
+		w.resumeKey = appendSuccessor(w.resumeKey, key)
+	} else if w.hasProgress {
+		w.resumeKey = append(w.resumeKey, key...)
+	}
+	return false
+}
+
+// finish appends the result, after the last committed key.
+func (w *spanWriter) finish(reply []byte) []byte {
+	for index := 0; index < len(w.pending) && !w.isStopped; index++ {
+		write := w.pending[index]
+		w.add(write.Key, write.Value, isLive(write))
+	}
+	result := readwire.Result{Code: readwire.Resume, Data: w.data, ResumeKey: w.resumeKey, NeededBytes: w.neededBytes}
+	switch overlay := &w.reader.overlay; {
+	case w.err != nil:
+		return appendFailure(reply, w.err)
+	case w.isStopped:
+	case !overlay.isClipped:
+		result.Code = readwire.Complete
+	case w.reader.Header.Reverse:
+		result.ResumeKey = overlay.start
+	default:
+		result.ResumeKey = overlay.end
+	}
+	return readwire.AppendResult(reply, &result)
+}

@@ -1,0 +1,89 @@
+package mvcc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"ordex/internal/store/storepb"
+)
+
+// Transaction is the owner of some intents in one group.
+type Transaction struct {
+	// Record is immutable.
+	Record *storepb.Transaction
+	// FirstSeen is when this process learned of the transaction.
+	FirstSeen time.Time
+	// firstIndex is the log index of the first prepare. A commit raises the group's required index
+	// to at least that, so a snapshot that requires less cannot see the transaction.
+	firstIndex uint64
+	status     atomic.Pointer[Status]
+
+	// These fields change under the intent table's lock, on the goroutine that applies.
+	prepares    []prepare
+	memoryBytes int
+	// spilled is nil unless the transaction has intents on disk. It is replaced, never modified.
+	spilled *storepb.SpilledTransaction
+}
+
+// prepare holds the intents of one record in spacePrepares.
+type prepare struct {
+	logIndex uint64
+	intents  []intent
+}
+
+// Status is what meta has said about a transaction.
+type Status struct {
+	// CommitTimestamp is 0 unless the transaction has committed.
+	CommitTimestamp uint64
+	// Otherwise it is invisible at the timestamps in [InvisibleFrom, InvisibleThrough], and its
+	// status is lost for those below (I5).
+	InvisibleFrom, InvisibleThrough uint64
+}
+
+// SetStatus records status, unless a more informative one is known.
+func (t *Transaction) SetStatus(status Status) {
+	for {
+		old := t.status.Load()
+		if old != nil && (old.CommitTimestamp != 0 || status.CommitTimestamp == 0 && status.InvisibleThrough <= old.InvisibleThrough) {
+			return
+		}
+		if t.status.CompareAndSwap(old, &status) {
+			return
+		}
+	}
+}
+
+// IsStatusKnown reports whether a reader at timestamp needs no further status.
+func (t *Transaction) IsStatusKnown(timestamp uint64) bool {
+	return t.getVisibility(timestamp) != visibilityUnknown
+}
+
+type visibility uint8
+
+const (
+	visibilityUnknown visibility = iota
+	visible
+	invisible
+	// visibilityLost means that the reader's timestamp is below meta's GC watermark.
+	visibilityLost
+)
+
+// getVisibility applies I4 to a reader other than the transaction itself.
+func (t *Transaction) getVisibility(timestamp uint64) visibility {
+	status := t.status.Load()
+	switch {
+	case timestamp <= t.Record.Snapshot:
+		return invisible
+	case status == nil:
+		return visibilityUnknown
+	case status.CommitTimestamp > timestamp:
+		return invisible
+	case status.CommitTimestamp != 0:
+		return visible
+	case timestamp < status.InvisibleFrom:
+		return visibilityLost
+	case timestamp <= status.InvisibleThrough:
+		return invisible
+	}
+	return visibilityUnknown
+}

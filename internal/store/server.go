@@ -1,0 +1,138 @@
+// Package store is the process that holds rows: it serves reads from any replica, logs writes
+// through the leaders of its groups, and reports to meta.
+//
+// This package has the network services and the background work. Package mvcc has the replicated
+// state, and package disk its layout in Pebble.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"ordex/internal/meta/metaclient"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/mvcc"
+	"ordex/internal/transport"
+)
+
+const (
+	databaseDirectory = "data"
+	logDirectory      = "log"
+	drainTimeout      = 3 * time.Second
+)
+
+// server holds the parts of a running store.
+type server struct {
+	config   Config
+	identity identity
+	node     *transport.Node
+	meta     *metaclient.Client
+	db       *disk.DB
+	engine   *mvcc.Engine
+	host     *replication.Host
+	// tasks counts the goroutines that use db and that neither node nor host waits for.
+	tasks sync.WaitGroup
+}
+
+// Run runs a store until ctx ends or its storage fails.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	s := &server{config: config}
+	// Opening the database also locks the directory against a second process.
+	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: config.getCacheBytes()})
+	if err != nil {
+		return err
+	}
+	s.engine = mvcc.NewEngine(s.db)
+	// After a storage failure, goroutines can be blocked in Pebble for good, so nothing is awaited.
+	result := make(chan error, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { result <- errors.Join(s.serve(ctx), s.db.Close()) }()
+	select {
+	case err := <-result:
+		return err
+	case <-s.db.Failed():
+		return s.db.Err()
+	}
+}
+
+func (s *server) serve(ctx context.Context) (err error) {
+	if s.node, err = transport.NewNode(s.config.Config); err != nil {
+		return err
+	}
+	defer s.tasks.Wait()
+	defer s.node.Close()
+	if err := s.node.Listen(); err != nil {
+		return err
+	}
+	s.meta = metaclient.New(s.node)
+	defer s.meta.Close()
+	if err := s.register(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	s.host, err = replication.OpenStoreHost(replication.Config{
+		Directory: filepath.Join(s.config.DataDirectory, logDirectory),
+		Transport: s.node,
+		Self:      replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
+	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
+	if err != nil {
+		return err
+	}
+	newReadService(s).register()
+	s.registerWriteHandlers()
+	s.registerTransferHandlers()
+	s.node.Serve()
+	defer registerStorageMetrics(s.db)()
+	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
+	if s.config.Ready != nil {
+		s.config.Ready()
+	}
+
+	err = s.runHeartbeats(ctx)
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	s.host.Drain(drainContext)
+	return errors.Join(err, s.host.Close())
+}
+
+// register loads the identity, and tells meta the store's address. It waits for meta.
+func (s *server) register(ctx context.Context) (err error) {
+	directory := s.config.DataDirectory
+	if s.identity, err = loadIdentity(directory); err != nil {
+		return err
+	}
+	if s.identity.ClusterID != 0 {
+		s.node.SetClusterID(transport.ClusterID(s.identity.ClusterID))
+	}
+	slog.Info("registering with meta", "meta", s.config.MetaAddresses)
+	reply, err := s.meta.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: s.identity.DiskID, Address: s.node.Address(), Zone: s.config.Zone})
+	switch {
+	case err != nil:
+		return fmt.Errorf("register with meta: %w", err)
+	case s.identity.StoreID == 0:
+		s.identity.StoreID, s.identity.ClusterID = reply.StoreId, reply.ClusterId
+		s.node.SetClusterID(transport.ClusterID(reply.ClusterId))
+		return s.identity.save(directory)
+	case s.identity.StoreID != reply.StoreId || s.identity.ClusterID != reply.ClusterId:
+		return fmt.Errorf("%s belongs to store %d of cluster %x, but meta knows it as store %d of cluster %x",
+			directory, s.identity.StoreID, s.identity.ClusterID, reply.StoreId, reply.ClusterId)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"ordex/internal/meta/metaclient"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/store/mvcc"
+)
+
+// statusFetcher asks meta about the owners of intents for readers (I4). One call is in flight, and
+// the readers that arrive meanwhile share the next.
+type statusFetcher struct {
+	meta *metaclient.Client
+
+	mutex     sync.Mutex
+	next      *statusBatch
+	isRunning bool
+}
+
+type statusBatch struct {
+	// timestamps has the highest timestamp at which a reader needs each transaction.
+	timestamps map[*mvcc.Transaction]uint64
+	done       chan struct{}
+	err        error
+}
+
+func newStatusFetcher(meta *metaclient.Client) *statusFetcher { return &statusFetcher{meta: meta} }
+
+// fetch returns once each transaction has a status for readers at timestamp.
+func (f *statusFetcher) fetch(ctx context.Context, transactions []*mvcc.Transaction, timestamp uint64) error {
+	if len(transactions) == 0 {
+		return nil
+	}
+	f.mutex.Lock()
+	if f.next == nil {
+		f.next = &statusBatch{timestamps: map[*mvcc.Transaction]uint64{}, done: make(chan struct{})}
+	}
+	batch := f.next
+	for _, transaction := range transactions {
+		batch.timestamps[transaction] = max(batch.timestamps[transaction], timestamp)
+	}
+	if !f.isRunning {
+		f.isRunning = true
+		go f.run()
+	}
+	f.mutex.Unlock()
+	select {
+	case <-batch.done:
+		return batch.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *statusFetcher) run() {
+	for {
+		f.mutex.Lock()
+		batch := f.next
+		f.next, f.isRunning = nil, batch != nil
+		f.mutex.Unlock()
+		if batch == nil {
+			return
+		}
+		batch.err = f.call(batch)
+		close(batch.done)
+	}
+}
+
+func (f *statusFetcher) call(batch *statusBatch) error {
+	var transactions []*mvcc.Transaction
+	var references []*metapb.TransactionRef
+	var newest uint64
+	for transaction, timestamp := range batch.timestamps {
+		if !transaction.IsStatusKnown(timestamp) {
+			transactions, references = append(transactions, transaction), append(references, buildReference(transaction.Record))
+			newest = max(newest, timestamp)
+		}
+	}
+	if len(transactions) == 0 {
+		return nil
+	}
+	statusCalls.Inc()
+	ctx, cancel := context.WithTimeout(context.Background(), obstacleTimeout)
+	defer cancel()
+	reply, err := f.meta.GetStatuses(ctx, references, newest)
+	if err != nil {
+		return err
+	}
+	for index, status := range reply.Statuses {
+		switch status.Decision {
+		case metapb.Decision_DECISION_COMMITTED:
+			transactions[index].SetStatus(mvcc.Status{CommitTimestamp: status.CommitTimestamp})
+		case metapb.Decision_DECISION_ABORTED:
+			transactions[index].SetStatus(mvcc.Status{InvisibleThrough: math.MaxUint64})
+		default:
+			transactions[index].SetStatus(mvcc.Status{InvisibleFrom: reply.GcWatermark, InvisibleThrough: reply.Timestamp})
+		}
+	}
+	return nil
+}

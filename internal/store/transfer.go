@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ordex/internal/replication"
+	"ordex/internal/store/mvcc"
+	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
+)
+
+const (
+	// freezeTimeout is how long writers with intents in frozen spans get to finish.
+	freezeTimeout      = time.Second
+	freezePollInterval = 10 * time.Millisecond
+	// longTransactionAge is the age from which a writer is not expected to finish during a freeze.
+	longTransactionAge = 5 * time.Second
+	// importTimeout bounds one import call, and importRetryTimeout all attempts at one request.
+	importTimeout      = 2 * bulkWriteTimeout
+	importRetryTimeout = 3 * importTimeout
+	importRetryDelay   = 20 * time.Millisecond
+)
+
+func (s *server) registerTransferHandlers() {
+	transport.HandleProto(s.node, storepb.MethodTransfer, s.handleTransfer)
+	transport.HandleProto(s.node, storepb.MethodImport, func(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
+		outcome, err := s.propose(ctx, request.Move.GetDestinationGroupId(), mvcc.CommandImport, request)
+		if err != nil {
+			return buildRedirection(err), nil
+		}
+		return outcome, nil
+	})
+	transport.HandleProto(s.node, storepb.MethodMeasure, func(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
+		group := s.engine.GetGroup(request.GroupId)
+		if group == nil || group.GetAppliedPosition().Index == 0 {
+			return nil, fmt.Errorf("store %d has no replica of group %d", s.identity.StoreID, request.GroupId)
+		}
+		return group.Measure(ctx, request)
+	})
+}
+
+// transfer is one attempt to copy a move's spans from a group that this store leads.
+type transfer struct {
+	server  *server
+	request *storepb.TransferRequest
+	group   *mvcc.Group
+	reply   *storepb.TransferReply
+	// leaderIndex selects the destination address that last accepted a request.
+	leaderIndex int
+}
+
+// errRefused ends a transfer whose reply holds the refusal.
+var errRefused = errors.New("a step of the move was refused")
+
+func (s *server) handleTransfer(ctx context.Context, request *storepb.TransferRequest) (*storepb.TransferReply, error) {
+	if request.Move == nil || len(request.DestinationAddresses) == 0 {
+		return nil, errors.New("a transfer needs a move and destination addresses")
+	}
+	t := &transfer{server: s, request: request, reply: &storepb.TransferReply{}}
+	if err := t.run(ctx); err != nil && !errors.Is(err, errRefused) {
+		return nil, err
+	}
+	return t.reply, nil
+}
+
+func (t *transfer) run(ctx context.Context) error {
+	move := t.request.Move
+	if err := t.proposeStep(ctx, mvcc.CommandBeginExport); err != nil {
+		return err
+	}
+	t.group = t.server.engine.GetGroup(move.SourceGroupId)
+	isLongRunning := func(owner *mvcc.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
+	if !t.request.AbortUndecided && slices.ContainsFunc(t.group.FindOwners(move.Spans), isLongRunning) {
+		t.reply.Source = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED, Message: "a long transaction has intents in the spans"}
+		return errRefused
+	}
+	send := func(request *storepb.ImportRequest) error { return t.sendImport(ctx, request) }
+	if err := t.group.Export(move, false, send); err != nil {
+		return err
+	}
+	if err := t.freeze(ctx); err != nil {
+		return err
+	}
+	if err := t.group.Export(move, true, send); err != nil {
+		return err
+	}
+	// The remainder is complete only if the replica was not re-formed before it was read.
+	return t.proposeStep(ctx, mvcc.CommandFreeze)
+}
+
+// proposeStep logs a step at the source, and keeps its outcome in the reply.
+func (t *transfer) proposeStep(ctx context.Context, kind mvcc.CommandKind) error {
+	outcome, err := t.server.propose(ctx, t.request.Move.SourceGroupId, kind, t.request.Move)
+	if err != nil {
+		outcome = buildRedirection(err)
+	}
+	return replaceOutcome(&t.reply.Source, outcome)
+}
+
+// replaceOutcome stores the next outcome of a group. A change of epoch fails the transfer, since it
+// may have discarded earlier steps (I11).
+func replaceOutcome(previous **storepb.Outcome, next *storepb.Outcome) error {
+	if (*previous).GetIndex() != 0 && next.Index != 0 && getEpoch(*previous) != getEpoch(next) {
+		return errors.New("a group was re-formed during the transfer")
+	}
+	if *previous = next; next.Code != storepb.Code_CODE_OK {
+		return errRefused
+	}
+	return nil
+}
+
+func getEpoch(outcome *storepb.Outcome) uint32 {
+	return replication.Position{Term: outcome.Term}.Epoch()
+}
+
+// freeze returns once the spans are frozen and have no intent.
+func (t *transfer) freeze(ctx context.Context) error {
+	deadline := time.Now().Add(freezeTimeout)
+	for {
+		err := t.proposeStep(ctx, mvcc.CommandFreeze)
+		isLate := time.Now().After(deadline)
+		if !errors.Is(err, errRefused) || t.reply.Source.Code != storepb.Code_CODE_BLOCKED || isLate && !t.request.AbortUndecided {
+			return err
+		}
+		time.Sleep(freezePollInterval)
+		if err := t.server.resolveDecided(ctx, t.group.ID(), t.reply.Source.Blockers, !isLate); err != nil {
+			return err
+		}
+	}
+}
+
+// sendImport tries the destination's stores in turn until one of them leads the group.
+func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, importRetryTimeout)
+	defer cancel()
+	addresses := t.request.DestinationAddresses
+	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {
+		outcome := &storepb.Outcome{}
+		callContext, cancel := context.WithTimeout(ctx, importTimeout)
+		err := t.server.node.GetPeer(addresses[t.leaderIndex], transport.ClassBulk).CallProto(callContext, storepb.MethodImport, request, outcome)
+		cancel()
+		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
+			t.reply.CopiedBytes += uint64(len(request.Versions))
+			return replaceOutcome(&t.reply.Destination, outcome)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no leader of group %d accepted an import: %w", request.Move.DestinationGroupId, errors.Join(err, ctx.Err()))
+		case <-time.After(importRetryDelay):
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/replication"
+	"ordex/internal/store/mvcc"
+	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
+)
+
+const (
+	// bulkWriteBytes is the size from which a write request waits for compactions and for the log.
+	bulkWriteBytes = 64 << 10
+	// maxWaitingWriteBytes bounds the bulk requests that wait. Further ones are told to retry.
+	maxWaitingWriteBytes = 256 << 20
+	bulkWriteTimeout     = 5 * time.Second
+	overloadRetryDelay   = 5 * time.Millisecond
+	// groupIDField is the field number of group_id in every request that a gateway logs.
+	groupIDField = 1
+	// maxProbeBytes is the size of a ResolveRequest without resolutions, which only finds the leader.
+	maxProbeBytes = 1 + binary.MaxVarintLen32
+)
+
+func (s *server) registerWriteHandlers() {
+	waitingBytes := new(atomic.Int64)
+	for method, kind := range map[transport.Method]mvcc.CommandKind{
+		storepb.MethodPrepare:    mvcc.CommandPrepare,
+		storepb.MethodResolve:    mvcc.CommandResolve,
+		storepb.MethodBackfill:   mvcc.CommandBackfill,
+		storepb.MethodFinishMove: mvcc.CommandFinishMove,
+	} {
+		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) {
+			s.handleWrite(kind, request, responder, waitingBytes)
+		})
+	}
+}
+
+// handleWrite logs request as it is. Only the state machine decodes and checks it.
+func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder transport.Responder, waitingBytes *atomic.Int64) {
+	respond := func(_ replication.Position, result []byte, err error) {
+		if err != nil {
+			result, _ = proto.Marshal(buildRedirection(err))
+		}
+		responder.Reply(result)
+	}
+	groupID, err := findGroupID(request)
+	if err == nil && len(request) >= replication.MaxProposalBytes {
+		err = fmt.Errorf("write request of %d bytes exceeds the limit of %d", len(request), replication.MaxProposalBytes)
+	}
+	if err != nil {
+		responder.Fail(err)
+		return
+	}
+	replica := s.host.GetReplica(groupID)
+	if replica == nil {
+		respond(replication.Position{}, nil, replication.ErrStopped)
+		return
+	}
+	if kind == mvcc.CommandResolve && len(request) <= maxProbeBytes && replica.IsLeader() {
+		responder.Reply(nil)
+		return
+	}
+	command := mvcc.WrapCommand(kind, request)
+	size := int64(len(command))
+	if size < bulkWriteBytes {
+		replica.ProposeAsync(command, respond)
+		return
+	}
+	if waitingBytes.Add(size) > maxWaitingWriteBytes {
+		waitingBytes.Add(-size)
+		respond(replication.Position{}, nil, replication.ErrOverloaded)
+		return
+	}
+	s.tasks.Go(func() {
+		defer waitingBytes.Add(-size)
+		respond(s.proposeBulk(context.Background(), replica, command))
+	})
+}
+
+// findGroupID reads the group_id of an encoded request without copying its writes.
+func findGroupID(request []byte) (uint32, error) {
+	for len(request) > 0 {
+		number, wireType, size := protowire.ConsumeField(request)
+		if size < 0 {
+			return 0, fmt.Errorf("malformed write request: %w", protowire.ParseError(size))
+		}
+		if number == groupIDField && wireType == protowire.VarintType {
+			_, _, tagSize := protowire.ConsumeTag(request)
+			groupID, _ := protowire.ConsumeVarint(request[tagSize:])
+			return uint32(groupID), nil
+		}
+		request = request[size:]
+	}
+	return 0, nil
+}
+
+// proposeBulk logs a large command once compactions and the log have room for it. If they have none
+// within bulkWriteTimeout, it returns replication.ErrOverloaded.
+func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte) (replication.Position, []byte, error) {
+	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
+	defer cancel()
+	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
+		position, result, err := replica.Propose(ctx, command)
+		if !errors.Is(err, replication.ErrOverloaded) {
+			return position, result, err
+		}
+		time.Sleep(overloadRetryDelay)
+	}
+	return replication.Position{}, nil, replication.ErrOverloaded
+}
+
+// buildRedirection tells the caller to repeat a request that err kept from being applied here.
+func buildRedirection(err error) *storepb.Outcome {
+	outcome := &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, Message: err.Error()}
+	if notLeader, ok := errors.AsType[*replication.NotLeaderError](err); ok {
+		outcome.LeaderStoreId = notLeader.Leader.ID
+	}
+	return outcome
+}
+
+// propose logs a command of the store's own and returns its outcome.
+func (s *server) propose(ctx context.Context, groupID uint32, kind mvcc.CommandKind, request proto.Message) (*storepb.Outcome, error) {
+	replica := s.host.GetReplica(groupID)
+	if replica == nil {
+		return nil, replication.ErrStopped
+	}
+	var result []byte
+	var err error
+	if command := mvcc.EncodeCommand(kind, request); len(command) < bulkWriteBytes {
+		_, result, err = replica.Propose(ctx, command)
+	} else {
+		_, result, err = s.proposeBulk(ctx, replica, command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	outcome := &storepb.Outcome{}
+	return outcome, proto.Unmarshal(result, outcome)
+}
