@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),
+		newAdminCommand(),
 		newWorkloadCommand(),
 	)
 	return root

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/metapb"
@@ -87,7 +88,7 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	if index < 0 {
 		return nil, fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
 	}
-	if s.machine, err = state.Open(s.config.DataDirectory); err != nil {
+	if s.machine, err = state.Open(vfs.Default, s.config.DataDirectory); err != nil {
 		return nil, err
 	}
 	s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))

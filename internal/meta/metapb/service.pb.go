@@ -1044,6 +1044,7 @@ type ClusterStatus struct {
 	Stores                 []*StoreStatus         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Groups                 []*GroupStatus         `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
 	Tables                 []*TableStatus         `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
+	Members                []*MemberStatus        `protobuf:"bytes,13,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1162,6 +1163,65 @@ func (x *ClusterStatus) GetTables() []*TableStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type MemberStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MemberStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 type StoreStatus struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Store              *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1173,7 +1233,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1245,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1258,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreStatus) GetStore() *Store {
@@ -1236,7 +1296,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1308,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1321,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupStatus) GetRecord() *replicationpb.GroupRecord {
@@ -1318,7 +1378,7 @@ type TableStatus struct {
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1390,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_meta_metapb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1403,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_meta_metapb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableStatus) GetName() string {
@@ -1446,7 +1506,7 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"'\n" +
 	"\n" +
 	"MovesReply\x12\x19\n" +
-	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\x96\x04\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\xca\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
@@ -1461,7 +1521,11 @@ const file_internal_meta_metapb_service_proto_rawDesc = "" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x17.ordex.meta.StoreStatusR\x06stores\x12/\n" +
 	"\x06groups\x18\v \x03(\v2\x17.ordex.meta.GroupStatusR\x06groups\x12/\n" +
-	"\x06tables\x18\f \x03(\v2\x17.ordex.meta.TableStatusR\x06tables\"\x98\x01\n" +
+	"\x06tables\x18\f \x03(\v2\x17.ordex.meta.TableStatusR\x06tables\x122\n" +
+	"\amembers\x18\r \x03(\v2\x18.ordex.meta.MemberStatusR\amembers\">\n" +
+	"\fMemberStatus\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\x98\x01\n" +
 	"\vStoreStatus\x12'\n" +
 	"\x05store\x18\x01 \x01(\v2\x11.ordex.meta.StoreR\x05store\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x04R\x11diskCapacityBytes\x120\n" +
@@ -1496,7 +1560,7 @@ func file_internal_meta_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metapb_service_proto_rawDescData
 }
 
-var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_meta_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1517,46 +1581,48 @@ var file_internal_meta_metapb_service_proto_goTypes = []any{
 	(*LeaderReply)(nil),                     // 16: ordex.meta.LeaderReply
 	(*MovesReply)(nil),                      // 17: ordex.meta.MovesReply
 	(*ClusterStatus)(nil),                   // 18: ordex.meta.ClusterStatus
-	(*StoreStatus)(nil),                     // 19: ordex.meta.StoreStatus
-	(*GroupStatus)(nil),                     // 20: ordex.meta.GroupStatus
-	(*TableStatus)(nil),                     // 21: ordex.meta.TableStatus
-	(*Commit)(nil),                          // 22: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 23: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 24: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 25: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 26: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 27: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 28: ordex.replication.StoreReport
-	(Membership)(0),                         // 29: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 30: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 31: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 32: ordex.meta.Store
+	(*MemberStatus)(nil),                    // 19: ordex.meta.MemberStatus
+	(*StoreStatus)(nil),                     // 20: ordex.meta.StoreStatus
+	(*GroupStatus)(nil),                     // 21: ordex.meta.GroupStatus
+	(*TableStatus)(nil),                     // 22: ordex.meta.TableStatus
+	(*Commit)(nil),                          // 23: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 24: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 25: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 26: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 27: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 28: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 29: ordex.replication.StoreReport
+	(Membership)(0),                         // 30: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 31: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 32: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 33: ordex.meta.Store
 }
 var file_internal_meta_metapb_service_proto_depIdxs = []int32{
-	22, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	23, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	24, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	24, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	25, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	26, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	23, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	24, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	25, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	25, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	26, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	27, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	27, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	28, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	29, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	30, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	31, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	26, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	32, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	19, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
-	20, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
-	21, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
-	32, // 17: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	31, // 18: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	29, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	30, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	31, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	32, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	27, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	33, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	20, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	21, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	22, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	19, // 17: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
+	33, // 18: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	32, // 19: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_service_proto_init() }
@@ -1571,7 +1637,7 @@ func file_internal_meta_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_service_proto_rawDesc), len(file_internal_meta_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

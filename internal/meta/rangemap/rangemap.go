@@ -85,6 +85,27 @@ func (m Map) All() iter.Seq[Range] {
 	}
 }
 
+// Clip yields the parts of ranges within [start, end), up to the end of the index of start.
+func (m Map) Clip(start, end []byte) iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		if _, found := m.Find(start); !found || bytes.Compare(start, end) >= 0 {
+			return
+		}
+		for part := range m.indexes[GetIndexID(start)].From(start) {
+			if bytes.Compare(part.Start, start) < 0 {
+				part.Start = start
+			}
+			isLast := bytes.Compare(part.End, end) >= 0
+			if isLast {
+				part.End = end
+			}
+			if !yield(part) || isLast {
+				return
+			}
+		}
+	}
+}
+
 // Apply returns the map after edits, which are in strictly ascending key order. The edits of a new
 // index begin with its first key; other edits of an unknown index are ignored.
 func (m Map) Apply(edits []Edit) Map {

@@ -9,10 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/feed"
@@ -29,26 +27,33 @@ const (
 )
 
 // Open returns the machine whose checkpoint is in directory, or an empty one if there is none.
-func Open(directory string) (*Machine, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func Open(fileSystem vfs.FS, directory string) (*Machine, error) {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	m := &Machine{
-		checkpointPath: filepath.Join(directory, checkpointFileName),
+		fileSystem:     fileSystem,
+		checkpointPath: fileSystem.PathJoin(directory, checkpointFileName),
 		state:          newState(),
 		movesChanged:   make(chan struct{}, 1),
 	}
-	data, err := os.ReadFile(m.checkpointPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return m, nil
-	}
-	if err == nil {
-		m.state, err = decodeCheckpoint(data)
-	}
-	if err != nil {
+	if err := m.readCheckpoint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cannot load %s: %w", m.checkpointPath, err)
 	}
 	return m, nil
+}
+
+func (m *Machine) readCheckpoint() error {
+	file, err := m.fileSystem.Open(m.checkpointPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err == nil {
+		m.state, err = decodeCheckpoint(data)
+	}
+	return err
 }
 
 // snapshot is an immutable capture of the state. The large parts are shared, and encoded later.
@@ -204,19 +209,21 @@ func (m *Machine) replaceState(replacement *state, checkpoint []byte) error {
 
 // writeCheckpoint replaces the checkpoint file atomically and durably.
 func (m *Machine) writeCheckpoint(data []byte) error {
-	directoryPath := filepath.Dir(m.checkpointPath)
-	// A crash during an earlier write leaves its temporary file.
-	leftovers, _ := filepath.Glob(filepath.Join(directoryPath, "."+checkpointFileName+"*"))
-	for _, path := range leftovers {
-		_ = os.Remove(path)
-	}
-	if err := renameio.WriteFile(m.checkpointPath, data, 0o600, renameio.WithTempDir(directoryPath)); err != nil {
-		return err
-	}
-	directory, err := os.Open(directoryPath)
+	temporaryPath := m.checkpointPath + ".tmp"
+	file, err := m.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	return directory.Sync()
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := m.fileSystem.Rename(temporaryPath, m.checkpointPath); err != nil {
+		return err
+	}
+	directory, err := m.fileSystem.OpenDir(m.fileSystem.PathDir(m.checkpointPath))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

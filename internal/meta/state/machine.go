@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/feed"
@@ -24,6 +25,7 @@ const commandFormatVersion = 1
 
 // Machine implements replication.StateMachine. Its methods are safe for concurrent use.
 type Machine struct {
+	fileSystem     vfs.FS
 	checkpointPath string
 	// checkpointMutex orders the writers of the checkpoint file. It is taken before mutex.
 	checkpointMutex sync.Mutex

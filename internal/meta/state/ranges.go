@@ -46,22 +46,14 @@ func (m *Machine) GetRangeFloor(indexID uint32) int {
 
 // isOwner reports whether span is a valid span within one live index, all of which groupID owns.
 func (s *state) isOwner(groupID uint32, span *storepb.Span) bool {
-	if _, found := s.view.Ranges.Find(span.Start); !found || bytes.Compare(span.Start, span.End) >= 0 {
-		return false
-	}
-	indexID := rangemap.GetIndexID(span.Start)
-	if _, dropped := s.droppedIndexes[indexID]; dropped {
-		return false
-	}
-	for current := range s.view.Ranges.GetIndex(indexID).From(span.Start) {
-		if current.GroupID != groupID {
+	var end []byte
+	for part := range s.view.Ranges.Clip(span.Start, span.End) {
+		if _, dropped := s.droppedIndexes[rangemap.GetIndexID(part.Start)]; dropped || part.GroupID != groupID {
 			return false
 		}
-		if bytes.Compare(current.End, span.End) >= 0 {
-			return true
-		}
+		end = part.End
 	}
-	return false
+	return end != nil && bytes.Equal(end, span.End)
 }
 
 // buildOwnerEdits returns the edits that give the spans of move to its destination. Splits and merges
@@ -72,18 +64,12 @@ func (s *state) buildOwnerEdits(move *storepb.Move) []rangemap.Edit {
 		if last := len(edits) - 1; last >= 0 && bytes.Equal(edits[last].Start, span.Start) {
 			edits = edits[:last]
 		}
-		edits = append(edits, rangemap.Edit{Start: span.Start, GroupID: move.DestinationGroupId})
-		for current := range s.view.Ranges.GetIndex(rangemap.GetIndexID(span.Start)).From(span.Start) {
-			if bytes.Compare(current.Start, span.Start) > 0 {
-				edits = append(edits, rangemap.Edit{Start: current.Start, GroupID: move.DestinationGroupId})
-			}
-			order := bytes.Compare(current.End, span.End)
-			if order > 0 {
-				edits = append(edits, rangemap.Edit{Start: span.End, GroupID: current.GroupID})
-			}
-			if order >= 0 {
-				break
-			}
+		var last rangemap.Range
+		for last = range s.view.Ranges.Clip(span.Start, span.End) {
+			edits = append(edits, rangemap.Edit{Start: last.Start, GroupID: move.DestinationGroupId})
+		}
+		if whole, _ := s.view.Ranges.Find(last.Start); !bytes.Equal(whole.End, span.End) {
+			edits = append(edits, rangemap.Edit{Start: span.End, GroupID: whole.GroupID})
 		}
 	}
 	return edits
