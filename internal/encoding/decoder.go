@@ -125,16 +125,18 @@ func newCorruptionError(key []byte) error {
 	return sqlerror.Newf(pgerrcode.DataCorrupted, "index entry %s is malformed or has an unknown format version", FormatKey(key))
 }
 
-// CountUnusedFields returns how many fields of the values of layout d does not read.
-func (d *Decoder) CountUnusedFields(layout *IndexLayout) int {
-	count := 0
-	layout.visitValueFields(func(int, types.Datum) { count++ })
-	for _, field := range d.valueFields {
-		if field.slot != noSlot {
-			count--
+// SkipsVariableLengthField reports whether d leaves out a stored column of layout that can be long.
+// Only then does a projection save more than it costs.
+func (d *Decoder) SkipsVariableLengthField(layout *IndexLayout) bool {
+	index := -len(layout.StoredColumns)
+	layout.visitValueFields(func(int, types.Datum) { index++ })
+	for _, column := range layout.StoredColumns {
+		if !column.Type.IsScalar() && (index >= len(d.valueFields) || d.valueFields[index].slot == noSlot) {
+			return true
 		}
+		index++
 	}
-	return count
+	return false
 }
 
 // AppendProjection appends a value from which d decodes the same columns as from value. The other

@@ -245,6 +245,27 @@ func (t Type) IsScalar() bool {
 	return t.isBetween(KindBool, KindOID) || t.IsFloat() || t.IsDateTime()
 }
 
+// CanRepresent reports whether value is NULL or has the shape that the functions on t rely on.
+func (t Type) CanRepresent(value Datum) bool {
+	switch {
+	case value.IsNull():
+		return true
+	case t.IsScalar() || value.IsScalar():
+		return t.IsScalar() == value.IsScalar()
+	case t.IsArray:
+		for element := range value.Elements() {
+			if !t.Element().CanRepresent(element) {
+				return false
+			}
+		}
+	case t.Kind == KindNumeric:
+		return value.Numeric().HasHeader()
+	case t.Kind == KindUUID || t.Kind == KindInterval:
+		return len(value.Bytes()) == int(t.Size())
+	}
+	return true
+}
+
 // CheckColumnType returns an error if a table cannot have a column of type t.
 func (t Type) CheckColumnType() error {
 	switch {

@@ -81,7 +81,7 @@ func appendDigits(digits []byte, text string) (result []byte, rest string) {
 // ParseBinary validates and normalizes the binary format.
 func ParseBinary(data []byte) (Number, error) {
 	raw := Number(data)
-	if len(raw) < headerLength || len(raw) != headerLength+2*int(raw.getField(0)) || raw.Scale() > maxScale {
+	if !raw.HasHeader() || len(raw) != headerLength+2*int(raw.getField(0)) || raw.Scale() > maxScale {
 		return nil, errBinary
 	}
 	switch raw.getSignField() {

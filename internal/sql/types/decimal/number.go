@@ -64,6 +64,9 @@ func (n Number) getDigit(index int) int {
 	return int(n.getField(headerLength/2 + index))
 }
 
+// HasHeader reports whether n, which came from an unchecked source, is long enough for its methods.
+func (n Number) HasHeader() bool { return len(n) >= headerLength }
+
 // Scale returns the number of decimal digits that a finite n shows after the point.
 func (n Number) Scale() int { return int(n.getField(3)) }
 

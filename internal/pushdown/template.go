@@ -1,0 +1,209 @@
+// Package pushdown evaluates filters and projections on index entries at the store.
+//
+// The gateway compiles a Template once per plan, and binds it to a program once per execution. The
+// filter's column-free subexpressions, its operands, are evaluated by the gateway, so a program
+// holds only comparisons and boolean logic, which cannot fail and do not depend on the session.
+// The store rebuilds the filter with the constructors of package expr, so both sides share one
+// definition of every operator.
+//
+// A program is a sequence of packed values (types.Datum.AppendPacked): the template as bytes, then
+// the operands. The template is such a sequence too:
+//
+//	format version, slot count, operand count
+//	projection decoder, or NULL to keep the value
+//	filter decoder and the filter's nodes in prefix order, or NULL without a filter
+package pushdown
+
+import (
+	"slices"
+
+	"ordex/internal/encoding"
+	"ordex/internal/sql/expr"
+	"ordex/internal/sql/types"
+)
+
+const formatVersion = 1
+
+// A node is an opcode and two integers, followed by its operand nodes.
+const (
+	opcodeColumn     = iota // slot, type OID
+	opcodeOperand           // operand index, type OID
+	opcodeAnd               // node count
+	opcodeOr                // node count
+	opcodeNot               // node count
+	opcodeNullTest          // node count, is negated
+	opcodeLike              // node count, ignores case
+	opcodeComparison        // node count (both rows), operator
+	opcodeAny               // node count, operator
+	opcodeAll               // node count, operator
+)
+
+// maxDepth bounds the nesting of a filter, and so the store's recursion.
+const maxDepth = 64
+
+// CanPush reports whether the store can evaluate the condition on entries whose columns are
+// decoded into slots. It cannot if condition reads another slot or can fail.
+func CanPush(condition expr.Expr, slots []encoding.ColumnSlot) bool {
+	// One level is left for the conjunction that joins pushed conditions.
+	return (&compiler{available: slots}).compileNode(condition, 1)
+}
+
+// Template is the part of a program that is the same for all executions of a plan. It is immutable.
+type Template struct {
+	packed   []byte
+	operands []operand
+}
+
+type operand struct {
+	expression    expr.Expr
+	isLikePattern bool
+}
+
+// NewTemplate compiles filter, which is nil or satisfies CanPush for slots, and a projection that
+// keeps the table columns at the positions outputColumns; the others must not be decoded. It
+// returns nil if the program would not be worth sending.
+func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filter expr.Expr, outputColumns []int) (*Template, error) {
+	outputSlots := make([]encoding.ColumnSlot, len(outputColumns))
+	for index, column := range outputColumns {
+		outputSlots[index].Column = column
+	}
+	projection, err := encoding.NewDecoder(layout, outputSlots)
+	if err != nil {
+		return nil, err
+	}
+	var packedProjection, packedFilterDecoder types.Datum
+	if projection.SkipsVariableLengthField(layout) {
+		packedProjection = types.NewBytes(projection.AppendPacked(nil))
+	} else if filter == nil {
+		return nil, nil
+	}
+
+	state := &compiler{available: slots}
+	if filter != nil {
+		if !state.compileNode(filter, 0) {
+			return nil, newProgramError("filter " + filter.String() + " cannot be evaluated by a store")
+		}
+		decoder, err := encoding.NewDecoder(layout, state.used)
+		if err != nil {
+			return nil, err
+		}
+		packedFilterDecoder = types.NewBytes(decoder.AppendPacked(nil))
+	}
+	body := appendIntegers(nil, formatVersion, len(state.used), len(state.operands))
+	body = append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(body)), state.nodes...)
+	return &Template{packed: types.NewBytes(body).AppendPacked(nil), operands: state.operands}, nil
+}
+
+// AppendProgram appends the program for one execution, with the filter's column-free
+// subexpressions evaluated in ctx. A nil Template appends nothing.
+func (t *Template) AppendProgram(program []byte, ctx *expr.Context) ([]byte, error) {
+	if t == nil {
+		return program, nil
+	}
+	program = append(program, t.packed...)
+	for _, operand := range t.operands {
+		value, err := operand.expression.Eval(ctx, nil)
+		if err == nil && operand.isLikePattern {
+			err = expr.CheckLikePattern(value.Text())
+		}
+		if err != nil {
+			return nil, err
+		}
+		program = value.AppendPacked(program)
+	}
+	return program, nil
+}
+
+func appendIntegers(buffer []byte, values ...int) []byte {
+	for _, value := range values {
+		buffer = types.NewInt(int64(value)).AppendPacked(buffer)
+	}
+	return buffer
+}
+
+// compiler serializes a filter, and numbers the columns that it reads from zero.
+type compiler struct {
+	available []encoding.ColumnSlot
+	used      []encoding.ColumnSlot
+	operands  []operand
+	nodes     []byte
+}
+
+// compileNode appends node, and reports whether the store can evaluate it.
+func (c *compiler) compileNode(node expr.Expr, depth int) bool {
+	if depth > maxDepth {
+		return false
+	}
+	if !expr.HasColumn(node) {
+		c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(node.Type().OID()))
+		c.operands = append(c.operands, operand{expression: node})
+		return !expr.IsVolatile(node)
+	}
+	if column, ok := node.(*expr.Column); ok {
+		return c.compileColumn(column)
+	}
+	opcode, argument, ok := describeNode(node)
+	if !ok {
+		return false
+	}
+	children := node.Operands()
+	c.nodes = appendIntegers(c.nodes, opcode, len(children), argument)
+	for _, child := range children {
+		if !c.compileNode(child, depth+1) {
+			return false
+		}
+	}
+	if opcode == opcodeLike {
+		c.operands[len(c.operands)-1].isLikePattern = true
+	}
+	return true
+}
+
+func (c *compiler) compileColumn(column *expr.Column) bool {
+	index := slices.IndexFunc(c.available, func(pair encoding.ColumnSlot) bool { return pair.Slot == column.Slot })
+	if index < 0 {
+		return false
+	}
+	position := c.available[index].Column
+	slot := slices.IndexFunc(c.used, func(pair encoding.ColumnSlot) bool { return pair.Column == position })
+	if slot < 0 {
+		slot = len(c.used)
+		c.used = append(c.used, encoding.ColumnSlot{Column: position, Slot: slot})
+	}
+	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, int(column.Type().OID()))
+	return true
+}
+
+func describeNode(node expr.Expr) (opcode, argument int, ok bool) {
+	switch node := node.(type) {
+	case *expr.And:
+		return opcodeAnd, 0, true
+	case *expr.Or:
+		return opcodeOr, 0, true
+	case *expr.Not:
+		return opcodeNot, 0, true
+	case *expr.NullTest:
+		return opcodeNullTest, int(types.NewBool(node.IsNegated).Int()), true
+	case *expr.Like:
+		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), !expr.HasColumn(node.Pattern)
+	case *expr.Comparison:
+		return opcodeComparison, int(node.Operator), isPortable(node.Left.Type(), node.Right.Type())
+	case *expr.RowComparison:
+		return opcodeComparison, int(node.Operator), slices.EqualFunc(node.Left, node.Right, func(left, right expr.Expr) bool {
+			return isPortable(left.Type(), right.Type())
+		})
+	case *expr.Quantified:
+		if opcode = opcodeAny; node.IsAll {
+			opcode = opcodeAll
+		}
+		return opcode, int(node.Operator), isPortable(node.Left.Type(), node.Array.Type().Element())
+	}
+	return 0, 0, false
+}
+
+// isPortable reports whether comparing the types neither depends on the time zone nor can fail, as
+// the conversion of a huge numeric to double precision does.
+func isPortable(left, right types.Type) bool {
+	lower, higher := min(left.Kind, right.Kind), max(left.Kind, right.Kind)
+	return lower == higher || higher != types.KindTimestampTZ && lower != types.KindNumeric
+}
