@@ -1,0 +1,176 @@
+package protocolmodel
+
+import "testing"
+
+// Two transactions each write the same two keys, which lie in different groups.
+// A replica may have applied any prefix of its group's log.
+const (
+	transactionCount = 2
+	groupCount       = 2
+	// A log has a prepare and a resolution per transaction, and meta a commit
+	// record and a record of the resolution.
+	maxLogLength = 2 * transactionCount
+	maxTimestamp = 2 * transactionCount
+)
+
+const (
+	ignoreRequiredIndex      bug = "replicas ignore the required index"
+	commitBeforeAllPrepares  bug = "the commit is sent before every prepare is acknowledged"
+	showLaterIntents         bug = "an intent is visible whenever its owner has committed"
+	commitAfterAbort         bug = "meta commits an aborted transaction"
+	skipVersionCheck         bug = "prepares ignore newer versions"
+	forgetBeforeRequiring    bug = "a commit record is dropped once the leaders have resolved it"
+	forgetBeforeTheWatermark bug = "a commit record is dropped before the watermark passes its resolution"
+)
+
+type outcome uint8
+
+const (
+	undecided outcome = iota
+	committed
+	aborted
+)
+
+// keyState is a key after some prefix of the log. Transactions are numbered from 1.
+type keyState struct {
+	intentOwner uint8
+	// versions holds the timestamp of each transaction's version, or 0.
+	versions [transactionCount + 1]uint8
+}
+
+type groupLog struct {
+	length uint8
+	// states is indexed by the length of the applied prefix.
+	states [maxLogLength + 1]keyState
+}
+
+func (l *groupLog) appendEntry(next keyState) {
+	l.length++
+	l.states[l.length] = next
+}
+
+type transaction struct {
+	hasBegun, isForgotten           bool
+	outcome                         outcome
+	snapshot, timestamp, resolvedAt uint8
+	prepareIndexes                  [groupCount]uint8
+}
+
+type commitState struct {
+	logs                 [groupCount]groupLog
+	transactions         [transactionCount + 1]transaction
+	timestamp, watermark uint8
+	// required holds the required indexes as of each timestamp.
+	required [maxTimestamp + 1][groupCount]uint8
+}
+
+func (s *commitState) addRecord(indexes [groupCount]uint8) {
+	s.timestamp++
+	for group, index := range indexes {
+		s.required[s.timestamp][group] = max(s.required[s.timestamp-1][group], index)
+	}
+}
+
+type commitModel struct{ bug bug }
+
+func (m commitModel) listSteps(s commitState, emit func(string, commitState)) {
+	if next := s; s.watermark < s.timestamp {
+		next.watermark++
+		emit("raise the watermark", next)
+	}
+	for id := uint8(1); id <= transactionCount; id++ {
+		if next := s; !s.transactions[id].hasBegun {
+			next.transactions[id] = transaction{hasBegun: true, snapshot: s.timestamp}
+			emit("begin", next)
+			continue
+		}
+		for group := range groupCount {
+			m.listGroupSteps(s, id, group, emit)
+		}
+		m.listMetaSteps(s, id, emit)
+	}
+}
+
+func (m commitModel) listGroupSteps(s commitState, id uint8, group int, emit func(string, commitState)) {
+	owner, log := &s.transactions[id], &s.logs[group]
+	key := log.states[log.length]
+	hasNewerVersion := max(key.versions[1], key.versions[2]) > owner.snapshot && m.bug != skipVersionCheck
+	switch {
+	case owner.prepareIndexes[group] == 0 && key.intentOwner == 0 && !hasNewerVersion:
+		key.intentOwner = id
+		log.appendEntry(key)
+		owner.prepareIndexes[group] = log.length
+		emit("prepare", s)
+	case key.intentOwner == id && owner.outcome != undecided:
+		key.intentOwner, key.versions[id] = 0, owner.timestamp
+		log.appendEntry(key)
+		emit("resolve", s)
+	}
+}
+
+func (m commitModel) listMetaSteps(s commitState, id uint8, emit func(string, commitState)) {
+	current := s.transactions[id]
+	if next := s; current.outcome == undecided {
+		next.transactions[id].outcome = aborted
+		emit("abort", next)
+	}
+	isPrepared := current.prepareIndexes[0] != 0 && (current.prepareIndexes[1] != 0 || m.bug == commitBeforeAllPrepares)
+	mayCommit := current.outcome == undecided || current.outcome == aborted && m.bug == commitAfterAbort
+	if next := s; isPrepared && mayCommit && current.snapshot >= s.watermark {
+		next.addRecord(current.prepareIndexes)
+		next.transactions[id].outcome, next.transactions[id].timestamp = committed, next.timestamp
+		emit("commit", next)
+	}
+	isResolved := current.outcome == committed
+	for _, log := range s.logs {
+		isResolved = isResolved && log.states[log.length].intentOwner != id
+	}
+	if next := s; isResolved && current.resolvedAt == 0 {
+		next.addRecord([groupCount]uint8{s.logs[0].length, s.logs[1].length})
+		next.transactions[id].resolvedAt = next.timestamp
+		emit("require the resolution", next)
+	}
+	mayForget := current.resolvedAt != 0 && (current.resolvedAt <= s.watermark || m.bug == forgetBeforeTheWatermark)
+	if next := s; mayForget || isResolved && current.timestamp <= s.watermark && m.bug == forgetBeforeRequiring {
+		next.transactions[id].isForgotten = true
+		emit("drop the commit record", next)
+	}
+}
+
+// isVisible reports whether a read of key at snapshot finds a transaction's write (I4).
+func (m commitModel) isVisible(s *commitState, key keyState, id, snapshot uint8) bool {
+	if owner := s.transactions[id]; key.intentOwner == id {
+		return owner.outcome == committed && !owner.isForgotten && (owner.timestamp <= snapshot || m.bug == showLaterIntents)
+	}
+	return key.versions[id] != 0 && key.versions[id] <= snapshot
+}
+
+// findViolation tries every read that is possible now: any snapshot that is not
+// below the watermark, on any replica that would answer it.
+func (m commitModel) findViolation(s commitState) string {
+	for snapshot := s.watermark; snapshot <= s.timestamp; snapshot++ {
+		for group, log := range s.logs {
+			for applied := range log.length + 1 {
+				if applied < s.required[snapshot][group] && m.bug != ignoreRequiredIndex {
+					continue
+				}
+				for id := uint8(1); id <= transactionCount; id++ {
+					owner := s.transactions[id]
+					if m.isVisible(&s, log.states[applied], id, snapshot) != (owner.outcome == committed && owner.timestamp <= snapshot) {
+						return "a read does not see exactly the commits up to its snapshot"
+					}
+				}
+			}
+		}
+	}
+	if a, b := s.transactions[1], s.transactions[2]; a.timestamp > b.snapshot && b.timestamp > a.snapshot {
+		return "two concurrent writers of a key have both committed"
+	}
+	return ""
+}
+
+func TestCommitProtocol(t *testing.T) {
+	checkModel(t, commitState{}, func(planted bug) model[commitState] { return commitModel{planted} },
+		ignoreRequiredIndex, commitBeforeAllPrepares, showLaterIntents, commitAfterAbort, skipVersionCheck,
+		forgetBeforeRequiring, forgetBeforeTheWatermark)
+}

@@ -1,0 +1,199 @@
+package protocolmodel
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+)
+
+// A group of three starts in epoch 1 and may be re-formed once. Replicas restart
+// at any time, and one disk may be rolled back. Raft's messages are atomic steps.
+const (
+	replicaCount  = 3
+	maxEntryCount = 3
+	maxEpoch      = 2
+	// A term is epoch*termsPerEpoch + election. Election 0 is the entry that forms the epoch.
+	termsPerEpoch = 3
+)
+
+const (
+	voteAfterRestart        bug = "a restarted replica votes at once"
+	formFromAnyReplica      bug = "the source need not hold the required position"
+	readRequiredBeforeFence bug = "the required position is read before the epoch is fenced"
+	acceptOldEpoch          bug = "meta commits positions of an old epoch"
+	campaignWithoutEpoch    bug = "a replica without an entry of the epoch may campaign"
+	keepDivergedState       bug = "a replica that applied discarded entries is not wiped"
+)
+
+// entries lists the terms of a log's entries, which identify them.
+type entries struct {
+	length uint8
+	terms  [maxEntryCount]uint8
+}
+
+func (e entries) getPrefix(length uint8) entries {
+	e.length = min(e.length, length)
+	clear(e.terms[e.length:])
+	return e
+}
+
+func (e entries) extend(term uint8) entries {
+	e.terms[e.length] = term
+	e.length++
+	return e
+}
+
+func (e entries) getLastTerm() uint8 { return slices.Max(e.terms[:]) }
+
+func (e entries) contains(prefix entries) bool { return e.getPrefix(prefix.length) == prefix }
+
+func (e entries) isBehind(other entries) bool {
+	return cmp.Or(cmp.Compare(e.getLastTerm(), other.getLastTerm()), cmp.Compare(e.length, other.length)) < 0
+}
+
+type replica struct {
+	log, applied entries
+	// term is 0 while the replica is not a voter.
+	term     uint8
+	isLeader bool
+}
+
+func (r replica) getEpoch() uint8 { return r.term / termsPerEpoch }
+
+type restartState struct {
+	// replicas is sorted, since states that differ only in their order are equivalent.
+	replicas [replicaCount]replica
+	// prepared is the log up to an acknowledged prepare, and required that up to the last commit.
+	prepared, required entries
+	// requiredAtFence is what the coordinator has read.
+	requiredAtFence                   entries
+	epoch                             uint8
+	isFormed, hasLostDisk, hasLostLog bool
+}
+
+func compareReplicas(a, b replica) int {
+	return cmp.Or(slices.Compare(a.log.terms[:], b.log.terms[:]), slices.Compare(a.applied.terms[:], b.applied.terms[:]), cmp.Compare(a.term, b.term))
+}
+
+type restartModel struct{ bug bug }
+
+func (m restartModel) listSteps(s restartState, emitUnsorted func(string, restartState)) {
+	emit := func(step string, next restartState) {
+		slices.SortFunc(next.replicas[:], compareReplicas)
+		emitUnsorted(step, next)
+	}
+	m.listMetaSteps(s, emit)
+	for i := range replicaCount {
+		m.listLocalSteps(s, i, emit)
+		for j := range replicaCount {
+			if i != j {
+				m.listPairSteps(s, i, j, emit)
+			}
+		}
+	}
+}
+
+func (m restartModel) listMetaSteps(s restartState, emit func(string, restartState)) {
+	if next := s; s.prepared.getLastTerm()/termsPerEpoch >= s.epoch || m.bug == acceptOldEpoch {
+		if s.required.isBehind(s.prepared) {
+			next.required = s.prepared
+		}
+		next.hasLostLog = !next.required.contains(s.required) || !next.required.contains(s.prepared)
+		next.prepared = entries{}
+		emit("commit in meta", next)
+	}
+	if next := s; s.epoch < maxEpoch {
+		next.epoch, next.isFormed = s.epoch+1, false
+		if m.bug != readRequiredBeforeFence {
+			next.requiredAtFence = s.required
+		}
+		emit("fence the epoch", next)
+	}
+}
+
+func (m restartModel) listLocalSteps(s restartState, i int, emit func(string, restartState)) {
+	current := s.replicas[i]
+	if next := s; current.isLeader && current.log.length < maxEntryCount {
+		next.replicas[i].log = current.log.extend(current.term)
+		emit("propose", next)
+	}
+	next := s
+	if next.replicas[i].isLeader = false; m.bug != voteAfterRestart {
+		next.replicas[i].term = 0
+	}
+	emit("restart", next)
+	for length := uint8(0); !s.hasLostDisk && length < current.log.length; length++ {
+		next.hasLostDisk = true
+		next.replicas[i].log, next.replicas[i].applied = current.log.getPrefix(length), current.applied.getPrefix(length)
+		emit("restart from an old disk", next)
+	}
+}
+
+// listPairSteps lists what replica i can do with replica j, the two being a quorum.
+func (m restartModel) listPairSteps(s restartState, i, j int, emit func(string, restartState)) {
+	actor, other := s.replicas[i], s.replicas[j]
+	holdsRequired := func(r replica) bool { return r.log.contains(s.requiredAtFence) || m.bug == formFromAnyReplica }
+	isBestSource := holdsRequired(actor) && (!holdsRequired(other) || !actor.log.isBehind(other.log))
+	if next, term := s, s.epoch*termsPerEpoch; !s.isFormed && isBestSource && actor.log.length < maxEntryCount {
+		next.isFormed = true
+		next.replicas[i] = replica{log: actor.log.extend(term), applied: actor.applied, term: term}
+		next.replicas[j].term, next.replicas[j].isLeader = term, false
+		emit("form from two replicas", next)
+		third := &next.replicas[replicaCount-i-j]
+		third.term, third.isLeader = term, false
+		emit("form from three replicas", next)
+	}
+	if actor.term == 0 || actor.getEpoch() != other.getEpoch() || other.term > actor.term {
+		return
+	}
+	mayCampaign := actor.log.getLastTerm()/termsPerEpoch == actor.getEpoch() || m.bug == campaignWithoutEpoch
+	if next, term := s, actor.term+1; mayCampaign && !actor.log.isBehind(other.log) && term%termsPerEpoch != 0 {
+		next.replicas[i].term, next.replicas[i].isLeader = term, true
+		next.replicas[j].term, next.replicas[j].isLeader = term, false
+		emit("elect", next)
+	}
+	if next := s; actor.isLeader && actor.log.getLastTerm() == actor.term {
+		next.replicas[i], next.replicas[j] = m.catchUp(actor, actor), m.catchUp(other, actor)
+		next.replicas[i].isLeader = true
+		emit("commit in the group", next)
+		next.prepared = actor.log
+		emit("acknowledge a prepare", next)
+		if third := &next.replicas[replicaCount-i-j]; third.getEpoch() < actor.getEpoch() {
+			*third = m.catchUp(*third, actor)
+			emit("admit a replica", next)
+		}
+	}
+}
+
+// catchUp returns follower once it has applied the log of leader.
+func (m restartModel) catchUp(follower, leader replica) replica {
+	applied := leader.log
+	// State is only ever wiped on entering an epoch.
+	if m.bug == keepDivergedState || follower.applied.getLastTerm()/termsPerEpoch == leader.getEpoch() {
+		copy(applied.terms[:], follower.applied.terms[:min(follower.applied.length, applied.length)])
+	}
+	return replica{log: leader.log, applied: applied, term: leader.term}
+}
+
+func (m restartModel) findViolation(s restartState) string {
+	if s.hasLostLog {
+		return "two commits lie in conflicting logs"
+	}
+	for _, r := range s.replicas {
+		// The replica's test of I3 sees only positions.
+		if r.applied.length >= s.required.length && r.applied.getLastTerm() >= s.required.getLastTerm() && !r.applied.contains(s.required) {
+			return "a replica answers without a committed entry"
+		}
+	}
+	if !slices.ContainsFunc(s.replicas[:], func(r replica) bool { return r.log.contains(s.required) }) {
+		return "no disk holds a committed entry"
+	}
+	return ""
+}
+
+func TestRestartProtocol(t *testing.T) {
+	const firstTerm = termsPerEpoch + 1
+	initial := restartState{epoch: 1, isFormed: true, replicas: [replicaCount]replica{{term: firstTerm}, {term: firstTerm}, {term: firstTerm, isLeader: true}}}
+	checkModel(t, initial, func(planted bug) model[restartState] { return restartModel{planted} },
+		voteAfterRestart, formFromAnyReplica, readRequiredBeforeFence, acceptOldEpoch, campaignWithoutEpoch, keepDivergedState)
+}
