@@ -127,11 +127,7 @@ func (s *server) propose(ctx context.Context, method transport.Method, request, 
 	if err != nil {
 		return convertProposalError(err)
 	}
-	payload, err := metapb.OpenReply(result)
-	if err != nil || reply == nil {
-		return err
-	}
-	return proto.Unmarshal(payload, reply)
+	return metapb.DecodeReply(result, reply)
 }
 
 func convertProposalError(err error) error {

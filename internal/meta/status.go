@@ -24,6 +24,19 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		DroppedIndexCount:      uint64(counts.DroppedIndexes),
 		GatewayCount:           uint64(gatewayCount),
 	}
+	_, members := l.replica.AppendMembers(nil)
+	for i, member := range members {
+		state := "follower"
+		switch {
+		case i == 0:
+			state = "leader"
+		case !member.IsResponsive:
+			state = "silent"
+		case !member.IsVoter:
+			state = "joining"
+		}
+		status.Members = append(status.Members, &metapb.MemberStatus{Address: member.Node.Address, State: state})
+	}
 	for _, store := range view.Topology.ListStores() {
 		last := l.stores.getHeartbeat(store.Id)
 		status.Stores = append(status.Stores, &metapb.StoreStatus{

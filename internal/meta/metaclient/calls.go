@@ -62,11 +62,8 @@ func (c *Client) askForStatuses(ctx context.Context, address string, request []b
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	payload, err := c.node.GetPeer(address, transport.ClassControl).Call(ctx, metapb.MethodGetStatuses, request)
-	if err == nil {
-		payload, err = metapb.OpenReply(payload)
-	}
 	reply := &metapb.StatusReply{}
-	if err != nil || proto.Unmarshal(payload, reply) != nil {
+	if err != nil || metapb.DecodeReply(payload, reply) != nil {
 		return nil
 	}
 	return reply

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"ordex/internal/meta/metapb"
 	"ordex/internal/transport"
 )
@@ -82,10 +80,7 @@ func (t *leaderTracker) probe() {
 func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	reply := &metapb.LeaderReply{}
 	if err == nil {
-		encoded, err = metapb.OpenReply(encoded)
-	}
-	if err == nil {
-		err = proto.Unmarshal(encoded, reply)
+		err = metapb.DecodeReply(encoded, reply)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -45,6 +45,15 @@ func EncodeReply(message proto.Message, err error) []byte {
 	}
 }
 
+// DecodeReply is OpenReply, and decodes the payload into message unless that is nil.
+func DecodeReply(reply []byte, message proto.Message) error {
+	payload, err := OpenReply(reply)
+	if err != nil || message == nil {
+		return err
+	}
+	return proto.Unmarshal(payload, message)
+}
+
 // OpenReply returns the payload of reply, or ErrRetry, ErrUnknown or a *RefusedError.
 func OpenReply(reply []byte) ([]byte, error) {
 	if len(reply) == 0 {

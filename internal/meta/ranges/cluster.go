@@ -8,6 +8,7 @@ package ranges
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -87,11 +88,15 @@ func MeasureSpans(ctx context.Context, node *transport.Node, addresses []string,
 	return nil, fmt.Errorf("cannot measure group %d at %v: %w", request.GroupId, addresses, err)
 }
 
+var errBlocked = errors.New("a running transaction has intents in the spans")
+
 func checkOutcome(groupID uint32, outcome *storepb.Outcome) error {
-	if outcome == nil {
+	switch {
+	case outcome == nil:
 		return fmt.Errorf("group %d gave no outcome", groupID)
-	}
-	if outcome.Code != storepb.Code_CODE_OK {
+	case outcome.Code == storepb.Code_CODE_BLOCKED:
+		return fmt.Errorf("group %d: %w", groupID, errBlocked)
+	case outcome.Code != storepb.Code_CODE_OK:
 		return fmt.Errorf("group %d answered %s %s", groupID, outcome.Code, outcome.Message)
 	}
 	return nil

@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -124,10 +125,11 @@ func (r *moveRunner) decide(ctx context.Context) error {
 	}
 	positions, err := r.transfer(ctx)
 	if err != nil {
-		if r.attemptCount++; r.attemptCount < maxTransferAttempts || ctx.Err() != nil {
+		isSpared := r.record.Automatic && errors.Is(err, errBlocked)
+		if r.attemptCount++; r.attemptCount < maxTransferAttempts && !isSpared || ctx.Err() != nil {
 			return err
 		}
-		slog.Warn("cancelling a move", "move_id", r.move.Id, "error", err)
+		slog.Info("cancelling a move", "move_id", r.move.Id, "error", err)
 	}
 	return r.proposeStep(ctx, metapb.MethodDecideMove, positions)
 }
@@ -136,6 +138,8 @@ func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	request := &storepb.TransferRequest{Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId)}
+	// Transactions get one chance to finish before an operator's move aborts them.
+	request.AbortUndecided = !r.record.Automatic && r.attemptCount > 0
 	reply := &storepb.TransferReply{}
 	_, err := r.cluster.callLeader(r.move.SourceGroupId, func(peer *transport.Peer) (*storepb.Outcome, error) {
 		err := peer.CallProto(ctx, storepb.MethodTransfer, request, reply)

@@ -109,7 +109,8 @@ func (p *plan) splitLargeRanges(x *indexStatistics) {
 	for i := range x.ranges {
 		r := &x.ranges[i]
 		// A range that was just below the limit is not scanned again for every few bytes.
-		if r.isKnown && x.getBytes(r) > splitBytes && (!r.isAccurate() || r.baseBytes > splitBytes && !r.isUnsplittable) {
+		isDue := r.isKnown && x.getBytes(r) > splitBytes && (!r.isAccurate() || r.baseBytes > splitBytes && !r.isUnsplittable)
+		if isDue || r.missingBytes > p.getMinSplitBytes()/4 && p.now.After(r.recheckAt) {
 			p.measure(x, r, splitBytes/2)
 		}
 	}
