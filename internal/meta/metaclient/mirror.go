@@ -103,7 +103,13 @@ func (m *Mirror) GetLatestView() *View { return m.snapshots.latest.Load() }
 
 // RequestSnapshot joins the next snapshot call, which is sent after now (I1). It never blocks. The
 // caller must release the snapshot, also if it stops waiting.
-func (m *Mirror) RequestSnapshot() *Snapshot { return m.snapshots.request() }
+func (m *Mirror) RequestSnapshot() *Snapshot { return m.snapshots.request(true) }
+
+// DeferSnapshot is RequestSnapshot, but the call waits for SendDeferred or for a RequestSnapshot.
+func (m *Mirror) DeferSnapshot() *Snapshot { return m.snapshots.request(false) }
+
+// SendDeferred sends the call of the deferred snapshots, if there are any, as soon as none is in flight.
+func (m *Mirror) SendDeferred() { m.snapshots.sendDeferred() }
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot}

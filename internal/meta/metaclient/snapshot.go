@@ -62,6 +62,7 @@ type snapshotBatcher struct {
 	mutex sync.Mutex
 	// sent is the batch in flight and next the one that collects callers. Either may be nil.
 	sent, next *Snapshot
+	isNextDue  bool
 	// callCount counts batches sent, so that supervise sees progress without a clock on the hot path.
 	callCount uint64
 	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
@@ -82,13 +83,14 @@ func newSnapshotBatcher(client *Client, follower *feed.Follower) *snapshotBatche
 	return b
 }
 
-func (b *snapshotBatcher) request() *Snapshot {
+func (b *snapshotBatcher) request(isDue bool) *Snapshot {
 	b.mutex.Lock()
 	if b.next == nil {
 		b.next = &Snapshot{done: make(chan struct{})}
 	}
 	snapshot := b.next
 	snapshot.pinCount.Add(1)
+	b.isNextDue = b.isNextDue || isDue
 	if b.isClosed {
 		b.failAll(ErrClosed)
 	}
@@ -96,13 +98,19 @@ func (b *snapshotBatcher) request() *Snapshot {
 	return snapshot
 }
 
-// sendNextAndUnlock sends the next batch, if there is one and none is in flight.
+func (b *snapshotBatcher) sendDeferred() {
+	b.mutex.Lock()
+	b.isNextDue = b.next != nil
+	b.sendNextAndUnlock()
+}
+
+// sendNextAndUnlock sends the next batch, if it is due and none is in flight.
 func (b *snapshotBatcher) sendNextAndUnlock() {
-	if b.sent != nil || b.next == nil {
+	if b.sent != nil || !b.isNextDue {
 		b.mutex.Unlock()
 		return
 	}
-	b.sent, b.next = b.next, nil
+	b.sent, b.next, b.isNextDue = b.next, nil, false
 	b.callCount++
 	if !b.isWatched {
 		b.isWatched = true
@@ -181,7 +189,7 @@ func (b *snapshotBatcher) getOldestPin() uint64 {
 // failAll fails the waiting batches, except one whose reply is being applied.
 func (b *snapshotBatcher) failAll(err error) {
 	failed := []*Snapshot{b.next}
-	if b.next = nil; !b.isApplying {
+	if b.next, b.isNextDue = nil, false; !b.isApplying {
 		failed, b.sent = append(failed, b.sent), nil
 		b.attempt++
 	}
