@@ -104,7 +104,7 @@ func newArrayTextInput(elementType Type) InputFunc {
 }
 
 func newMalformedArrayError(data []byte) error {
-	return sqlerror.Newf(pgerrcode.InvalidTextRepresentation, "malformed array literal: %s", quoteInput(data))
+	return sqlerror.Newf(pgerrcode.InvalidTextRepresentation, "malformed array literal: %s", QuoteInput(data))
 }
 
 // readArrayElement unescapes the element at the start of text, which ends with the array's closing

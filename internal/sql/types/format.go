@@ -158,8 +158,8 @@ func trimSpace(data []byte) string {
 	return strings.Trim(viewString(data), spaceCharacters)
 }
 
-// quoteInput returns rejected input for an error message, which must be short and valid UTF-8.
-func quoteInput(data []byte) string {
+// QuoteInput returns rejected input for an error message, which must be short and valid UTF-8.
+func QuoteInput(data []byte) string {
 	const maxLength = 200
 	text := string(data[:min(len(data), maxLength)])
 	if len(data) > maxLength {
@@ -174,7 +174,7 @@ func newInputError(code, format string, data []byte) error {
 	if err := CheckText(data); err != nil {
 		return err
 	}
-	return sqlerror.Newf(code, format, quoteInput(data))
+	return sqlerror.Newf(code, format, QuoteInput(data))
 }
 
 func newSyntaxError(t Type, data []byte) error {

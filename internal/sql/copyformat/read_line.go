@@ -1,0 +1,103 @@
+package copyformat
+
+import (
+	"bytes"
+	"io"
+)
+
+// readLine consumes one row of the text or CSV format and returns it without its line ending.
+func (r *Reader) readLine() (line []byte, err error) {
+	r.lineNumber, r.extraLineCount = r.lineNumber+1+r.extraLineCount, 0
+	length, endingLength := r.findPlainLine(), len(r.lineEnding)
+	if length < 0 {
+		if length, endingLength, err = r.scanLine(); err != nil {
+			return nil, err
+		}
+	}
+	if length+endingLength == 0 {
+		return nil, io.EOF
+	}
+	line = r.input.consume(length + endingLength)[:length]
+	if string(line) == endMarker {
+		// CSV has no end marker, but psql before version 18 sends one after inline data.
+		if hasMore, _ := r.input.require(1); !hasMore || !r.config.isCSV() {
+			return nil, r.input.checkEnd()
+		}
+		line = []byte(endMarker)
+	}
+	return line, r.input.checkRowLength(length)
+}
+
+// getSpecialCharacter returns the character without which a line is its values and delimiters.
+func (c *Config) getSpecialCharacter() byte {
+	if c.isCSV() {
+		return c.quote
+	}
+	return '\\'
+}
+
+// findPlainLine returns the length of the next line if it is buffered and has no quotes, escapes
+// or stray carriage returns, and otherwise -1. It is the vectorized path for nearly all lines.
+func (r *Reader) findPlainLine() int {
+	if r.lineEnding == "" || r.lineEnding == "\r" {
+		return -1
+	}
+	unread := r.input.unread
+	length := bytes.IndexByte(unread, '\n') + 1 - len(r.lineEnding)
+	if length < 0 || unread[length] != r.lineEnding[0] ||
+		bytes.IndexByte(unread[:length], '\r') >= 0 || bytes.IndexByte(unread[:length], r.config.getSpecialCharacter()) >= 0 {
+		return -1
+	}
+	return length
+}
+
+// scanLine finds the first line ending that is neither quoted nor escaped. At the end of the input
+// endingLength is zero.
+func (r *Reader) scanLine() (length, endingLength int, err error) {
+	config, isCSV := r.config, r.config.isCSV()
+	isQuoted, isEscaped := false, false
+	for ; ; length++ {
+		if isAvailable, err := r.input.require(length + 1); !isAvailable {
+			return length, 0, err
+		}
+		character := r.input.unread[length]
+		switch {
+		case (character == '\n' || character == '\r') && !isQuoted && !isEscaped:
+			endingLength, err = r.checkLineEnding(length)
+			return length, endingLength, err
+		case character == '\n':
+			r.extraLineCount++
+			isEscaped = false
+		case isEscaped:
+			isEscaped = false
+		case !isCSV:
+			isEscaped = character == '\\'
+		case character == config.quote:
+			isQuoted = !isQuoted
+		default:
+			isEscaped = isQuoted && character == config.escape
+		}
+	}
+}
+
+// checkLineEnding returns the length of the line ending at unread[offset:].
+func (r *Reader) checkLineEnding(offset int) (int, error) {
+	ending := "\n"
+	if r.input.unread[offset] == '\r' {
+		hasNext, err := r.input.require(offset + 2)
+		if err != nil {
+			return 0, err
+		}
+		if ending = "\r"; hasNext && r.input.unread[offset+1] == '\n' {
+			ending = "\r\n"
+		}
+	}
+	if r.lineEnding == "" {
+		r.lineEnding = ending
+	}
+	if ending != r.lineEnding {
+		return 0, newFormatError("unquoted carriage return or newline found in data").WithHint(
+			`All lines must end like the first. A line break inside a value must be quoted in CSV, or written \r or \n in text.`)
+	}
+	return len(ending), nil
+}
