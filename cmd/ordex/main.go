@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newMetaCommand(),
 		newStoreCommand(),
 		newCertsCommand(),
+		newChaosCommand(),
 		newDemoCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -23,10 +21,6 @@ func newWorkloadCommand() *cobra.Command {
 
 func registerDSNFlag(flags *pflag.FlagSet, dsns *[]string) {
 	flags.StringArrayVar(dsns, "dsn", nil, "connection URL; repeat it for several gateways. The password may come from PGPASSWORD or PGPASSFILE")
-}
-
-func registerJSONFlag(flags *pflag.FlagSet) *bool {
-	return flags.Bool("json", false, "end the output with the result as one line of JSON")
 }
 
 func newWorkloadInitCommand() *cobra.Command {
@@ -186,14 +180,4 @@ func newWorkloadVerifyCommand() *cobra.Command {
 		return printJSONLine(command, *asJSON, result)
 	}
 	return command
-}
-
-func printJSONLine[T *workload.Result | workload.LoadResult | workload.ExportResult | workload.VerifyResult](command *cobra.Command, enabled bool, value T) error {
-	if !enabled {
-		return nil
-	}
-	if err := json.NewEncoder(command.OutOrStdout()).Encode(value); err != nil {
-		return fmt.Errorf("print the result: %w", err)
-	}
-	return nil
 }

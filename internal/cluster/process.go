@@ -2,12 +2,16 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // Role is the subcommand that a process runs.
@@ -75,8 +79,33 @@ func (p *Process) Kill() { p.stop(syscall.SIGKILL) }
 // Terminate sends SIGTERM and waits until the process has drained and exited.
 func (p *Process) Terminate() { p.stop(syscall.SIGTERM) }
 
+// RequestTermination sends SIGTERM and does not wait.
+func (p *Process) RequestTermination() {
+	if child := p.expectExit(); child != nil {
+		child.Signal(syscall.SIGTERM)
+	}
+}
+
 // Pause sends SIGSTOP.
 func (p *Process) Pause() { p.getChild().Signal(syscall.SIGSTOP) }
+
+// WaitUntilPaused waits until every thread has stopped after Pause, or the process has exited.
+func (p *Process) WaitUntilPaused(ctx context.Context) error {
+	isActive := func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	}
+	for p.IsRunning() {
+		if threads, err := procfs.AllThreads(p.GetPID()); err == nil && !slices.ContainsFunc(threads, isActive) {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("wait until %s is paused: %w", p.Name, ctx.Err())
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.getChild().Signal(syscall.SIGCONT) }
@@ -93,26 +122,35 @@ func (p *Process) GetPID() int { return p.getChild().PID() }
 // GetUsage returns the resource use of the current execution.
 func (p *Process) GetUsage() (Usage, error) { return GetUsage(p.GetPID()) }
 
-// GetCrashError describes an exit that neither Kill nor Terminate caused, and is nil otherwise.
+// GetCrashError describes a panic, or an exit that nobody asked for, and is nil otherwise.
 func (p *Process) GetCrashError() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.child == nil || p.child.IsRunning() || p.stopRequested {
+	if p.child == nil || p.child.IsRunning() {
+		return nil
+	}
+	const panicExitCode = 2
+	if p.stopRequested && p.child.state.ExitCode() != panicExitCode {
 		return nil
 	}
 	return fmt.Errorf("%s exited (%s); from %s:\n%s", p.Name, p.child.state, p.LogPath, ReadLogExcerpt(p.LogPath))
 }
 
 func (p *Process) stop(signal syscall.Signal) {
-	p.mutex.Lock()
-	child := p.child
-	if child != nil && child.IsRunning() {
-		p.stopRequested = true
-	}
-	p.mutex.Unlock()
-	if child != nil {
+	if child := p.expectExit(); child != nil {
 		child.Stop(signal, drainTimeout)
 	}
+}
+
+// expectExit returns the running child, if any, whose exit then does not count as a crash.
+func (p *Process) expectExit() *Child {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.child == nil || !p.child.IsRunning() {
+		return nil
+	}
+	p.stopRequested = true
+	return p.child
 }
 
 func (p *Process) getChild() *Child {

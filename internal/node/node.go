@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
 	"ordex/internal/transport"
@@ -24,6 +25,9 @@ type Config struct {
 	// MaxProcs overrides GOMAXPROCS if positive. It is a flag so that a command line alone
 	// restarts a process with the same settings.
 	MaxProcs int
+	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
+	// memory and a copy of every written byte (journal/fault-injection.md).
+	DropUnsyncedWrites bool
 }
 
 // RegisterFlags registers the settings as flags.
@@ -32,6 +36,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.LogLevel, "log-level", "info", "lowest level to log: debug, info, warn or error")
 	flags.StringVar(&c.LogFormat, "log-format", "text", "format of the log on standard error: text or json")
 	flags.IntVar(&c.MaxProcs, "gomaxprocs", 0, "limit on the cores that run Go code at once (default: all)")
+	flags.BoolVar(&c.DropUnsyncedWrites, "drop-unsynced-writes", false, "for fault tests: keep written data in memory until it is synced")
+	_ = flags.MarkHidden("drop-unsynced-writes")
 }
 
 // Run sets up the process and runs serve until it returns. serve calls markReady once it accepts
@@ -44,6 +50,9 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	slog.SetDefault(logger)
 	if config.MaxProcs > 0 {
 		runtime.GOMAXPROCS(config.MaxProcs)
+	}
+	if config.DropUnsyncedWrites {
+		vfs.Default = volatileFS{vfs.Default}
 	}
 	var hasStarted atomic.Bool
 	if config.HTTPAddress != "" {

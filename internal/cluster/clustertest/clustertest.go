@@ -50,13 +50,13 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 }
 
 // StartPostgres starts a PostgreSQL server that ends with the test. It skips the test if
-// PostgreSQL is not installed; .ci/run installs it.
+// PostgreSQL is not installed, except in CI, where .ci/run installs it.
 func StartPostgres(t testing.TB, settings ...string) *postgres.Server {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	server, err := postgres.Start(ctx, postgres.Options{Settings: append([]string{"fsync=off"}, settings...)})
-	if errors.Is(err, postgres.ErrNotInstalled) {
+	if errors.Is(err, postgres.ErrNotInstalled) && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
 	require.NoError(t, err)

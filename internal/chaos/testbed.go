@@ -1,0 +1,159 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ordex/internal/chaos/history"
+	"ordex/internal/chaos/network"
+	"ordex/internal/cluster"
+)
+
+const (
+	gatewayMemoryLimitBytes = 256 << 20
+	// faultLaneCount is the number of faults that can overlap, besides range changes.
+	faultLaneCount   = 2
+	maxFaultDuration = 4 * time.Second
+	maxFaultInterval = 6 * time.Second
+)
+
+// testbed is a local cluster under the control of a fault run.
+type testbed struct {
+	options RunOptions
+	history *history.History
+	cluster *cluster.Cluster
+	network network.Network
+	// faultyDisk is the one process whose disk the run may lose or roll back.
+	faultyDisk *cluster.Process
+	metaLeader atomic.Pointer[cluster.Process]
+
+	// mutex serializes the starts and ends of faults.
+	mutex      sync.Mutex
+	diskCopies []string
+}
+
+// startTestbed starts a cluster whose background work comes round within seconds.
+func startTestbed(ctx context.Context, options RunOptions, record *history.History) (*testbed, error) {
+	t := &testbed{options: options, history: record}
+	clusterOptions := cluster.Options{
+		Binary: options.Binary, DataDirectory: options.Directory, StoreCount: options.StoreCount, GatewayCount: 2, CoreCount: 2,
+		Flags: map[cluster.Role][]string{
+			cluster.RoleMeta:    {"--drop-unsynced-writes", "--gc-delay=1s", "--repair-delay=3s"},
+			cluster.RoleStore:   {"--drop-unsynced-writes", "--cache-size=32MiB"},
+			cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
+		},
+	}
+	var proxyErr error
+	clusterOptions.GetProcessFlags = func(process cluster.ProcessInfo) []string {
+		proxyAddress, err := t.network.AddProcess(process.Name, process.Address)
+		proxyErr = errors.Join(proxyErr, err)
+		return append([]string{"--proxy", proxyAddress}, options.Flags[process.Role]...)
+	}
+	var err error
+	if t.cluster, err = cluster.Start(ctx, clusterOptions); err != nil {
+		t.network.Close()
+		return nil, errors.Join(proxyErr, err)
+	}
+	candidates := slices.Concat(t.cluster.Metas, t.cluster.Stores)
+	t.faultyDisk = candidates[newRandom(options.Seed, "disk").IntN(len(candidates))]
+	return t, nil
+}
+
+func (t *testbed) close() {
+	t.cluster.Kill()
+	t.network.Close()
+}
+
+// disturb injects faults until ctx ends, and returns once all of them have ended. It calls abort
+// if a process crashes or a fault cannot be injected.
+func (t *testbed) disturb(ctx context.Context, abort context.CancelCauseFunc) {
+	var kinds []faultKind
+	for _, kind := range faultKinds {
+		if t.options.hasFault(kind.name) {
+			kinds = append(kinds, slices.Repeat([]faultKind{kind}, kind.weight)...)
+		}
+	}
+	var group sync.WaitGroup
+	for lane := 0; lane < faultLaneCount && len(kinds) > 0; lane++ {
+		name := fmt.Sprintf("faults-%d", lane)
+		random := newRandom(t.options.Seed, name)
+		group.Go(func() {
+			for sleepRandomly(ctx, random, maxFaultInterval) {
+				if err := t.injectFault(ctx, name, kinds[random.IntN(len(kinds))], random); err != nil {
+					abort(err)
+				}
+			}
+		})
+	}
+	group.Go(func() { t.changeTopology(ctx) })
+	group.Wait()
+}
+
+func (t *testbed) injectFault(ctx context.Context, lane string, kind faultKind, random *rand.Rand) error {
+	event := &history.Event{Client: lane, Action: kind.name, Outcome: history.Succeeded}
+	defer t.history.Add(event)
+	var f fault
+	err := t.runExclusively(func() (err error) {
+		event.Start = t.history.GetTime()
+		f, err = kind.start(t, random)
+		return err
+	})
+	if event.Detail = f.detail; err != nil || f.end == nil {
+		return err
+	}
+	sleepRandomly(ctx, random, maxFaultDuration)
+	return t.runExclusively(f.end)
+}
+
+// runExclusively looks for crashes first, because a restart would hide them.
+func (t *testbed) runExclusively(step func() error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.checkNoCrash(); err != nil {
+		return err
+	}
+	return step()
+}
+
+func (t *testbed) checkNoCrash() error {
+	if err := t.cluster.GetCrashError(); err != nil {
+		return history.Violation{Promise: history.Stability, Description: err.Error()}
+	}
+	return nil
+}
+
+// monitor watches for crashes and the gateways' real memory, and tracks meta's leader, until ctx ends.
+func (t *testbed) monitor(ctx context.Context, abort context.CancelCauseFunc) {
+	for sleep(ctx, 250*time.Millisecond) {
+		if err := t.checkNoCrash(); err != nil {
+			abort(err)
+		}
+		for _, gateway := range t.cluster.Gateways {
+			if usage, err := gateway.GetUsage(); err == nil && usage.ResidentBytes > gatewayMemoryLimitBytes {
+				abort(history.Violation{Promise: history.Memory, Description: fmt.Sprintf(
+					"%s has %d resident bytes, above its --memory-limit of %d", gateway.Name, usage.ResidentBytes, gatewayMemoryLimitBytes)})
+			}
+		}
+		t.trackMetaLeader(ctx)
+	}
+}
+
+func (t *testbed) trackMetaLeader(ctx context.Context) {
+	isLeader := func(process *cluster.Process) bool {
+		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		metrics, _ := t.cluster.FetchMetrics(ctx, process)
+		return metrics["ordex_meta_leader"] == 1
+	}
+	if leader := t.metaLeader.Load(); leader == nil || !isLeader(leader) {
+		if index := slices.IndexFunc(t.cluster.Metas, isLeader); index >= 0 {
+			t.metaLeader.Store(t.cluster.Metas[index])
+		}
+	}
+}
