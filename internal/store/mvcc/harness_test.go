@@ -1,0 +1,180 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/encoding"
+	"ordex/internal/replication"
+	"ordex/internal/sql/types"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/readwire"
+	"ordex/internal/store/storepb"
+)
+
+var testLimits = Limits{KeyCount: 1 << 20, DataBytes: 1 << 20}
+
+// buildKey returns the key of integer columns in an index.
+func buildKey(indexID uint32, columns ...int) []byte {
+	key := encoding.AppendIndexID(nil, indexID)
+	for _, column := range columns {
+		key = encoding.KeyColumn{Type: types.Int8}.Append(key, types.NewInt(int64(column)))
+	}
+	return key
+}
+
+// testStore is an engine on a file system that can lose unsynced writes.
+type testStore struct {
+	t      testing.TB
+	fs     *vfs.MemFS
+	limits limits
+	db     *disk.DB
+	engine *Engine
+	reader *Reader
+}
+
+func newTestStore(t testing.TB, limits limits) *testStore {
+	s := &testStore{t: t, fs: vfs.NewCrashableMem(), limits: limits}
+	s.open()
+	t.Cleanup(s.close)
+	return s
+}
+
+func (s *testStore) open() {
+	var err error
+	s.db, err = disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: s.fs})
+	require.NoError(s.t, err)
+	s.engine = NewEngine(s.db)
+	s.engine.limits = s.limits
+	s.reader = s.engine.NewReader()
+}
+
+func (s *testStore) close() {
+	s.reader.EndBurst()
+	require.NoError(s.t, s.db.Close())
+}
+
+func (s *testStore) crash() {
+	survivor := s.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.close()
+	s.fs = survivor
+	s.open()
+}
+
+func (s *testStore) getGroup(id uint32) *Group {
+	group, err := s.engine.OpenGroup(id)
+	require.NoError(s.t, err)
+	return group
+}
+
+// applyEntry applies data as the next entry of a group.
+func (s *testStore) applyEntry(groupID uint32, data []byte) *storepb.Outcome {
+	group := s.getGroup(groupID)
+	position := replication.Position{Term: 1, Index: group.GetAppliedPosition().Index + 1}
+	entries := []replication.Entry{{Position: position, Data: data, HasProposer: true}}
+	require.NoError(s.t, group.Apply(entries))
+	outcome := &storepb.Outcome{}
+	require.NoError(s.t, proto.Unmarshal(entries[0].Result, outcome))
+	return outcome
+}
+
+func (s *testStore) apply(groupID uint32, kind CommandKind, request proto.Message) *storepb.Outcome {
+	return s.applyEntry(groupID, EncodeCommand(kind, request))
+}
+
+func packWrites(writes ...storepb.Write) (packed []byte) {
+	for _, write := range writes {
+		packed = storepb.AppendWrite(packed, write.Kind, write.Key, write.Value)
+	}
+	return packed
+}
+
+func newPut(key []byte, value string) storepb.Write {
+	return storepb.Write{Kind: storepb.Put, Key: key, Value: []byte(value)}
+}
+
+// prepare logs the first flush of a transaction.
+func (s *testStore) prepare(groupID uint32, id, snapshot uint64, writes ...storepb.Write) *storepb.Outcome {
+	return s.apply(groupID, CommandPrepare, &storepb.PrepareRequest{
+		RouteVersion: snapshot, Transaction: &storepb.Transaction{Id: id, Snapshot: snapshot}, Sequence: 1, Writes: packWrites(writes...),
+	})
+}
+
+func buildResolve(id, timestamp uint64) *storepb.ResolveRequest {
+	return &storepb.ResolveRequest{Resolutions: []*storepb.Resolution{{TransactionId: id, CommitTimestamp: timestamp}}}
+}
+
+// commit writes versions at timestamp.
+func (s *testStore) commit(groupID uint32, timestamp uint64, writes ...storepb.Write) {
+	require.Equal(s.t, storepb.Code_CODE_OK, s.prepare(groupID, timestamp, timestamp-1, writes...).Code)
+	for len(s.apply(groupID, CommandResolve, buildResolve(timestamp, timestamp)).Unfinished) > 0 {
+	}
+}
+
+func buildRequest(header readwire.Header, group readwire.Group, items ...readwire.Item) []byte {
+	request := readwire.AppendGroup(readwire.AppendHeader(nil, &header), group)
+	for _, item := range items {
+		if item.End == nil {
+			request = readwire.AppendPoint(request, item.Start)
+		} else {
+			request = readwire.AppendSpan(request, item.Start, item.End, item.RowLimit)
+		}
+	}
+	return request
+}
+
+func executeRead(t testing.TB, reader *Reader, limits Limits, header readwire.Header, group readwire.Group, items ...readwire.Item) []readwire.Result {
+	reply, err := reader.Execute(nil, buildRequest(header, group, items...), limits)
+	require.NoError(t, err)
+	var replyReader readwire.ReplyReader
+	require.NoError(t, replyReader.Reset(reply))
+	results := make([]readwire.Result, len(items))
+	for index := range results {
+		require.NoError(t, replyReader.Next(&results[index]))
+	}
+	return results
+}
+
+// read returns the result of one item at timestamp, requiring the whole log.
+func (s *testStore) read(groupID uint32, timestamp uint64, item readwire.Item) readwire.Result {
+	applied := s.getGroup(groupID).GetAppliedPosition()
+	defer s.reader.EndBurst()
+	return executeRead(s.t, s.reader, testLimits, readwire.Header{Timestamp: timestamp, RouteVersion: timestamp, MaxBytes: 1 << 20},
+		readwire.Group{ID: groupID, RequiredTerm: applied.Term, RequiredIndex: applied.Index}, item)[0]
+}
+
+func formatEntry(key, value []byte) string { return fmt.Sprintf("%x=%s", key, value) }
+
+func formatEntries(data []byte) (entries []string) {
+	for key, value, rest := readwire.NextEntry(data); key != nil; key, value, rest = readwire.NextEntry(rest) {
+		entries = append(entries, formatEntry(key, value))
+	}
+	return entries
+}
+
+// countVersions returns the number of stored versions in a group, tombstones included.
+func (s *testStore) countVersions(groupID uint32) (count int) {
+	var cursor disk.Cursor
+	cursor.Open(s.db, disk.ReadView)
+	defer cursor.Close()
+	cursor.ScanVersions(disk.Space{GroupID: groupID, Kind: spaceVersions}, nil, nil, func(disk.Version) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+// copyGroup replaces a group of s by a snapshot from source.
+func (s *testStore) copyGroup(source *testStore, groupID uint32) {
+	snapshot, err := source.getGroup(groupID).OpenSnapshot()
+	require.NoError(s.t, err)
+	var stream bytes.Buffer
+	require.NoError(s.t, snapshot.Write(&stream))
+	require.NoError(s.t, snapshot.Close())
+	require.NoError(s.t, s.getGroup(groupID).RestoreSnapshot(source.getGroup(groupID).GetAppliedPosition(), &stream))
+}

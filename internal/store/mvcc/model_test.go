@@ -1,0 +1,403 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/encoding"
+	"ordex/internal/store/readwire"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	modelIndexID       = 7
+	modelPrefixCount   = 5
+	modelKeysPerPrefix = 14
+)
+
+// model plays meta and the gateways against two replicas, and knows every committed version. One
+// index moves back and forth between groups 1 and 2. The follower crashes and restores snapshots.
+type model struct {
+	t                *testing.T
+	random           *rand.Rand
+	leader, follower *testStore
+	logs             [3][][]byte
+	required         [3]uint64
+
+	timestamp, watermark uint64
+	owner                uint32
+	move                 *storepb.Move
+	lastID               uint64
+	history              map[string][]modelVersion
+	transactions         []*modelTransaction
+}
+
+type modelVersion struct {
+	timestamp uint64
+	write     storepb.Write
+}
+
+type modelTransaction struct {
+	record   *storepb.Transaction
+	sequence uint32
+	// writes uses the timestamp field for the sequence.
+	writes          map[string][]modelVersion
+	lastPrepare     *storepb.PrepareRequest
+	lastIndex       uint64
+	commitTimestamp uint64
+	isAborted       bool
+}
+
+func (x *modelTransaction) isRunning() bool { return x.commitTimestamp == 0 && !x.isAborted }
+
+func TestEngineMatchesModel(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			limits := defaultLimits
+			if seed%3 != 0 {
+				limits.transactionBytes, limits.groupBytes, limits.smallPrepareBytes, limits.commandKeys = 1500, 3000, 200, 8
+			}
+			m := &model{
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), leader: newTestStore(t, limits), follower: newTestStore(t, limits),
+				timestamp: 1, owner: 1, history: map[string][]modelVersion{},
+			}
+			for range 1200 {
+				m.runStep()
+			}
+			m.checkGarbageIsCollected()
+		})
+	}
+}
+
+func (m *model) runStep() {
+	switch choice := m.random.IntN(200); {
+	case choice < 50:
+		m.prepare()
+	case choice < 70:
+		m.decide()
+	case choice < 95:
+		if x := m.pickTransaction(); x != nil && !x.isRunning() {
+			m.resolve(x)
+		}
+	case choice < 100:
+		m.watermark += m.random.Uint64N(m.timestamp-m.watermark+1) / 2
+		m.apply(1+m.random.Uint32N(2), CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: m.watermark})
+	case choice < 103:
+		m.advanceMove()
+	case choice < 105:
+		require.NoError(m.t, m.follower.db.Flush())
+	case choice < 106:
+		m.follower.crash()
+		for groupID := uint32(1); groupID <= 2; groupID++ {
+			for _, data := range m.logs[groupID][m.follower.getGroup(groupID).GetAppliedPosition().Index:] {
+				m.follower.applyEntry(groupID, data)
+			}
+		}
+	case choice < 107:
+		m.follower.copyGroup(m.leader, 1+m.random.Uint32N(2))
+	default:
+		m.checkRead()
+	}
+}
+
+func (m *model) apply(groupID uint32, kind CommandKind, request proto.Message) *storepb.Outcome {
+	data := EncodeCommand(kind, request)
+	m.logs[groupID] = append(m.logs[groupID], data)
+	outcome, other := m.leader.applyEntry(groupID, data), m.follower.applyEntry(groupID, data)
+	require.True(m.t, proto.Equal(outcome, other), "replicas disagree: %v and %v", outcome, other)
+	return outcome
+}
+
+func (m *model) pickTransaction() *modelTransaction {
+	if len(m.transactions) == 0 {
+		return nil
+	}
+	return m.transactions[m.random.IntN(len(m.transactions))]
+}
+
+func (m *model) pickKey() []byte {
+	return buildKey(modelIndexID, m.random.IntN(modelPrefixCount), m.random.IntN(modelKeysPerPrefix))
+}
+
+func (m *model) pickWrites() []storepb.Write {
+	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 60}[m.random.IntN(8)])
+	kinds := []storepb.WriteKind{storepb.Put, storepb.Put, storepb.Put, storepb.Insert, storepb.Delete, storepb.Lock}
+	if len(writes) > 4 {
+		kinds[3] = storepb.Put
+	}
+	for index := range writes {
+		value := strings.Repeat(fmt.Sprint(m.random.IntN(1000)), m.random.IntN(8))
+		writes[index] = storepb.Write{Kind: kinds[m.random.IntN(len(kinds))], Key: m.pickKey(), Value: []byte(value)}
+	}
+	slices.SortStableFunc(writes, func(a, b storepb.Write) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(writes, func(a, b storepb.Write) bool { return bytes.Equal(a.Key, b.Key) })
+}
+
+// getValue returns what a reader sees. x may be nil.
+func (m *model) getValue(key string, timestamp uint64, x *modelTransaction, sequence uint32) (value []byte, exists bool) {
+	update := func(versions []modelVersion, limit uint64) {
+		for _, version := range versions {
+			if version.timestamp <= limit && version.write.Kind != storepb.Lock {
+				value, exists = version.write.Value, isLive(version.write)
+			}
+		}
+	}
+	update(m.history[key], timestamp)
+	if x != nil {
+		update(x.writes[key], uint64(sequence))
+	}
+	return value, exists
+}
+
+// listRefusals returns the codes with which the store may refuse writes. With isRequired it must.
+func (m *model) listRefusals(x *modelTransaction, writes []storepb.Write) (codes []storepb.Code, isRequired bool) {
+	add := func(code storepb.Code, isCertain bool) {
+		codes, isRequired = append(codes, code), isRequired || isCertain
+	}
+	if x.record.Snapshot < m.watermark {
+		add(storepb.Code_CODE_SNAPSHOT_TOO_OLD, false)
+	}
+	for _, write := range writes {
+		key := string(write.Key)
+		if versions := m.history[key]; len(versions) > 0 && versions[len(versions)-1].timestamp > x.record.Snapshot {
+			add(storepb.Code_CODE_CONFLICT, true)
+		}
+		if _, exists := m.getValue(key, math.MaxUint64, x, x.sequence); exists && write.Kind == storepb.Insert {
+			add(storepb.Code_CODE_DUPLICATE_KEY, true)
+		}
+		for _, other := range m.transactions {
+			if other != x && len(other.writes[key]) > 0 {
+				add(storepb.Code_CODE_BLOCKED, other.isRunning())
+			}
+		}
+	}
+	return codes, isRequired
+}
+
+func (m *model) prepare() {
+	x := m.pickTransaction()
+	if x == nil || !x.isRunning() || m.random.IntN(4) == 0 {
+		m.lastID++
+		x = &modelTransaction{record: &storepb.Transaction{Id: m.lastID, Snapshot: m.timestamp}, writes: map[string][]modelVersion{}}
+		m.transactions = append(m.transactions, x)
+	}
+	writes := m.pickWrites()
+	request := &storepb.PrepareRequest{RouteVersion: m.timestamp, Transaction: x.record, Sequence: x.sequence + 1, Writes: packWrites(writes...)}
+	refusals, isRequired := m.listRefusals(x, writes)
+	outcome := m.apply(m.owner, CommandPrepare, request)
+	if outcome.Code != storepb.Code_CODE_OK {
+		require.Contains(m.t, refusals, outcome.Code)
+		if x.isAborted = m.random.IntN(2) == 0 || x.lastPrepare == nil; x.isAborted {
+			m.resolve(x)
+		}
+		return
+	}
+	require.False(m.t, isRequired, "expected one of %v", refusals)
+	x.sequence, x.lastIndex = request.Sequence, outcome.Index
+	for _, write := range writes {
+		x.writes[string(write.Key)] = append(x.writes[string(write.Key)], modelVersion{uint64(x.sequence), write})
+	}
+	if x.lastPrepare != nil && m.random.IntN(4) == 0 {
+		require.Equal(m.t, storepb.Code_CODE_OK, m.apply(m.owner, CommandPrepare, x.lastPrepare).Code, "a late duplicate")
+	}
+	x.lastPrepare = request
+}
+
+func (m *model) decide() {
+	x := m.pickTransaction()
+	if x == nil || !x.isRunning() {
+		return
+	}
+	if x.isAborted = m.random.IntN(6) == 0; x.isAborted {
+		return
+	}
+	m.timestamp++
+	x.commitTimestamp = m.timestamp
+	m.required[m.owner] = max(m.required[m.owner], x.lastIndex)
+	for key, versions := range x.writes {
+		if slices.ContainsFunc(versions, func(v modelVersion) bool { return v.write.Kind != storepb.Lock }) {
+			write := storepb.Write{Kind: storepb.Delete}
+			if value, exists := m.getValue(key, 0, x, x.sequence); exists {
+				write = newPut(nil, string(value))
+			}
+			m.history[key] = append(m.history[key], modelVersion{m.timestamp, write})
+		}
+	}
+}
+
+func (m *model) resolve(x *modelTransaction) {
+	if len(m.apply(m.owner, CommandResolve, buildResolve(x.record.Id, x.commitTimestamp)).Unfinished) == 0 {
+		m.transactions = slices.DeleteFunc(m.transactions, func(other *modelTransaction) bool { return other == x })
+	}
+}
+
+func (m *model) resolveAll() {
+	for len(m.transactions) > 0 {
+		x := m.transactions[0]
+		x.isAborted = x.commitTimestamp == 0
+		m.resolve(x)
+	}
+}
+
+func (m *model) copyMove(isRemainder bool) {
+	require.NoError(m.t, m.leader.getGroup(m.owner).Export(m.move, isRemainder, func(request *storepb.ImportRequest) error {
+		require.Equal(m.t, storepb.Code_CODE_OK, m.apply(m.move.DestinationGroupId, CommandImport, request).Code)
+		return nil
+	}))
+}
+
+// advanceMove begins a move and copies it, or ends the move in progress.
+func (m *model) advanceMove() {
+	if m.move == nil {
+		m.lastID++
+		m.move = &storepb.Move{
+			Id: m.lastID, MinActiveId: m.lastID, SourceGroupId: m.owner, DestinationGroupId: 3 - m.owner,
+			Spans: []*storepb.Span{{Start: buildKey(modelIndexID), End: buildKey(modelIndexID + 1)}},
+		}
+		m.apply(m.owner, CommandBeginExport, m.move)
+		m.copyMove(false)
+		return
+	}
+	finish := &storepb.FinishMoveRequest{Move: m.move}
+	if m.random.IntN(3) != 0 {
+		m.apply(m.owner, CommandFreeze, m.move)
+		m.resolveAll()
+		require.Equal(m.t, storepb.Code_CODE_OK, m.apply(m.owner, CommandFreeze, m.move).Code)
+		m.copyMove(true)
+		m.timestamp++
+		finish.SwitchTimestamp, m.owner = m.timestamp, m.move.DestinationGroupId
+	}
+	for groupID := uint32(1); groupID <= 2; groupID++ {
+		m.required[groupID] = m.apply(groupID, CommandFinishMove, finish).Index
+	}
+	m.move = nil
+}
+
+func (m *model) pickItem() readwire.Item {
+	prefix := buildKey(modelIndexID, m.random.IntN(modelPrefixCount))
+	item := readwire.Item{Start: prefix, End: encoding.AppendKeyEnd(bytes.Clone(prefix)), RowLimit: m.random.IntN(2) * m.random.IntN(8)}
+	switch m.random.IntN(7) {
+	case 0, 1:
+		return readwire.Item{Start: m.pickKey()}
+	case 2:
+		item.Start, item.End = m.pickKey(), m.pickKey()
+	case 3:
+		item.Start, item.End = buildKey(modelIndexID), buildKey(modelIndexID+1)
+	case 4:
+		item.End = append(bytes.Clone(prefix), buildKey(0, m.random.IntN(modelKeysPerPrefix))[encoding.IndexIDLength:]...)
+	}
+	return item
+}
+
+// checkRead reads some items under random limits, resuming until all are complete.
+func (m *model) checkRead() {
+	header := readwire.Header{Timestamp: m.timestamp, RouteVersion: m.timestamp, Reverse: m.random.IntN(2) == 0}
+	group := readwire.Group{ID: m.owner, RequiredIndex: m.required[m.owner]}
+	x := m.pickTransaction()
+	if x != nil && x.isRunning() && x.record.Snapshot >= m.watermark && m.random.IntN(2) == 0 {
+		header.Timestamp, header.TransactionID, header.Sequence = x.record.Snapshot, x.record.Id, m.random.Uint32N(x.sequence+1)
+		group.RequiredIndex = max(group.RequiredIndex, x.lastIndex)
+	} else if x = nil; m.random.IntN(3) == 0 {
+		header.Timestamp -= m.random.Uint64N(m.timestamp - m.watermark + 1)
+	}
+	store := []*testStore{m.leader, m.follower}[m.random.IntN(2)]
+	store.getGroup(m.owner)
+	for range 1 + m.random.IntN(3) {
+		item := m.pickItem()
+		var expected []string
+		for _, key := range m.listKeys(x) {
+			value, exists := m.getValue(key, header.Timestamp, x, header.Sequence)
+			if exists && (item.End == nil && key == string(item.Start) || key >= string(item.Start) && key < string(item.End)) {
+				expected = append(expected, formatEntry([]byte(key), value))
+			}
+		}
+		if header.Reverse {
+			slices.Reverse(expected)
+		}
+		require.Equal(m.t, expected, m.readToEnd(store, header, group, item), "item %x, header %+v", item, header)
+	}
+	if m.random.IntN(2) == 0 {
+		store.reader.EndBurst()
+	}
+}
+
+func (m *model) listKeys(x *modelTransaction) []string {
+	keys := slices.Collect(maps.Keys(m.history))
+	if x != nil {
+		keys = slices.AppendSeq(keys, maps.Keys(x.writes))
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func (m *model) readToEnd(store *testStore, header readwire.Header, group readwire.Group, item readwire.Item) (entries []string) {
+	limits := Limits{KeyCount: 1 + m.random.IntN(100), DataBytes: 1 + m.random.IntN(2000)}
+	header.MaxBytes = m.random.IntN(1 << m.random.IntN(14))
+	for {
+		result := executeRead(m.t, store.reader, limits, header, group, item)[0]
+		require.LessOrEqual(m.t, len(result.Data), header.MaxBytes)
+		switch {
+		case result.Code == readwire.Unavailable:
+			m.answerStatuses(store.reader.Obstacles.Undecided)
+			continue
+		case result.Code == readwire.Absent:
+			return nil
+		case item.End == nil && result.Code == readwire.Complete:
+			return []string{formatEntry(item.Start, result.Data)}
+		}
+		page := formatEntries(result.Data)
+		require.True(m.t, item.RowLimit == 0 || len(page) <= item.RowLimit)
+		if entries = append(entries, page...); result.Code == readwire.Complete {
+			return entries
+		}
+		require.Equal(m.t, readwire.Resume, result.Code)
+		switch {
+		case len(result.ResumeKey) == 0:
+			require.Greater(m.t, result.NeededBytes, header.MaxBytes, "no progress")
+			header.MaxBytes = result.NeededBytes
+		case header.Reverse:
+			item.End = result.ResumeKey
+		default:
+			item.Start = result.ResumeKey
+		}
+	}
+}
+
+func (m *model) answerStatuses(undecided []*Transaction) {
+	require.NotEmpty(m.t, undecided)
+	for _, transaction := range undecided {
+		index := slices.IndexFunc(m.transactions, func(x *modelTransaction) bool { return x.record.Id == transaction.Record.Id })
+		transaction.SetStatus(Status{CommitTimestamp: m.transactions[index].commitTimestamp, InvisibleThrough: m.timestamp})
+	}
+}
+
+func (m *model) checkGarbageIsCollected() {
+	if m.move != nil {
+		m.advanceMove()
+	}
+	m.resolveAll()
+	for m.apply(m.owner, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: m.timestamp}).HasMoreGarbage {
+	}
+	liveCount := 0
+	for key := range m.history {
+		if _, exists := m.getValue(key, m.timestamp, nil, 0); exists {
+			liveCount++
+		}
+	}
+	require.Positive(m.t, liveCount)
+	for _, store := range []*testStore{m.leader, m.follower} {
+		require.Equal(m.t, liveCount, store.countVersions(m.owner))
+		require.Zero(m.t, store.countVersions(3-m.owner))
+		require.Zero(m.t, store.getGroup(m.owner).intents.memoryBytes)
+	}
+}
