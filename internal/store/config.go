@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	minCacheBytes        = 1 << 20
-	maxDefaultCacheBytes = 2 << 30
-	cgroupMemoryLimit    = "/sys/fs/cgroup/memory.max"
+	minCacheBytes          = 1 << 20
+	maxDefaultCacheBytes   = 2 << 30
+	defaultRowCachePercent = 0
+	maxRowCachePercent     = 95
+	cgroupMemoryLimit      = "/sys/fs/cgroup/memory.max"
 )
 
 // Config holds the settings of a store.
@@ -28,6 +30,8 @@ type Config struct {
 	DataDirectory string
 	// CacheBytes is the memory for caches. 0 selects a quarter of the machine's, at most 2 GiB.
 	CacheBytes int64
+	// RowCachePercent is the share of CacheBytes for rows; the rest holds file blocks. 0 disables the row cache.
+	RowCachePercent int
 	// Ready, if set, is called once the store has registered with meta and accepts requests.
 	Ready func()
 }
@@ -39,6 +43,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	}
 	c.Config.RegisterFlags(flags)
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
+	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of --cache-size that holds rows instead of file blocks; 0 disables the row cache")
 	flags.Func("cache-size", "memory for caches, as a `size` such as 512MiB (default: a quarter of the machine's memory, at most 2GiB)",
 		func(text string) error {
 			size, err := humanize.ParseBytes(text)
@@ -56,6 +61,9 @@ func (c *Config) validate() error {
 	}
 	if len(c.MetaAddresses) == 0 {
 		return errors.New("--meta is required")
+	}
+	if c.RowCachePercent < 0 || c.RowCachePercent > maxRowCachePercent {
+		return fmt.Errorf("--row-cache-percent is %d, expected 0 to %d", c.RowCachePercent, maxRowCachePercent)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ func newCounter(name, help string) prometheus.Counter {
 
 var (
 	readItems         = newCounter("read_items_total", "Points and spans that were read.")
+	rowCacheHits      = newCounter("row_cache_hits_total", "Points and spans that the row cache served.")
 	readKeys          = newCounter("read_keys_total", "Keys that reads examined.")
 	deferredReads     = newCounter("deferred_reads_total", "Read requests that were large or had to wait.")
 	refusedReads      = newCounter("refused_reads_total", "Read requests that were refused because too many were waiting.")
@@ -24,6 +25,7 @@ var (
 // recordReadStatistics moves statistics into the counters.
 func recordReadStatistics(statistics *mvcc.Statistics) {
 	readItems.Add(float64(statistics.ItemCount))
+	rowCacheHits.Add(float64(statistics.CacheHitCount))
 	readKeys.Add(float64(statistics.KeyCount))
 	*statistics = mvcc.Statistics{}
 }
@@ -33,6 +35,7 @@ func newDescription(name, help string) *prometheus.Desc {
 }
 
 var (
+	rowCacheBytes     = newDescription("row_cache_bytes", "Size of the records in the row cache.")
 	diskBytes         = newDescription("disk_bytes", "Size of the database files, without the Raft log.")
 	readAmplification = newDescription("read_amplification", "Sorted runs that a read may have to search.")
 	compactionDebt    = newDescription("compaction_debt_bytes", "Bytes that compactions still have to rewrite.")
@@ -42,9 +45,10 @@ var (
 
 // registerStorageMetrics exports the metrics of db until the returned function is called. Only the
 // first store of a process is exported.
-func registerStorageMetrics(db *disk.DB) (unregister func()) {
+func registerStorageMetrics(db *disk.DB, engine *mvcc.Engine) (unregister func()) {
 	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		metrics := db.GetMetrics()
+		output <- prometheus.MustNewConstMetric(rowCacheBytes, prometheus.GaugeValue, float64(engine.GetCachedBytes()))
 		output <- prometheus.MustNewConstMetric(diskBytes, prometheus.GaugeValue, float64(metrics.DiskSpaceUsage()))
 		output <- prometheus.MustNewConstMetric(readAmplification, prometheus.GaugeValue, float64(metrics.ReadAmp()))
 		output <- prometheus.MustNewConstMetric(compactionDebt, prometheus.GaugeValue, float64(metrics.Compact.EstimatedDebt))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"runtime"
 	"sync"
 	"time"
@@ -89,12 +90,32 @@ type readConnection struct {
 	service *readService
 	conn    *transport.Conn
 	worker
+	// burst holds the requests that EndBurst executes together.
+	burst [][]byte
 }
 
 func (c *readConnection) HandleMessage(request []byte) error {
 	if len(request) > maxInlineRequestBytes || readwire.IsBulk(request) {
 		return c.deferRequest(request, c.service.bulkSlots)
 	}
+	c.burst = append(c.burst, request)
+	return nil
+}
+
+func (c *readConnection) executeBurst() error {
+	prefetchedCount := 0
+	for index, request := range c.burst {
+		if index == prefetchedCount {
+			prefetchedCount += c.reader.Prefetch(c.burst[index:])
+		}
+		if err := c.executeInline(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *readConnection) executeInline(request []byte) error {
 	err := c.execute(request, inlineLimits)
 	if lagging := c.reader.Obstacles.Lagging; err == nil && len(lagging) > 0 && c.service.tryApply(lagging) {
 		err = c.execute(request, inlineLimits)
@@ -109,6 +130,12 @@ func (c *readConnection) HandleMessage(request []byte) error {
 }
 
 func (c *readConnection) EndBurst() {
+	if err := c.executeBurst(); err != nil {
+		slog.Warn("closing a read connection", "error", err)
+		c.conn.Close()
+	}
+	clear(c.burst)
+	c.burst = c.burst[:0]
 	c.endBurst()
 	if cap(c.reply) > retainedReplyBytes {
 		c.reply = nil
@@ -194,6 +221,7 @@ func (s *readService) executeOnce(ctx context.Context, request []byte, slots *se
 		w = &worker{reader: s.server.engine.NewReader()}
 	}
 	defer s.workers.Put(w)
+	w.reader.Prefetch([][]byte{request})
 	err = w.execute(request, deferredLimits)
 	w.endBurst()
 	if err != nil {

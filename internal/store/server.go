@@ -20,6 +20,7 @@ import (
 	"ordex/internal/replication"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/mvcc"
+	"ordex/internal/store/rowcache"
 	"ordex/internal/transport"
 )
 
@@ -51,17 +52,18 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &server{config: config}
+	cacheBytes := config.getCacheBytes()
+	rowCacheBytes := cacheBytes / 100 * int64(config.RowCachePercent)
 	// Opening the database also locks the directory against a second process.
-	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: config.getCacheBytes()})
+	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: cacheBytes - rowCacheBytes})
 	if err != nil {
 		return err
 	}
-	s.engine = mvcc.NewEngine(s.db)
 	// After a storage failure, goroutines can be blocked in Pebble for good, so nothing is awaited.
 	result := make(chan error, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { result <- errors.Join(s.serve(ctx), s.db.Close()) }()
+	go func() { result <- errors.Join(s.serve(ctx, rowCacheBytes), s.db.Close()) }()
 	select {
 	case err := <-result:
 		return err
@@ -70,7 +72,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 }
 
-func (s *server) serve(ctx context.Context) (err error) {
+func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
+	var cache *rowcache.Cache
+	if rowCacheBytes > 0 {
+		if cache, err = rowcache.New(rowCacheBytes); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, cache.Close()) }()
+	}
+	s.engine = mvcc.NewEngine(s.db, cache)
 	if s.node, err = transport.NewNode(s.config.Config); err != nil {
 		return err
 	}
@@ -99,7 +109,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
 	s.node.Serve()
-	defer registerStorageMetrics(s.db)()
+	defer registerStorageMetrics(s.db, s.engine)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
 	if s.config.Ready != nil {
 		s.config.Ready()

@@ -215,6 +215,19 @@ func (c *Cursor) Scan(space Space, start, end []byte, timestamp uint64, reverse 
 	}
 }
 
+// ScanPrefix is Scan of all keys with prefix as their index ID and first column.
+func (c *Cursor) ScanPrefix(space Space, prefix []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
+	c.lower = space.appendRecordKey(c.lower[:0], prefix)
+	c.upper = comparer.ImmediateSuccessor(c.upper[:0], c.lower)
+	if reverse {
+		c.setBounds()
+		c.scanBackward(space, timestamp, visit)
+	} else {
+		c.clearBounds()
+		c.scanForward(space, timestamp, true, visit)
+	}
+}
+
 // seekForward moves to the first key at or after target, with bloom filters if isOnePrefix.
 func (c *Cursor) seekForward(target []byte, isOnePrefix bool) bool {
 	if isOnePrefix {

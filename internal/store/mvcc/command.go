@@ -33,6 +33,7 @@ type effects struct {
 	state *storepb.GroupState
 	// hasNewData is set if the batch has versions or spilled intents.
 	hasNewData bool
+	cache      cacheChanges
 	prepared   *storepb.PrepareRequest
 	spilled    *storepb.SpilledTransaction
 	resolved   []resolvedTransaction
@@ -149,8 +150,12 @@ func (c *command) commit() error {
 	if c.spilled != nil {
 		group.intents.setSpilled(c.spilled)
 	}
+	c.publishToCache()
 	engine.mutex.Lock()
 	group.applied = c.position
+	if c.cache.isNamespaceStale {
+		group.dropCachedLocked()
+	}
 	if c.hasNewData {
 		group.markChangedLocked()
 	}
@@ -162,13 +167,17 @@ func (c *command) commit() error {
 	return nil
 }
 
-// putVersion stores a committed write, and notes it for GC and for the moves that include it.
-func (c *command) putVersion(write storepb.Write, timestamp uint64) {
-	group, header := c.group, liveHeader
-	if write.Kind == storepb.Delete {
-		header = tombstoneHeader
-	}
+// putVersion stores a committed write, and notes it for GC, for the moves that include it and for
+// the row cache. isSmall permits updating the cache: write is the newest version of its key, and
+// stays valid until the command ends.
+func (c *command) putVersion(write storepb.Write, timestamp uint64, isSmall bool) {
+	group, header := c.group, getHeader(write)
 	c.batch.PutVersion(group.getSpace(spaceVersions), write.Key, timestamp, header, write.Value)
+	if isSmall && group.engine.cache != nil {
+		c.cache.updates = append(c.cache.updates, cacheUpdate{write, timestamp})
+	} else {
+		c.invalidate(write.Key)
+	}
 	c.hasNewData = true
 	if write.Kind != storepb.Insert {
 		c.noteGarbage(write.Key, timestamp)

@@ -15,9 +15,15 @@
 //
 //  1. It publishes any new refusal (route version, GC watermark) before deleting what that protects.
 //  2. It commits its batch, with the applied position (I7).
-//  3. It adds its intents, and then publishes the applied position.
+//  3. It adds its intents, updates the row cache, and then publishes the applied position.
 //  4. It removes the intents that it resolved. Until then they duplicate the new versions.
 //
 // So a cursor may be ahead of the state that the reader checked, but only by versions that the
 // reader's timestamp hides or that equal an intent which it has seen.
+//
+// # Row cache
+//
+// A record holds the newest committed state of one key, or of a run of keys under one prefix, and
+// the highest timestamp in it. Readers below that timestamp use the disk. Intents are never cached:
+// they are merged on top, exactly as for a read from disk.
 package mvcc

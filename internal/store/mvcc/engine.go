@@ -2,10 +2,10 @@ package mvcc
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"ordex/internal/store/disk"
+	"ordex/internal/store/rowcache"
 )
 
 // maxGroupID bounds the table of groups.
@@ -22,6 +22,10 @@ type Engine struct {
 	groups []*Group
 	// changeCount counts the publications of new stored data. It dates cursors.
 	changeCount uint64
+	// cache is nil if it is disabled. Each record equals the newest versions that are published.
+	cache              *rowcache.Cache
+	cacheEditor        cacheEditor
+	lastCacheNamespace uint32
 }
 
 // limits are part of the replicated state machine: all replicas must use the same values.
@@ -41,9 +45,19 @@ var defaultLimits = limits{
 	commandKeys:       16 << 10,
 }
 
-// NewEngine returns an engine without groups.
-func NewEngine(db *disk.DB) *Engine {
-	return &Engine{db: db, limits: defaultLimits}
+// NewEngine returns an engine without groups. cache may be nil.
+func NewEngine(db *disk.DB, cache *rowcache.Cache) *Engine {
+	return &Engine{db: db, cache: cache, limits: defaultLimits}
+}
+
+// GetCachedBytes returns the total size of the records in the row cache.
+func (e *Engine) GetCachedBytes() int {
+	if e.cache == nil {
+		return 0
+	}
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.cache.GetLiveBytes()
 }
 
 // OpenGroup loads a group from disk, or returns the group that is already open.
@@ -80,11 +94,4 @@ func (e *Engine) getGroupLocked(id uint32) *Group {
 		return nil
 	}
 	return e.groups[id]
-}
-
-// ListGroups returns the open groups.
-func (e *Engine) ListGroups() []*Group {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(e.groups), func(group *Group) bool { return group == nil })
 }

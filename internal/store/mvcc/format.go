@@ -64,6 +64,13 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+func getHeader(write storepb.Write) []byte {
+	if isLive(write) {
+		return liveHeader
+	}
+	return tombstoneHeader
+}
+
 // getLiveValue returns the value of a stored version, unless it is absent or a tombstone.
 func getLiveValue(stored []byte) (value []byte, isLive bool) {
 	if len(stored) == 0 || stored[0] != liveHeader[0] {

@@ -25,7 +25,8 @@ type Group struct {
 	// minRouteVersion and gcWatermark repeat those of state, so that readers touch one cache line.
 	minRouteVersion, gcWatermark uint64
 	// changedAt is engine.changeCount at the last publication of new stored data.
-	changedAt uint64
+	changedAt      uint64
+	cacheNamespace uint32
 	// state is replaced, never modified.
 	state *storepb.GroupState
 
@@ -129,6 +130,7 @@ func (g *Group) clear() {
 	g.applied = replication.Position{}
 	g.setStateLocked(&storepb.GroupState{MinRouteVersion: routeVersionCleared})
 	g.markChangedLocked()
+	g.dropCachedLocked()
 	g.intents.reset()
 	g.oldestGarbage.Store(math.MaxUint64)
 }
@@ -141,6 +143,12 @@ func (g *Group) setStateLocked(state *storepb.GroupState) {
 func (g *Group) markChangedLocked() {
 	g.engine.changeCount++
 	g.changedAt = g.engine.changeCount
+}
+
+// dropCachedLocked invalidates all of the group's cached records.
+func (g *Group) dropCachedLocked() {
+	g.engine.lastCacheNamespace++
+	g.cacheNamespace = g.engine.lastCacheNamespace
 }
 
 // load rebuilds the cleared state in memory from disk.

@@ -14,6 +14,7 @@ import (
 	"ordex/internal/sql/types"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/readwire"
+	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
 
@@ -34,6 +35,7 @@ type testStore struct {
 	fs     *vfs.MemFS
 	limits limits
 	db     *disk.DB
+	cache  *rowcache.Cache
 	engine *Engine
 	reader *Reader
 }
@@ -49,7 +51,9 @@ func (s *testStore) open() {
 	var err error
 	s.db, err = disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: s.fs})
 	require.NoError(s.t, err)
-	s.engine = NewEngine(s.db)
+	s.cache, err = rowcache.New(0)
+	require.NoError(s.t, err)
+	s.engine = NewEngine(s.db, s.cache)
 	s.engine.limits = s.limits
 	s.reader = s.engine.NewReader()
 }
@@ -57,6 +61,7 @@ func (s *testStore) open() {
 func (s *testStore) close() {
 	s.reader.EndBurst()
 	require.NoError(s.t, s.db.Close())
+	require.NoError(s.t, s.cache.Close())
 }
 
 func (s *testStore) crash() {

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
 	"ordex/internal/encoding"
 	"ordex/internal/replication"
+	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
 
@@ -64,7 +64,7 @@ func (t *intentTable) reset() {
 }
 
 // hashPrefix hashes the index ID and first column of key.
-func hashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:encoding.GetPrefixLength(key)]) }
+func hashPrefix(key []byte) uint64 { return rowcache.HashBytes(key[:encoding.GetPrefixLength(key)]) }
 
 // mayHavePrefix is false only if no intent has a prefix with that hash.
 func (t *intentTable) mayHavePrefix(prefixHash uint64) bool {

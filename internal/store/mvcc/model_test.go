@@ -33,6 +33,7 @@ type model struct {
 	logs             [3][][]byte
 	required         [3]uint64
 
+	largeValueOdds       int
 	timestamp, watermark uint64
 	owner                uint32
 	move                 *storepb.Move
@@ -60,7 +61,7 @@ type modelTransaction struct {
 func (x *modelTransaction) isRunning() bool { return x.commitTimestamp == 0 && !x.isAborted }
 
 func TestEngineMatchesModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			limits := defaultLimits
@@ -69,7 +70,7 @@ func TestEngineMatchesModel(t *testing.T) {
 			}
 			m := &model{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), leader: newTestStore(t, limits), follower: newTestStore(t, limits),
-				timestamp: 1, owner: 1, history: map[string][]modelVersion{},
+				largeValueOdds: []int{1000, 2}[seed%2], timestamp: 1, owner: 1, history: map[string][]modelVersion{},
 			}
 			for range 1200 {
 				m.runStep()
@@ -137,6 +138,10 @@ func (m *model) pickWrites() []storepb.Write {
 	}
 	for index := range writes {
 		value := strings.Repeat(fmt.Sprint(m.random.IntN(1000)), m.random.IntN(8))
+		if m.random.IntN(m.largeValueOdds) == 0 {
+			// A few of these overflow a cached window.
+			value = strings.Repeat(value, 600)
+		}
 		writes[index] = storepb.Write{Kind: kinds[m.random.IntN(len(kinds))], Key: m.pickKey(), Value: []byte(value)}
 	}
 	slices.SortStableFunc(writes, func(a, b storepb.Write) int { return bytes.Compare(a.Key, b.Key) })
@@ -341,7 +346,7 @@ func (m *model) listKeys(x *modelTransaction) []string {
 }
 
 func (m *model) readToEnd(store *testStore, header readwire.Header, group readwire.Group, item readwire.Item) (entries []string) {
-	limits := Limits{KeyCount: 1 + m.random.IntN(100), DataBytes: 1 + m.random.IntN(2000)}
+	limits := Limits{KeyCount: 1 + m.random.IntN(1<<m.random.IntN(9)), DataBytes: 1 + m.random.IntN(2000)}
 	header.MaxBytes = m.random.IntN(1 << m.random.IntN(14))
 	for {
 		result := executeRead(m.t, store.reader, limits, header, group, item)[0]

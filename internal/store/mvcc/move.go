@@ -174,6 +174,7 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 	}
 	for index, version := range versions {
 		c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, nil, version.Value)
+		c.invalidate(version.Key)
 		// The version after the last is in the next request, and may have the same key.
 		hasOlder := index+1 == len(versions) || bytes.Equal(version.Key, versions[index+1].Key)
 		if _, isLive := getLiveValue(version.Value); hasOlder || !isLive || request.IsRemainder {
@@ -215,7 +216,7 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 		for _, span := range move.Spans {
 			c.batch.DeleteVersions(group.getSpace(spaceVersions), span.Start, span.End)
 		}
-		c.hasNewData = true
+		c.hasNewData, c.cache.isNamespaceStale = true, true
 	}
 	return nil
 }

@@ -58,6 +58,8 @@ func (r *Reader) compareInScanOrder(a, b []byte) int {
 	return bytes.Compare(a, b)
 }
 
+func (r *Reader) getOverlayKeyLimit() int { return min(max(r.budget.keyCount, 1), maxOverlayKeys) }
+
 // collectIntents fills the overlay of the current item, and returns Complete or a refusal.
 func (r *Reader) collectIntents(group *Group) readwire.Code {
 	o, table := &r.overlay, &group.intents
@@ -89,7 +91,7 @@ func (r *Reader) collectFromMemory(table *intentTable) {
 		if bytes.Compare(found.Key, start) < 0 {
 			return false
 		}
-		if keyCount++; keyCount > maxOverlayKeys {
+		if keyCount++; keyCount > r.getOverlayKeyLimit() {
 			o.clip(found.Key, r.Header.Reverse)
 			return false
 		}
@@ -144,7 +146,7 @@ func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 	}
 	var revisitedKeys [][]byte
 	r.cursor.Scan(space, o.start, o.end, disk.MaxTimestamp, r.Header.Reverse, func(version disk.Version) bool {
-		if keyCount++; keyCount > maxOverlayKeys || byteCount > maxOverlayBytes {
+		if keyCount++; keyCount > r.getOverlayKeyLimit() || byteCount > maxOverlayBytes {
 			o.clip(version.Key, r.Header.Reverse)
 			return false
 		}

@@ -271,7 +271,7 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 	}
 	for _, write := range c.writes {
 		write.Kind = storepb.Insert
-		c.putVersion(write, request.Timestamp)
+		c.putVersion(write, request.Timestamp, false)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"ordex/internal/replication"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/readwire"
+	"ordex/internal/store/rowcache"
 )
 
 // Limits bound one request, beyond the limits that it carries.
@@ -34,7 +35,8 @@ func (o *Obstacles) IsEmpty() bool { return len(o.Lagging) == 0 && len(o.Undecid
 
 // Statistics count the work of a Reader.
 type Statistics struct {
-	ItemCount, KeyCount int
+	// CacheHitCount counts items.
+	ItemCount, CacheHitCount, KeyCount int
 }
 
 // Reader executes read requests without allocating or waiting. It is not safe for concurrent use.
@@ -59,6 +61,7 @@ type Reader struct {
 	budget  budget
 	overlay overlay
 	span    spanWriter
+	filler  filler
 }
 
 // budget is what is left of the limits of a request.
@@ -110,8 +113,12 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 	return reply, r.request.Err()
 }
 
-// EndBurst releases the cursor. An idle Reader must not keep one, since it pins files and memtables.
-func (r *Reader) EndBurst() { r.cursor.Close() }
+// EndBurst fills the row cache and releases the cursor. An idle Reader must not keep one, since it
+// pins files and memtables.
+func (r *Reader) EndBurst() {
+	r.cursor.Close()
+	r.publishStaged()
+}
 
 func appendCode(reply []byte, code readwire.Code) []byte {
 	return readwire.AppendResult(reply, &readwire.Result{Code: code})
@@ -200,7 +207,9 @@ func (r *Reader) readItem(reply []byte) []byte {
 func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 	key := r.item.Start
 	r.budget.keyCount--
-	if group.intents.mayHavePrefix(hashPrefix(key)) {
+	prefixLength := encoding.GetPrefixLength(key)
+	prefixHash := rowcache.HashBytes(key[:prefixLength])
+	if group.intents.mayHavePrefix(prefixHash) {
 		if code := r.collectIntents(group); code != readwire.Complete {
 			return appendCode(reply, code)
 		}
@@ -208,8 +217,7 @@ func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 			return r.appendPoint(reply, writes[0].Value, isLive(writes[0]))
 		}
 	}
-	r.useDisk(group)
-	value, exists := getLiveValue(r.cursor.GetVersion(group.getSpace(spaceVersions), key, r.Header.Timestamp).Value)
+	value, exists := getLiveValue(r.getStoredVersion(group, getPointHash(key, prefixLength, prefixHash)))
 	if r.cursor.Err() != nil {
 		return appendCode(reply, readwire.Unavailable)
 	}
@@ -238,18 +246,22 @@ func (r *Reader) appendPoint(reply, value []byte, exists bool) []byte {
 
 func (r *Reader) readSpan(reply []byte, group *Group) []byte {
 	r.overlay.reset(&r.item)
-	if prefix := disk.GetSharedPrefix(r.item.Start, r.item.End); prefix == nil || group.intents.mayHavePrefix(hashPrefix(prefix)) {
+	prefix := disk.GetSharedPrefix(r.item.Start, r.item.End)
+	prefixHash := rowcache.HashBytes(prefix)
+	if prefix == nil || group.intents.mayHavePrefix(prefixHash) {
 		if code := r.collectIntents(group); code != readwire.Complete {
 			return appendCode(reply, code)
 		}
 	}
 	r.span.reset()
-	r.useDisk(group)
-	r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.start, r.overlay.end, r.Header.Timestamp, r.Header.Reverse,
-		func(version disk.Version) bool {
-			value, exists := getLiveValue(version.Value)
-			return r.span.merge(version.Key, value, exists)
-		})
+	if prefix == nil || !r.scanCached(group, prefix, prefixHash) {
+		r.useDisk(group)
+		r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.start, r.overlay.end, r.Header.Timestamp, r.Header.Reverse,
+			func(version disk.Version) bool {
+				value, exists := getLiveValue(version.Value)
+				return r.span.merge(version.Key, value, exists)
+			})
+	}
 	if r.cursor.Err() != nil {
 		return appendCode(reply, readwire.Unavailable)
 	}

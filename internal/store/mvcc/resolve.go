@@ -46,7 +46,7 @@ func (c *command) resolveInMemory(owner *Transaction, timestamp uint64) {
 		c.batch.DeleteRecordPutOnce(c.group.getSpace(spacePrepares), c.name)
 		for index := range prepare.intents {
 			if write := prepare.intents[index].Write; timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp)
+				c.putVersion(write, timestamp, len(prepare.intents) <= maxUpdatedWrites)
 			}
 		}
 	}
@@ -72,7 +72,7 @@ func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp u
 				return true
 			}
 			if isNewest && timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp)
+				c.putVersion(write, timestamp, false)
 				byteCount += len(write.Key) + len(write.Value)
 			}
 			c.batch.DeleteVersion(space, version.Key, version.Timestamp, len(version.Value))

@@ -26,7 +26,7 @@ type Header struct {
 	// MaxBytes caps the total length of the Data of all results.
 	MaxBytes int
 	Reverse  bool
-	// Bulk keeps the request off the reader goroutine and out of the row cache.
+	// Bulk keeps the request off the reader goroutine, where it would delay pages.
 	Bulk bool
 	// TransactionID, unless 0, makes that transaction's intents up to Sequence visible.
 	TransactionID uint64

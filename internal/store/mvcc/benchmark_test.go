@@ -1,0 +1,183 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/encoding"
+	"ordex/internal/store/disk"
+	"ordex/internal/store/readwire"
+	"ordex/internal/store/rowcache"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	benchmarkRowCount    = 2_000_000
+	rowsPerCommit        = 5000
+	rowsPerOwner         = 100
+	rowIndexID           = 1
+	ownerIndexID         = 2
+	benchmarkGroupID     = 1
+	lastLoadTimestamp    = 1 + benchmarkRowCount/rowsPerCommit
+	benchmarkOwnerCount  = benchmarkRowCount / rowsPerOwner
+	benchmarkMicrosecond = 1_700_000_000_000_000
+)
+
+// benchmarkStore holds a table of 100-byte rows, and an index by a scattered owner and a time.
+type benchmarkStore struct {
+	testStore
+	directory string
+	random    *rand.Rand
+}
+
+func newBenchmarkStore(b *testing.B) *benchmarkStore {
+	s := &benchmarkStore{testStore: testStore{t: b}, directory: b.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
+	s.openWithCaches(400<<20, 1<<30)
+	b.Cleanup(s.close)
+	return s
+}
+
+func (s *benchmarkStore) openWithCaches(blockBytes, rowBytes int64) {
+	var err error
+	s.db, err = disk.Open(disk.Config{Directory: s.directory, CacheBytes: blockBytes})
+	require.NoError(s.t, err)
+	s.cache, err = rowcache.New(rowBytes)
+	require.NoError(s.t, err)
+	if s.engine = NewEngine(s.db, s.cache); rowBytes == 0 {
+		s.engine.cache = nil
+	}
+	s.reader = s.engine.NewReader()
+	s.getGroup(benchmarkGroupID)
+}
+
+func (s *benchmarkStore) buildRows(firstID, count int) []storepb.Write {
+	var writes []storepb.Write
+	for id := firstID; id < firstID+count; id++ {
+		value := fmt.Appendf(nil, "%d Long Street, Apartment %d, Town %d, %x shipped", s.random.IntN(1e4), s.random.IntN(1e3), s.random.IntN(1e4), s.random.Uint64())
+		for len(value) < 100 {
+			value = append(value, byte(s.random.IntN(256)))
+		}
+		writes = append(writes, storepb.Write{Kind: storepb.Insert, Key: buildKey(rowIndexID, id), Value: value},
+			storepb.Write{Kind: storepb.Put, Key: buildKey(ownerIndexID, s.random.IntN(benchmarkOwnerCount), benchmarkMicrosecond+id*1000, id)})
+	}
+	slices.SortFunc(writes, func(a, b storepb.Write) int { return bytes.Compare(a.Key, b.Key) })
+	return writes
+}
+
+func (s *benchmarkStore) buildLoad() (commits [][]storepb.Write) {
+	for id := 0; id < benchmarkRowCount; id += rowsPerCommit {
+		commits = append(commits, s.buildRows(id, rowsPerCommit))
+	}
+	return commits
+}
+
+// load commits the rows and waits for the compactions that they cause.
+func (s *benchmarkStore) load(commits [][]storepb.Write) {
+	for index, writes := range commits {
+		s.commit(benchmarkGroupID, uint64(2+index), writes...)
+	}
+	require.NoError(s.t, s.db.Flush())
+	for time.Sleep(200 * time.Millisecond); s.db.GetMetrics().Compact.NumInProgress > 0; {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// measureCPU reports the CPU time of the whole process during run, per unit.
+func measureCPU(b *testing.B, unit string, run func() (unitCount int)) {
+	getNanoseconds := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	start := getNanoseconds()
+	unitCount := run()
+	b.ReportMetric(float64(getNanoseconds()-start)/float64(unitCount), "cpu-ns/"+unit)
+}
+
+func BenchmarkBulkLoad(b *testing.B) {
+	for b.Loop() {
+		s := newBenchmarkStore(b)
+		commits := s.buildLoad()
+		measureCPU(b, "entry", func() int {
+			s.load(commits)
+			return 2 * benchmarkRowCount
+		})
+		size, err := s.db.EstimateGroupBytes(benchmarkGroupID)
+		require.NoError(b, err)
+		b.ReportMetric(float64(size)/benchmarkRowCount, "disk-B/row")
+	}
+}
+
+// BenchmarkSmallTransaction prepares and resolves one row with its index entry.
+func BenchmarkSmallTransaction(b *testing.B) {
+	s := newBenchmarkStore(b)
+	s.load(s.buildLoad())
+	measureCPU(b, "transaction", func() (count int) {
+		for ; b.Loop(); count++ {
+			s.commit(benchmarkGroupID, uint64(lastLoadTimestamp+1+count), s.buildRows(benchmarkRowCount+count, 1)...)
+		}
+		return count
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	s := newBenchmarkStore(b)
+	s.load(s.buildLoad())
+	header, group := readwire.Header{Timestamp: lastLoadTimestamp, MaxBytes: 1 << 20}, readwire.Group{ID: benchmarkGroupID}
+	var points, pages [][]byte
+	for id, order := 0, s.random.Perm(benchmarkRowCount); id < benchmarkRowCount; id += 10 {
+		var items []readwire.Item
+		for _, id := range order[id : id+10] {
+			items = append(items, readwire.Item{Start: buildKey(rowIndexID, id)})
+		}
+		points = append(points, buildRequest(header, group, items...))
+	}
+	header.Reverse = true
+	for _, owner := range s.random.Perm(benchmarkOwnerCount) {
+		item := readwire.Item{Start: buildKey(ownerIndexID, owner), End: encoding.AppendKeyEnd(buildKey(ownerIndexID, owner)), RowLimit: 50}
+		pages = append(pages, buildRequest(header, group, item))
+	}
+	for _, caches := range []struct {
+		name                 string
+		blockBytes, rowBytes int64
+	}{{"row cache", 64 << 20, 1 << 30}, {"block cache", 1 << 30, 0}, {"small block cache", 2 << 20, 0}} {
+		s.close()
+		s.openWithCaches(caches.blockBytes, caches.rowBytes)
+		b.Run(caches.name+"/point", func(b *testing.B) { benchmarkRequests(b, s.reader, points) })
+		b.Run(caches.name+"/page", func(b *testing.B) { benchmarkRequests(b, s.reader, pages) })
+	}
+}
+
+// benchmarkRequests executes requests in bursts of 10, after one pass that warms the caches.
+func benchmarkRequests(b *testing.B, reader *Reader, requests [][]byte) {
+	const burstSize = 10
+	var reply []byte
+	executeBurst := func(burst [][]byte) {
+		reader.Prefetch(burst)
+		for _, request := range burst {
+			reply, _ = reader.Execute(reply[:0], request, testLimits)
+		}
+		reader.EndBurst()
+	}
+	for burst := range slices.Chunk(requests, burstSize) {
+		if executeBurst(burst); reader.engine.cache == nil && reader.Statistics.ItemCount > benchmarkRowCount/4 {
+			break
+		}
+	}
+	reader.Statistics = Statistics{}
+	b.ReportAllocs()
+	measureCPU(b, "item", func() int {
+		for index := 0; b.Loop(); index = (index + burstSize) % len(requests) {
+			executeBurst(requests[index : index+burstSize])
+		}
+		return reader.Statistics.ItemCount
+	})
+	reader.Statistics = Statistics{}
+}

@@ -1,0 +1,114 @@
+package mvcc
+
+import (
+	"slices"
+
+	"ordex/internal/encoding"
+	"ordex/internal/store/rowcache"
+	"ordex/internal/store/storepb"
+)
+
+const (
+	// maxUpdatedWrites is the size of the largest prepare that updates cached records. A larger one
+	// invalidates them, which costs less and keeps the lock for less time.
+	maxUpdatedWrites = 64
+	// A window that grows gets 1/windowSpareShare of its size as room for further writes.
+	windowSpareShare = 8
+)
+
+// cacheChanges are the effects of one command on the row cache.
+type cacheChanges struct {
+	updates []cacheUpdate
+	// invalidated are the hashes of the records to remove, after the updates.
+	invalidated []uint64
+	// isNamespaceStale is set by a range deletion.
+	isNamespaceStale bool
+}
+
+// cacheUpdate is a new newest version. Its slices stay valid until the command ends.
+type cacheUpdate struct {
+	storepb.Write
+	timestamp uint64
+}
+
+// cacheEditor holds the buffers of updates. Engine.mutex guards it.
+type cacheEditor struct {
+	builder rowcache.WindowBuilder
+	body    []byte
+}
+
+// getCacheKeys returns the names of the two records that can hold key.
+func getCacheKeys(namespace uint32, key []byte) (point, span rowcache.Key) {
+	prefix := key[:encoding.GetPrefixLength(key)]
+	prefixHash := rowcache.HashBytes(prefix)
+	return rowcache.Key{Hash: getPointHash(key, len(prefix), prefixHash), Namespace: namespace, Kind: rowcache.KindPoint, Bytes: key},
+		rowcache.Key{Hash: rowcache.GetHash(rowcache.KindSpan, prefixHash), Namespace: namespace, Kind: rowcache.KindSpan, Bytes: prefix}
+}
+
+// invalidate makes the command remove the cached records that hold key.
+func (c *command) invalidate(key []byte) {
+	if c.group.engine.cache != nil {
+		point, span := getCacheKeys(0, key)
+		c.cache.invalidated = append(c.cache.invalidated, point.Hash, span.Hash)
+	}
+}
+
+// publishToCache makes the cache exact again after the command's batch. Readers run between its
+// steps: for them the resolved intents still hide the records that are not yet updated.
+func (c *command) publishToCache() {
+	group, engine := c.group, c.group.engine
+	// runLocked first rejects the fills that were read before the batch. Later ones include the batch.
+	isMarked := false
+	runLocked := func(edit func()) {
+		engine.mutex.Lock()
+		defer engine.mutex.Unlock()
+		if !isMarked {
+			group.markChangedLocked()
+		}
+		if isMarked = true; engine.cache.GetLiveBytes() > 0 {
+			edit()
+		}
+	}
+	for updates := range slices.Chunk(c.cache.updates, maxUpdatedWrites) {
+		runLocked(func() {
+			for _, update := range updates {
+				engine.updateCacheLocked(group.cacheNamespace, update)
+			}
+		})
+	}
+	for hashes := range slices.Chunk(c.cache.invalidated, lockedKeyCount) {
+		runLocked(func() {
+			for _, hash := range hashes {
+				engine.cache.Invalidate(hash)
+			}
+		})
+	}
+}
+
+func (e *Engine) updateCacheLocked(namespace uint32, update cacheUpdate) {
+	editor := &e.cacheEditor
+	point, span := getCacheKeys(namespace, update.Key)
+	if e.cache.Get(&point) != nil {
+		editor.body = append(append(editor.body[:0], getHeader(update.Write)...), update.Value...)
+		e.cache.Put(&point, update.timestamp, editor.body, 0)
+	}
+	record := e.cache.Get(&span)
+	if record == nil {
+		return
+	}
+	window := rowcache.Window(record.GetBody())
+	if !window.Covers(update.Key) {
+		return
+	}
+	// A partial window slides instead of growing.
+	maxBytes := record.GetCapacity()
+	if window.GetEdges()&rowcache.IsWhole == rowcache.IsWhole {
+		maxBytes = rowcache.MaxBodyBytes
+	}
+	editor.body = editor.builder.AppendChanged(editor.body[:0], window, update.Key, update.Value, isLive(update.Write), maxBytes)
+	if len(editor.body) == 0 {
+		e.cache.Invalidate(span.Hash)
+		return
+	}
+	e.cache.Put(&span, max(record.Timestamp, update.timestamp), editor.body, len(editor.body)/windowSpareShare)
+}

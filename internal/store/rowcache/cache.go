@@ -1,0 +1,301 @@
+// Package rowcache is a bounded, pointer-free cache of rows and short spans.
+//
+// Records lie back to back in an arena outside the Go heap, on huge pages where available. The
+// index is a table of cache-line-sized buckets, so a hit touches one bucket and the record. A clock
+// hand reclaims the arena: it slides the records that were used since its last pass, and drops the
+// others. Memory becomes resident only as it is filled.
+//
+// The package takes no lock. Get, Prefetch and the methods of Record may run concurrently with each
+// other, and Prefetch with anything. The owner keeps the contents exact; see package mvcc.
+package rowcache
+
+import (
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxKeyBytes and MaxBodyBytes bound a record.
+	MaxKeyBytes  = 1 << 10
+	MaxBodyBytes = 32 << 10
+	minBytes     = 256 << 10
+
+	cacheLineBytes = 64
+	hugePageBytes  = 2 << 20
+	slotsPerBucket = 8
+	// bytesPerBucket keeps buckets about 60% full with records of 150 bytes.
+	bytesPerBucket = 768
+	alignment      = 8
+	// A slot is a tag from the hash above the record's offset in units of alignment. 0 is empty.
+	offsetBits = 36
+	offsetMask = 1<<offsetBits - 1
+	// maxRetainedPerAllocation bounds the time for which one Put moves the clock hand.
+	maxRetainedPerAllocation = 64
+	// prefetchedLines is the number of cache lines of a record that Prefetch loads.
+	prefetchedLines = 3
+)
+
+// Kind says whether a record describes one key or all keys under a prefix.
+type Kind uint8
+
+// The kinds of records.
+const (
+	KindPoint Kind = iota
+	KindSpan
+)
+
+// Key names a record.
+type Key struct {
+	// Hash is GetHash(Kind, HashBytes(Bytes)).
+	Hash uint64
+	// Namespace partitions the cache. Abandoning a namespace invalidates all its records at once.
+	Namespace uint32
+	Kind      Kind
+	Bytes     []byte
+}
+
+// HashBytes hashes a key or a prefix.
+func HashBytes(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// GetHash returns the hash of a record from the hash of its key's bytes.
+func GetHash(kind Kind, bytesHash uint64) uint64 { return bytesHash ^ -uint64(kind) }
+
+// Record is a header in the arena, followed by the key and the body. A pointer to it is valid until
+// the cache is next modified.
+type Record struct {
+	// Timestamp is the owner's: the record is valid for readers at or above it.
+	Timestamp uint64
+	namespace uint32
+	size      uint32
+	bodyBytes uint16
+	keyBytes  uint16
+	kind      Kind
+	isLive    bool
+	// isUsed is written by concurrent readers, which all store true.
+	isUsed bool
+}
+
+const headerBytes = int(unsafe.Sizeof(Record{}))
+
+func (r *Record) getBytes(offset, length int) []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(r), headerBytes+offset)), length)
+}
+
+func (r *Record) getKey() []byte { return r.getBytes(0, int(r.keyBytes)) }
+
+// GetBody returns the record's contents.
+func (r *Record) GetBody() []byte { return r.getBytes(int(r.keyBytes), int(r.bodyBytes)) }
+
+// GetCapacity returns the size of the largest body that Put can store without moving the record.
+func (r *Record) GetCapacity() int {
+	return min(int(r.size)-headerBytes-int(r.keyBytes), MaxBodyBytes)
+}
+
+// MarkUsed protects the record from the next pass of the clock hand.
+func (r *Record) MarkUsed() {
+	if !r.isUsed {
+		r.isUsed = true
+	}
+}
+
+type bucket [slotsPerBucket]uint64
+
+// Cache maps keys to records.
+type Cache struct {
+	mapping []byte
+	buckets []bucket
+	arena   []byte
+	// The arena has records in [0, free) and [hand, end), where free <= hand <= end.
+	free, hand, end int
+	liveBytes       int
+}
+
+// New returns a cache that uses at most sizeBytes, or 256 KiB if that is more.
+func New(sizeBytes int64) (*Cache, error) {
+	size := int(min(max(sizeBytes, minBytes), offsetMask*alignment))
+	// The padding lets Prefetch read past the last record.
+	mapping, err := unix.Mmap(-1, 0, size+prefetchedLines*cacheLineBytes, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes for the row cache: %w", size, err)
+	}
+	if size >= 8*hugePageBytes {
+		// Kernels without transparent huge pages refuse the advice.
+		if err := unix.Madvise(mapping, unix.MADV_HUGEPAGE); err != nil && !errors.Is(err, unix.EINVAL) {
+			return nil, errors.Join(fmt.Errorf("request huge pages for the row cache: %w", err), unix.Munmap(mapping))
+		}
+	}
+	bucketCount := size / bytesPerBucket
+	return &Cache{
+		mapping: mapping,
+		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), bucketCount),
+		arena:   mapping[bucketCount*cacheLineBytes : size],
+	}, nil
+}
+
+// Close releases the memory. Nothing may use the cache afterwards.
+func (c *Cache) Close() error { return unix.Munmap(c.mapping) }
+
+// GetLiveBytes returns the total size of the records.
+func (c *Cache) GetLiveBytes() int { return c.liveBytes }
+
+// getBucket uses the low half of hash, and getTag the high bits.
+func (c *Cache) getBucket(hash uint64) *bucket {
+	return &c.buckets[uint64(uint32(hash))*uint64(len(c.buckets))>>32]
+}
+
+func getTag(hash uint64) uint64 { return hash>>offsetBits | 1 }
+
+func buildSlot(hash uint64, offset int) uint64 {
+	return getTag(hash)<<offsetBits | uint64(offset/alignment)
+}
+
+func getOffset(slot uint64) int { return int(slot&offsetMask) * alignment }
+
+func (c *Cache) getRecord(offset int) *Record { return (*Record)(unsafe.Pointer(&c.arena[offset])) }
+
+// find returns the record of key and its slot, or nil.
+func (c *Cache) find(key *Key) (*Record, *uint64) {
+	slots, tag := c.getBucket(key.Hash), getTag(key.Hash)
+	for index := range slots {
+		if slot := slots[index]; slot>>offsetBits == tag {
+			record := c.getRecord(getOffset(slot))
+			if record.namespace == key.Namespace && record.kind == key.Kind && string(record.getKey()) == string(key.Bytes) {
+				return record, &slots[index]
+			}
+		}
+	}
+	return nil, nil
+}
+
+// Get returns the record of key, or nil.
+func (c *Cache) Get(key *Key) *Record {
+	record, _ := c.find(key)
+	return record
+}
+
+// Prefetch loads the buckets and then the records of hashes into the processor's cache. The loads of
+// each pass are independent, so their misses overlap. The result only keeps them from being optimized away.
+func (c *Cache) Prefetch(hashes []uint64) (sum uint64) {
+	for _, hash := range hashes {
+		sum += c.getBucket(hash)[0]
+	}
+	lines := c.arena[:cap(c.arena)]
+	for _, hash := range hashes {
+		tag, offset := getTag(hash), 0
+		for _, slot := range c.getBucket(hash) {
+			if slot>>offsetBits == tag {
+				offset = getOffset(slot)
+			}
+		}
+		sum += uint64(lines[offset]) + uint64(lines[offset+cacheLineBytes]) + uint64(lines[offset+2*cacheLineBytes])
+	}
+	return sum
+}
+
+// Put stores body under key, in place if the old record has room. A new record gets spareBytes of
+// room to grow. A key or a body above the limits only removes the old record. body must not point
+// into the cache.
+func (c *Cache) Put(key *Key, timestamp uint64, body []byte, spareBytes int) {
+	record, slot := c.find(key)
+	if record == nil || len(body) > record.GetCapacity() {
+		isUsed := record != nil && record.isUsed
+		if record != nil {
+			c.remove(slot)
+		}
+		if len(key.Bytes) > MaxKeyBytes || len(body) > MaxBodyBytes {
+			return
+		}
+		size := (headerBytes + len(key.Bytes) + min(len(body)+spareBytes, MaxBodyBytes) + alignment - 1) &^ (alignment - 1)
+		offset := c.allocate(size)
+		record = c.getRecord(offset)
+		*record = Record{namespace: key.Namespace, size: uint32(size), keyBytes: uint16(len(key.Bytes)), kind: key.Kind, isLive: true, isUsed: isUsed}
+		copy(record.getKey(), key.Bytes)
+		*c.takeSlot(key.Hash) = buildSlot(key.Hash, offset)
+		c.liveBytes += size
+	}
+	record.Timestamp, record.bodyBytes = timestamp, uint16(len(body))
+	copy(record.GetBody(), body)
+}
+
+// takeSlot returns an empty slot for hash. In a full bucket it evicts a record, an unused one if it can.
+func (c *Cache) takeSlot(hash uint64) *uint64 {
+	slots := c.getBucket(hash)
+	for index := range slots {
+		if slots[index] == 0 {
+			return &slots[index]
+		}
+	}
+	var victim *uint64
+	for step := range uint64(slotsPerBucket) {
+		if victim = &slots[(hash>>32+step)%slotsPerBucket]; !c.getRecord(getOffset(*victim)).isUsed {
+			break
+		}
+	}
+	c.remove(victim)
+	return victim
+}
+
+func (c *Cache) remove(slot *uint64) {
+	record := c.getRecord(getOffset(*slot))
+	record.isLive, *slot = false, 0
+	c.liveBytes -= int(record.size)
+}
+
+// Invalidate removes the records with hash in all namespaces, and rarely another one.
+func (c *Cache) Invalidate(hash uint64) {
+	slots, tag := c.getBucket(hash), getTag(hash)
+	for index := range slots {
+		if slots[index]>>offsetBits == tag {
+			c.remove(&slots[index])
+		}
+	}
+}
+
+// allocate returns the offset of size free bytes.
+func (c *Cache) allocate(size int) int {
+	for retainedCount := 0; c.hand-c.free < size; {
+		switch {
+		case c.hand < c.end:
+			if c.advanceHand(retainedCount < maxRetainedPerAllocation) {
+				retainedCount++
+			}
+		case c.free+size <= len(c.arena):
+			c.hand, c.end = c.free+size, c.free+size
+		default:
+			c.free, c.hand, c.end = 0, 0, c.free
+		}
+	}
+	c.free += size
+	return c.free - size
+}
+
+// advanceHand passes one record, and reports whether it was retained. Unused records are retained
+// too while a quarter of the arena is dead space.
+func (c *Cache) advanceHand(mayRetain bool) bool {
+	offset := c.hand
+	record := c.getRecord(offset)
+	size := int(record.size)
+	c.hand += size
+	if !record.isLive {
+		return false
+	}
+	hash := GetHash(record.kind, HashBytes(record.getKey()))
+	slots, index := c.getBucket(hash), 0
+	for slots[index] != buildSlot(hash, offset) {
+		index++
+	}
+	if !mayRetain || !record.isUsed && c.liveBytes > len(c.arena)/4*3 {
+		c.remove(&slots[index])
+		return false
+	}
+	record.isUsed = false
+	copy(c.arena[c.free:c.free+size], c.arena[offset:])
+	slots[index] = buildSlot(hash, c.free)
+	c.free += size
+	return true
+}
