@@ -189,13 +189,17 @@ func (p *plan) balanceData(x *indexStatistics) {
 			owned = x.groupRanges(len(sizes))
 		}
 		r := p.chooseRange(x, owned[source], gap)
-		if r != nil && p.confirmSizes(x, slices.Concat(owned[source], owned[destination]), r, gap) {
+		isConfirmed := r != nil && p.confirmSizes(x, slices.Concat(owned[source], owned[destination]), r, gap)
+		if isConfirmed && canNarrowGap(x.getBytes(r), gap) {
 			sizes[source] -= x.getBytes(r)
 			sizes[destination] += x.getBytes(r)
 			p.move(x, r, destination)
-		} else {
-			candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
+			continue
 		}
+		if isConfirmed && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
+			p.measure(x, r, gap/4)
+		}
+		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
 	}
 }
 
@@ -208,15 +212,27 @@ func (x *indexStatistics) groupRanges(groupIDLimit int) [][]*rangeStatistics {
 	return owned
 }
 
-// chooseRange returns the largest range whose move clearly narrows gap, or nil. Hot ranges stay.
-func (p *plan) chooseRange(x *indexStatistics, candidates []*rangeStatistics, gap float64) (best *rangeStatistics) {
-	bestBytes := 0.0
+// canNarrowGap reports whether moving amount between two groups leaves a clearly smaller gap.
+func canNarrowGap(amount, gap float64) bool { return amount <= gap*2/3 }
+
+// chooseRange returns the largest range that can narrow gap, or else a larger one to split, or nil.
+// Hot ranges stay.
+func (p *plan) chooseRange(x *indexStatistics, candidates []*rangeStatistics, gap float64) *rangeStatistics {
+	var fitting, oversized *rangeStatistics
+	fittingBytes := 0.0
 	for _, r := range candidates {
-		if size := x.getBytes(r); size > bestBytes && size <= gap*2/3 && p.now.After(r.movableAt) && r.load < p.config.HotLoad/2 {
-			best, bestBytes = r, size
+		switch size := x.getBytes(r); {
+		case p.now.Before(r.movableAt) || r.load >= p.config.HotLoad/2:
+		case !canNarrowGap(size, gap):
+			oversized = r
+		case size > fittingBytes:
+			fitting, fittingBytes = r, size
 		}
 	}
-	return best
+	if oversized != nil && fittingBytes < gap/16 {
+		return oversized
+	}
+	return fitting
 }
 
 // confirmSizes reports whether a gap rests on measurements, and otherwise asks for the missing ones.
@@ -265,7 +281,7 @@ func (p *plan) balanceLoad(indexes []*indexStatistics) {
 		}
 		destination := slices.MinFunc(p.groupIDs, func(a, b uint32) int { return cmp.Compare(p.groupLoads[a], p.groupLoads[b]) })
 		switch gap := p.groupLoads[source] - p.groupLoads[destination]; {
-		case r.load <= gap*2/3:
+		case canNarrowGap(r.load, gap):
 			p.move(x, r, destination)
 		case r.hotKeys == nil:
 			r.hotKeys = make([][]byte, 0, hotKeyCount)

@@ -1,0 +1,141 @@
+package meta
+
+import (
+	"context"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/meta/metaclient"
+	"ordex/internal/meta/metapb"
+	"ordex/internal/replication/replicationpb"
+	"ordex/internal/transport"
+)
+
+const testTimeout = 30 * time.Second
+
+// testCluster runs meta members in this process, with stores that register and never answer.
+type testCluster struct {
+	t       testing.TB
+	configs []Config
+	stops   []func()
+}
+
+func reserveAddresses(t testing.TB, count int) (addresses []string) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+func startTestCluster(t testing.TB, memberCount int, template Config) *testCluster {
+	c := &testCluster{t: t, stops: make([]func(), memberCount)}
+	addresses := reserveAddresses(t, memberCount+3)
+	template.MetaAddresses = addresses[:memberCount]
+	for i, address := range template.MetaAddresses {
+		template.ListenAddress, template.DataDirectory = address, t.TempDir()
+		c.configs = append(c.configs, template)
+		c.startMember(i)
+	}
+	client := c.newClient()
+	for i, address := range addresses[memberCount:] {
+		request := &metapb.RegisterStoreRequest{DiskId: uint64(i + 1), Address: address, Zone: address}
+		reply, err := client.RegisterStore(c.newContext(), request)
+		require.NoError(t, err)
+		_, err = client.SendHeartbeat(c.newContext(), &metapb.HeartbeatRequest{StoreId: reply.StoreId, DiskId: request.DiskId, Replicas: &replicationpb.StoreReport{}})
+		require.NoError(t, err)
+	}
+	return c
+}
+
+func (c *testCluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) startMember(index int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	config := c.configs[index]
+	go func() { result <- Run(ctx, config) }()
+	c.stops[index] = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(c.t, <-result)
+	})
+	c.t.Cleanup(c.stops[index])
+}
+
+func (c *testCluster) restartMember(index int, isEmptied bool) {
+	c.stops[index]()
+	if isEmptied {
+		require.NoError(c.t, os.RemoveAll(c.configs[index].DataDirectory))
+	}
+	c.startMember(index)
+}
+
+func (c *testCluster) newClient() *metaclient.Client {
+	node, err := transport.NewNode(transport.Config{MetaAddresses: c.configs[0].MetaAddresses})
+	require.NoError(c.t, err)
+	client := metaclient.New(node)
+	c.t.Cleanup(node.Close)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// gateway is a client with a mirror.
+type gateway struct {
+	*metaclient.Client
+	*metaclient.Mirror
+}
+
+func (c *testCluster) newGateway() gateway {
+	client := c.newClient()
+	mirror, err := client.OpenMirror(c.newContext(), nil)
+	require.NoError(c.t, err)
+	c.t.Cleanup(mirror.Close)
+	return gateway{client, mirror}
+}
+
+// begin returns a transaction at a fresh snapshot, and the function that unpins it.
+func (g gateway) begin(ctx context.Context) (*metapb.TransactionRef, func(), error) {
+	snapshot := g.RequestSnapshot()
+	view, err := snapshot.Wait(ctx)
+	if err != nil {
+		snapshot.Release()
+		return nil, nil, err
+	}
+	return &metapb.TransactionRef{Id: g.NewTransactionID(), GatewayId: g.GatewayID(), Snapshot: view.Timestamp}, snapshot.Release, nil
+}
+
+// commitEmpty commits a transaction that wrote nothing, and returns its snapshot and commit timestamp.
+func (g gateway) commitEmpty(ctx context.Context) (snapshot, timestamp uint64, err error) {
+	transaction, release, err := g.begin(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer release()
+	result, err := g.Commit(ctx, &metapb.Commit{Transaction: transaction})
+	return transaction.Snapshot, result.GetTimestamp(), err
+}
+
+// waitForLeader returns the index of the leader once every configured member is a responsive voter.
+func (c *testCluster) waitForLeader(client *metaclient.Client) (index int) {
+	addresses := c.configs[0].MetaAddresses
+	require.Eventually(c.t, func() bool {
+		status, err := client.GetClusterStatus(c.newContext())
+		index = slices.Index(addresses, status.LeaderAddress)
+		return err == nil && len(status.Members) == len(addresses) && !slices.ContainsFunc(status.Members[1:], func(member *metapb.MemberStatus) bool {
+			return member.State != "follower" || !slices.Contains(addresses, member.Address)
+		})
+	}, testTimeout, 20*time.Millisecond)
+	return index
+}

@@ -1,0 +1,152 @@
+package ranges
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/state/statetest"
+	"ordex/internal/replication/placement"
+	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
+)
+
+const testTimeout = 20 * time.Second
+
+// moverFixture has groups 1 and 2, each on a mock store, and a table in group 1.
+type moverFixture struct {
+	*statetest.Driver
+	t       *testing.T
+	cluster Cluster
+
+	mutex sync.Mutex
+	// transfer answers MethodTransfer.
+	transfer func(context.Context, *storepb.TransferRequest) storepb.Code
+	// downGroupID refuses MethodFinishMove.
+	downGroupID uint32
+	// switchTimestamps has the last FinishMove of each group.
+	switchTimestamps map[uint32]uint64
+}
+
+func newMoverFixture(t *testing.T, transfer func(context.Context, *storepb.TransferRequest) storepb.Code) *moverFixture {
+	f := &moverFixture{t: t, transfer: transfer, switchTimestamps: map[uint32]uint64{}}
+	var nodes []*transport.Node
+	for range 2 {
+		node, err := transport.NewNode(transport.Config{ListenAddress: "127.0.0.1:0"})
+		require.NoError(t, err)
+		require.NoError(t, node.Listen())
+		t.Cleanup(node.Close)
+		transport.HandleProto(node, storepb.MethodTransfer, f.handleTransfer)
+		transport.HandleProto(node, storepb.MethodFinishMove, f.handleFinish)
+		node.Serve()
+		nodes = append(nodes, node)
+	}
+	f.Driver = statetest.NewDriver(t, nodes[0].Address(), nodes[1].Address())
+	f.CreateTable(1)
+	f.cluster = Cluster{Machine: f.Machine, Node: nodes[0], Propose: f.Propose, GetGroupStatus: func(uint32) placement.GroupStatus { return placement.GroupStatus{} }}
+	return f
+}
+
+func (f *moverFixture) handleTransfer(ctx context.Context, request *storepb.TransferRequest) (*storepb.TransferReply, error) {
+	return &storepb.TransferReply{
+		Source:      &storepb.Outcome{Code: f.transfer(ctx, request), Term: statetest.Term, Index: 5},
+		Destination: &storepb.Outcome{Term: statetest.Term, Index: 6},
+	}, nil
+}
+
+func (f *moverFixture) handleFinish(_ context.Context, request *storepb.FinishMoveRequest) (*storepb.Outcome, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if request.GroupId == f.downGroupID {
+		return nil, errors.New("group is down")
+	}
+	f.switchTimestamps[request.GroupId] = request.SwitchTimestamp
+	return &storepb.Outcome{Term: statetest.Term, Index: 9}, nil
+}
+
+// startMover returns a function that stops the mover, as a lost leadership does.
+func (f *moverFixture) startMover() (stop func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var worker sync.WaitGroup
+	worker.Go(func() { RunMover(ctx, f.cluster) })
+	stop = func() { cancel(); worker.Wait() }
+	f.t.Cleanup(stop)
+	return stop
+}
+
+func (f *moverFixture) beginMove(isAutomatic bool) {
+	f.Run(metapb.MethodBeginMoves, &metapb.BeginMovesCommand{Automatic: isAutomatic, Moves: []*storepb.Move{{
+		SourceGroupId: 1, DestinationGroupId: 2, Spans: []*storepb.Span{{Start: statetest.NewKey(1, 0), End: statetest.NewKey(2, 0)}},
+	}}}, nil)
+}
+
+func (f *moverFixture) waitUntil(condition func() bool) {
+	require.Eventually(f.t, func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return condition()
+	}, testTimeout, time.Millisecond)
+}
+
+func (f *moverFixture) requireOutcome(expectedOwner uint32) {
+	f.waitUntil(func() bool { return len(f.ListMoves()) == 0 })
+	require.Equal(f.t, []uint32{expectedOwner}, f.ListOwners(1))
+	require.Len(f.t, f.switchTimestamps, 2)
+	for groupID, timestamp := range f.switchTimestamps {
+		require.Equal(f.t, expectedOwner == 2, timestamp != 0)
+		require.EqualValues(f.t, 9, f.GetView().Topology.GetGroup(groupID).GetRequiredPosition().Index)
+	}
+}
+
+func TestOnlyAnOperatorsMoveAbortsTransactions(t *testing.T) {
+	for expectedOwner, isAutomatic := range map[uint32]bool{1: true, 2: false} {
+		f := newMoverFixture(t, func(_ context.Context, request *storepb.TransferRequest) storepb.Code {
+			if request.AbortUndecided {
+				return storepb.Code_CODE_OK
+			}
+			return storepb.Code_CODE_BLOCKED
+		})
+		f.startMover()
+		f.beginMove(isAutomatic)
+		f.requireOutcome(expectedOwner)
+	}
+}
+
+func TestNextLeaderResumesATransfer(t *testing.T) {
+	isFirst, started := make(chan struct{}, 1), make(chan struct{})
+	isFirst <- struct{}{}
+	f := newMoverFixture(t, func(ctx context.Context, _ *storepb.TransferRequest) storepb.Code {
+		select {
+		case <-isFirst:
+			close(started)
+			<-ctx.Done()
+		default:
+		}
+		return storepb.Code_CODE_OK
+	})
+	f.beginMove(false)
+	stop := f.startMover()
+	<-started
+	stop()
+	require.Empty(t, f.switchTimestamps, "an undecided move was finished")
+	f.startMover()
+	f.requireOutcome(2)
+}
+
+func TestSourceIsUnfrozenWhileTheDestinationIsDown(t *testing.T) {
+	f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code { return storepb.Code_CODE_NOT_LEADER })
+	f.downGroupID = 2
+	f.beginMove(false)
+	stop := f.startMover()
+	f.waitUntil(func() bool { return len(f.switchTimestamps) == 1 })
+	stop()
+	require.Equal(t, metapb.MovePhase_MOVE_PHASE_CANCELLED, f.ListMoves()[0].Phase)
+	f.waitUntil(func() bool { f.downGroupID = 0; return true })
+	f.startMover()
+	f.requireOutcome(1)
+}
