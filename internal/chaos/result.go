@@ -32,7 +32,7 @@ type Totals struct {
 	// SQLStates counts the errors from servers.
 	SQLStates map[string]int64 `json:"sqlstates"`
 	RowCount  int64            `json:"row_count"`
-	MoveCount int64            `json:"move_count"`
+	MoveCount uint64           `json:"move_count"`
 }
 
 func (t *Totals) addAction(name string, outcome history.Outcome, count int64) {

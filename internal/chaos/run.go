@@ -44,7 +44,10 @@ func ListFaults() []string {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, topologyChanges...)
+	for _, change := range topologyChanges {
+		names = append(names, change.name)
+	}
+	return names
 }
 
 func (o *RunOptions) hasFault(name string) bool {
@@ -141,9 +144,7 @@ func (r *run) execute(ctx context.Context) error {
 	defer cancelRecovery()
 	err := r.load.demandProgress(recoveryContext)
 	if err == nil && r.testbed != nil {
-		var status clusterStatus
-		status, err = r.testbed.demandRecovery(recoveryContext)
-		r.result.MoveCount = status.CompletedMoveCount
+		r.result.MoveCount, err = r.testbed.demandRecovery(recoveryContext)
 	}
 	r.result.RecoverySeconds = time.Since(start).Seconds() - r.result.LoadSeconds
 	return cmp.Or(context.Cause(ctx), err)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ordex/internal/admin"
 	"ordex/internal/chaos/history"
 	"ordex/internal/chaos/network"
 	"ordex/internal/cluster"
@@ -28,6 +29,7 @@ type testbed struct {
 	options RunOptions
 	history *history.History
 	cluster *cluster.Cluster
+	admin   *admin.Client
 	network network.Network
 	// faultyDisk is the one process whose disk the run may lose or roll back.
 	faultyDisk *cluster.Process
@@ -44,7 +46,7 @@ func startTestbed(ctx context.Context, options RunOptions, record *history.Histo
 	clusterOptions := cluster.Options{
 		Binary: options.Binary, DataDirectory: options.Directory, StoreCount: options.StoreCount, GatewayCount: 2, CoreCount: 2,
 		Flags: map[cluster.Role][]string{
-			cluster.RoleMeta:    {"--drop-unsynced-writes", "--gc-delay=1s", "--repair-delay=3s"},
+			cluster.RoleMeta:    {"--drop-unsynced-writes", "--gc-delay=1s", "--repair-delay=3s", "--max-range-size=512KiB"},
 			cluster.RoleStore:   {"--drop-unsynced-writes", "--cache-size=32MiB"},
 			cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
 		},
@@ -60,12 +62,18 @@ func startTestbed(ctx context.Context, options RunOptions, record *history.Histo
 		t.network.Close()
 		return nil, errors.Join(proxyErr, err)
 	}
+	if t.admin, err = admin.Open(t.cluster.ClientConfig); err != nil {
+		t.cluster.Kill()
+		t.network.Close()
+		return nil, err
+	}
 	candidates := slices.Concat(t.cluster.Metas, t.cluster.Stores)
 	t.faultyDisk = candidates[newRandom(options.Seed, "disk").IntN(len(candidates))]
 	return t, nil
 }
 
 func (t *testbed) close() {
+	t.admin.Close()
 	t.cluster.Kill()
 	t.network.Close()
 }

@@ -57,7 +57,6 @@ type Cluster struct {
 	ClientConfig transport.Config
 	// DataDirectory is absolute.
 	DataDirectory string
-	Binary        string
 
 	lockFile   *os.File
 	ports      Ports
@@ -70,7 +69,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.normalize(); err != nil {
 		return nil, err
 	}
-	c := &Cluster{DataDirectory: options.DataDirectory, Binary: options.Binary}
+	c := &Cluster{DataDirectory: options.DataDirectory}
 	if err := c.lockDirectory(); err != nil {
 		return nil, err
 	}
