@@ -1,0 +1,128 @@
+package chaos
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/chaos/history"
+	"ordex/internal/cluster/clustertest"
+)
+
+var runPlantedBugs = flag.Bool("planted-bugs", false, "build a binary with each planted bug and run it under faults")
+
+// plantedBug is a source patch that the checker must catch. The patch reaches the compiler
+// through an overlay, so no product code knows of it.
+type plantedBug struct {
+	name     string
+	path     string
+	old, new string
+	// newImport is a package that new uses and the file does not import.
+	newImport string
+	faults    []string
+	// A violation of any of promises catches the bug.
+	promises []history.Promise
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "ignore_required_index", path: "internal/store/mvcc/reader.go",
+		old: "case !group.applied.Covers(", new: "case false && !group.applied.Covers(",
+		promises: []history.Promise{history.Snapshot},
+	},
+	{
+		name: "drop_key_on_retry", path: "internal/kv/settle.go",
+		old: "b.unsent = append(b.unsent, itemIndex)",
+		new: `if itemIndex%8 == 7 { *b.settle(itemIndex) = Result{Found: true, Filtered: true}; return }
+			b.unsent = append(b.unsent, itemIndex)`,
+		promises: []history.Promise{history.Completeness},
+	},
+	{
+		name: "deliver_hedge_twice", path: "internal/kv/settle.go",
+		old: "if b.items[m.itemIndex].isSettled {",
+		new: `if b.items[m.itemIndex].isSettled {
+			if result := &b.results[m.itemIndex]; b.items[m.itemIndex].isSpan {
+				result.Data = append(append([]byte(nil), result.Data...), received.Data...)
+			}`,
+		// A repeated span of several rows first shows as a row that sorts too early.
+		promises: []history.Promise{history.Completeness, history.Order},
+	},
+	{
+		name: "release_batch_out_of_order", path: "internal/exec/lookup.go",
+		old: "l.window = slices.Delete(l.window, 0, 1)",
+		new: `l.window = slices.Delete(l.window, 0, 1)
+			if len(l.window) > 2 { l.window[0], l.window[1] = l.window[1], l.window[0] }`,
+		promises: []history.Promise{history.Order},
+	},
+	{
+		name: "skip_budget", path: "internal/exec/budget.go",
+		old: "limitBytes -= outputBytes", new: "b.limitBytes, limitBytes = 1<<40, 1<<40",
+		promises: []history.Promise{history.Memory},
+	},
+	{
+		// In stores this bug shows as groups that stay unavailable. In meta it loses commits silently.
+		name: "acknowledge_before_fsync", path: "internal/replication/logstore/segment.go",
+		old: "if err := s.file.SyncData(); err != nil {", newImport: "os",
+		new: `if os.Args[1] == "meta" && s.length%101 != 0 {
+			} else if err := s.file.SyncData(); err != nil {`,
+		faults: []string{"kill_all"}, promises: []history.Promise{history.Durability},
+	},
+}
+
+// writeOverlay writes the patched source, and returns the path of its `go build -overlay` file.
+func (b plantedBug) writeOverlay(t *testing.T, moduleDirectory string) string {
+	sourcePath, directory := filepath.Join(moduleDirectory, b.path), t.TempDir()
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), b.old), "%s must contain %q once; update the planted bug %s", b.path, b.old, b.name)
+	patched := strings.Replace(string(source), b.old, b.new, 1)
+	if b.newImport != "" {
+		patched = strings.Replace(patched, "import (", `import ("`+b.newImport+`"`, 1)
+	}
+	patchedPath, overlayPath := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(patchedPath, []byte(patched), 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+// TestPlantedBugsAreCaught takes some minutes: go test ./internal/chaos -run Planted -planted-bugs -parallel 3 -v
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*runPlantedBugs {
+		t.Skip("needs -planted-bugs")
+	}
+	moduleDirectory, err := clustertest.GetModuleDirectory()
+	require.NoError(t, err)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			binary := filepath.Join(t.TempDir(), "ordex")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", bug.writeOverlay(t, moduleDirectory), "-o", binary, "./cmd/ordex")
+			build.Dir = moduleDirectory
+			output, err := build.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+
+			const maxRunCount = 3
+			for seed := uint64(1); seed <= maxRunCount; seed++ {
+				result, err := Run(t.Context(), RunOptions{
+					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, RecoveryTimeout: 30 * time.Second,
+				})
+				require.NoError(t, err)
+				t.Log(result)
+				if slices.ContainsFunc(bug.promises, result.HasViolation) {
+					return
+				}
+			}
+			t.Fatalf("%d runs found no violation of %v", maxRunCount, bug.promises)
+		})
+	}
+}
