@@ -28,12 +28,15 @@ const (
 	MaxParameterCount = 65535
 )
 
+const spaces = " \t\n\v\f\r"
+
 // Statement is one statement of a query string.
 type Statement struct {
 	// Node is the syntax tree. Its locations are byte offsets in the whole query string.
 	Node *pg.Node
-	// Text is the part of the query string that holds the statement.
-	Text string
+	// Text is the part of the query string that holds the statement, and Offset is where it starts.
+	Text   string
+	Offset int
 }
 
 // Parse returns the statements of text, which are none if it has only spaces, comments and semicolons.
@@ -52,7 +55,9 @@ func Parse(text string) ([]Statement, error) {
 		if raw.StmtLen > 0 {
 			statementText = statementText[:raw.StmtLen]
 		}
-		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimSpace(statementText)}
+		trimmed := strings.TrimLeft(statementText, spaces)
+		offset := int(raw.StmtLocation) + len(statementText) - len(trimmed)
+		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimRight(trimmed, spaces), Offset: offset}
 	}
 	return statements, nil
 }

@@ -43,6 +43,8 @@ type Scanner struct {
 	Key []byte
 	// Literals omits the rarer forms (E'...', dollar quotes, 0x10, 1_000), which stay in Key.
 	Literals []Literal
+	// HasParameters reports that the text has $1 or the like.
+	HasParameters bool
 
 	text        string
 	copiedBytes int
@@ -59,6 +61,8 @@ type nestingLevel struct {
 	// these nest across commas, AND and OR.
 	chainDepth int32
 	isCase     bool
+	// isInBetween is set from BETWEEN to its AND, which does not end the operand.
+	isInBetween bool
 }
 
 // Scan fills Key and Literals from text. Malformed tokens are left for the parser to report.
@@ -157,7 +161,13 @@ func (s *Scanner) applyKeyword(word string) {
 		lowered[i] = word[i] | 0x20
 	}
 	switch string(lowered[:len(word)]) {
-	case "and", "or", "when", "then", "else":
+	case "and":
+		if level := &s.levels[len(s.levels)-1]; level.isInBetween {
+			level.isInBetween = false
+		} else {
+			s.endOperand()
+		}
+	case "or", "when", "then", "else":
 		s.endOperand()
 	case "case":
 		s.openLevel(true)
@@ -169,7 +179,7 @@ func (s *Scanner) applyKeyword(word string) {
 		s.levels[len(s.levels)-1].chainDepth++
 		s.endOperand()
 	case "between":
-		// Its AND does not end the operand, so it must outlast endOperand. Two lists cannot share it.
+		s.levels[len(s.levels)-1].isInBetween = true
 		s.depth++
 	case "not", "is", "isnull", "notnull", "in", "like", "ilike", "similar", "collate", "at", "operator":
 		s.depth++
@@ -205,10 +215,16 @@ func (s *Scanner) scanNumber(start int) int {
 		}
 	}
 	touchesPrevious := start > 0 && (isWordPart[s.text[start-1]] || s.text[start-1] == '.')
-	if next := s.getByte(end); !touchesPrevious && !isWordPart[next] && next != '.' {
+	if next := s.getByte(end); !touchesPrevious && !isWordPart[next] && next != '.' && !changesTypeWithSign(s.text[start:end]) {
 		s.addLiteral(start, end, kind)
 	}
 	return end
+}
+
+// changesTypeWithSign reports whether the negated number fits a narrower type than the number.
+func changesTypeWithSign(digits string) bool {
+	digits = strings.TrimLeft(digits, "0")
+	return digits == "2147483648" || digits == "9223372036854775808"
 }
 
 func getIntegerKind(digits string) LiteralKind {
@@ -263,6 +279,7 @@ func (s *Scanner) skipString(start int, hasEscapes bool) (end int, isPlain bool)
 func (s *Scanner) skipDollarToken(start int) int {
 	end := start + 1
 	if isDigit(s.getByte(end)) {
+		s.HasParameters = true
 		return s.skipDigits(end)
 	}
 	for isWordPart[s.getByte(end)] && s.text[end] != '$' {

@@ -1,0 +1,83 @@
+package optimizer
+
+import "math"
+
+// Costs are in microseconds of CPU over the gateway and the stores.
+const (
+	// stageCost is that of the round trip of one Lookup, which all its keys share.
+	stageCost = 8
+	spanCost  = 3
+	pointCost = 1
+	// An entry that a span reads costs entryCost plus byteCost for each of its bytes.
+	entryCost = 0.1
+	byteCost  = 0.001
+	// transferCost applies to each entry that a store returns.
+	transferCost = 0.1
+	// rowCost is that of one row in a filter, an aggregate or a probe of a hash table.
+	rowCost        = 0.05
+	hashInsertCost = 0.2
+	comparisonCost = 0.02
+
+	// Nothing spills to disk, so a plan that may buffer more rows than fit the default budget pays
+	// overflowCost for each further row. Any streaming plan that is not quadratic is then cheaper.
+	maxBufferedRowCount = 50_000
+	overflowCost        = 20
+	// maxOptionalHashRowCount is the largest table that is hashed although an index serves the
+	// join. It leaves room for statistics that are out of date.
+	maxOptionalHashRowCount = 10_000
+	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
+	// a filter are rarely spread evenly.
+	limitRiskFactor = 2
+)
+
+// cost is the work to produce a stream of rows.
+type cost struct {
+	// once is paid once per statement, however often the stream is produced.
+	once float64
+	// startup is the part of total that is paid before the first row.
+	startup, total float64
+}
+
+// estimate is the cost and the size of a stream.
+type estimate struct {
+	cost
+	rowCount float64
+}
+
+// join returns the estimate after producing inner for each row.
+func (e estimate) join(inner estimate) estimate {
+	return estimate{
+		cost: cost{
+			once:    e.once + inner.once,
+			startup: e.startup + inner.startup*min(e.rowCount, 1),
+			total:   e.total + e.rowCount*inner.total,
+		},
+		rowCount: e.rowCount * inner.rowCount,
+	}
+}
+
+// limit returns the estimate when no more than demand rows are read.
+func (e estimate) limit(demand float64) estimate {
+	if demand < e.rowCount {
+		e.total = e.startup + (e.total-e.startup)*min(limitRiskFactor*demand/e.rowCount, 1)
+		e.rowCount = demand
+	}
+	return e
+}
+
+// block returns the estimate when runs of runLength rows are read before the first of them is passed on.
+func (e estimate) block(runLength float64) estimate {
+	e.startup += (e.total - e.startup) * min(runLength/e.rowCount, 1)
+	return e
+}
+
+// sort returns the estimate after sorting runs of runLength rows, of which at most demand are kept.
+func (e estimate) sort(runLength, demand float64) estimate {
+	bufferedCount := min(runLength, demand)
+	e.total += e.rowCount*(rowCost+comparisonCost*math.Log2(bufferedCount+1)) + getOverflowCost(bufferedCount)
+	return e.block(runLength)
+}
+
+func getOverflowCost(bufferedCount float64) float64 {
+	return max(bufferedCount-maxBufferedRowCount, 0) * overflowCost
+}

@@ -1,0 +1,212 @@
+package optimizer
+
+import (
+	"math"
+	"slices"
+
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/expr"
+	"ordex/internal/sql/planner/logical"
+	"ordex/internal/sql/planner/span"
+	"ordex/internal/sql/types"
+)
+
+// Assumptions where statistics are missing. They favor indexes, because a needless index lookup
+// costs a constant factor, while a needless scan costs the size of the table.
+const (
+	defaultRowCount = 1e6
+	// minRowCount keeps a table that was analyzed while nearly empty from looking free to scan.
+	minRowCount = 200
+	// Rows per value of the first column of a secondary index, and of a composite primary key.
+	defaultIndexedRowsPerValue = 100
+	defaultKeyRowsPerValue     = 10
+	defaultDistinctCount       = 10
+	defaultNullFraction        = 0.02
+	defaultArrayLength         = 10
+	defaultGeneratedRowCount   = 20
+	defaultLimit               = 50
+
+	rangeSelectivity  = 0.2
+	prefixSelectivity = 0.01
+	// closedRangeFactor applies to the second bound on one column.
+	closedRangeFactor = 0.1
+	// guardSelectivity is that of a condition on no column, such as $1 IS NULL in an optional filter.
+	guardSelectivity   = 1e-5
+	defaultSelectivity = 0.5
+)
+
+func hasStatistics(table *catalog.Table) bool {
+	return table.Statistics != nil && table.Statistics.RowCount > 0
+}
+
+func estimateRowCount(table *catalog.Table) float64 {
+	if !hasStatistics(table) {
+		return defaultRowCount
+	}
+	return max(table.Statistics.RowCount, minRowCount)
+}
+
+func findColumnStatistics(table *catalog.Table, position int) (catalog.ColumnStatistics, bool) {
+	if !hasStatistics(table) || position >= len(table.Statistics.Columns) {
+		return catalog.ColumnStatistics{}, false
+	}
+	return table.Statistics.Columns[position], true
+}
+
+// estimateDistinctCount returns the number of values in slot, and whether statistics back it.
+func (o *optimizer) estimateDistinctCount(slot int) (count float64, isMeasured bool) {
+	table, position := o.findColumn(slot)
+	if table == nil {
+		return defaultDistinctCount * defaultDistinctCount, false
+	}
+	rowCount := estimateRowCount(table.Table)
+	statistics, isMeasured := findColumnStatistics(table.Table, position)
+	switch {
+	case table.HasUniqueKey(func(other int) bool { return other == position }, false):
+		return rowCount, isMeasured
+	case isMeasured:
+		return max(statistics.DistinctCount, 1), true
+	case table.Columns[position].Type == types.Bool:
+		return 2, false
+	}
+	for i, index := range table.Indexes {
+		if index.KeyColumns[0].Position != position {
+			continue
+		}
+		if i == 0 {
+			return rowCount / defaultKeyRowsPerValue, false
+		}
+		return max(rowCount/defaultIndexedRowsPerValue, defaultDistinctCount), false
+	}
+	return defaultDistinctCount, false
+}
+
+// estimateGroupCount returns the number of distinct values of slots among rowCount rows.
+func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) float64 {
+	count := 1.0
+	for slot := range slots.All() {
+		distinctCount, _ := o.estimateDistinctCount(slot)
+		count = min(count*distinctCount, rowCount)
+	}
+	return max(count, 1)
+}
+
+// estimateSelectivity returns the fraction of the rows with the slots of own that pass conditions.
+func (o *optimizer) estimateSelectivity(conditions []expr.Expr, own logical.SlotSet) float64 {
+	selectivity := 1.0
+	var boundedSlots []int
+	for _, condition := range conditions {
+		selectivity *= o.estimateCondition(condition, own)
+		comparison, ok := condition.(*expr.Comparison)
+		if !ok || comparison.Operator == expr.Equal || comparison.Operator == expr.NotEqual {
+			continue
+		}
+		if slot, ok := findOwnSlot(own, comparison.Left, comparison.Right); ok {
+			if slices.Contains(boundedSlots, slot) {
+				selectivity *= closedRangeFactor
+			}
+			boundedSlots = append(boundedSlots, slot)
+		}
+	}
+	return selectivity
+}
+
+// findOwnSlot returns the slot of the first operand that is a column in own.
+func findOwnSlot(own logical.SlotSet, operands ...expr.Expr) (int, bool) {
+	for _, operand := range operands {
+		if column, ok := operand.(*expr.Column); ok && own.Has(column.Slot) {
+			return column.Slot, true
+		}
+	}
+	return 0, false
+}
+
+func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) float64 {
+	if logical.GetInputSlots(condition).IsEmpty() {
+		return guardSelectivity
+	}
+	switch node := condition.(type) {
+	case *expr.And:
+		return o.estimateSelectivity(node.Terms, own)
+	case *expr.Or:
+		sum := 0.0
+		for _, term := range node.Terms {
+			sum += o.estimateCondition(term, own)
+		}
+		return min(sum, 1)
+	case *expr.Not:
+		return max(1-o.estimateCondition(node.Operand, own), defaultSelectivity)
+	case *expr.Comparison:
+		return o.estimateComparison(node.Operator, node.Left, node.Right, own)
+	case *expr.RowComparison:
+		return rangeSelectivity
+	case *expr.Quantified:
+		if node.Operator == expr.Equal && !node.IsAll {
+			count := defaultArrayLength
+			if elements, ok := span.ListElements(node.Array); ok {
+				count = len(elements)
+			}
+			return min(float64(count)*o.estimateComparison(expr.Equal, node.Left, node.Array, own), 1)
+		}
+	case *expr.NullTest:
+		fraction := o.estimateNullFraction(node.Operand)
+		if node.IsNegated {
+			return max(1-fraction, defaultNullFraction)
+		}
+		return fraction
+	case *expr.Like:
+		return prefixSelectivity
+	}
+	return defaultSelectivity
+}
+
+func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, right expr.Expr, own logical.SlotSet) float64 {
+	switch operator {
+	case expr.Equal:
+	case expr.NotEqual:
+		return 1 - 1.0/defaultDistinctCount
+	default:
+		return rangeSelectivity
+	}
+	slot, ok := findOwnSlot(own, left, right)
+	if !ok {
+		return 1.0 / (defaultDistinctCount * defaultDistinctCount)
+	}
+	count, _ := o.estimateDistinctCount(slot)
+	return 1 / count
+}
+
+func (o *optimizer) estimateNullFraction(operand expr.Expr) float64 {
+	if column, ok := operand.(*expr.Column); ok {
+		if table, position := o.findColumn(column.Slot); table != nil {
+			if statistics, ok := findColumnStatistics(table.Table, position); ok {
+				return max(statistics.NullFraction, 1/estimateRowCount(table.Table))
+			}
+		}
+	}
+	return defaultNullFraction
+}
+
+// estimateDemand returns the number of rows that the LIMIT and OFFSET of query consume.
+func estimateDemand(query *logical.Query) float64 {
+	if query.Limit == nil {
+		return math.Inf(1)
+	}
+	return estimateCount(query.Limit) + estimateCount(query.Offset)
+}
+
+func estimateCount(count expr.Expr) float64 {
+	if value, ok := getConstantCount(count); ok || count == nil {
+		return float64(max(value, 0))
+	}
+	return defaultLimit
+}
+
+// estimateColumnBytes returns the typical stored size of a value.
+func estimateColumnBytes(columnType types.Type) float64 {
+	const variableLengthBytes = 24
+	if size := columnType.Size(); size > 0 {
+		return float64(size)
+	}
+	return variableLengthBytes
+}

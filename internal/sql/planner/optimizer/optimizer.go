@@ -1,0 +1,73 @@
+// Package optimizer chooses the indexes, join order and sorts of a logical query, and emits the
+// physical plan. docs/query-planning.md describes the choices.
+//
+// It works in four passes:
+//
+//  1. normalize.go flattens subqueries and simplifies outer joins.
+//  2. search.go enumerates the join orders of each query, with the access paths of access.go and
+//     the orderings of ordering.go, and keeps the cheapest. rewrite.go offers equivalent queries.
+//  3. emit.go writes the steps. It delays each step that neither adds nor drops rows (a row fetch,
+//     a projection, a scalar subquery) until a slot of it is read, so limits and filters come first.
+//  4. prune.go removes the delayed steps that nothing reads, and decides which columns are decoded.
+package optimizer
+
+import (
+	"ordex/internal/plan"
+	"ordex/internal/sql/planner/logical"
+)
+
+// Effort counts the pairs of a relation and its conditions that were costed.
+const (
+	// thoroughEffort is the effort after which the search turns greedy.
+	thoroughEffort = 4000
+	maxEffort      = 100_000
+)
+
+// optimizer holds the state for one statement.
+type optimizer struct {
+	slots *logical.Slots
+	// readSlots has every slot that some expression, key or output reads.
+	readSlots logical.SlotSet
+	tables    []*logical.Table
+	effort    int
+	plans     map[planKey]*queryPlan
+}
+
+type planKey struct {
+	query *logical.Query
+	usage usage
+}
+
+// Optimize returns the plan of query, which it modifies. The plan outputs the slots of output.
+func Optimize(query *logical.Query, slots *logical.Slots, output []int) (*plan.Plan, error) {
+	o := &optimizer{slots: slots, plans: map[planKey]*queryPlan{}}
+	o.normalize(query)
+	o.readSlots.Add(output...)
+	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
+	best, err := o.planQuery(query, usage{executionCount: 1})
+	if err != nil {
+		return nil, err
+	}
+
+	emitter := newEmitter()
+	pipeline := emitter.newRootPipeline()
+	pipeline.emitQuery(best)
+	pipeline.require(output...)
+	var live logical.SlotSet
+	live.Add(output...)
+	steps, err := emitter.pruneSteps(pipeline.steps, &live)
+	if err != nil {
+		return nil, err
+	}
+	return &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names}, nil
+}
+
+// findColumn returns the table and the position of the column in slot, or nil for a computed slot.
+func (o *optimizer) findColumn(slot int) (*logical.Table, int) {
+	for _, table := range o.tables {
+		if position, ok := table.GetPosition(slot); ok {
+			return table, position
+		}
+	}
+	return nil, 0
+}
