@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -17,4 +18,17 @@ func TestChecksAcceptPostgres(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
 	require.Positive(t, result.Actions[advanceAction.name][history.Succeeded])
+}
+
+// TestShortCampaign is the set of fault runs that CI repeats. `ordex chaos` runs longer ones.
+func TestShortCampaign(t *testing.T) {
+	t.Parallel()
+	result, err := RunCampaign(t.Context(), CampaignOptions{
+		RunOptions: RunOptions{Seed: 1, Duration: 15 * time.Second, Directory: t.TempDir(), Binary: clustertest.BuildBinary(t)},
+		RunCount:   3, ParallelCount: max(1, runtime.GOMAXPROCS(0)/8), Output: t.Output(),
+	})
+	require.NoError(t, err)
+	require.Empty(t, result.FailedSeeds)
+	require.Equal(t, 3, result.RunCount)
+	require.Positive(t, result.MoveCount)
 }

@@ -21,7 +21,7 @@ const (
 
 var (
 	pageAction        = action{name: "page", run: (*client).readPage, timeout: shortTimeout}
-	mergeAction       = action{name: "merge", run: (*client).readMergedStreams, timeout: shortTimeout}
+	mergeAction       = action{name: "span_merge", run: (*client).readMergedStreams, timeout: shortTimeout}
 	versionsAction    = action{name: "versions", run: (*client).readVersions, timeout: shortTimeout}
 	transactionAction = action{name: "read_transaction", run: (*client).readInTransaction, timeout: longTimeout}
 	scanAction        = action{name: "scan", run: (*client).scanItems, timeout: longTimeout}

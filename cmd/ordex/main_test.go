@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
+)
+
+const (
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 50 * time.Millisecond
+)
+
+// runOrdex runs the binary outside the checkout, and returns its standard output and standard error.
+func runOrdex(t *testing.T, arguments ...string) (output, errorOutput string, err error) {
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
+	var outputBuffer, errorBuffer bytes.Buffer
+	command.Dir, command.Stdout, command.Stderr = t.TempDir(), &outputBuffer, &errorBuffer
+	err = command.Run()
+	return outputBuffer.String(), errorBuffer.String(), err
+}
+
+func requireOrdex(t *testing.T, arguments ...string) string {
+	output, errorOutput, err := runOrdex(t, arguments...)
+	require.NoError(t, err, "%s\n%s", output, errorOutput)
+	return output
+}
+
+func startBackgroundCommand(t *testing.T, arguments ...string) *cluster.Child {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stderr = t.Output()
+	child, err := cluster.StartChild(command, syscall.SIGKILL)
+	require.NoError(t, err)
+	t.Cleanup(func() { child.Stop(syscall.SIGTERM, time.Minute) })
+	return child
+}
+
+func startLocal(t *testing.T, directory string, flags ...string) (*cluster.Child, cluster.Manifest) {
+	_ = os.Remove(filepath.Join(directory, "cluster.json")) // left by a killed supervisor
+	child := startBackgroundCommand(t, append([]string{clustertest.BuildBinary(t), "local", "--data-dir", directory, "--port", "0", "--cores", "4"}, flags...)...)
+	var manifest cluster.Manifest
+	require.Eventually(t, func() bool {
+		var err error
+		manifest, err = cluster.ReadManifest(directory)
+		return err == nil || !child.IsRunning()
+	}, waitTimeout, pollInterval)
+	require.True(t, child.IsRunning())
+	return child, manifest
+}
+
+func waitUntilExited(t *testing.T, processes ...cluster.ProcessInfo) {
+	for _, process := range processes {
+		require.Eventually(t, func() bool {
+			usage, err := cluster.GetUsage(process.PID)
+			return err != nil || usage.ResidentBytes == 0 // gone, or a zombie
+		}, waitTimeout, pollInterval, process.Name)
+	}
+}
+
+func TestDemo(t *testing.T) {
+	output := requireOrdex(t, "demo", "--orders", "2000")
+	require.Contains(t, output, "(50 rows in")
+	require.Contains(t, output, "wrong answers: 0")
+}
+
+func TestLocalClusterContract(t *testing.T) {
+	directory := t.TempDir()
+	supervisor, manifest := startLocal(t, directory, "--tls")
+	require.Len(t, manifest.Processes, 5+3+1)
+	dsn := manifest.Gateways[0]
+	config, err := pgx.ParseConfig(dsn)
+	require.NoError(t, err)
+	for _, process := range manifest.Processes {
+		require.NotContains(t, strings.Join(process.Command, " "), config.Password)
+	}
+	_, errorOutput, err := runOrdex(t, "local", "--data-dir", directory, "--port", "0")
+	require.Error(t, err)
+	require.Contains(t, errorOutput, "another local cluster is running")
+	requireOrdex(t, "workload", "init", "--dsn", dsn, "--orders", "2000")
+
+	// A process's command restarts it, also on an emptied directory.
+	store := manifest.Processes[5]
+	require.NoError(t, syscall.Kill(store.PID, syscall.SIGKILL))
+	waitUntilExited(t, store)
+	require.NoError(t, os.RemoveAll(store.DataDirectory))
+	restarted := startBackgroundCommand(t, store.Command...)
+	require.Eventually(t, func() bool {
+		output, _, _ := runOrdex(t, "admin", "status", "--json", "--data-dir", directory)
+		return strings.Contains(output, `"replaced"`) && strings.Contains(output, `"under_replicated_group_count":0`) ||
+			strings.Contains(output, `"removed"`)
+	}, waitTimeout, pollInterval)
+	restarted.Stop(syscall.SIGTERM, time.Minute)
+
+	// No process outlives a killed supervisor, and the next one reopens the data.
+	supervisor.Stop(syscall.SIGKILL, time.Minute)
+	waitUntilExited(t, manifest.Processes...)
+	supervisor, manifest = startLocal(t, directory, "--tls")
+	output := requireOrdex(t, "workload", "run", "--dsn", manifest.Gateways[0], "--duration", "1s", "--connections", "2", "--json")
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	var result struct {
+		ReadRate float64 `json:"reads_per_second"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &result))
+	require.Positive(t, result.ReadRate)
+
+	supervisor.Stop(syscall.SIGINT, time.Minute)
+	waitUntilExited(t, manifest.Processes...)
+	require.NoFileExists(t, filepath.Join(directory, "cluster.json"))
+}
+
+func TestInvalidArguments(t *testing.T) {
+	for message, arguments := range map[string][]string{
+		`"data-dir" not set`:      {"local"},
+		"need at least 3 stores":  {"local", "--data-dir", t.TempDir(), "--stores", "2"},
+		"at least one DSN":        {"workload", "run"},
+		"unknown mix":             {"workload", "run", "--dsn", "unused", "--mix", "none"},
+		"expected INDEX/COUNT":    {"workload", "init", "--shard", "2/2"},
+		"the order count is 5":    {"workload", "init", "--dsn", "unused", "--orders", "5"},
+		"unknown fault":           {"chaos", "--faults", "none"},
+		"see 'ordex store --help": {"store", "--no-such-flag"},
+	} {
+		_, errorOutput, err := runOrdex(t, arguments...)
+		require.Error(t, err, message)
+		require.Contains(t, errorOutput, message)
+	}
+}
