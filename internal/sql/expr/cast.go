@@ -44,6 +44,11 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	if source == target || target == types.Unknown {
 		return operand, nil
 	}
+	if literal, ok := operand.(*Constant); ok && source == types.Unknown && !literal.Value.IsNull() && target.Base() == types.Interval {
+		// The modifier gives the unit of a bare number, as in interval '1' day.
+		value, err := types.ParseText(target, literal.Value.Text(), nil)
+		return NewConstant(value, target), err
+	}
 	if source == types.Unknown {
 		typed, err := assignType(operand, target.Base())
 		if err != nil {

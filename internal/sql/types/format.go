@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex/internal/sql/types/datetime"
 	"ordex/internal/sqlerror"
 )
 
@@ -78,7 +79,7 @@ var codecs = [kindCount]codec{
 	KindDate:        newCodec(appendDateText, appendInt4Binary, parseDateText, parseDateBinary),
 	KindTimestamp:   newCodec(appendTimestampText, appendInt8Binary, newTimestampTextInput(Timestamp), parseTimestampBinary),
 	KindTimestampTZ: newCodec(appendTimestampTZText, appendInt8Binary, newTimestampTextInput(TimestampTZ), parseTimestampBinary),
-	KindInterval:    newCodec(appendIntervalText, appendBytes, parseIntervalText, parseSixteenBytes),
+	KindInterval:    newCodec(appendIntervalText, appendBytes, newIntervalTextInput(datetime.UnitSecond), parseSixteenBytes),
 	KindUUID:        newCodec(appendUUIDText, appendBytes, parseUUIDText, parseSixteenBytes),
 	KindVoid:        textCodec,
 }
@@ -106,6 +107,9 @@ func GetInputFunc(t Type, format Format) InputFunc {
 		return codecs[t.Kind].input[format]
 	}
 	parse := codecs[t.Kind].input[format]
+	if t.Kind == KindInterval && format == TextFormat {
+		parse = newIntervalTextInput(datetime.ParseUnit(t.getIntervalField()))
+	}
 	return func(data []byte, environment *Environment) (Datum, error) {
 		value, err := parse(data, environment)
 		if err != nil {
@@ -141,6 +145,8 @@ func (t Type) ApplyModifier(value Datum, isExplicit bool) (Datum, error) {
 		return NewNumericResult(value.Numeric().Constrain(t.getPrecisionAndScale()))
 	case t.Kind == KindVarchar:
 		return t.limitLength(value, isExplicit)
+	case t.Kind == KindInterval:
+		return NewIntervalResult(value.Interval().Truncate(datetime.ParseUnit(t.getIntervalField())), nil)
 	default:
 		return t.roundTimestamp(value), nil
 	}

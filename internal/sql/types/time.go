@@ -113,7 +113,17 @@ func appendIntervalText(buffer []byte, value Datum, _ *Environment) []byte {
 	return value.Interval().AppendText(buffer)
 }
 
-func parseIntervalText(data []byte, _ *Environment) (Datum, error) {
-	value, err := datetime.ParseInterval(viewString(data), datetime.UnitSecond)
-	return NewIntervalResult(value, explainParseError(err, Interval, data))
+// newIntervalTextInput returns a parser that gives defaultUnit to a number without a unit.
+func newIntervalTextInput(defaultUnit datetime.Unit) InputFunc {
+	return func(data []byte, _ *Environment) (Datum, error) {
+		value, err := datetime.ParseInterval(viewString(data), defaultUnit)
+		return NewIntervalResult(value, explainParseError(err, Interval, data))
+	}
 }
+
+// The modifier of a type such as "interval day" has a field mask above its 16 bits of precision.
+const intervalFullPrecision = 0xffff
+
+var intervalFields = map[int32]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "day", 1 << 10: "hour", 1 << 11: "minute", 1 << 12: "second"}
+
+func (t Type) getIntervalField() string { return intervalFields[t.Modifier()>>16] }

@@ -158,8 +158,10 @@ func (t Type) withModifiers(modifiers []int32) (Type, error) {
 		t.modifier = min(first, maxSecondsPrecision) + 1
 	case t.Kind == KindBpchar:
 		return t, sqlerror.NewUnsupported("type character(n)").WithHint("Use text or varchar(n).")
+	case t.Kind == KindInterval && len(modifiers) == 1 && intervalFields[first] != "":
+		t.modifier = (first<<16 | intervalFullPrecision) + 1
 	case t.Kind == KindInterval:
-		return t, sqlerror.NewUnsupported("an interval type with fields or a precision").
+		return t, sqlerror.NewUnsupported("an interval type with a range of fields or a precision").
 			WithHint("Write the unit inside the literal, as in interval '1 day'.")
 	default:
 		return t, sqlerror.Newf(pgerrcode.SyntaxError, "invalid type modifier for type %q", t.CatalogName())
@@ -202,6 +204,8 @@ func (t Type) String() string {
 		return fmt.Sprintf("%s(%d,%d)", name, precision, scale)
 	case t.Kind == KindVarchar:
 		return fmt.Sprintf("%s(%d)", name, t.Modifier()-modifierOffset)
+	case t.Kind == KindInterval:
+		return name + " " + t.getIntervalField()
 	default:
 		return fmt.Sprintf("timestamp(%d)%s", t.Modifier(), name[len("timestamp"):])
 	}

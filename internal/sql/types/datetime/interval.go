@@ -61,6 +61,20 @@ func (i Interval) Compare(other Interval) int {
 	return cmp.Or(cmp.Compare(days, otherDays), cmp.Compare(microseconds, otherMicroseconds))
 }
 
+// Truncate drops the parts of i that are smaller than unit. Seconds keep their fraction.
+func (i Interval) Truncate(unit Unit) Interval {
+	switch {
+	case !i.IsFinite() || unit <= UnitSecond:
+	case unit < UnitDay:
+		i.Microseconds -= i.Microseconds % units[unit].microseconds
+	case unit < UnitMonth:
+		i.Microseconds = 0
+	default:
+		return Interval{Months: i.Months - i.Months%int32(units[unit].months)}
+	}
+	return i
+}
+
 // intervalBuilder sums the fields of an interval and remembers any overflow.
 type intervalBuilder struct {
 	months, days, microseconds int64
