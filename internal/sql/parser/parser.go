@@ -76,13 +76,12 @@ func ParseExpression(text string) (*pg.Node, error) {
 
 // FormatExpression returns SQL text that ParseExpression turns back into node.
 func FormatExpression(node *pg.Node) (string, error) {
-	query := &pg.SelectStmt{
-		TargetList:  []*pg.Node{pg.MakeResTargetNodeWithVal(node, 0)},
-		Op:          pg.SetOperation_SETOP_NONE,
-		LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+	tree, err := pg.Parse("SELECT NULL")
+	if err != nil {
+		return "", err
 	}
-	raw := &pg.RawStmt{Stmt: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}}
-	text, err := pg.Deparse(&pg.ParseResult{Stmts: []*pg.RawStmt{raw}})
+	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = node
+	text, err := pg.Deparse(tree)
 	return strings.TrimPrefix(text, "SELECT "), err
 }
 
