@@ -132,13 +132,15 @@ func (p *plan) scrub(x *indexStatistics, byteBudget float64) float64 {
 	return byteBudget
 }
 
-// mergeSmallRanges merges small, cold neighbors while x has more than floor ranges. A tiny range is
-// first moved to its neighbor's group.
+// mergeSmallRanges merges small, cold neighbors while x has more ranges than floor and its data
+// justify. So ranges that were pre-split for future rows stay. A tiny range is first moved to its
+// neighbor's group.
 func (p *plan) mergeSmallRanges(x *indexStatistics, floor int) {
 	canMerge := func(r *rangeStatistics) bool {
 		return r.isAccurate() && p.now.After(r.mergeableAt) && r.load < p.config.HotLoad/100 && p.budgets[r.GroupID] > 0
 	}
-	limit, remaining := p.getSplitBytes(x)/4, min(len(x.ranges)-floor, maxRoundSteps)
+	limit := p.getSplitBytes(x) / 4
+	remaining := min(len(x.ranges)-floor-int(x.totalBytes/limit), maxRoundSteps)
 	for i := 1; i < len(x.ranges) && remaining > 0; i++ {
 		left, right := &x.ranges[i-1], &x.ranges[i]
 		if !canMerge(left) || !canMerge(right) || x.getBytes(left)+x.getBytes(right) > limit {
