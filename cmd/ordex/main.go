@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 		newCertsCommand(),
 		newChaosCommand(),
 		newDemoCommand(),
+		newDumpCommand(),
+		newRestoreCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),
 		newAdminCommand(),

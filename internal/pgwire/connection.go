@@ -89,7 +89,7 @@ func (c *connection) serve() {
 		err = c.handleMessage()
 	}
 	if !errors.Is(err, errDisconnected) {
-		c.socket.SetWriteDeadline(time.Now().Add(fatalErrorTimeout))
+		c.socket.setDeadline(time.Now().Add(fatalErrorTimeout))
 		c.output.writeEncoded(newErrorResponse("FATAL", sqlerror.Convert(err)))
 		_ = c.output.flush() // The connection ends either way.
 	}
@@ -120,8 +120,8 @@ func (c *connection) Read(destination []byte) (int, error) {
 		}
 	}
 	if idleTimeout > 0 {
-		c.socket.SetReadDeadline(time.Now().Add(idleTimeout))
-		defer c.socket.SetReadDeadline(time.Time{})
+		c.socket.setReadDeadline(time.Now().Add(idleTimeout))
+		defer c.socket.setReadDeadline(time.Time{})
 	}
 	c.state.Store(waitState)
 	byteCount, err := c.stream.Read(destination)

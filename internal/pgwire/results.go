@@ -57,9 +57,9 @@ func (c *connection) EndWait() {
 
 func (c *connection) SetInterrupted(isInterrupted bool) {
 	if isInterrupted {
-		c.socket.SetDeadline(expiredDeadline)
+		c.socket.setDeadline(expiredDeadline)
 	} else {
-		c.socket.SetDeadline(time.Time{})
+		c.socket.setDeadline(time.Time{})
 	}
 }
 

@@ -187,7 +187,7 @@ func (s *Server) drainConnections() {
 	for connections := s.listConnections(); len(connections) > 0 && time.Now().Before(deadline); connections = s.listConnections() {
 		for _, c := range connections {
 			if c.state.CompareAndSwap(stateIdle, stateDrained) {
-				c.socket.SetReadDeadline(expiredDeadline)
+				c.socket.setReadDeadline(expiredDeadline)
 			}
 		}
 		s.monitorConnections()

@@ -39,6 +39,10 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// setDeadline and setReadDeadline fail only on a closed socket, which the next read or write reports.
+func (s *socket) setDeadline(deadline time.Time)     { _ = s.SetDeadline(deadline) }
+func (s *socket) setReadDeadline(deadline time.Time) { _ = s.SetReadDeadline(deadline) }
+
 // isPeerClosed reports, without blocking or consuming input, whether the client has disconnected.
 func (s *socket) isPeerClosed() bool {
 	raw, err := s.SyscallConn()

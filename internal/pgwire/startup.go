@@ -33,7 +33,7 @@ const (
 
 // startUp negotiates encryption, authenticates the client and opens its session.
 func (c *connection) startUp() error {
-	c.socket.SetDeadline(time.Now().Add(startupTimeout))
+	c.socket.setDeadline(time.Now().Add(startupTimeout))
 	parameters, err := c.readStartupParameters()
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (c *connection) startUp() error {
 		return err
 	}
 	rand.Read(c.cancelKey[:])
-	c.socket.SetDeadline(time.Time{})
+	c.socket.setDeadline(time.Time{})
 	if err := c.server.addSession(c); err != nil {
 		return err
 	}

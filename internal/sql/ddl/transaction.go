@@ -31,7 +31,7 @@ type Host interface {
 	GetWrites() *kv.Transaction
 	// HasWritten reports whether the transaction has written to the table.
 	HasWritten(tableID uint32) bool
-	SendNotice(severity string, notice *sqlerror.Error)
+	SendNotice(notice *sqlerror.Error)
 }
 
 // Transaction holds the uncommitted schema changes of one SQL transaction.
@@ -284,6 +284,6 @@ func (t *Transaction) skipOrFail(err error, isSkippable bool) error {
 	if cause.Code == pgerrcode.DuplicateTable || cause.Code == pgerrcode.DuplicateColumn {
 		code = cause.Code
 	}
-	t.host.SendNotice("NOTICE", sqlerror.New(code, cause.Message+", skipping"))
+	t.host.SendNotice(sqlerror.New(code, cause.Message+", skipping"))
 	return nil
 }

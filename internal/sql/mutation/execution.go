@@ -38,7 +38,7 @@ func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table,
 // End drops the references to the statement, and all buffers that have grown large.
 func (e *Execution) End() {
 	writer := e.Writer
-	if writer.Sink = nil; cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
+	if writer.Sink, writer.writtenBytes = nil, 0; cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
 		writer = Writer{}
 	}
 	*e = Execution{Writer: writer}
@@ -82,6 +82,7 @@ func (e *Execution) lockRow(table *catalog.Table, keyValues []types.Datum) {
 	for i, column := range layout.KeyColumns {
 		e.key = column.Append(e.key, keyValues[i])
 	}
+	e.writtenBytes += len(e.key)
 	e.Sink.Lock(e.key)
 }
 

@@ -27,8 +27,16 @@ type Sink interface {
 
 // Writer encodes index entries into Sink. It checks no constraint other than the size limits.
 type Writer struct {
-	Sink                         Sink
+	Sink Sink
+	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
+	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
+}
+
+// TakeWrittenBytes returns the size of the entries that were written or deleted since the last call.
+func (w *Writer) TakeWrittenBytes() (byteCount int) {
+	byteCount, w.writtenBytes = w.writtenBytes, 0
+	return byteCount
 }
 
 // InsertRow writes the entries of a new row.
@@ -72,6 +80,7 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
 	for _, index := range table.Indexes {
 		w.key, _ = index.Layout.AppendKey(w.key[:0], row)
+		w.writtenBytes += len(w.key)
 		w.Sink.Delete(w.key)
 	}
 }
@@ -84,6 +93,7 @@ func (w *Writer) isValueChanged(index *catalog.Index, oldRow []types.Datum) bool
 func (w *Writer) encodeEntry(index *catalog.Index, row []types.Datum) (isUnique bool, err error) {
 	w.key, isUnique = index.Layout.AppendKey(w.key[:0], row)
 	w.value = index.Layout.AppendValue(w.value[:0], row)
+	w.writtenBytes += len(w.key) + len(w.value)
 	switch {
 	case len(w.key) > MaxKeyBytes:
 		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded,

@@ -147,7 +147,7 @@ func (s *Session) insertCopyRows(p *portal, target *copyTarget, reader *copyform
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := s.flushWritesIfFull(); err != nil {
+		if err := s.accountWrites(writer.TakeWrittenBytes()); err != nil {
 			return err
 		}
 	}

@@ -245,7 +245,7 @@ func (s *Session) applyRow(p *portal, execution *mutation.Execution, row []types
 			return err
 		}
 	}
-	return s.flushWritesIfFull()
+	return s.accountWrites(execution.TakeWrittenBytes())
 }
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
@@ -257,7 +257,9 @@ func (s *Session) endWrites(isLast bool) error {
 }
 
 func (s *Session) sendResult(p *portal, maxRowCount int64) error {
-	if p.columns == nil {
+	if p.columns == nil && p.finalError != nil {
+		return p.finalError
+	} else if p.columns == nil {
 		return s.client.SendCompletion(p.command, p.rowCount)
 	}
 	if p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {

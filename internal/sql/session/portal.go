@@ -250,6 +250,9 @@ func (s *Session) readRow(r *result) (row []types.Datum, err error) {
 // which they must not see. A query whose rows do not fit ends in an error after those that do.
 func (s *Session) detachPortals(current *portal) {
 	detach := func(p *portal) {
+		if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
+			p.finalError = s.startPortalWithRetries(p, false)
+		}
 		for p != current && p.query != nil {
 			row, err := p.query.Next(s.activity.ctx)
 			if row != nil {

@@ -111,5 +111,12 @@ func (s *Session) GetDatabase() string { return DatabaseName }
 func (s *Session) GetBackendPID() int32 { return s.processID }
 
 func (s *Session) sendWarning(code, message string) {
-	s.client.SendNotice("WARNING", sqlerror.New(code, message))
+	s.sendNotice("WARNING", sqlerror.New(code, message))
+}
+
+// sendNotice sends a NOTICE or a WARNING unless client_min_messages suppresses it.
+func (s *Session) sendNotice(severity string, notice *sqlerror.Error) {
+	if level := s.settings.current.values["client_min_messages"]; level != "error" && (level != "warning" || severity == "WARNING") {
+		s.client.SendNotice(severity, notice)
+	}
 }

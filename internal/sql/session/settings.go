@@ -30,6 +30,7 @@ type settings struct {
 	idleTransactionTimeout time.Duration
 	memoryBudgetBytes      int
 	maxBatchRows           int
+	maxTransactionBytes    int
 	location               *time.Location
 	isReadOnly             bool
 }
@@ -68,6 +69,10 @@ var settingDefinitions = []settingDefinition{
 		target.maxBatchRows, text, err = parseQuantity(value, countUnits, 0)
 		return text, err
 	}},
+	{name: "ordex.max_transaction_size", defaultValue: "16GB", apply: func(target *settings, value string) (text string, err error) {
+		target.maxTransactionBytes, text, err = parseQuantity(value, memoryUnits, 1)
+		return text, err
+	}},
 	{name: "ordex.query_memory_budget", defaultValue: "16MB", apply: func(target *settings, value string) (text string, err error) {
 		target.memoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
 		return text, err
@@ -90,7 +95,20 @@ var settingDefinitions = []settingDefinition{
 	{name: readOnlySetting, defaultValue: "off", apply: applyBoolean},
 }
 
-var defaultSettings = &settings{values: map[string]string{}, memoryBudgetBytes: 16 << 20}
+var defaultSettings = newDefaultSettings()
+
+func newDefaultSettings() *settings {
+	result := &settings{values: map[string]string{}}
+	for _, definition := range settingDefinitions {
+		if definition.apply == nil {
+			continue
+		}
+		if _, err := definition.apply(result, definition.defaultValue); err != nil {
+			panic("invalid default of setting " + definition.name + ": " + err.Error())
+		}
+	}
+	return result
+}
 
 // findSetting returns the definition of name, or one for a custom setting such as "app.tenant".
 func findSetting(name string) (settingDefinition, error) {

@@ -50,7 +50,8 @@ type transaction struct {
 	writtenTables []*catalog.Table
 	schemaChanges *ddl.Transaction
 	// writeMemory covers the buffers of writes.
-	writeMemory reservation
+	writeMemory  reservation
+	writtenBytes int
 }
 
 // GetStatus returns the transaction status.
@@ -114,7 +115,7 @@ func (s *Session) releaseSnapshot() {
 		t.writes.Rollback()
 		t.writeMemory.release(s.engine.pool)
 		clear(t.writtenTables)
-		t.writes, t.writtenTables = nil, t.writtenTables[:0]
+		t.writes, t.writtenTables, t.writtenBytes = nil, t.writtenTables[:0], 0
 	}
 	if t.schemaChanges != nil {
 		t.schemaChanges.Rollback()
@@ -156,9 +157,15 @@ func (s *Session) useTable(table *catalog.Table) (err error) {
 	return nil
 }
 
-// flushWritesIfFull bounds the transaction's buffers, and counts them against the gateway's memory.
-func (s *Session) flushWritesIfFull() error {
+// accountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts
+// those against the gateway's memory.
+func (s *Session) accountWrites(byteCount int) error {
 	t := &s.transaction
+	if t.writtenBytes += byteCount; t.writtenBytes > s.settings.current.maxTransactionBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
+			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", s.settings.current.maxTransactionBytes).
+			WithHint("Use several transactions, or raise the setting.")
+	}
 	if err := t.writeMemory.growTo(s.activity.ctx, s.engine.pool, t.writes.GetSizeBytes()); err != nil {
 		return err
 	}
@@ -274,13 +281,11 @@ func (s *Session) endBlock(p *portal, node *pg.TransactionStmt) error {
 }
 
 // schemaHost implements ddl.Host.
-type schemaHost struct {
-	Client
-	session *Session
-}
+type schemaHost struct{ session *Session }
 
-func (h schemaHost) GetReader() *kv.Reader      { return h.session.reader }
-func (h schemaHost) GetWrites() *kv.Transaction { return h.session.getWrites() }
+func (h schemaHost) SendNotice(notice *sqlerror.Error) { h.session.sendNotice("NOTICE", notice) }
+func (h schemaHost) GetReader() *kv.Reader             { return h.session.reader }
+func (h schemaHost) GetWrites() *kv.Transaction        { return h.session.getWrites() }
 
 func (h schemaHost) HasWritten(tableID uint32) bool {
 	return slices.ContainsFunc(h.session.transaction.writtenTables, func(table *catalog.Table) bool { return table.ID == tableID })
@@ -297,7 +302,7 @@ func (s *Session) runSchemaStatement(p *portal, node *pg.Node, isLast bool) erro
 	t := &s.transaction
 	isAlone := isLast && !t.isSnapshotUsed
 	if t.isSnapshotUsed = true; t.schemaChanges == nil {
-		t.schemaChanges = s.engine.schemas.Begin(schemaHost{s.client, s}, schema)
+		t.schemaChanges = s.engine.schemas.Begin(schemaHost{s}, schema)
 	}
 	s.detachPortals(p)
 	err = t.schemaChanges.Execute(s.activity.ctx, node, &p.context, isAlone)

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"ordex/internal/dump"
+)
+
+const (
+	dumpDSNUsage = "connection URL of a gateway. The password may come from PGPASSWORD or PGPASSFILE"
+	// unknownTotal makes a progress bar show only the amount so far.
+	unknownTotal = -1
+)
+
+func newDumpCommand() *cobra.Command {
+	command := &cobra.Command{Use: "dump --dsn URL [--file PATH]", Short: "Export all tables at one snapshot as an SQL script", Args: cobra.NoArgs}
+	dsn := command.Flags().String("dsn", "", dumpDSNUsage)
+	path := command.Flags().String("file", "", "file to write; it appears only when the dump is complete (default: standard output)")
+	cobra.CheckErr(command.MarkFlagRequired("dsn"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		write := func(destination io.Writer) error {
+			rowCount, err := dump.Write(command.Context(), *dsn, io.MultiWriter(destination, newProgressBar("Dumping", "B", unknownTotal)))
+			if err == nil {
+				command.PrintErrf("\nDumped %d rows\n", rowCount)
+			}
+			return err
+		}
+		if *path == "" {
+			return write(os.Stdout)
+		}
+		file, err := renameio.NewPendingFile(*path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }()
+		if err := write(file); err != nil {
+			return err
+		}
+		return file.CloseAtomicallyReplace()
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{Use: "restore --dsn URL [--file PATH]", Short: "Create and fill the tables of a dump", Args: cobra.NoArgs}
+	dsn := command.Flags().String("dsn", "", dumpDSNUsage)
+	path := command.Flags().String("file", "", "file that 'ordex dump' wrote (default: standard input)")
+	connectionCount := command.Flags().Int("connections", 8, "number of parallel connections")
+	cobra.CheckErr(command.MarkFlagRequired("dsn"))
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		file, sizeBytes := os.Stdin, int64(unknownTotal)
+		if *path != "" {
+			if file, err = os.Open(*path); err != nil {
+				return err
+			}
+			defer file.Close()
+		}
+		if info, err := file.Stat(); err == nil && info.Size() > 0 {
+			sizeBytes = info.Size()
+		}
+		rowCount, err := dump.Restore(command.Context(), *dsn, io.TeeReader(file, newProgressBar("Restoring", "B", sizeBytes)), *connectionCount)
+		if err == nil {
+			command.PrintErrf("\nRestored %d rows\n", rowCount)
+		}
+		return err
+	}
+	return command
+}
