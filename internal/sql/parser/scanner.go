@@ -48,21 +48,8 @@ type Scanner struct {
 
 	text        string
 	copiedBytes int
-	// depth bounds the height of the syntax tree above the current token. levels holds, for each
-	// open parenthesis or CASE, the depths to return to.
-	depth  int
-	levels []nestingLevel
-}
-
-type nestingLevel struct {
-	// outerDepth is the depth before the level was opened.
-	outerDepth int32
-	// chainDepth is the depth after the level's latest join or set operation. Unlike operators,
-	// these nest across commas, AND and OR.
-	chainDepth int32
-	isCase     bool
-	// isInBetween is set from BETWEEN to its AND, which does not end the operand.
-	isInBetween bool
+	isAfterDot  bool
+	depth       depthEstimator
 }
 
 // Scan fills Key and Literals from text. Malformed tokens are left for the parser to report.
@@ -70,15 +57,19 @@ func (s *Scanner) Scan(text string) error {
 	if err := validateText(text); err != nil {
 		return err
 	}
-	*s = Scanner{Key: s.Key[:0], Literals: s.Literals[:0], text: text, levels: append(s.levels[:0], nestingLevel{})}
+	*s = Scanner{Key: s.Key[:0], Literals: s.Literals[:0], text: text, depth: s.depth.reset()}
 	tokenCount := 0
 	for offset := 0; offset < len(text); {
 		if isSpace(text[offset]) {
 			offset++
 			continue
 		}
-		offset = s.scanToken(offset)
-		if s.depth > MaxDepth {
+		start := offset
+		offset = s.scanToken(start)
+		if isComment := offset-start > 1 && (text[start] == '-' || text[start] == '/'); !isComment {
+			s.isAfterDot = offset-start == 1 && text[start] == '.'
+		}
+		if s.depth.getHeight() > MaxDepth {
 			return newDepthError()
 		}
 		if tokenCount++; tokenCount > MaxTokenCount {
@@ -123,15 +114,15 @@ func (s *Scanner) scanToken(start int) int {
 	case first == '/' && second == '*':
 		return s.skipBlockComment(start)
 	case first == '(' || first == '[':
-		s.openLevel(false)
+		s.depth.openLevel(false)
 	case first == ')' || first == ']':
-		s.closeLevel()
+		s.depth.closeLevel()
 	case first == ',':
-		s.endOperand()
-	case first == ';' && len(s.levels) == 1:
-		s.depth, s.levels[0] = 0, nestingLevel{}
+		s.depth.endOperand()
+	case first == ';':
+		s.depth.endStatement()
 	case first != '.':
-		s.depth++
+		s.depth.addOperator()
 	}
 	return start + 1
 }
@@ -145,59 +136,12 @@ func (s *Scanner) scanWord(start int) int {
 		end, _ = s.skipString(end, s.text[start]|0x20 == 'e')
 		return end
 	}
-	if end-start <= maxKeywordLength {
-		s.applyKeyword(s.text[start:end])
+	// After a dot, a keyword is an ordinary name.
+	if end-start <= maxKeywordLength && !s.isAfterDot {
+		s.depth.applyKeyword(s.text[start:end])
 	}
 	return end
 }
-
-const maxKeywordLength = len("intersect")
-
-// applyKeyword updates the depth for the keywords that nest or end an operand. Other words only
-// nest through rules that PostgreSQL's parser stack already bounds.
-func (s *Scanner) applyKeyword(word string) {
-	var lowered [maxKeywordLength]byte
-	for i := range len(word) {
-		lowered[i] = word[i] | 0x20
-	}
-	switch string(lowered[:len(word)]) {
-	case "and":
-		if level := &s.levels[len(s.levels)-1]; level.isInBetween {
-			level.isInBetween = false
-		} else {
-			s.endOperand()
-		}
-	case "or", "when", "then", "else":
-		s.endOperand()
-	case "case":
-		s.openLevel(true)
-	case "end":
-		if s.levels[len(s.levels)-1].isCase {
-			s.closeLevel()
-		}
-	case "join", "union", "intersect", "except":
-		s.levels[len(s.levels)-1].chainDepth++
-		s.endOperand()
-	case "between":
-		s.levels[len(s.levels)-1].isInBetween = true
-		s.depth++
-	case "not", "is", "isnull", "notnull", "in", "like", "ilike", "similar", "collate", "at", "operator":
-		s.depth++
-	}
-}
-
-func (s *Scanner) openLevel(isCase bool) {
-	s.levels = append(s.levels, nestingLevel{outerDepth: int32(s.depth), chainDepth: int32(s.depth + 1), isCase: isCase})
-	s.depth++
-}
-
-func (s *Scanner) closeLevel() {
-	if last := len(s.levels) - 1; last > 0 {
-		s.depth, s.levels = int(s.levels[last].outerDepth), s.levels[:last]
-	}
-}
-
-func (s *Scanner) endOperand() { s.depth = int(s.levels[len(s.levels)-1].chainDepth) }
 
 func (s *Scanner) scanNumber(start int) int {
 	end := s.skipDigits(start)

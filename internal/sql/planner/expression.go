@@ -98,6 +98,17 @@ func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Exp
 	if subquery := node.GetSubLink(); isQuantifiedSubquery(subquery) {
 		return b.bindSubquery(s, subquery, false, true)
 	}
+	// Without its test, the operand of IS TRUE or IS FALSE can use an index.
+	switch test := node.GetBooleanTest(); test.GetBooltesttype() {
+	case pg.BoolTestType_IS_TRUE:
+		return b.bindPredicate(s, test.Arg, "IS TRUE")
+	case pg.BoolTestType_IS_FALSE:
+		operand, err := b.bindCondition(s, test.Arg, "IS FALSE")
+		if err != nil {
+			return nil, err
+		}
+		return expr.NewNot(operand)
+	}
 	return b.bindCondition(s, node, clause)
 }
 

@@ -50,6 +50,8 @@ type Relation struct {
 	Query    *Query
 	Values   *plan.Values
 	Generate *plan.Generate
+	// IsUnionBranch reports that Query has rows for only one input row in each execution of its parent.
+	IsUnionBranch bool
 }
 
 // Table is one use of a table. Its column at position i has slot FirstSlot+i.

@@ -31,7 +31,7 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 		}
 		selected := &Query{Relations: []*Relation{{Query: branch.Query}}, Conditions: []expr.Expr{isSelected}}
 		markers = append(markers, s.Define(selected, "in branch "+number.String(), expr.NewConstant(types.NewBool(true), types.Bool)))
-		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected})
+		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, IsUnionBranch: true})
 	}
 	hasRow, err := expr.NewOr(markers...)
 	if err != nil {

@@ -171,6 +171,9 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), pointCost
 	}
 	result.total = result.startup*float64(scan.SpanCount) + entryCount*(entryCost+byteCost*estimateEntryBytes(path.index.Layout))
+	if !scan.IsConstrained() {
+		result.total *= fullScanRiskFactor
+	}
 
 	passedCount := min(max(entryCount*g.estimateSelectivity(path.indexConditions, own), facts.rowCount), entryCount)
 	if len(path.rowConditions) > 0 {

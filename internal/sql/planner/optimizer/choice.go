@@ -93,6 +93,9 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 // chooseSubqueryPlan plans the subquery of node to run for each input row.
 func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, inputCount float64) (*joinChoice, error) {
 	query, filters := node.Query, conditions
+	if node.IsUnionBranch {
+		inputCount = g.usage.executionCount
+	}
 	if node.Join == plan.Inner {
 		query, filters = g.pushConditions(node, conditions)
 	}
@@ -147,7 +150,7 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
 func (g *joinGraph) canHash(node *joinNode, isFirst bool, choices []*joinChoice) bool {
-	if node.Join != plan.Inner || !node.inputs.IsEmpty() || isFirst && !g.isRepeated {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() || isFirst && g.usage.executionCount <= 1 {
 		return false
 	}
 	if node.Table == nil || estimateRowCount(node.Table.Table) <= maxOptionalHashRowCount {

@@ -25,6 +25,9 @@ const (
 	// maxOptionalHashRowCount is the largest table that is hashed although an index serves the
 	// join. It leaves room for statistics that are out of date.
 	maxOptionalHashRowCount = 10_000
+	// fullScanRiskFactor inflates the cost of reading a whole index, whose size is the estimate
+	// that is most often too low and that does the most harm then.
+	fullScanRiskFactor = 3
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
 	// a filter are rarely spread evenly.
 	limitRiskFactor = 2

@@ -138,7 +138,7 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 		}
 		p.emitJoin(state.choice, joined == 0)
 		joined = state.joined
-		p.rowCount = executionCount * min(state.rowCount, g.getDemand(state, best.usage))
+		p.rowCount = executionCount * min(state.rowCount, g.getDemand(state))
 		p.addFilter(state.choice.filters)
 	}
 

@@ -21,15 +21,18 @@ const (
 	defaultIndexedRowsPerValue = 100
 	defaultKeyRowsPerValue     = 10
 	defaultDistinctCount       = 10
+	computedDistinctCount      = 100
 	defaultNullFraction        = 0.02
 	defaultArrayLength         = 10
 	defaultGeneratedRowCount   = 20
 	defaultLimit               = 50
 
-	rangeSelectivity  = 0.2
-	prefixSelectivity = 0.01
-	// closedRangeFactor applies to the second bound on one column.
-	closedRangeFactor = 0.1
+	rangeSelectivity = 0.3
+	// indexedRangeSelectivity is that of a bound on the first column of an index.
+	indexedRangeSelectivity = 0.01
+	// secondBoundSelectivity is that of a further bound on the same column.
+	secondBoundSelectivity = 0.05
+	prefixSelectivity      = 0.002
 	// guardSelectivity is that of a condition on no column, such as $1 IS NULL in an optional filter.
 	guardSelectivity   = 1e-5
 	defaultSelectivity = 0.5
@@ -53,40 +56,34 @@ func findColumnStatistics(table *catalog.Table, position int) (catalog.ColumnSta
 	return table.Statistics.Columns[position], true
 }
 
-// estimateDistinctCount returns the number of values in slot, and whether statistics back it.
-func (o *optimizer) estimateDistinctCount(slot int) (count float64, isMeasured bool) {
+// estimateDistinctCount returns the number of values in slot.
+func (o *optimizer) estimateDistinctCount(slot int) float64 {
 	table, position := o.findColumn(slot)
 	if table == nil {
-		return defaultDistinctCount * defaultDistinctCount, false
+		return computedDistinctCount
 	}
-	rowCount := estimateRowCount(table.Table)
+	rowCount, leadingIndex := estimateRowCount(table.Table), findLeadingIndex(table.Table, position)
 	statistics, isMeasured := findColumnStatistics(table.Table, position)
 	switch {
 	case table.HasUniqueKey(func(other int) bool { return other == position }, false):
-		return rowCount, isMeasured
+		return rowCount
 	case isMeasured:
-		return max(statistics.DistinctCount, 1), true
+		return max(statistics.DistinctCount, 1)
 	case table.Columns[position].Type == types.Bool:
-		return 2, false
+		return 2
+	case leadingIndex == 0:
+		return rowCount / defaultKeyRowsPerValue
+	case leadingIndex > 0:
+		return max(rowCount/defaultIndexedRowsPerValue, defaultDistinctCount)
 	}
-	for i, index := range table.Indexes {
-		if index.KeyColumns[0].Position != position {
-			continue
-		}
-		if i == 0 {
-			return rowCount / defaultKeyRowsPerValue, false
-		}
-		return max(rowCount/defaultIndexedRowsPerValue, defaultDistinctCount), false
-	}
-	return defaultDistinctCount, false
+	return defaultDistinctCount
 }
 
 // estimateGroupCount returns the number of distinct values of slots among rowCount rows.
 func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) float64 {
 	count := 1.0
 	for slot := range slots.All() {
-		distinctCount, _ := o.estimateDistinctCount(slot)
-		count = min(count*distinctCount, rowCount)
+		count = min(count*o.estimateDistinctCount(slot), rowCount)
 	}
 	return max(count, 1)
 }
@@ -96,17 +93,16 @@ func (o *optimizer) estimateSelectivity(conditions []expr.Expr, own logical.Slot
 	selectivity := 1.0
 	var boundedSlots []int
 	for _, condition := range conditions {
-		selectivity *= o.estimateCondition(condition, own)
-		comparison, ok := condition.(*expr.Comparison)
-		if !ok || comparison.Operator == expr.Equal || comparison.Operator == expr.NotEqual {
-			continue
-		}
-		if slot, ok := findOwnSlot(own, comparison.Left, comparison.Right); ok {
-			if slices.Contains(boundedSlots, slot) {
-				selectivity *= closedRangeFactor
+		factor := o.estimateCondition(condition, own)
+		if comparison, ok := condition.(*expr.Comparison); ok && comparison.Operator != expr.Equal && comparison.Operator != expr.NotEqual {
+			if slot, ok := findOwnSlot(own, comparison.Left, comparison.Right); ok {
+				if slices.Contains(boundedSlots, slot) {
+					factor = secondBoundSelectivity
+				}
+				boundedSlots = append(boundedSlots, slot)
 			}
-			boundedSlots = append(boundedSlots, slot)
 		}
+		selectivity *= factor
 	}
 	return selectivity
 }
@@ -139,7 +135,7 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 	case *expr.Comparison:
 		return o.estimateComparison(node.Operator, node.Left, node.Right, own)
 	case *expr.RowComparison:
-		return rangeSelectivity
+		return o.estimateComparison(node.Operator, node.Left[0], node.Right[0], own)
 	case *expr.Quantified:
 		if node.Operator == expr.Equal && !node.IsAll {
 			count := defaultArrayLength
@@ -161,19 +157,24 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 }
 
 func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, right expr.Expr, own logical.SlotSet) float64 {
-	switch operator {
-	case expr.Equal:
-	case expr.NotEqual:
+	slot, isColumn := findOwnSlot(own, left, right)
+	switch {
+	case operator == expr.NotEqual:
 		return 1 - 1.0/defaultDistinctCount
-	default:
-		return rangeSelectivity
+	case operator == expr.Equal && isColumn:
+		return 1 / o.estimateDistinctCount(slot)
+	case operator == expr.Equal:
+		return 1.0 / computedDistinctCount
 	}
-	slot, ok := findOwnSlot(own, left, right)
-	if !ok {
-		return 1.0 / (defaultDistinctCount * defaultDistinctCount)
+	if table, position := o.findColumn(slot); isColumn && table != nil && findLeadingIndex(table.Table, position) >= 0 {
+		return indexedRangeSelectivity
 	}
-	count, _ := o.estimateDistinctCount(slot)
-	return 1 / count
+	return rangeSelectivity
+}
+
+// findLeadingIndex returns the first of the table's indexes that starts with the column at position, or -1.
+func findLeadingIndex(table *catalog.Table, position int) int {
+	return slices.IndexFunc(table.Indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position })
 }
 
 func (o *optimizer) estimateNullFraction(operand expr.Expr) float64 {

@@ -29,6 +29,7 @@ func (s relationSet) contains(other relationSet) bool { return other&^s == 0 }
 type joinGraph struct {
 	*optimizer
 	query *logical.Query
+	usage usage
 	nodes []*joinNode
 	all   relationSet
 	// delayed lists the relations that keep the number of rows, so they are not part of the search.
@@ -40,8 +41,6 @@ type joinGraph struct {
 	classOf      map[int]*equivalenceClass
 	// constantSlots has the slots that a condition limits to one value.
 	constantSlots logical.SlotSet
-	// isRepeated reports that the query may run for more than one row of an enclosing query.
-	isRepeated bool
 }
 
 // joinNode is a relation of a joinGraph.
@@ -68,8 +67,8 @@ type equivalenceClass struct {
 	value expr.Expr
 }
 
-func (o *optimizer) newJoinGraph(query *logical.Query) (*joinGraph, error) {
-	g := &joinGraph{optimizer: o, query: query, dependencies: map[int]relationSet{}, classOf: map[int]*equivalenceClass{}}
+func (o *optimizer) newJoinGraph(query *logical.Query, usage usage) (*joinGraph, error) {
+	g := &joinGraph{optimizer: o, query: query, usage: usage, dependencies: map[int]relationSet{}, classOf: map[int]*equivalenceClass{}}
 	for _, relation := range query.Relations {
 		node := &joinNode{Relation: relation}
 		node.inputs, node.outputs = relation.GetSlots()

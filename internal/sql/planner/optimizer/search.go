@@ -47,7 +47,6 @@ func (s orderScore) isUseful() bool { return s.presortedCount > 0 || s.isGrouped
 // queryPlan is the chosen way to run a query.
 type queryPlan struct {
 	graph *joinGraph
-	usage usage
 	joins *joinState
 	estimate
 	ordering       ordering
@@ -58,7 +57,7 @@ type queryPlan struct {
 }
 
 // getRank returns the cost of all executions of the plan.
-func (p *queryPlan) getRank() float64 { return p.once + p.usage.executionCount*p.total }
+func (p *queryPlan) getRank() float64 { return p.once + p.graph.usage.executionCount*p.total }
 
 // planQuery returns the cheapest plan of query or of a query that is equivalent to it.
 func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, error) {
@@ -87,20 +86,19 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 }
 
 func (o *optimizer) searchJoins(query *logical.Query, usage usage) (*queryPlan, error) {
-	g, err := o.newJoinGraph(query)
+	g, err := o.newJoinGraph(query, usage)
 	if err != nil {
 		return nil, err
 	}
-	g.isRepeated = usage.executionCount > 1
 	states := []*joinState{{estimate: estimate{rowCount: 1}, ordering: singleRow}}
 	for range g.nodes {
-		if states, err = g.extendStates(pruneStates(states, o.effort < thoroughEffort), usage); err != nil {
+		if states, err = g.extendStates(pruneStates(states, o.effort < thoroughEffort)); err != nil {
 			return nil, err
 		}
 	}
 	var best *queryPlan
 	for _, state := range states {
-		if candidate := g.finishPlan(state, usage); best == nil || candidate.getRank() < best.getRank() {
+		if candidate := g.finishPlan(state); best == nil || candidate.getRank() < best.getRank() {
 			best = candidate
 		}
 	}
@@ -111,10 +109,10 @@ func (o *optimizer) searchJoins(query *logical.Query, usage usage) (*queryPlan, 
 }
 
 // extendStates joins one more node to each state in every possible way.
-func (g *joinGraph) extendStates(states []*joinState, usage usage) ([]*joinState, error) {
+func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 	var extended []*joinState
 	for _, state := range states {
-		inputCount := usage.executionCount * min(state.rowCount, limitRiskFactor*g.getDemand(state, usage))
+		inputCount := g.usage.executionCount * min(state.rowCount, limitRiskFactor*g.getDemand(state))
 		for _, node := range g.nodes {
 			if state.joined&node.bit != 0 || !state.joined.contains(node.required) {
 				continue
@@ -124,14 +122,14 @@ func (g *joinGraph) extendStates(states []*joinState, usage usage) ([]*joinState
 				return nil, err
 			}
 			for _, choice := range choices {
-				extended = append(extended, g.applyChoice(state, choice, usage))
+				extended = append(extended, g.applyChoice(state, choice))
 			}
 		}
 	}
 	return extended, nil
 }
 
-func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice, usage usage) *joinState {
+func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState {
 	next := &joinState{
 		previous: state,
 		choice:   choice,
@@ -144,7 +142,7 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice, usage usag
 		next.estimate = addFetchCost(next.estimate)
 	}
 	next.score = g.scoreOrdering(next.ordering)
-	next.rank = next.once + usage.executionCount*next.limit(g.getDemand(next, usage)).total
+	next.rank = next.once + g.usage.executionCount*next.limit(g.getDemand(next)).total
 	return next
 }
 
@@ -165,12 +163,12 @@ func addFetchCost(e estimate) estimate {
 }
 
 // getDemand returns the number of rows of state that will be read, if a limit stops the query early.
-func (g *joinGraph) getDemand(state *joinState, usage usage) float64 {
+func (g *joinGraph) getDemand(state *joinState) float64 {
 	query := g.query
 	if query.IsGrouped && !state.score.isGrouped || len(query.Order) > 0 && state.score.presortedCount == 0 {
 		return math.Inf(1)
 	}
-	if usage.needsOneRow {
+	if g.usage.needsOneRow {
 		return 1
 	}
 	return estimateDemand(query)
@@ -214,9 +212,9 @@ func pruneStates(states []*joinState, isThorough bool) []*joinState {
 }
 
 // finishPlan adds the clauses after the joins.
-func (g *joinGraph) finishPlan(state *joinState, usage usage) *queryPlan {
+func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 	query := g.query
-	p := &queryPlan{graph: g, usage: usage, joins: state, estimate: state.estimate, ordering: state.ordering}
+	p := &queryPlan{graph: g, joins: state, estimate: state.estimate, ordering: state.ordering}
 	demand := estimateDemand(query)
 	if query.IsGrouped {
 		p.group = p.addGrouping(query.GroupKeys, true)
@@ -231,7 +229,7 @@ func (g *joinGraph) finishPlan(state *joinState, usage usage) *queryPlan {
 	if !query.IsDistinctOn {
 		p.addSort(demand)
 	}
-	if usage.needsOneRow {
+	if g.usage.needsOneRow {
 		demand = min(demand, 1)
 	}
 	p.estimate = p.limit(max(demand, minMatchCount))

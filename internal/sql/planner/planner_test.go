@@ -1,0 +1,138 @@
+package planner_test
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/exec"
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/parser"
+	"ordex/internal/sql/planner"
+	"ordex/internal/sql/planner/plannertest"
+	"ordex/internal/sqlerror"
+)
+
+func loadCatalog(t testing.TB) *catalog.Catalog {
+	definitions, err := os.ReadFile("testdata/schema.sql")
+	require.NoError(t, err)
+	return plannertest.NewCatalog(t, 1, string(definitions))
+}
+
+func buildStatement(schema *catalog.Catalog, text string) (*planner.Statement, error) {
+	statements, err := parser.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return planner.Build(schema, statements[0].Node, planner.Options{})
+}
+
+// TestPlans runs the files in testdata/plans; -rewrite updates them. The commands are:
+//
+//	plan                              EXPLAIN of the statement
+//	describe                          result columns and parameter types, or the error, of each line
+//	analyze TABLE rows=N COLUMN=N...  set the row count and distinct counts
+func TestPlans(t *testing.T) {
+	datadriven.Walk(t, "testdata/plans", func(t *testing.T, path string) {
+		schema := loadCatalog(t)
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			switch data.Cmd {
+			case "plan":
+				statement, err := buildStatement(schema, data.Input)
+				require.NoError(t, err, data.Pos)
+				program, err := exec.Compile(statement.Plan)
+				require.NoError(t, err, data.Pos)
+				return strings.Join(program.Explain(), "\n")
+			case "describe":
+				var lines []string
+				for text := range strings.SplitSeq(data.Input, "\n") {
+					lines = append(lines, describeStatement(t, schema, text))
+				}
+				return strings.Join(lines, "\n")
+			}
+			require.Equal(t, "analyze", data.Cmd)
+			setStatistics(t, schema, data.CmdArgs)
+			return ""
+		})
+	})
+}
+
+func describeStatement(t *testing.T, schema *catalog.Catalog, text string) string {
+	statement, err := buildStatement(schema, text)
+	if err != nil {
+		cause := sqlerror.Convert(err)
+		return fmt.Sprintf("%s at %d: %s", cause.Code, cause.Position, cause.Message)
+	}
+	_, err = exec.Compile(statement.Plan)
+	require.NoError(t, err, text)
+	var columns []string
+	for _, column := range statement.Columns {
+		columns = append(columns, column.Name+" "+column.Type.String())
+	}
+	return fmt.Sprintf("(%s) from %v", strings.Join(columns, ", "), statement.ParameterTypes)
+}
+
+func setStatistics(t *testing.T, schema *catalog.Catalog, arguments []datadriven.CmdArg) {
+	table, found := schema.GetTable(arguments[0].Key)
+	require.True(t, found)
+	table.Statistics = &catalog.Statistics{Columns: make([]catalog.ColumnStatistics, len(table.Columns))}
+	for _, argument := range arguments[1:] {
+		count, err := strconv.ParseFloat(argument.SingleVal(t), 64)
+		require.NoError(t, err)
+		if position, isColumn := table.FindColumn(argument.Key); isColumn {
+			table.Statistics.Columns[position].DistinctCount = count
+		} else {
+			table.Statistics.RowCount = count
+		}
+	}
+}
+
+func TestHugeStatementsArePlannedOrRefused(t *testing.T) {
+	repeat := func(count int, format string) string {
+		var text strings.Builder
+		for i := 1; i <= count; i++ {
+			text.WriteString(strings.NewReplacer("#", strconv.Itoa(i), "@", strconv.Itoa(i-1)).Replace(format))
+		}
+		return text.String()
+	}
+	cases := map[string]struct{ text, expectedCode string }{
+		"long join":        {"SELECT 1 FROM orders t0" + repeat(40, " JOIN orders t# ON t#.id = t@.customer_id"), ""},
+		"long left join":   {"SELECT * FROM orders t0" + repeat(100, " LEFT JOIN customers t# ON t#.id = t@.id"), ""},
+		"too many tables":  {"SELECT 1 FROM orders t0" + repeat(70, ", orders t#"), "54001"},
+		"long union":       {"SELECT 0" + repeat(100, " UNION ALL SELECT id FROM orders WHERE seller_id = #"), ""},
+		"long tuple list":  {"SELECT * FROM line_items WHERE (order_id, line_number) IN ((0, 0)" + repeat(5000, ", (#, 1)") + ")", ""},
+		"nested IN":        {"SELECT * FROM orders WHERE id IN " + repeat(20, "(SELECT id FROM orders WHERE customer_id IN ") + "(1" + repeat(21, ")"), ""},
+		"exponential WITH": {"WITH t0 AS (SELECT 1)" + repeat(40, ", t# AS (SELECT 1 FROM t@ a, t@ b)") + " SELECT * FROM t40", "54001"},
+	}
+	schema := loadCatalog(t)
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			statement, err := buildStatement(schema, testCase.text)
+			if testCase.expectedCode != "" {
+				require.True(t, sqlerror.HasCode(err, testCase.expectedCode), "error: %v", err)
+				return
+			}
+			require.NoError(t, err)
+			_, err = exec.Compile(statement.Plan)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func BenchmarkBuildHistory(b *testing.B) {
+	schema := loadCatalog(b)
+	statements, err := parser.Parse(`SELECT o.id, o.created_at, o.status, l.line_number, l.quantity, l.price_cents, p.name
+		FROM (SELECT * FROM orders WHERE customer_id = $1 ORDER BY created_at DESC LIMIT 20) o
+		JOIN line_items l ON l.order_id = o.id JOIN products p ON p.id = l.product_id ORDER BY o.created_at DESC, l.line_number`)
+	require.NoError(b, err)
+	for b.Loop() {
+		if _, err := planner.Build(schema, statements[0].Node, planner.Options{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

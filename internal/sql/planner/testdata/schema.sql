@@ -1,0 +1,18 @@
+CREATE TABLE customers (id bigint PRIMARY KEY, name text NOT NULL, email text NOT NULL);
+CREATE TABLE products (id bigint PRIMARY KEY, name text NOT NULL, category text NOT NULL, price_cents bigint NOT NULL);
+CREATE TABLE orders (
+    id bigint PRIMARY KEY, customer_id bigint NOT NULL, seller_id bigint NOT NULL, created_at timestamptz NOT NULL,
+    status text NOT NULL, total_cents bigint NOT NULL, shipping_address text NOT NULL);
+CREATE INDEX orders_by_customer ON orders (customer_id, created_at);
+CREATE INDEX orders_by_seller ON orders (seller_id, created_at);
+CREATE TABLE line_items (
+    order_id bigint, line_number int, product_id bigint NOT NULL, quantity int NOT NULL, price_cents bigint NOT NULL,
+    PRIMARY KEY (order_id, line_number));
+
+CREATE TABLE users (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, email varchar(100) NOT NULL, phone text, team_id int,
+    is_active bool NOT NULL DEFAULT true, score int, joined_on date);
+CREATE UNIQUE INDEX users_by_email ON users (email);
+CREATE UNIQUE INDEX users_by_phone ON users (phone);
+CREATE INDEX users_by_team ON users (team_id, score DESC NULLS LAST) INCLUDE (email);
+CREATE TABLE teams (id int PRIMARY KEY, name text NOT NULL, region text);
