@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,22 +27,22 @@ type plantedBug struct {
 	// newImport is a package that new uses and the file does not import.
 	newImport string
 	faults    []string
-	// A violation of any of promises catches the bug.
-	promises []history.Promise
+	// promise is what the checker must report.
+	promise history.Promise
 }
 
 var plantedBugs = []plantedBug{
 	{
 		name: "ignore_required_index", path: "internal/store/mvcc/reader.go",
 		old: "case !group.applied.Covers(", new: "case false && !group.applied.Covers(",
-		promises: []history.Promise{history.Snapshot},
+		promise: history.Snapshot,
 	},
 	{
 		name: "drop_key_on_retry", path: "internal/kv/settle.go",
 		old: "b.unsent = append(b.unsent, itemIndex)",
 		new: `if itemIndex%8 == 7 { *b.settle(itemIndex) = Result{Found: true, Filtered: true}; return }
 			b.unsent = append(b.unsent, itemIndex)`,
-		promises: []history.Promise{history.Completeness},
+		promise: history.Completeness,
 	},
 	{
 		name: "deliver_hedge_twice", path: "internal/kv/settle.go",
@@ -52,20 +51,19 @@ var plantedBugs = []plantedBug{
 			if result := &b.results[m.itemIndex]; b.items[m.itemIndex].isSpan {
 				result.Data = append(append([]byte(nil), result.Data...), received.Data...)
 			}`,
-		// A repeated span of several rows first shows as a row that sorts too early.
-		promises: []history.Promise{history.Completeness, history.Order},
+		promise: history.Completeness,
 	},
 	{
 		name: "release_batch_out_of_order", path: "internal/exec/lookup.go",
 		old: "l.window = slices.Delete(l.window, 0, 1)",
 		new: `l.window = slices.Delete(l.window, 0, 1)
 			if len(l.window) > 2 { l.window[0], l.window[1] = l.window[1], l.window[0] }`,
-		promises: []history.Promise{history.Order},
+		promise: history.Order,
 	},
 	{
 		name: "skip_budget", path: "internal/exec/budget.go",
 		old: "limitBytes -= outputBytes", new: "b.limitBytes, limitBytes = 1<<40, 1<<40",
-		promises: []history.Promise{history.Memory},
+		promise: history.Memory,
 	},
 	{
 		// In stores this bug shows as groups that stay unavailable. In meta it loses commits silently.
@@ -73,7 +71,7 @@ var plantedBugs = []plantedBug{
 		old: "if err := s.file.SyncData(); err != nil {", newImport: "os",
 		new: `if os.Args[1] == "meta" && s.length%101 != 0 {
 			} else if err := s.file.SyncData(); err != nil {`,
-		faults: []string{"kill_all"}, promises: []history.Promise{history.Durability},
+		faults: []string{"kill_all"}, promise: history.Durability,
 	},
 }
 
@@ -118,11 +116,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				})
 				require.NoError(t, err)
 				t.Log(result)
-				if slices.ContainsFunc(bug.promises, result.HasViolation) {
+				if result.HasViolation(bug.promise) {
 					return
 				}
 			}
-			t.Fatalf("%d runs found no violation of %v", maxRunCount, bug.promises)
+			t.Fatalf("%d runs found no violation of %v", maxRunCount, bug.promise)
 		})
 	}
 }

@@ -20,10 +20,10 @@ import (
 // gateways have released all query memory. Then it compares replicas, and indexes with rows.
 // It returns the number of range moves.
 func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err error) {
-	if err := t.cluster.WaitUntilReady(ctx, t.cluster.GetProcesses()...); err != nil {
-		return 0, history.Violation{Promise: history.Progress, Description: err.Error()}
-	}
 	err = waitUntil(ctx, history.Progress, func() error {
+		if err := t.cluster.WaitUntilReady(ctx, t.cluster.GetProcesses()...); err != nil {
+			return err
+		}
 		status, err := t.admin.GetStatus(ctx)
 		if err != nil {
 			return err

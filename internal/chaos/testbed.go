@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,8 @@ type testbed struct {
 	// mutex serializes the starts and ends of faults.
 	mutex      sync.Mutex
 	diskCopies []string
+	// decommissionedStores may have been removed from the cluster, which makes them exit.
+	decommissionedStores []*cluster.Process
 }
 
 // startTestbed starts a cluster whose background work comes round within seconds.
@@ -123,33 +127,46 @@ func (t *testbed) injectFault(ctx context.Context, lane string, kind faultKind, 
 func (t *testbed) runExclusively(step func() error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := t.checkNoCrash(); err != nil {
-		return err
+	for _, process := range t.cluster.GetProcesses() {
+		if err := t.handleExit(process); err != nil {
+			return err
+		}
 	}
 	return step()
 }
 
-func (t *testbed) checkNoCrash() error {
-	if err := t.cluster.GetCrashError(); err != nil {
+// handleExit adds a store whose decommissioning completed back as a new store. Any other exit that
+// the run did not cause is a violation.
+func (t *testbed) handleExit(process *cluster.Process) error {
+	err := process.GetCrashError()
+	switch {
+	case err == nil:
+		return nil
+	case slices.Contains(t.decommissionedStores, process) && strings.HasSuffix(err.Error(), "to join as a new store"):
+		return errors.Join(os.RemoveAll(process.DataDirectory), process.Start())
+	default:
 		return history.Violation{Promise: history.Stability, Description: err.Error()}
 	}
-	return nil
 }
 
 // monitor watches for crashes and the gateways' real memory, and tracks meta's leader, until ctx ends.
 func (t *testbed) monitor(ctx context.Context, abort context.CancelCauseFunc) {
 	for sleep(ctx, 250*time.Millisecond) {
-		if err := t.checkNoCrash(); err != nil {
+		if err := t.runExclusively(t.checkGatewayMemory); err != nil {
 			abort(err)
-		}
-		for _, gateway := range t.cluster.Gateways {
-			if usage, err := gateway.GetUsage(); err == nil && usage.ResidentBytes > gatewayMemoryLimitBytes {
-				abort(history.Violation{Promise: history.Memory, Description: fmt.Sprintf(
-					"%s has %d resident bytes, above its --memory-limit of %d", gateway.Name, usage.ResidentBytes, gatewayMemoryLimitBytes)})
-			}
 		}
 		t.trackMetaLeader(ctx)
 	}
+}
+
+func (t *testbed) checkGatewayMemory() error {
+	for _, gateway := range t.cluster.Gateways {
+		if usage, err := gateway.GetUsage(); err == nil && usage.ResidentBytes > gatewayMemoryLimitBytes {
+			return history.Violation{Promise: history.Memory, Description: fmt.Sprintf(
+				"%s has %d resident bytes, above its --memory-limit of %d", gateway.Name, usage.ResidentBytes, gatewayMemoryLimitBytes)}
+		}
+	}
+	return nil
 }
 
 func (t *testbed) trackMetaLeader(ctx context.Context) {

@@ -78,7 +78,11 @@ func (t *testbed) moveRangeAndBack(ctx context.Context, random *rand.Rand, table
 
 // decommissionBriefly makes replicas move between stores, in one direction and then in the other.
 func (t *testbed) decommissionBriefly(ctx context.Context, random *rand.Rand, _ string) error {
-	storeIDs, err := t.admin.FindStores(ctx, []string{t.cluster.Stores[random.IntN(len(t.cluster.Stores))].Address})
+	store := t.cluster.Stores[random.IntN(len(t.cluster.Stores))]
+	t.mutex.Lock()
+	t.decommissionedStores = append(t.decommissionedStores, store)
+	t.mutex.Unlock()
+	storeIDs, err := t.admin.FindStores(ctx, []string{store.Address})
 	if err != nil {
 		return err
 	}

@@ -168,7 +168,8 @@ func ReadLogExcerpt(path string) string {
 	}
 	start := max(bytes.LastIndex(content, []byte("\npanic: ")), bytes.LastIndex(content, []byte("\nfatal error: ")))
 	if start < 0 {
-		start = max(0, len(content)-excerptBytes)
+		start = max(0, len(content)-excerptBytes/3)
+		start = bytes.LastIndexByte(content[:start], '\n') + 1
 	}
 	return string(bytes.TrimSpace(content[start:min(len(content), start+excerptBytes)]))
 }
