@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math/bits"
+	"sort"
 )
 
-// maxChunkLength bounds the bytes that one edit copies.
-const maxChunkLength = 512
+const (
+	// maxChunkLength bounds the bytes that one edit copies.
+	maxChunkLength = 512
+	// blockLength abbreviations fill two cache lines.
+	blockLength = 16
+)
 
 // Index holds the ranges of one index. Every key passed to its methods belongs to that index.
 type Index struct {
@@ -26,6 +32,8 @@ type chunk struct {
 
 // keyList is a sorted list of keys. A search compares their abbreviations, which are contiguous.
 type keyList struct {
+	// blockStarts has the first abbreviation of each block. It is small enough to stay in the CPU cache.
+	blockStarts   []uint64
 	abbreviations []uint64
 	ends          []uint32
 	data          []byte
@@ -36,6 +44,10 @@ func abbreviateKey(key []byte) uint64 {
 	if len(key) >= IndexIDLength+8 {
 		return binary.BigEndian.Uint64(key[IndexIDLength:])
 	}
+	if len(key) >= 8 {
+		// The last 8 bytes overlap the index ID, which the shift removes.
+		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * (IndexIDLength + 8 - len(key)))
+	}
 	var abbreviation uint64
 	for i, value := range key[IndexIDLength:] {
 		abbreviation |= uint64(value) << (56 - 8*i)
@@ -44,6 +56,9 @@ func abbreviateKey(key []byte) uint64 {
 }
 
 func (l *keyList) add(key []byte) {
+	if len(l.abbreviations)%blockLength == 0 {
+		l.blockStarts = append(l.blockStarts, abbreviateKey(key))
+	}
 	l.abbreviations = append(l.abbreviations, abbreviateKey(key))
 	l.data = append(l.data, key...)
 	l.ends = append(l.ends, uint32(len(l.data)))
@@ -59,17 +74,25 @@ func (l *keyList) get(i int) []byte {
 
 // findLast returns the position of the last key at or before key, or 0 if there is none.
 func (l *keyList) findLast(key []byte, abbreviation uint64) int {
-	low, high := 1, len(l.abbreviations)
-	for low < high {
-		middle := int(uint(low+high) >> 1)
-		candidate := l.abbreviations[middle]
-		if candidate < abbreviation || candidate == abbreviation && bytes.Compare(l.get(middle), key) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+	first := blockLength * findLastValue(l.blockStarts, abbreviation)
+	last := first + findLastValue(l.abbreviations[first:min(first+blockLength, len(l.abbreviations))], abbreviation)
+	if l.abbreviations[last] != abbreviation || bytes.Compare(l.get(last), key) <= 0 {
+		return last
 	}
-	return low - 1
+	return sort.Search(last, func(i int) bool { return bytes.Compare(l.get(i+1), key) > 0 })
+}
+
+// findLastValue returns the position of the last of values that is at most limit, or 0. It has no
+// branch on the data, since a random key would mispredict half of them.
+func findLastValue(values []uint64, limit uint64) int {
+	last := 0
+	for length := len(values); length > 1; {
+		half := length / 2
+		_, isAbove := bits.Sub64(limit, values[last+half], 0)
+		last += half & int(isAbove-1)
+		length -= half
+	}
+	return last
 }
 
 func newIndex(indexID uint32, chunks []*chunk) *Index {
@@ -83,7 +106,9 @@ func newIndex(indexID uint32, chunks []*chunk) *Index {
 
 func (x *Index) locate(key []byte) (chunkIndex, offset int) {
 	abbreviation := abbreviateKey(key)
-	chunkIndex = x.firstKeys.findLast(key, abbreviation)
+	if len(x.chunks) > 1 {
+		chunkIndex = x.firstKeys.findLast(key, abbreviation)
+	}
 	return chunkIndex, x.chunks[chunkIndex].starts.findLast(key, abbreviation)
 }
 

@@ -3,6 +3,7 @@ package rangemap
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -110,31 +111,38 @@ func newBenchmarkKey(value uint64) []byte {
 	return binary.BigEndian.AppendUint64(GetIndexStart(1), value)
 }
 
-func newBenchmarkMap() Map {
+func newBenchmarkMap(rangeCount uint64) Map {
 	edits := []Edit{{GetIndexStart(1), 1}}
-	for i := range uint64(benchmarkRangeCount - 1) {
+	for i := range rangeCount - 1 {
 		edits = append(edits, Edit{newBenchmarkKey((i + 1) * 50_000), uint32(1 + i%1000)})
 	}
 	return Map{}.Apply(edits)
 }
 
 func BenchmarkFindGroup(b *testing.B) {
-	index, key, random := newBenchmarkMap().GetIndex(1), newBenchmarkKey(0), rand.New(rand.NewPCG(1, 0))
-	for b.Loop() {
-		binary.BigEndian.PutUint64(key[IndexIDLength:], random.Uint64N(benchmarkRangeCount*50_000))
-		index.FindGroup(key)
+	for _, rangeCount := range []uint64{300, benchmarkRangeCount} {
+		b.Run(fmt.Sprintf("ranges=%d", rangeCount), func(b *testing.B) {
+			index, random := newBenchmarkMap(rangeCount).GetIndex(1), rand.New(rand.NewPCG(1, 0))
+			keys := make([][]byte, 1<<16)
+			for i := range keys {
+				keys[i] = newBenchmarkKey(random.Uint64N(rangeCount * 50_000))
+			}
+			for i := 0; b.Loop(); i++ {
+				index.FindGroup(keys[i%len(keys)])
+			}
+		})
 	}
 }
 
 func BenchmarkApplyOneEdit(b *testing.B) {
-	ranges := newBenchmarkMap()
+	ranges := newBenchmarkMap(benchmarkRangeCount)
 	for b.Loop() {
 		ranges.Apply([]Edit{{newBenchmarkKey(1_000_000_001), 7}})
 	}
 }
 
 func BenchmarkLoad(b *testing.B) {
-	encoded := newBenchmarkMap().AppendTo(nil)
+	encoded := newBenchmarkMap(benchmarkRangeCount).AppendTo(nil)
 	for b.Loop() {
 		edits, err := DecodeEdits(encoded)
 		require.NoError(b, err)
