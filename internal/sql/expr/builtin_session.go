@@ -47,6 +47,12 @@ func (r registry) addSessionFunctions() {
 		}
 		return getSetting(ctx, arguments{values[0]})
 	}, text, text, types.Bool)
+	for name, terminates := range map[string]bool{"pg_cancel_backend": false, "pg_terminate_backend": true} {
+		r.addVolatile(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
+			exists, err := ctx.Session.SignalBackend(int32(values[0].Int()), terminates)
+			return types.NewBool(exists), err
+		}, types.Int4)
+	}
 	r.addVolatile("pg_sleep", types.Void, sleepSeconds, types.Float8)
 	for names, generate := range map[string]func() (uuid.UUID, error){"gen_random_uuid uuidv4": uuid.NewRandom, "uuidv7": uuid.NewV7} {
 		r.addVolatile(names, types.UUID, func(*Context, arguments) (types.Datum, error) {

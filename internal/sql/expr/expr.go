@@ -47,6 +47,8 @@ type Session interface {
 	GetUser() string
 	GetDatabase() string
 	GetBackendPID() int32
+	// SignalBackend cancels the statement of a session, or ends it, and reports whether it exists.
+	SignalBackend(processID int32, terminates bool) (bool, error)
 	// GetStatementContext returns a context that ends when the statement is canceled or times out.
 	// Its cause is the error for the client.
 	GetStatementContext() context.Context

@@ -20,6 +20,7 @@ var builtins = func() registry {
 	result.addFloatFunctions()
 	result.addNumericFunctions()
 	result.addTextFunctions()
+	result.addRegexOperators()
 	result.addByteaFunctions()
 	result.addDateTimeOperators()
 	result.addDateTimeFunctions()
@@ -116,7 +117,7 @@ func NewOperator(name string, left, right Expr) (Expr, error) {
 			return call, err
 		}
 	}
-	if len(builtins[name]) == 0 || name == "~" && left != nil {
+	if len(builtins[name]) == 0 {
 		return nil, sqlerror.NewUnsupported("operator " + name)
 	}
 	candidates := selectOperators(builtins[name], getTypes(operands))

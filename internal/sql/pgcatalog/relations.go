@@ -47,7 +47,8 @@ var relations = map[string]relation{
 		indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indkey int2[], indpred text`,
 		mapRows(listIndexes, describeIndex)},
 	"pg_constraint": {`oid oid, conname text, connamespace oid 2200, contype text, condeferrable bool f, condeferred bool f, convalidated bool t,
-		conrelid oid, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[]`, mapRows(listConstraints, describeConstraint)},
+		conrelid oid, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[], connoinherit bool f, conislocal bool t, coninhcount int2 0`,
+		mapRows(listConstraints, describeConstraint)},
 	"pg_tables": {"schemaname text public, tablename text, tableowner text", mapRows(listTables, func(state *State, o object) row {
 		return row{"tablename": quoteText(o.getName()), "tableowner": quoteText(state.User)}
 	})},

@@ -74,18 +74,18 @@ func (s *Session) describe() pgcatalog.Session {
 }
 
 // SignalBackend implements expr.Session. It reaches the sessions of this gateway only.
-func (s *Session) SignalBackend(processID int32, terminates bool) bool {
+func (s *Session) SignalBackend(processID int32, terminates bool) (bool, error) {
 	s.engine.mutex.Lock()
 	target := s.engine.sessions[processID]
 	s.engine.mutex.Unlock()
 	switch {
 	case target == nil:
-		return false
+		return false, nil
 	case terminates:
 		target.client.Disconnect()
 		target.Cancel(errTerminated)
 	default:
 		target.Cancel(ErrCanceledByUser)
 	}
-	return true
+	return true, nil
 }

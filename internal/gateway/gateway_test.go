@@ -1,0 +1,93 @@
+package gateway_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
+	"ordex/internal/gateway"
+	"ordex/internal/sql/sqltest"
+	"ordex/internal/transport"
+)
+
+// Each configuration is refused before any socket is opened.
+func TestUnsafeConfigurationsAreRefused(t *testing.T) {
+	directory := t.TempDir()
+	emptyPath := filepath.Join(directory, "empty")
+	require.NoError(t, os.WriteFile(emptyPath, []byte("\n"), 0o600))
+	require.NoError(t, transport.GenerateCertificates(directory, []string{"localhost"}, time.Hour))
+	for message, config := range map[string]gateway.Config{
+		"without TLS":        {Config: transport.Config{ListenAddress: "0.0.0.0:0"}},
+		"without a password": {Config: transport.Config{ListenAddress: "0.0.0.0:0", CertsDirectory: directory}},
+		"is empty":           {Config: transport.Config{ListenAddress: "127.0.0.1:0"}, PasswordFile: emptyPath},
+		"--memory-limit":     {Config: transport.Config{ListenAddress: "127.0.0.1:0"}, MemoryLimit: "1MB"},
+	} {
+		require.ErrorContains(t, gateway.Run(t.Context(), config), message)
+	}
+}
+
+func TestConnectionLimitAndDrain(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{
+		MetaCount: 1, GatewayCount: 2, TLS: true,
+		Flags: map[cluster.Role][]string{cluster.RoleGateway: {"--max-connections=2", "--drain-timeout=2m"}},
+	})
+	require.Contains(t, c.DSNs[0], "sslmode=verify")
+	idle, writer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[0])
+	_, err := pgconn.Connect(t.Context(), c.DSNs[0])
+	require.Equal(t, "53300", sqltest.GetCode(err))
+
+	writer.MustRun("CREATE TABLE t (id int)")
+	writer.MustRun("BEGIN; INSERT INTO t VALUES (1)")
+	var terminating sync.WaitGroup
+	terminating.Go(c.Gateways[0].Terminate)
+	_, err = idle.ReceiveMessage(t.Context())
+	require.Equal(t, "57P01", sqltest.GetCode(err))
+	writer.Expect("INSERT INTO t VALUES (2); COMMIT", "INSERT 0 1\nCOMMIT")
+	terminating.Wait()
+	sqltest.Connect(t, c.DSNs[1]).Expect("SELECT count(*) FROM t", "2")
+}
+
+func TestStalledClientsStayWithinMemoryLimit(t *testing.T) {
+	const stalledCount, limitBytes = 200, 192 << 20
+	c := sqltest.StartCluster(t, fmt.Sprint("--memory-limit=", limitBytes))
+	client := sqltest.Connect(t, c.DSNs[0])
+	client.MustRun(`CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide SELECT n, repeat('x', 2000) FROM generate_series(1, 5000) n`)
+	for range stalledCount {
+		stalled := sqltest.Connect(t, c.DSNs[0])
+		stalled.Frontend().Send(&pgproto3.Query{String: "SELECT b.body FROM wide a JOIN wide b ON b.id > a.id"})
+		require.NoError(t, stalled.Frontend().Flush())
+		_, err := stalled.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		client.Expect("SELECT id FROM wide WHERE id = 7", "7")
+	}
+	client.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE state = 'active'", fmt.Sprint(stalledCount+1))
+	usage, err := c.Gateways[0].GetUsage()
+	require.NoError(t, err)
+	require.Less(t, usage.ResidentBytes, int64(limitBytes))
+}
+
+// The rows before a paused store's range must reach the client while the query waits.
+func TestRowsAreSentWhileQueryWaits(t *testing.T) {
+	c := sqltest.StartCluster(t)
+	client := sqltest.Connect(t, c.DSNs[0])
+	client.MustRun("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	for _, store := range c.Stores {
+		store.Pause()
+	}
+	results := client.Exec(t.Context(), "SELECT 7; SELECT id FROM t")
+	require.True(t, results.NextResult())
+	require.Equal(t, [][][]byte{{[]byte("7")}}, results.ResultReader().Read().Rows)
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	require.NoError(t, results.Close())
+}

@@ -1,0 +1,150 @@
+package session_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/sql/sqltest"
+)
+
+func TestSessions(t *testing.T) {
+	dsns := sqltest.StartCluster(t).DSNs
+	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, dsns[0]) })
+	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
+		"a block reads one snapshot":            testSnapshot,
+		"single statements are retried":         testRetry,
+		"FOR UPDATE conflicts with writers":     testRowLocks,
+		"a prepared statement follows a schema": testReplanning,
+		"a small budget gives all or an error":  testBudgetSweep,
+		"identity values are unique":            testIdentity,
+		"unsupported features are refused":      testRefusals,
+		"error positions count characters":      testErrorPosition,
+		"EXPLAIN ANALYZE runs the statement":    testExplain,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])) })
+	}
+	t.Run("statements can be listed and canceled", func(t *testing.T) {
+		sleeper, operator := sqltest.Connect(t, dsns[0]+"&application_name=sleeper"), sqltest.Connect(t, dsns[0])
+		var running sync.WaitGroup
+		running.Go(func() { sleeper.Expect("SELECT pg_sleep(600)", "ERROR 57014") })
+		operator.WaitUntil("SELECT state, query FROM pg_stat_activity WHERE application_name = 'sleeper'", "active|SELECT pg_sleep(600)")
+		operator.Expect("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'sleeper'", "t")
+		running.Wait()
+		sleeper.Expect("SELECT 1", "1")
+		operator.Expect(fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(0)", sleeper.PID()), "t|f")
+		operator.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'sleeper'", "0")
+	})
+}
+
+func testSnapshot(_ *testing.T, reader, writer *sqltest.Client) {
+	writer.MustRun("CREATE TABLE versions (id int PRIMARY KEY, version int)")
+	reader.MustRun("BEGIN")
+	writer.MustRun("INSERT INTO versions VALUES (1, 1)")
+	reader.Expect("SELECT version FROM versions", "1")
+	writer.MustRun("UPDATE versions SET version = 2")
+	reader.Expect("SELECT version FROM versions", "1")
+	reader.Expect("UPDATE versions SET version = version + 10", "ERROR 40001")
+	reader.Expect("COMMIT; SELECT version FROM versions", "ROLLBACK\n2")
+}
+
+func testRetry(_ *testing.T, first, second *sqltest.Client) {
+	const updateCount = 50
+	first.MustRun("CREATE TABLE hot (id int PRIMARY KEY, total int); INSERT INTO hot VALUES (1, 0)")
+	var writers sync.WaitGroup
+	for _, client := range []*sqltest.Client{first, second} {
+		writers.Go(func() {
+			for range updateCount {
+				client.Expect("UPDATE hot SET total = total + 1 RETURNING id", "1\nUPDATE 1")
+			}
+		})
+	}
+	writers.Wait()
+	first.Expect("SELECT total FROM hot", fmt.Sprint(2*updateCount))
+}
+
+func testRowLocks(_ *testing.T, locker, writer *sqltest.Client) {
+	locker.MustRun("CREATE TABLE seats (id int PRIMARY KEY, owner text); INSERT INTO seats VALUES (1, NULL)")
+	locker.MustRun("BEGIN; SELECT 1")
+	writer.MustRun("UPDATE seats SET owner = 'writer'")
+	locker.Expect("SELECT owner FROM seats FOR UPDATE", "ERROR 40001")
+	locker.Expect("ROLLBACK; BEGIN; SELECT owner FROM seats FOR UPDATE", "ROLLBACK\nBEGIN\nwriter")
+	writer.MustRun("INSERT INTO seats VALUES (2, NULL); SET statement_timeout = '200ms'")
+	writer.Expect("DELETE FROM seats WHERE id = 1", "ERROR 57014")
+	locker.Expect("COMMIT", "COMMIT")
+	writer.Expect("RESET statement_timeout; DELETE FROM seats WHERE id = 1", "RESET\nDELETE 1")
+}
+
+func testReplanning(t *testing.T, reader, owner *sqltest.Client) {
+	owner.MustRun("CREATE TABLE replaced (id int); INSERT INTO replaced VALUES (1)")
+	_, err := reader.Prepare(t.Context(), "all", "SELECT * FROM replaced", nil)
+	require.NoError(t, err)
+	execute := func() *pgconn.Result { return reader.ExecPrepared(t.Context(), "all", nil, nil, nil).Read() }
+	owner.MustRun("DROP TABLE replaced; CREATE TABLE replaced (id int); INSERT INTO replaced VALUES (2)")
+	require.Equal(t, [][][]byte{{[]byte("2")}}, execute().Rows)
+	owner.MustRun("DROP TABLE replaced; CREATE TABLE replaced (id text)")
+	require.Equal(t, "0A000", sqltest.GetCode(execute().Err))
+	owner.MustRun("DROP TABLE replaced")
+	require.Equal(t, "42P01", sqltest.GetCode(execute().Err))
+}
+
+func testBudgetSweep(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE wide (id int PRIMARY KEY, a int, body text); CREATE INDEX ON wide (a)")
+	client.MustRun("INSERT INTO wide SELECT n, n * 7 % 500, repeat('x', n) FROM generate_series(1, 500) n")
+	for _, text := range []string{"SELECT * FROM wide WHERE a >= 0 ORDER BY a", "UPDATE wide SET a = a WHERE id > 0 RETURNING body"} {
+		client.MustRun("RESET ALL")
+		expected, errorCount := client.MustRun(text), 0
+		for budgetBytes := 16; budgetBytes <= 4<<20; budgetBytes *= 4 {
+			client.MustRun(fmt.Sprintf("SET ordex.query_memory_budget = %d; SET ordex.max_batch_rows = %d", budgetBytes, budgetBytes%13*10))
+			actual := client.Run(text)
+			prefix, isError := strings.CutSuffix(actual, "ERROR 53200")
+			require.True(t, actual == expected || isError && strings.HasPrefix(expected, prefix), "budget %d: %s", budgetBytes, text)
+			if isError {
+				errorCount++
+			}
+		}
+		require.Positive(t, errorCount)
+		client.Expect(text, expected)
+	}
+}
+
+func testIdentity(_ *testing.T, first, second *sqltest.Client) {
+	first.MustRun("CREATE TABLE tickets (id bigserial PRIMARY KEY, n int)")
+	var writers sync.WaitGroup
+	for _, client := range []*sqltest.Client{first, second} {
+		writers.Go(func() {
+			client.Expect("INSERT INTO tickets (n) SELECT generate_series FROM generate_series(1, 5000)", "INSERT 0 5000")
+		})
+	}
+	writers.Wait()
+	first.Expect("SELECT count(*), min(id) FROM tickets", "10000|1")
+}
+
+func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
+	for _, text := range []string{
+		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "SAVEPOINT a", "LISTEN news",
+		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "SET search_path = other", "COPY t FROM '/etc/hostname'",
+		"EXPLAIN (FORMAT json) SELECT 1",
+	} {
+		client.Expect(text, "ERROR 0A000")
+	}
+	client.Expect("SET ordex.misspelled = 1", "ERROR 42704")
+}
+
+func testErrorPosition(t *testing.T, client, _ *sqltest.Client) {
+	var cause *pgconn.PgError
+	require.ErrorAs(t, client.Exec(t.Context(), "SELECT 'äöü'; SELECT missing").Close(), &cause)
+	require.EqualValues(t, len([]rune("SELECT 'äöü'; SELECT "))+1, cause.Position)
+}
+
+func testExplain(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE explained (id int PRIMARY KEY); INSERT INTO explained VALUES (1)")
+	require.Contains(t, client.MustRun("EXPLAIN DELETE FROM explained"), "Delete on explained")
+	require.Contains(t, client.MustRun("EXPLAIN ANALYZE SELECT * FROM explained"), "rows=1")
+	require.Contains(t, client.MustRun("EXPLAIN (ANALYZE true) DELETE FROM explained"), "Execution Time")
+	client.Expect("SELECT count(*) FROM explained", "0")
+}
