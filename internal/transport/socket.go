@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ordex/internal/bytepool"
+	"ordex/internal/rawsocket"
 )
 
 // drainChunkBytes is the unit in which a blocked write reports progress.
@@ -42,7 +43,7 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 	s := &socket{TCPConn: connection, raw: raw}
 	s.writeOnce = func(descriptor uintptr) bool {
 		var count int
-		count, s.writeError = writeDescriptor(descriptor, s.unsent)
+		count, s.writeError = rawsocket.Write(descriptor, s.unsent)
 		s.unsent = s.unsent[count:]
 		return true
 	}
@@ -56,7 +57,7 @@ func (s *socket) Read(data []byte) (int, error) {
 	if s.isDrained {
 		return 0, syscall.EAGAIN
 	}
-	count, err := readDescriptor(s.descriptor, data)
+	count, err := rawsocket.Read(s.descriptor, data)
 	// A short read has emptied the kernel's buffer, which saves the call that would return EAGAIN.
 	s.isDrained = count < len(data)
 	if count == 0 && err == nil {

@@ -1,18 +1,17 @@
-package transport
+package rawsocket
 
 import (
 	"syscall"
 	"unsafe"
 )
 
-// The sockets are non-blocking, so these calls bypass the scheduler's system call bookkeeping. With
-// it, a write that takes over 20 µs hands its processor to another thread, at the cost of two wake-ups.
-
-func readDescriptor(descriptor uintptr, data []byte) (int, error) {
+// Read reads what has arrived, or fails with EAGAIN. It returns 0 and no error at the end of the stream.
+func Read(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_RECVFROM, descriptor, data, 0)
 }
 
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+// Write writes what the kernel accepts, or fails with EAGAIN.
+func Write(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_SENDTO, descriptor, data, syscall.MSG_NOSIGNAL)
 }
 

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package rawsocket
+
+import "syscall"
+
+// Read reads what has arrived, or fails with EAGAIN. It returns 0 and no error at the end of the stream.
+func Read(descriptor uintptr, data []byte) (int, error) {
+	count, err := syscall.Read(int(descriptor), data)
+	return max(count, 0), err
+}
+
+// Write writes what the kernel accepts, or fails with EAGAIN.
+func Write(descriptor uintptr, data []byte) (int, error) {
+	count, err := syscall.Write(int(descriptor), data)
+	return max(count, 0), err
+}
