@@ -34,6 +34,13 @@ type filler struct {
 	window     []byte
 	hashes     []uint64
 	prefetched uint64
+
+	// hasRoom says that the cache had unused room at the last lookup.
+	hasRoom bool
+	// isReadAheadDue is set by a miss of the current item.
+	isReadAheadDue   bool
+	chunkCount       int
+	prefix, indexEnd []byte
 }
 
 // getPointHash returns the hash of the point record of key, whose prefix has prefixHash.
@@ -71,7 +78,7 @@ func (r *Reader) lookUp(group *Group, key *rowcache.Key) (record *rowcache.Recor
 	if r.engine.cache == nil || !r.isLocked {
 		return nil, false
 	}
-	key.Namespace = group.cacheNamespace
+	key.Namespace, r.filler.hasRoom = group.cacheNamespace, r.engine.cache.HasUnusedRoom()
 	return r.engine.cache.Get(key), true
 }
 
@@ -92,6 +99,7 @@ func (r *Reader) getStoredVersion(group *Group, hash uint64) []byte {
 	r.useDisk(group)
 	if isUsable && record == nil {
 		newest := r.cursor.GetVersion(space, key.Bytes, disk.MaxTimestamp)
+		r.filler.isReadAheadDue = r.filler.hasRoom && newest.Value != nil
 		if r.stage(group, &key, newest.Timestamp, newest.Value); newest.Timestamp <= r.Header.Timestamp {
 			return newest.Value
 		}
@@ -128,6 +136,7 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 		return false
 	}
 	r.stage(group, &key, timestamp, window)
+	r.filler.isReadAheadDue = r.filler.hasRoom && window.Len() > 0 && window.Len() <= maxNeighborEntries
 	return timestamp <= r.Header.Timestamp && r.scanWindow(window)
 }
 

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"slices"
 
-	"ordex/internal/encoding"
 	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
@@ -39,7 +38,7 @@ type cacheEditor struct {
 
 // getCacheKeys returns the names of the two records that can hold key.
 func getCacheKeys(namespace uint32, key []byte) (point, span rowcache.Key) {
-	prefix := key[:encoding.GetPrefixLength(key)]
+	prefix := getPrefix(key)
 	prefixHash := rowcache.HashBytes(prefix)
 	return rowcache.Key{Hash: getPointHash(key, len(prefix), prefixHash), Namespace: namespace, Kind: rowcache.KindPoint, Bytes: key},
 		rowcache.Key{Hash: rowcache.GetHash(rowcache.KindSpan, prefixHash), Namespace: namespace, Kind: rowcache.KindSpan, Bytes: prefix}

@@ -2,7 +2,7 @@ package mvcc
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/hex"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -153,7 +153,7 @@ func (s *testStore) read(groupID uint32, timestamp uint64, item readwire.Item) r
 		readwire.Group{ID: groupID, RequiredTerm: applied.Term, RequiredIndex: applied.Index}, item)[0]
 }
 
-func formatEntry(key, value []byte) string { return fmt.Sprintf("%x=%s", key, value) }
+func formatEntry(key, value []byte) string { return hex.EncodeToString(key) + "=" + string(value) }
 
 func formatEntries(data []byte) (entries []string) {
 	for key, value, rest := readwire.NextEntry(data); key != nil; key, value, rest = readwire.NextEntry(rest) {

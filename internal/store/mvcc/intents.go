@@ -63,8 +63,10 @@ func (t *intentTable) reset() {
 	t.spilledCount.Store(0)
 }
 
-// hashPrefix hashes the index ID and first column of key.
-func hashPrefix(key []byte) uint64 { return rowcache.HashBytes(key[:encoding.GetPrefixLength(key)]) }
+// getPrefix returns the index ID and first column of key.
+func getPrefix(key []byte) []byte { return key[:encoding.GetPrefixLength(key)] }
+
+func hashPrefix(key []byte) uint64 { return rowcache.HashBytes(getPrefix(key)) }
 
 // mayHavePrefix is false only if no intent has a prefix with that hash.
 func (t *intentTable) mayHavePrefix(prefixHash uint64) bool {

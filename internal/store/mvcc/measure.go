@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"ordex/internal/encoding"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/storepb"
 )
@@ -51,7 +50,7 @@ type spanMeter struct {
 }
 
 func (m *spanMeter) add(key []byte, valueBytes int) {
-	size, prefix := m.size, key[:encoding.GetPrefixLength(key)]
+	size, prefix := m.size, getPrefix(key)
 	// Measuring from the ideal position keeps the parts equal when one split comes late.
 	splitAt := m.splitBytes * uint64(len(size.SplitKeys)+1)
 	if m.splitBytes != 0 && size.Bytes >= splitAt && len(size.SplitKeys) < maxSplitKeys {

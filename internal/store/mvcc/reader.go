@@ -118,6 +118,7 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 func (r *Reader) EndBurst() {
 	r.cursor.Close()
 	r.publishStaged()
+	r.filler.chunkCount = 0
 }
 
 func appendCode(reply []byte, code readwire.Code) []byte {
@@ -195,13 +196,20 @@ func (r *Reader) readItem(reply []byte) []byte {
 		r.sampleCountdown = readSampleInterval - 1
 		r.engine.load.recordRead(group.id, item.Start)
 	}
-	if item.End == nil {
-		return r.readPoint(reply, group)
+	kind := rowcache.KindSpan
+	switch {
+	case item.End == nil:
+		reply, kind = r.readPoint(reply, group), rowcache.KindPoint
+	case bytes.Compare(item.Start, item.End) >= 0:
+		reply = readwire.AppendComplete(reply, nil)
+	default:
+		reply = r.readSpan(reply, group)
 	}
-	if bytes.Compare(item.Start, item.End) >= 0 {
-		return readwire.AppendComplete(reply, nil)
+	if r.filler.isReadAheadDue {
+		r.filler.isReadAheadDue = false
+		r.readAhead(group, kind)
 	}
-	return r.readSpan(reply, group)
+	return reply
 }
 
 func (r *Reader) readPoint(reply []byte, group *Group) []byte {

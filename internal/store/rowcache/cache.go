@@ -143,6 +143,9 @@ func (c *Cache) Close() error { return unix.Munmap(c.mapping) }
 // GetLiveBytes returns the total size of the records.
 func (c *Cache) GetLiveBytes() int { return c.liveBytes }
 
+// HasUnusedRoom reports whether records can be added without evicting any.
+func (c *Cache) HasUnusedRoom() bool { return c.liveBytes < len(c.arena)/4*3 }
+
 // getBucket uses the low half of hash, and getTag the high bits.
 func (c *Cache) getBucket(hash uint64) *bucket {
 	return &c.buckets[uint64(uint32(hash))*uint64(len(c.buckets))>>32]
@@ -275,7 +278,7 @@ func (c *Cache) allocate(size int) int {
 }
 
 // advanceHand passes one record, and reports whether it was retained. Unused records are retained
-// too while a quarter of the arena is dead space.
+// too while the cache has unused room.
 func (c *Cache) advanceHand(mayRetain bool) bool {
 	offset := c.hand
 	record := c.getRecord(offset)
@@ -289,7 +292,7 @@ func (c *Cache) advanceHand(mayRetain bool) bool {
 	for slots[index] != buildSlot(hash, offset) {
 		index++
 	}
-	if !mayRetain || !record.isUsed && c.liveBytes > len(c.arena)/4*3 {
+	if !mayRetain || !record.isUsed && !c.HasUnusedRoom() {
 		c.remove(&slots[index])
 		return false
 	}
