@@ -238,11 +238,7 @@ func (s *readService) waitForObstacles(ctx context.Context, obstacles mvcc.Obsta
 	lagContext, cancel := context.WithTimeout(ctx, lagTimeout)
 	defer cancel()
 	for _, group := range obstacles.Lagging {
-		replica := s.server.host.GetReplica(group.ID)
-		if replica == nil {
-			return replication.ErrStopped
-		}
-		if err := replica.WaitApplied(lagContext, getRequiredPosition(group)); err != nil {
+		if err := s.server.waitApplied(lagContext, group.ID, getRequiredPosition(group)); err != nil {
 			return err
 		}
 	}

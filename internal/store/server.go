@@ -146,3 +146,12 @@ func (s *server) register(ctx context.Context) (err error) {
 	}
 	return nil
 }
+
+// waitApplied returns once the store's replica of a group has applied a committed position.
+func (s *server) waitApplied(ctx context.Context, groupID uint32, position replication.Position) error {
+	replica := s.host.GetReplica(groupID)
+	if replica == nil {
+		return replication.ErrStopped
+	}
+	return replica.WaitApplied(ctx, position)
+}

@@ -34,13 +34,16 @@ func (s *server) registerTransferHandlers() {
 		}
 		return outcome, nil
 	})
-	transport.HandleProto(s.node, storepb.MethodMeasure, func(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
-		group := s.engine.GetGroup(request.GroupId)
-		if group == nil || group.GetAppliedPosition().Index == 0 {
-			return nil, fmt.Errorf("store %d has no replica of group %d", s.identity.StoreID, request.GroupId)
-		}
-		return group.Measure(ctx, request)
-	})
+	transport.HandleProto(s.node, storepb.MethodMeasure, s.handleMeasure)
+}
+
+func (s *server) handleMeasure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
+	waitContext, cancel := context.WithTimeout(ctx, obstacleTimeout)
+	defer cancel()
+	if err := s.waitApplied(waitContext, request.GroupId, replication.Position{Term: request.RequiredTerm, Index: max(request.RequiredIndex, 1)}); err != nil {
+		return nil, fmt.Errorf("store %d has no current replica of group %d: %w", s.identity.StoreID, request.GroupId, err)
+	}
+	return s.engine.GetGroup(request.GroupId).Measure(ctx, request)
 }
 
 // transfer is one attempt to copy a move's spans from a group that this store leads.

@@ -175,13 +175,16 @@ func TestLargeTransactionUsesBoundedMemory(t *testing.T) {
 	require.Equal(t, 3000, s.countVersions(1))
 }
 
-func TestMeasureSplitsBetweenPrefixes(t *testing.T) {
+func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
 	s := newTestStore(t, defaultLimits)
 	var writes []storepb.Write
 	for number := range 80 * 3 {
 		writes = append(writes, newPut(buildKey(1, number/3, number%3), "four"))
 	}
-	s.commit(1, 2, writes...)
+	s.commit(1, 2, writes[60:140]...)
+	s.prepare(1, 7, 2, writes[:80]...)
+	s.engine.limits.transactionBytes = 0
+	s.prepare(1, 8, 2, writes[120:]...)
 	reply, err := s.getGroup(1).Measure(context.Background(), &storepb.MeasureRequest{Spans: wholeIndex, SplitBytes: 590})
 	require.NoError(t, err)
 	require.EqualValues(t, 2400, reply.Sizes[0].Bytes)
@@ -192,7 +195,7 @@ func TestMeasureSplitsBetweenPrefixes(t *testing.T) {
 		require.True(t, containsKey(wholeIndex, sample.Key))
 		writtenKeys, writtenBytes = writtenKeys+sample.WrittenKeys, writtenBytes+sample.WrittenBytes
 	}
-	require.Equal(t, []uint64{240, 2400}, []uint64{writtenKeys, writtenBytes})
+	require.Equal(t, []uint64{280, 2800}, []uint64{writtenKeys, writtenBytes})
 	require.Empty(t, s.engine.TakeLoadReport().Samples)
 }
 

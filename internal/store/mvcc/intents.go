@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -35,6 +36,32 @@ type intent struct {
 	previous *intent
 }
 
+// treeItem orders an intent. The first bytes of the key are inline, since they decide most
+// comparisons and following a pointer would miss the processor's cache.
+type treeItem struct {
+	high, low uint64
+	*intent
+}
+
+func buildTreeItem(value *intent) treeItem {
+	var head [16]byte
+	copy(head[:], value.Key)
+	return treeItem{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), value}
+}
+
+func isItemLess(a, b treeItem) bool {
+	if a.high != b.high {
+		return a.high < b.high
+	}
+	if a.low != b.low {
+		return a.low < b.low
+	}
+	return bytes.Compare(a.Key, b.Key) < 0
+}
+
+// pivots are the search keys of one goroutine, so that a search allocates nothing.
+type pivots struct{ lower, upper intent }
+
 // intentTable holds the transactions of a group and the intents that are in memory. The goroutine
 // that applies is the only writer, and reads without the lock.
 type intentTable struct {
@@ -43,7 +70,7 @@ type intentTable struct {
 	spilledCount atomic.Int32
 
 	mutex        sync.RWMutex
-	tree         *btree.BTreeG[*intent]
+	tree         *btree.BTreeG[treeItem]
 	transactions map[uint64]*Transaction
 	filterCounts [filterBits]uint32
 	memoryBytes  int
@@ -54,7 +81,7 @@ type intentTable struct {
 func (t *intentTable) reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.tree = btree.NewG(btreeDegree, func(a, b *intent) bool { return bytes.Compare(a.Key, b.Key) < 0 })
+	t.tree = btree.NewG(btreeDegree, isItemLess)
 	t.transactions = map[uint64]*Transaction{}
 	t.filterCounts, t.memoryBytes = [filterBits]uint32{}, 0
 	for index := range t.filter {
@@ -88,9 +115,22 @@ func (t *intentTable) updateFilter(key []byte, isAdded bool) {
 // get returns the newest intent in memory on key, or nil. Only the goroutine that applies calls it.
 func (t *intentTable) get(key []byte) *intent {
 	t.probe.Key = key
-	found, _ := t.tree.Get(&t.probe)
+	found, _ := t.tree.Get(buildTreeItem(&t.probe))
 	t.probe.Key = nil
-	return found
+	return found.intent
+}
+
+// scanLocked visits the newest intent on each key in [start, end), until visit returns false.
+func (t *intentTable) scanLocked(pivots *pivots, start, end []byte, reverse bool, visit func(*intent) bool) {
+	pivots.lower.Key, pivots.upper.Key = start, end
+	lower, upper := buildTreeItem(&pivots.lower), buildTreeItem(&pivots.upper)
+	if !reverse {
+		t.tree.AscendRange(lower, upper, func(item treeItem) bool { return visit(item.intent) })
+		return
+	}
+	t.tree.DescendLessOrEqual(upper, func(item treeItem) bool {
+		return !isItemLess(item, upper) || !isItemLess(item, lower) && visit(item.intent)
+	})
 }
 
 func getMemoryBytes(request *storepb.PrepareRequest, writeCount int) int {
@@ -120,7 +160,8 @@ func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []store
 	for index, write := range writes {
 		added := &intents[index]
 		*added = intent{Write: write, owner: owner, sequence: request.Sequence}
-		if added.previous, _ = t.tree.ReplaceOrInsert(added); added.previous == nil {
+		replaced, _ := t.tree.ReplaceOrInsert(buildTreeItem(added))
+		if added.previous = replaced.intent; added.previous == nil {
 			t.updateFilter(write.Key, true)
 		}
 		t.yieldPeriodically(index)
@@ -153,7 +194,7 @@ func (t *intentTable) removeResolved(owner *Transaction, remaining *storepb.Spil
 	for _, prepare := range owner.prepares {
 		for index := range prepare.intents {
 			if removed := &prepare.intents[index]; removed.previous == nil {
-				t.tree.Delete(removed)
+				t.tree.Delete(buildTreeItem(removed))
 				t.updateFilter(removed.Key, false)
 			}
 			t.yieldPeriodically(index)

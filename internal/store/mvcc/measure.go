@@ -3,7 +3,9 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 
 	"ordex/internal/store/disk"
 	"ordex/internal/store/storepb"
@@ -16,29 +18,88 @@ const (
 	cancelCheckKeys = 4096
 )
 
-// Measure returns the logical size of the newest committed entries in each span, and split keys.
+// entrySizes yields ascending keys with the lengths of their values.
+type entrySizes = iter.Seq2[[]byte, int]
+
+// Measure returns the logical size of the newest entries in each span, and split keys. Intents count
+// as entries, so that a load is measured in full as soon as it has committed.
 func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
-	var cursor disk.Cursor
-	cursor.Open(g.engine.db, disk.ReadView)
-	defer cursor.Close()
 	reply := &storepb.MeasureReply{}
 	for _, span := range request.Spans {
 		if !isValidSpan(span.Start, span.End) {
 			return nil, fmt.Errorf("invalid span [%x, %x)", span.Start, span.End)
 		}
-		meter := spanMeter{size: &storepb.SpanSize{}, splitBytes: request.SplitBytes}
-		cursor.Scan(g.getSpace(spaceVersions), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
-			if value, isLive := getLiveValue(version.Value); isLive {
-				meter.add(version.Key, len(value))
-			}
-			return meter.size.KeyCount%cancelCheckKeys != 0 || ctx.Err() == nil
+		reply.Sizes = append(reply.Sizes, g.measureSpan(ctx, span, request.SplitBytes))
+	}
+	return reply, errors.Join(g.engine.db.Err(), ctx.Err())
+}
+
+func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64) *storepb.SpanSize {
+	// The sources are captured in the order in which a write passes through them, so none is missed.
+	var inMemory []*intent
+	g.intents.mutex.RLock()
+	g.intents.scanLocked(&pivots{}, span.Start, span.End, false, func(found *intent) bool {
+		inMemory = append(inMemory, found)
+		return true
+	})
+	g.intents.mutex.RUnlock()
+	var spilled, committed disk.Cursor
+	for _, cursor := range []*disk.Cursor{&spilled, &committed} {
+		cursor.Open(g.engine.db, disk.ReadView)
+		defer cursor.Close()
+	}
+
+	entries := mergeEntrySizes(func(yield func([]byte, int) bool) {
+		spilled.Scan(g.getSpace(spaceSpilledIntents), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
+			_, write := decodeSpilledIntent(version)
+			return !hasValue(write) || yield(write.Key, len(write.Value))
 		})
-		reply.Sizes = append(reply.Sizes, meter.size)
+	}, func(yield func([]byte, int) bool) {
+		for _, found := range inMemory {
+			if hasValue(found.Write) && !yield(found.Key, len(found.Value)) {
+				return
+			}
+		}
+	})
+	entries = mergeEntrySizes(entries, func(yield func([]byte, int) bool) {
+		committed.Scan(g.getSpace(spaceVersions), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
+			value, exists := getLiveValue(version.Value)
+			return !exists || yield(version.Key, len(value))
+		})
+	})
+	meter := spanMeter{size: &storepb.SpanSize{}, splitBytes: splitBytes}
+	for key, valueBytes := range entries {
+		if meter.add(key, valueBytes); meter.size.KeyCount%cancelCheckKeys == 0 && ctx.Err() != nil {
+			break
+		}
 	}
-	if err := cursor.Err(); err != nil {
-		return nil, err
+	return meter.size
+}
+
+func hasValue(write storepb.Write) bool { return isLive(write) && write.Kind != storepb.Lock }
+
+// mergeEntrySizes yields each key once, with its size in newer if it has one there. Only newer pays
+// for a coroutine switch per key.
+func mergeEntrySizes(newer, older entrySizes) entrySizes {
+	return func(yield func([]byte, int) bool) {
+		next, stop := iter.Pull2(newer)
+		defer stop()
+		newKey, newSize, hasNew := next()
+		for key, size := range older {
+			isReplaced := false
+			for ; hasNew && bytes.Compare(newKey, key) <= 0; newKey, newSize, hasNew = next() {
+				if isReplaced = bytes.Equal(newKey, key); !yield(newKey, newSize) {
+					return
+				}
+			}
+			if !isReplaced && !yield(key, size) {
+				return
+			}
+		}
+		for hasNew && yield(newKey, newSize) {
+			newKey, newSize, hasNew = next()
+		}
 	}
-	return reply, ctx.Err()
 }
 
 // spanMeter sums the ascending entries of a span and chooses its split keys.

@@ -124,10 +124,9 @@ func (g *Group) findOwners(spans []*storepb.Span, cursor *disk.Cursor) []*Transa
 	for _, id := range spilledIDs {
 		addOwner(g.intents.transactions[id])
 	}
-	var start, end intent
+	var pivots pivots
 	for _, span := range spans {
-		start.Key, end.Key = span.Start, span.End
-		g.intents.tree.AscendRange(&start, &end, func(found *intent) bool {
+		g.intents.scanLocked(&pivots, span.Start, span.End, false, func(found *intent) bool {
 			addOwner(found.owner)
 			return true
 		})

@@ -27,8 +27,8 @@ type overlay struct {
 	// code is the reason to refuse the item, or Complete.
 	code readwire.Code
 
-	pointEnd     []byte
-	lower, upper intent
+	pointEnd []byte
+	pivots   pivots
 }
 
 func isLive(write storepb.Write) bool { return write.Kind != storepb.Delete }
@@ -82,15 +82,7 @@ func (r *Reader) collectIntents(group *Group) readwire.Code {
 
 func (r *Reader) collectFromMemory(table *intentTable) {
 	o, keyCount := &r.overlay, 0
-	start, end := o.start, o.end
-	visit := func(found *intent) bool {
-		if bytes.Equal(found.Key, end) {
-			// A descending iteration includes its pivot.
-			return true
-		}
-		if bytes.Compare(found.Key, start) < 0 {
-			return false
-		}
+	table.scanLocked(&o.pivots, o.start, o.end, r.Header.Reverse, func(found *intent) bool {
 		if keyCount++; keyCount > r.getOverlayKeyLimit() {
 			o.clip(found.Key, r.Header.Reverse)
 			return false
@@ -102,12 +94,7 @@ func (r *Reader) collectFromMemory(table *intentTable) {
 			}
 		}
 		return true
-	}
-	if o.lower.Key, o.upper.Key = start, end; r.Header.Reverse {
-		table.tree.DescendLessOrEqual(&o.upper, visit)
-	} else {
-		table.tree.AscendRange(&o.lower, &o.upper, visit)
-	}
+	})
 }
 
 // listSpilledOwners returns the transactions whose spilled intents the current item may see.

@@ -352,7 +352,10 @@ type MeasureRequest struct {
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Spans   []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	// split_bytes, unless 0, asks for a split key after about every split_bytes.
-	SplitBytes    uint64 `protobuf:"varint,3,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	SplitBytes uint64 `protobuf:"varint,3,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	// The replica first applies this position, or fails. Intents count as data, decided or not.
+	RequiredTerm  uint64 `protobuf:"varint,4,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
+	RequiredIndex uint64 `protobuf:"varint,5,opt,name=required_index,json=requiredIndex,proto3" json:"required_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +407,20 @@ func (x *MeasureRequest) GetSpans() []*Span {
 func (x *MeasureRequest) GetSplitBytes() uint64 {
 	if x != nil {
 		return x.SplitBytes
+	}
+	return 0
+}
+
+func (x *MeasureRequest) GetRequiredTerm() uint64 {
+	if x != nil {
+		return x.RequiredTerm
+	}
+	return 0
+}
+
+func (x *MeasureRequest) GetRequiredIndex() uint64 {
+	if x != nil {
+		return x.RequiredIndex
 	}
 	return 0
 }
@@ -801,12 +818,14 @@ const file_internal_store_storepb_control_proto_rawDesc = "" +
 	"\x11FinishMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x04move\x18\x02 \x01(\v2\x11.ordex.store.MoveR\x04move\x12)\n" +
-	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\"u\n" +
+	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\"\xc1\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\x12\x1f\n" +
 	"\vsplit_bytes\x18\x03 \x01(\x04R\n" +
-	"splitBytes\";\n" +
+	"splitBytes\x12#\n" +
+	"\rrequired_term\x18\x04 \x01(\x04R\frequiredTerm\x12%\n" +
+	"\x0erequired_index\x18\x05 \x01(\x04R\rrequiredIndex\";\n" +
 	"\fMeasureReply\x12+\n" +
 	"\x05sizes\x18\x01 \x03(\v2\x15.ordex.store.SpanSizeR\x05sizes\"\\\n" +
 	"\bSpanSize\x12\x14\n" +
