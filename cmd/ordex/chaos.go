@@ -30,7 +30,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 36*time.Second, "length of each run's load")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which everything must work again")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "some of "+strings.Join(chaos.ListFaults(), ",")+" (default: all)")
-	flags.IntVar(&options.StoreCount, "stores", 6, "number of stores")
+	flags.IntVar(&options.StoreCount, "stores", 0, "number of stores (default: 3 to 9, from the seed)")
 	flags.StringVar(&options.Directory, "output-dir", "", "directory for the histories, logs and data of failed runs (default: a temporary one)")
 	flags.BoolVar(&options.KeepAll, "keep", false, "keep the files of clean runs too")
 	registerDSNFlag(flags, &options.DSNs)

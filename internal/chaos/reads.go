@@ -155,8 +155,7 @@ func (c *client) setLimits(ctx context.Context, event *history.Event, budget str
 
 // scanItems sweeps the budget and the timeout, either of which may end the result at any row.
 func (c *client) scanItems(ctx context.Context, event *history.Event) error {
-	budgets := []string{"48kB", "128kB", "256kB", "1MB", "16MB"}
-	budget, timeoutMilliseconds, queryIndex := budgets[c.random.IntN(len(budgets))], 0, c.random.IntN(len(scanQueries))
+	budget, timeoutMilliseconds, queryIndex := drawElement(c.random, "48kB", "128kB", "256kB", "1MB", "16MB"), 0, c.random.IntN(len(scanQueries))
 	if c.isFinal {
 		budget, queryIndex = "1MB", 0
 	} else if c.random.IntN(6) == 0 {

@@ -114,10 +114,10 @@ func (t *testbed) saveDiagnostics(ctx context.Context) {
 			}
 		})
 	}
-	var text bytes.Buffer
+	text := bytes.NewBufferString(fmt.Sprintf("Settings: %+v\n\n", t.settings))
 	status, err := t.admin.GetStatus(ctx)
 	if err == nil {
-		err = status.WriteText(&text, true)
+		err = status.WriteText(text, true)
 	}
 	save("status.txt", text.Bytes(), err)
 	group.Wait()

@@ -18,7 +18,7 @@ import (
 
 // RunOptions configures one run.
 type RunOptions struct {
-	// Seed determines the faults and each client's requests, but not their interleaving.
+	// Seed determines the settings, the faults and each client's requests, but not their interleaving.
 	Seed uint64
 	// Duration is the length of the load, 36 s by default.
 	Duration time.Duration
@@ -31,7 +31,7 @@ type RunOptions struct {
 
 	// Faults restricts the faults to some of ListFaults.
 	Faults []string
-	// StoreCount is 6 by default.
+	// StoreCount is drawn from the seed by default.
 	StoreCount int
 	// Binary and Flags are as in cluster.Options.
 	Binary string
@@ -62,7 +62,6 @@ func (o *RunOptions) normalize() error {
 	}
 	o.Duration = cmp.Or(o.Duration, 36*time.Second)
 	o.RecoveryTimeout = cmp.Or(o.RecoveryTimeout, 2*time.Minute)
-	o.StoreCount = cmp.Or(o.StoreCount, 6)
 	return os.MkdirAll(o.Directory, 0o700)
 }
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,21 +19,14 @@ import (
 	"ordex/internal/cluster"
 )
 
-const (
-	gatewayMemoryLimitBytes = 256 << 20
-	// faultLaneCount is the number of faults that can overlap, besides range changes.
-	faultLaneCount   = 2
-	maxFaultDuration = 4 * time.Second
-	maxFaultInterval = 6 * time.Second
-)
-
 // testbed is a local cluster under the control of a fault run.
 type testbed struct {
-	options RunOptions
-	history *history.History
-	cluster *cluster.Cluster
-	admin   *admin.Client
-	network network.Network
+	options  RunOptions
+	settings settings
+	history  *history.History
+	cluster  *cluster.Cluster
+	admin    *admin.Client
+	network  network.Network
 	// faultyDisk is the one process whose disk the run may lose or roll back.
 	faultyDisk *cluster.Process
 	metaLeader atomic.Pointer[cluster.Process]
@@ -44,16 +38,11 @@ type testbed struct {
 	decommissionedStores []*cluster.Process
 }
 
-// startTestbed starts a cluster whose background work comes round within seconds.
 func startTestbed(ctx context.Context, options RunOptions, record *history.History) (*testbed, error) {
-	t := &testbed{options: options, history: record}
+	t := &testbed{options: options, settings: drawSettings(newRandom(options.Seed, "settings")), history: record}
 	clusterOptions := cluster.Options{
-		Binary: options.Binary, DataDirectory: options.Directory, StoreCount: options.StoreCount, GatewayCount: 2, CoreCount: 2,
-		Flags: map[cluster.Role][]string{
-			cluster.RoleMeta:    {"--drop-unsynced-writes", "--gc-delay=1s", "--repair-delay=3s", "--max-range-size=512KiB"},
-			cluster.RoleStore:   {"--drop-unsynced-writes", "--cache-size=32MiB"},
-			cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
-		},
+		Binary: options.Binary, DataDirectory: options.Directory, StoreCount: cmp.Or(options.StoreCount, t.settings.storeCount),
+		GatewayCount: 2, CoreCount: 2, TLS: t.settings.hasTLS, Flags: t.settings.flags,
 	}
 	var proxyErr error
 	clusterOptions.GetProcessFlags = func(process cluster.ProcessInfo) []string {
@@ -92,11 +81,11 @@ func (t *testbed) disturb(ctx context.Context, abort context.CancelCauseFunc) {
 		}
 	}
 	var group sync.WaitGroup
-	for lane := 0; lane < faultLaneCount && len(kinds) > 0; lane++ {
+	for lane := 0; lane < t.settings.faultLaneCount && len(kinds) > 0; lane++ {
 		name := fmt.Sprintf("faults-%d", lane)
 		random := newRandom(t.options.Seed, name)
 		group.Go(func() {
-			for sleepRandomly(ctx, random, maxFaultInterval) {
+			for sleepRandomly(ctx, random, t.settings.maxFaultInterval) {
 				if err := t.injectFault(ctx, name, kinds[random.IntN(len(kinds))], random); err != nil {
 					abort(err)
 				}
@@ -119,7 +108,7 @@ func (t *testbed) injectFault(ctx context.Context, lane string, kind faultKind, 
 	if event.Detail = f.detail; err != nil || f.end == nil {
 		return err
 	}
-	sleepRandomly(ctx, random, maxFaultDuration)
+	sleepRandomly(ctx, random, t.settings.maxFaultDuration)
 	return t.runExclusively(f.end)
 }
 

@@ -43,7 +43,7 @@ func (t *testbed) changeTopology(ctx context.Context) {
 	random, tables := newRandom(t.options.Seed, "topology"), listTableNames()
 	for len(changes) > 0 && sleepRandomly(ctx, random, 2*time.Second) {
 		// Most queries read chaos_items, so it gets half of the changes.
-		change, table := changes[random.IntN(len(changes))], []string{"chaos_items", tables[random.IntN(len(tables))]}[random.IntN(2)]
+		change, table := changes[random.IntN(len(changes))], drawElement(random, "chaos_items", drawElement(random, tables...))
 		event := &history.Event{Client: "admin", Action: change.name, Detail: table, Start: t.history.GetTime(), Outcome: history.Succeeded}
 		changeContext, cancel := context.WithTimeout(ctx, 8*time.Second)
 		// How much randomness a change uses depends on timing, so each has its own generator.

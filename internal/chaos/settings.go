@@ -1,0 +1,65 @@
+package chaos
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"ordex/internal/cluster"
+)
+
+const gatewayMemoryLimitBytes = 256 << 20
+
+// flagChoices lists, per role, sets of alternative flags. A run draws one from each set; "" keeps
+// the default. The small values make background work, which a cluster does after minutes or
+// gigabytes, happen within a short run.
+var flagChoices = map[cluster.Role][][]string{
+	cluster.RoleMeta: {
+		{"--drop-unsynced-writes"},
+		{"--gc-delay=100ms", "--gc-delay=1s", "--gc-delay=3s"},
+		{"--repair-delay=2s", "--repair-delay=5s"},
+		{"", "--max-range-size=128KiB", "--max-range-size=1MiB"},
+		{"", "--hot-group-load=1000"},
+	},
+	cluster.RoleStore: {
+		{"--drop-unsynced-writes"},
+		{"--cache-size=16MiB", "--cache-size=64MiB"},
+	},
+	cluster.RoleGateway: {
+		{fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
+		{"", "--hedge-delay=1ms"},
+		{"", "--unavailable-timeout=2s"},
+	},
+}
+
+// settings is the part of a run's configuration that its seed determines.
+type settings struct {
+	storeCount int
+	hasTLS     bool
+	flags      map[cluster.Role][]string
+	// faultLaneCount faults can overlap, besides topology changes.
+	faultLaneCount                     int
+	maxFaultDuration, maxFaultInterval time.Duration
+}
+
+func drawSettings(random *rand.Rand) settings {
+	s := settings{
+		storeCount: drawElement(random, 3, 4, 6, 6, 6, 9), hasTLS: random.IntN(8) == 0, flags: map[cluster.Role][]string{},
+		faultLaneCount: drawElement(random, 2, 2, 3, 4),
+	}
+	// Short faults interrupt the recovery from earlier ones; long ones outlast timeouts and start repairs.
+	s.maxFaultDuration = drawElement(random, time.Second, 4*time.Second, 4*time.Second, 8*time.Second)
+	s.maxFaultInterval = s.maxFaultDuration * time.Duration(s.faultLaneCount) * 3 / 4
+	for _, role := range []cluster.Role{cluster.RoleMeta, cluster.RoleStore, cluster.RoleGateway} {
+		for _, choices := range flagChoices[role] {
+			if flag := drawElement(random, choices...); flag != "" {
+				s.flags[role] = append(s.flags[role], flag)
+			}
+		}
+	}
+	return s
+}
+
+func drawElement[T int | string | time.Duration](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
