@@ -40,9 +40,15 @@ func newGatewayCommand() *cobra.Command {
 		})
 }
 
+var foreignComponents = map[string][]string{
+	"meta":    {"gateway", "kv", "plan_cache", "store"},
+	"store":   {"gateway", "kv", "plan_cache", "meta"},
+	"gateway": {"meta", "replication", "store"},
+}
+
 func newServerCommand(name, description string, registerFlags func(*pflag.FlagSet), network *transport.Config,
 	serve func(ctx context.Context, markReady func()) error) *cobra.Command {
-	var config node.Config
+	config := node.Config{ForeignComponents: foreignComponents[name]}
 	command := &cobra.Command{
 		Use:   name,
 		Short: description,

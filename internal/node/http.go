@@ -9,16 +9,21 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"ordex/internal/transport"
 )
 
 // startHTTPServer serves the endpoints under the same rule as node traffic: loopback only, unless
 // clients must present a certificate of the cluster or --insecure is set.
-func startHTTPServer(address string, network *transport.Config, isReady func() bool) (*http.Server, error) {
+func startHTTPServer(config Config, network *transport.Config, isReady func() bool) (*http.Server, error) {
+	address := config.HTTPAddress
 	if err := network.CheckListenAddress(address); err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
@@ -33,7 +38,7 @@ func startHTTPServer(address string, network *transport.Config, isReady func() b
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	server := &http.Server{Handler: newHandler(isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: newHandler(config.ForeignComponents, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("HTTP server failed", "address", address, "error", err)
@@ -42,9 +47,9 @@ func startHTTPServer(address string, network *transport.Config, isReady func() b
 	return server, nil
 }
 
-func newHandler(isReady func() bool) http.Handler {
+func newHandler(foreignComponents []string, isReady func() bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /metrics", promhttp.HandlerFor(newGatherer(foreignComponents), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "healthy\n")
 	})
@@ -60,4 +65,16 @@ func newHandler(isReady func() bool) http.Handler {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
+}
+
+func newGatherer(foreignComponents []string) prometheus.GathererFunc {
+	isForeign := func(family *dto.MetricFamily) bool {
+		return slices.ContainsFunc(foreignComponents, func(component string) bool {
+			return strings.HasPrefix(family.GetName(), "ordex_"+component+"_")
+		})
+	}
+	return func() ([]*dto.MetricFamily, error) {
+		families, err := prometheus.DefaultGatherer.Gather()
+		return slices.DeleteFunc(families, isForeign), err
+	}
 }

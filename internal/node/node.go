@@ -28,6 +28,9 @@ type Config struct {
 	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
 	// memory and a copy of every written byte (journal/fault-injection.md).
 	DropUnsyncedWrites bool
+	// ForeignComponents belong to other roles. Their metrics, ordex_<component>_..., are registered
+	// because all roles share one binary, and are left out of /metrics.
+	ForeignComponents []string
 }
 
 // RegisterFlags registers the settings as flags.
@@ -56,7 +59,7 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	}
 	var hasStarted atomic.Bool
 	if config.HTTPAddress != "" {
-		server, err := startHTTPServer(config.HTTPAddress, network, func() bool { return hasStarted.Load() && ctx.Err() == nil })
+		server, err := startHTTPServer(config, network, func() bool { return hasStarted.Load() && ctx.Err() == nil })
 		if err != nil {
 			return err
 		}
