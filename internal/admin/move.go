@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -37,30 +38,46 @@ func (c *Client) Scatter(ctx context.Context, tableName string, progress Progres
 	return c.MoveRanges(ctx, targets, progress)
 }
 
-// assignOwners returns current with new owners. The groups' counts differ by at most one, and a range
-// keeps its owner only if some swaps find no way around that.
+// assignOwners returns current with new owners, evenly. Many ranges are assigned in random bundles of
+// one source, since the ranges of a bundle are one move: 100,000 ranges then need 7,000 moves.
 func assignOwners(current []rangemap.Range, groupIDs []uint32, random *rand.Rand) []rangemap.Range {
-	const maxSwapCount = 16
-	var owners []uint32
-	for len(owners) < len(current) {
-		for _, i := range random.Perm(len(groupIDs)) {
-			owners = append(owners, groupIDs[i])
+	const bundlesPerGroup = 16
+	assigned := slices.Clone(current)
+	random.Shuffle(len(assigned), func(i, j int) { assigned[i], assigned[j] = assigned[j], assigned[i] })
+	slices.SortStableFunc(assigned, func(a, b rangemap.Range) int { return cmp.Compare(a.GroupID, b.GroupID) })
+	bundles := slices.Collect(slices.Chunk(assigned, max(1, len(assigned)/len(groupIDs)/bundlesPerGroup)))
+	sources := make([]uint32, len(bundles))
+	for i, bundle := range bundles {
+		sources[i] = bundle[0].GroupID
+	}
+	for i, destination := range chooseDestinations(sources, groupIDs, random) {
+		for j := range bundles[i] {
+			bundles[i][j].GroupID = destination
 		}
 	}
-	assigned := slices.Clone(current)
-	for i := range assigned {
-		for attempt := 0; attempt < maxSwapCount && owners[i] == current[i].GroupID; attempt++ {
-			// Only the last permutation may swap with its unused part, which keeps the counts even.
-			j := random.IntN(len(owners))
-			if j >= len(current) && i >= len(owners)-len(groupIDs) || j < len(current) && owners[i] != current[j].GroupID {
-				owners[i], owners[j] = owners[j], owners[i]
+	return assigned
+}
+
+// chooseDestinations returns a group for each source. The groups' counts differ by at most one, and a
+// destination equals its source only if some swaps find no way around that.
+func chooseDestinations(sources, groupIDs []uint32, random *rand.Rand) []uint32 {
+	const maxSwapCount = 16
+	var destinations []uint32
+	for len(destinations) < len(sources) {
+		for _, i := range random.Perm(len(groupIDs)) {
+			destinations = append(destinations, groupIDs[i])
+		}
+	}
+	// Swaps reach the unused end only while every group occurs once, which keeps the counts even.
+	swapLimit := max(len(sources), len(groupIDs))
+	for i, source := range sources {
+		for attempt := 0; attempt < maxSwapCount && destinations[i] == source; attempt++ {
+			if j := random.IntN(swapLimit); j >= len(sources) || destinations[i] != sources[j] {
+				destinations[i], destinations[j] = destinations[j], destinations[i]
 			}
 		}
 	}
-	for i := range assigned {
-		assigned[i].GroupID = owners[i]
-	}
-	return assigned
+	return destinations[:len(sources)]
 }
 
 // MoveRanges moves the keys of each target to the target's GroupID, and returns when each has been there.

@@ -162,7 +162,7 @@ func (c *Client) measureRanges(ctx context.Context, targets []rangemap.Range, sp
 				}
 				var sizes []*storepb.SpanSize
 				if err := repeatCall(ctx, func() (err error) {
-					sizes, err = ranges.MeasureSpans(ctx, c.node, ranges.ListAddresses(view.Topology, groupID, 0), request)
+					sizes, err = ranges.MeasureSpans(ctx, c.node, view.Topology, request)
 					return err
 				}); err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/ranges"
 )
 
 // Status describes a cluster. Its JSON form is the output of `ordex admin status --json`.
@@ -108,6 +109,19 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 		status.Tables = append(status.Tables, TableStatus{table.Name, table.IndexCount, table.RangeCount, table.GroupCount})
 	}
 	return status, nil
+}
+
+// WaitUntilHealthy returns once groups exist and each has three responding replicas.
+func (c *Client) WaitUntilHealthy(ctx context.Context) error {
+	for {
+		status, err := c.GetStatus(ctx)
+		if err != nil || status.GroupCount > 0 && status.UnderReplicatedGroupCount == 0 {
+			return err
+		}
+		if err := ranges.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%d of %d groups are under-replicated: %w", status.UnderReplicatedGroupCount, status.GroupCount, err)
+		}
+	}
 }
 
 func (s *Status) addStore(report *metapb.StoreStatus) {

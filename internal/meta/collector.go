@@ -9,6 +9,9 @@ import (
 	"ordex/internal/meta/state"
 )
 
+// maxPinnedTimestamps bounds the commit records that a pin can retain, at about 100 bytes each.
+const maxPinnedTimestamps = 10_000_000
+
 func getCollectionInterval(gcDelay time.Duration) time.Duration {
 	return min(max(gcDelay/4, 50*time.Millisecond), 5*time.Second)
 }
@@ -27,7 +30,7 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	view, counts := l.machine.GetView(), l.machine.GetCounts()
 	c.history.add(now, view.Timestamp)
 	oldestPin, _ := l.gateways.getOldestPin(now)
-	expired := c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge))
+	expired := max(c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge)), view.Timestamp-min(view.Timestamp, maxPinnedTimestamps))
 	command := &metapb.CollectGarbageCommand{
 		GcWatermark: max(expired, min(oldestPin, c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
 		Resolutions: c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),

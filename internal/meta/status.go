@@ -2,12 +2,27 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"ordex/internal/meta/feed"
 	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/ranges"
 )
 
+// waitForFirstReports keeps a new leader from reporting groups as unavailable only because it has not
+// heard from them yet.
+func (l *leader) waitForFirstReports(ctx context.Context) {
+	isUnreported := func(group *feed.Group) bool { return l.supervisor.GetGroupStatus(group.Id).LeaderStoreID == 0 }
+	for time.Since(l.stores.startedAt) < 2*metapb.HeartbeatInterval && slices.ContainsFunc(l.machine.GetView().Topology.ListGroups(), isUnreported) {
+		if ranges.Sleep(ctx, readyPollInterval) != nil {
+			return
+		}
+	}
+}
+
 func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb.ClusterStatus, error) {
+	l.waitForFirstReports(ctx)
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}

@@ -90,8 +90,10 @@ func (c *Client) callLeader(ctx context.Context, call *leaderCall) ([]byte, erro
 		if _, refused := errors.AsType[*metapb.RefusedError](err); refused || err == nil || errors.Is(err, transport.ErrPayloadTooLarge) {
 			return payload, err
 		}
-		if cause := c.getStopCause(ctx); cause != nil {
-			return nil, fmt.Errorf("no answer from the meta leader among %v: %w", c.leaders.listMembers(), cause)
+		if cause := c.getStopCause(ctx); errors.Is(cause, context.DeadlineExceeded) {
+			return nil, fmt.Errorf("no answer from a meta leader among %v: %w", c.leaders.listMembers(), cause)
+		} else if cause != nil {
+			return nil, cause
 		}
 		if !errors.Is(err, errLeaderChanged) {
 			c.leaders.suspect(leader)

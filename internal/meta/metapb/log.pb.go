@@ -843,30 +843,33 @@ func (x *GroupProgress) GetForgettable() uint64 {
 	return 0
 }
 
-type TransactionRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Outcome       Outcome                `protobuf:"varint,3,opt,name=outcome,proto3,enum=ordex.meta.Outcome" json:"outcome,omitempty"`
-	GroupIds      []uint32               `protobuf:"varint,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+// TransactionRecords holds records by column, since a long pin can accumulate millions.
+type TransactionRecords struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Ids         []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Timestamps  []uint64               `protobuf:"varint,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	Outcomes    []Outcome              `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=ordex.meta.Outcome" json:"outcomes,omitempty"`
+	GroupCounts []uint32               `protobuf:"varint,4,rep,packed,name=group_counts,json=groupCounts,proto3" json:"group_counts,omitempty"`
+	// group_ids concatenates the groups of all records.
+	GroupIds      []uint32 `protobuf:"varint,5,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TransactionRecord) Reset() {
-	*x = TransactionRecord{}
+func (x *TransactionRecords) Reset() {
+	*x = TransactionRecords{}
 	mi := &file_internal_meta_metapb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TransactionRecord) String() string {
+func (x *TransactionRecords) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TransactionRecord) ProtoMessage() {}
+func (*TransactionRecords) ProtoMessage() {}
 
-func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
+func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_meta_metapb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -878,33 +881,40 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
-func (*TransactionRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransactionRecords.ProtoReflect.Descriptor instead.
+func (*TransactionRecords) Descriptor() ([]byte, []int) {
 	return file_internal_meta_metapb_log_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *TransactionRecord) GetId() uint64 {
+func (x *TransactionRecords) GetIds() []uint64 {
 	if x != nil {
-		return x.Id
+		return x.Ids
 	}
-	return 0
+	return nil
 }
 
-func (x *TransactionRecord) GetTimestamp() uint64 {
+func (x *TransactionRecords) GetTimestamps() []uint64 {
 	if x != nil {
-		return x.Timestamp
+		return x.Timestamps
 	}
-	return 0
+	return nil
 }
 
-func (x *TransactionRecord) GetOutcome() Outcome {
+func (x *TransactionRecords) GetOutcomes() []Outcome {
 	if x != nil {
-		return x.Outcome
+		return x.Outcomes
 	}
-	return Outcome_OUTCOME_UNSPECIFIED
+	return nil
 }
 
-func (x *TransactionRecord) GetGroupIds() []uint32 {
+func (x *TransactionRecords) GetGroupCounts() []uint32 {
+	if x != nil {
+		return x.GroupCounts
+	}
+	return nil
+}
+
+func (x *TransactionRecords) GetGroupIds() []uint32 {
 	if x != nil {
 		return x.GroupIds
 	}
@@ -920,7 +930,7 @@ type Checkpoint struct {
 	GcWatermark   uint64                 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
 	View          *Update                `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
 	Counters      map[string]uint64      `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Transactions  []*TransactionRecord   `protobuf:"bytes,7,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions  *TransactionRecords    `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	GroupProgress []*GroupProgress       `protobuf:"bytes,8,rep,name=group_progress,json=groupProgress,proto3" json:"group_progress,omitempty"`
 	// dropped_indexes maps an index ID to the timestamp of its drop.
 	DroppedIndexes     map[uint32]uint64 `protobuf:"bytes,9,rep,name=dropped_indexes,json=droppedIndexes,proto3" json:"dropped_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1006,7 +1016,7 @@ func (x *Checkpoint) GetCounters() map[string]uint64 {
 	return nil
 }
 
-func (x *Checkpoint) GetTransactions() []*TransactionRecord {
+func (x *Checkpoint) GetTransactions() *TransactionRecords {
 	if x != nil {
 		return x.Transactions
 	}
@@ -1124,12 +1134,15 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\bresolved\x18\x03 \x01(\x04R\bresolved\x12\x1f\n" +
 	"\vresolved_at\x18\x04 \x01(\x04R\n" +
 	"resolvedAt\x12 \n" +
-	"\vforgettable\x18\x05 \x01(\x04R\vforgettable\"\x8d\x01\n" +
-	"\x11TransactionRecord\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
-	"\aoutcome\x18\x03 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1b\n" +
-	"\tgroup_ids\x18\x04 \x03(\rR\bgroupIds\"\x9c\a\n" +
+	"\vforgettable\x18\x05 \x01(\x04R\vforgettable\"\xb7\x01\n" +
+	"\x12TransactionRecords\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x02 \x03(\x04R\n" +
+	"timestamps\x12/\n" +
+	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
+	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\x9d\a\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1138,8 +1151,8 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\x12&\n" +
 	"\x04view\x18\x05 \x01(\v2\x12.ordex.meta.UpdateR\x04view\x12@\n" +
-	"\bcounters\x18\x06 \x03(\v2$.ordex.meta.Checkpoint.CountersEntryR\bcounters\x12A\n" +
-	"\ftransactions\x18\a \x03(\v2\x1d.ordex.meta.TransactionRecordR\ftransactions\x12@\n" +
+	"\bcounters\x18\x06 \x03(\v2$.ordex.meta.Checkpoint.CountersEntryR\bcounters\x12B\n" +
+	"\ftransactions\x18\a \x01(\v2\x1e.ordex.meta.TransactionRecordsR\ftransactions\x12@\n" +
 	"\x0egroup_progress\x18\b \x03(\v2\x19.ordex.meta.GroupProgressR\rgroupProgress\x12S\n" +
 	"\x0fdropped_indexes\x18\t \x03(\v2*.ordex.meta.Checkpoint.DroppedIndexesEntryR\x0edroppedIndexes\x12,\n" +
 	"\x05moves\x18\n" +
@@ -1192,7 +1205,7 @@ var file_internal_meta_metapb_log_proto_goTypes = []any{
 	(*GroupResolution)(nil),           // 11: ordex.meta.GroupResolution
 	(*CollectGarbageCommand)(nil),     // 12: ordex.meta.CollectGarbageCommand
 	(*GroupProgress)(nil),             // 13: ordex.meta.GroupProgress
-	(*TransactionRecord)(nil),         // 14: ordex.meta.TransactionRecord
+	(*TransactionRecords)(nil),        // 14: ordex.meta.TransactionRecords
 	(*Checkpoint)(nil),                // 15: ordex.meta.Checkpoint
 	nil,                               // 16: ordex.meta.Checkpoint.CountersEntry
 	nil,                               // 17: ordex.meta.Checkpoint.DroppedIndexesEntry
@@ -1218,11 +1231,11 @@ var file_internal_meta_metapb_log_proto_depIdxs = []int32{
 	21, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
 	21, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
 	11, // 11: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	25, // 12: ordex.meta.TransactionRecord.outcome:type_name -> ordex.meta.Outcome
+	25, // 12: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
 	21, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
 	1,  // 14: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
 	16, // 15: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	14, // 16: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecord
+	14, // 16: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
 	13, // 17: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
 	17, // 18: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
 	7,  // 19: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord

@@ -89,7 +89,7 @@ func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
 	config.setDefaults()
 	b := &Balancer{cluster: cluster, config: config, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, error) {
-		return MeasureSpans(ctx, cluster.Node, cluster.listAddresses(request.GroupId), request)
+		return MeasureSpans(ctx, cluster.Node, cluster.Machine.GetView().Topology, request)
 	}
 	return b
 }
@@ -205,7 +205,7 @@ func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
 			return err
 		}
 	}
-	splitKeys, measureErr := b.measureRanges(ctx, p)
+	splitKeys, measureErr := b.measureRanges(ctx, p.measurements)
 	edits := &metapb.EditRangesCommand{SplitKeys: append(splitKeys, p.splitKeys...), MergeKeys: p.mergeKeys, Automatic: true}
 	if len(edits.SplitKeys)+len(edits.MergeKeys) == 0 {
 		return measureErr
@@ -216,7 +216,7 @@ func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
 
 // measureRanges makes one request per group and split size, and returns the split keys of the ranges
 // that proved too large.
-func (b *Balancer) measureRanges(ctx context.Context, p *plan) (splitKeys [][]byte, err error) {
+func (b *Balancer) measureRanges(ctx context.Context, measurements []measurement) (splitKeys [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
 	type requestKey struct {
@@ -224,7 +224,7 @@ func (b *Balancer) measureRanges(ctx context.Context, p *plan) (splitKeys [][]by
 		splitBytes uint64
 	}
 	batches := map[requestKey][]*rangeStatistics{}
-	for _, m := range p.measurements {
+	for _, m := range measurements {
 		key := requestKey{m.target.GroupID, m.splitBytes}
 		batches[key] = append(batches[key], m.target)
 	}
@@ -241,7 +241,7 @@ func (b *Balancer) measureRanges(ctx context.Context, p *plan) (splitKeys [][]by
 			mutex.Lock()
 			defer mutex.Unlock()
 			for i, size := range sizes {
-				targets[i].setMeasurement(size, p.now)
+				targets[i].setMeasurement(size)
 				if key.splitBytes > 0 && size.Bytes > 2*key.splitBytes {
 					splitKeys = append(splitKeys, size.SplitKeys...)
 					targets[i].isUnsplittable = len(size.SplitKeys) == 0

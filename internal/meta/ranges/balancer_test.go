@@ -177,16 +177,6 @@ func TestFreshTableSpreadsAndSettles(t *testing.T) {
 	}
 }
 
-func TestTableSpreadsAfterALongTransactionCommits(t *testing.T) {
-	const rowCount = 200 * rowsPerMiB
-	s := newSimulation(t, 6)
-	s.run(10, func() { s.sample(0, rowCount/10, s.pickBetween(0, rowCount)) })
-	s.run(20, nil)
-	s.end = rowCount
-	s.run(60, nil)
-	s.requireBalanced()
-}
-
 func TestBalancedTableIsLeftAlone(t *testing.T) {
 	const rowCount = 400 * rowsPerMiB
 	s := newSimulation(t, 12, listEvenSplits(rowCount, 24)...)

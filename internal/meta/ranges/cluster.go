@@ -31,8 +31,8 @@ type Cluster struct {
 	GetGroupStatus func(groupID uint32) placement.GroupStatus
 }
 
-// ListAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.
-func ListAddresses(topology *feed.Topology, groupID, firstStoreID uint32) []string {
+// listAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.
+func listAddresses(topology *feed.Topology, groupID, firstStoreID uint32) []string {
 	group := topology.GetGroup(groupID)
 	storeIDs := slices.Concat(group.StoreIds, group.TargetStoreIds)
 	getRank := func(storeID uint32) int {
@@ -54,7 +54,7 @@ func ListAddresses(topology *feed.Topology, groupID, firstStoreID uint32) []stri
 }
 
 func (c Cluster) listAddresses(groupID uint32) []string {
-	return ListAddresses(c.Machine.GetView().Topology, groupID, c.GetGroupStatus(groupID).LeaderStoreID)
+	return listAddresses(c.Machine.GetView().Topology, groupID, c.GetGroupStatus(groupID).LeaderStoreID)
 }
 
 // callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
@@ -74,8 +74,11 @@ func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb
 	return nil, lastErr
 }
 
-// MeasureSpans asks the stores of a group, in turn, until one answers.
-func MeasureSpans(ctx context.Context, node *transport.Node, addresses []string, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, err error) {
+// MeasureSpans asks the stores of a group, in turn, until one answers. The sizes include every commit
+// that topology requires.
+func MeasureSpans(ctx context.Context, node *transport.Node, topology *feed.Topology, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, err error) {
+	request.RequiredTerm, request.RequiredIndex = topology.GetGroup(request.GroupId).GetRequired()
+	addresses := listAddresses(topology, request.GroupId, 0)
 	for _, address := range addresses {
 		reply := &storepb.MeasureReply{}
 		err = node.GetPeer(address, transport.ClassBulk).CallProto(ctx, storepb.MethodMeasure, request, reply)

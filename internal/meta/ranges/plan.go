@@ -23,7 +23,7 @@ const (
 	// maxRoundSteps bounds the moves and the merges of one index in a round.
 	maxRoundSteps = 1000
 	// moveDelay keeps a range in place after it was chosen for a move, which may have failed.
-	moveDelay = 30 * time.Second
+	moveDelay = 10 * time.Second
 	// mergeDelay keeps a boundary after a split, until the load of both sides is known.
 	mergeDelay = loadTimeConstant
 )
@@ -109,8 +109,7 @@ func (p *plan) splitLargeRanges(x *indexStatistics) {
 	for i := range x.ranges {
 		r := &x.ranges[i]
 		// A range that was just below the limit is not scanned again for every few bytes.
-		isDue := r.isKnown && x.getBytes(r) > splitBytes && (!r.isAccurate() || r.baseBytes > splitBytes && !r.isUnsplittable)
-		if isDue || r.missingBytes > p.getMinSplitBytes()/4 && p.now.After(r.recheckAt) {
+		if r.isKnown && x.getBytes(r) > splitBytes && (!r.isAccurate() || r.baseBytes > splitBytes && !r.isUnsplittable) {
 			p.measure(x, r, splitBytes/2)
 		}
 	}

@@ -16,8 +16,6 @@ const (
 	writeLoadWeight = 10
 	// loadTimeConstant smooths the load, so that keys that are hot for seconds move nothing.
 	loadTimeConstant = time.Minute
-	// maxRecheckCount bounds the measurements, at doubling intervals, that wait for missing bytes.
-	maxRecheckCount = 9
 	// hotKeyCount is the number of sampled keys from which a hot range's split key is chosen.
 	hotKeyCount = 64
 )
@@ -29,11 +27,6 @@ type rangeStatistics struct {
 	baseBytes, keyCount float64
 	// writtenBytes and writtenKeys are estimated from the samples since then.
 	writtenBytes, writtenKeys float64
-	// missingBytes were written but not found by a measurement. They were overwritten, or belong to a
-	// transaction that commits later, so the range is measured again at recheckAt.
-	missingBytes float64
-	recheckCount int
-	recheckAt    time.Time
 	// isKnown is false if the range predates this leader and has not been measured.
 	isKnown, isMeasured bool
 	// isUnsplittable is true if the last search for split keys found none.
@@ -76,12 +69,7 @@ func (r *rangeStatistics) isAccurate() bool {
 
 func (r *rangeStatistics) getSpan() *storepb.Span { return &storepb.Span{Start: r.Start, End: r.End} }
 
-func (r *rangeStatistics) setMeasurement(size *storepb.SpanSize, now time.Time) {
-	r.missingBytes = max(0, r.baseBytes+r.writtenBytes+r.missingBytes-float64(size.Bytes))
-	if r.recheckCount++; r.recheckCount > maxRecheckCount || r.missingBytes <= float64(size.Bytes)/4 {
-		r.missingBytes, r.recheckCount = 0, 0
-	}
-	r.recheckAt = now.Add(time.Second << r.recheckCount)
+func (r *rangeStatistics) setMeasurement(size *storepb.SpanSize) {
 	r.baseBytes, r.keyCount, r.writtenBytes, r.writtenKeys = float64(size.Bytes), float64(size.KeyCount), 0, 0
 	r.isKnown, r.isMeasured = true, true
 }
@@ -121,7 +109,7 @@ func (x *indexStatistics) realign(source *rangemap.Index, mergeableAt time.Time)
 			r := &aligned[j]
 			r.baseBytes, r.keyCount = r.baseBytes+share*old.baseBytes, r.keyCount+share*old.keyCount
 			r.writtenBytes, r.writtenKeys = r.writtenBytes+share*old.writtenBytes, r.writtenKeys+share*old.writtenKeys
-			r.missingBytes, r.load = r.missingBytes+share*old.missingBytes, r.load+share*old.load
+			r.load += share * old.load
 			r.isKnown, r.isMeasured = r.isKnown && old.isKnown, r.isMeasured && old.isMeasured && first == last
 			if first < last {
 				r.mergeableAt = mergeableAt
@@ -164,9 +152,6 @@ func (x *indexStatistics) endRound(elapsed time.Duration) {
 	// Growth of 1% a second is a bulk load. Samples arrive in bursts, so one quiet round proves nothing.
 	if x.quietRoundCount++; x.recentBytes > x.totalBytes*elapsed.Seconds()/100 {
 		x.quietRoundCount = 0
-		for i := range x.ranges {
-			x.ranges[i].recheckCount = min(x.ranges[i].recheckCount, 1)
-		}
 	}
 	x.isLoading, x.recentBytes = x.quietRoundCount < 2, 0
 }

@@ -95,12 +95,7 @@ func (m *Machine) capture() *snapshot {
 func (s *snapshot) encode() ([]byte, error) {
 	s.checkpoint.View = s.view.BuildCompleteUpdate()
 	s.checkpoint.View.Required = s.required // The view's own positions have risen since the capture.
-	s.checkpoint.Transactions = make([]*metapb.TransactionRecord, len(s.transactions))
-	for i, record := range s.transactions {
-		s.checkpoint.Transactions[i] = &metapb.TransactionRecord{
-			Id: record.id, Timestamp: record.timestamp, Outcome: record.outcome, GroupIds: record.groupIDs,
-		}
-	}
+	s.checkpoint.Transactions = encodeRecords(s.transactions)
 	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(append([]byte(checkpointMagic), checkpointFormatVersion), s.checkpoint)
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
 }
@@ -142,9 +137,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
-	for _, record := range checkpoint.Transactions {
-		s.transactions.add(transactionRecord{decision{record.Timestamp, record.Outcome}, record.Id, record.GroupIds})
-	}
+	s.transactions.addEncoded(checkpoint.Transactions)
 	for _, progress := range checkpoint.GroupProgress {
 		s.groupProgress[progress.GroupId] = &groupProgress{progress.LastCommit, progress.Resolved, progress.ResolvedAt, progress.Forgettable}
 	}

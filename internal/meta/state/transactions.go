@@ -32,6 +32,26 @@ func (t *transactionTable) add(record transactionRecord) {
 	t.records = append(t.records, record)
 }
 
+func encodeRecords(records []transactionRecord) *metapb.TransactionRecords {
+	count := len(records)
+	columns := &metapb.TransactionRecords{
+		Ids: make([]uint64, count), Timestamps: make([]uint64, count), Outcomes: make([]metapb.Outcome, count), GroupCounts: make([]uint32, count),
+	}
+	for i, record := range records {
+		columns.Ids[i], columns.Timestamps[i], columns.Outcomes[i] = record.id, record.timestamp, record.outcome
+		columns.GroupCounts[i], columns.GroupIds = uint32(len(record.groupIDs)), append(columns.GroupIds, record.groupIDs...)
+	}
+	return columns
+}
+
+func (t *transactionTable) addEncoded(columns *metapb.TransactionRecords) {
+	groupIDs := columns.GetGroupIds()
+	for i, id := range columns.GetIds() {
+		t.add(transactionRecord{decision{columns.Timestamps[i], columns.Outcomes[i]}, id, groupIDs[:columns.GroupCounts[i]]})
+		groupIDs = groupIDs[columns.GroupCounts[i]:]
+	}
+}
+
 // refusal is the reason why a transaction cannot commit.
 type refusal struct {
 	outcome metapb.Outcome
