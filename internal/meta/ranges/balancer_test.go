@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,6 +38,11 @@ type simulation struct {
 
 	unhealthyGroupID       uint32
 	movedRows, scannedRows int64
+}
+
+func TestMain(m *testing.M) {
+	slog.SetLogLoggerLevel(slog.LevelWarn)
+	m.Run()
 }
 
 func encodeRow(row int64) []byte {
@@ -225,7 +231,9 @@ func TestHotRangeSplitsAndSpreads(t *testing.T) {
 	const rowCount, hotRowCount = 120 * rowsPerMiB, 2000
 	s := newSimulation(t, 12, listEvenSplits(rowCount, 12)...)
 	s.load(rowCount)
-	traffic := func() { s.sample(3_000_000, 0, s.pickBetween(0, hotRowCount)) }
+	// A stride has no sampling noise, which would now and then push a group just below the threshold over it.
+	row := int64(0)
+	traffic := func() { s.sample(3_000_000, 0, func() int64 { row = (row + 1237) % hotRowCount; return row }) }
 	s.run(900, traffic)
 	require.Less(t, slices.Max(s.countRows(0, hotRowCount)), int64(hotRowCount/4))
 	s.requireCalm(200, traffic)

@@ -198,7 +198,9 @@ func (p *plan) balanceData(x *indexStatistics) {
 			continue
 		}
 		if isConfirmed && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
+			// The pieces are meant for this destination, so no other source splits for it.
 			p.measure(x, r, gap/4)
+			candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == destination })
 		}
 		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
 	}
