@@ -160,7 +160,9 @@ func newUnitError(name string, t types.Type) error {
 // extractField returns a field of value, which is ignored if it is infinite.
 func extractField(ctx *Context, t types.Type, value types.Datum, unit datetime.Unit) (datetime.Field, error) {
 	if t != types.Interval && getInfinitySign(t, value) != 0 {
-		value = types.NewInt(0)
+		if value = types.NewInt(0); t == types.Timestamp {
+			t = types.TimestampTZ // The time zone fields are NULL, not errors.
+		}
 	}
 	switch {
 	case unit == datetime.UnitNone:
@@ -181,8 +183,7 @@ func newExtraction(t, result types.Type) evaluator {
 		if err != nil {
 			return types.Null, newUnitError(values[0].Text(), t)
 		}
-		infinitySign, denominator := getInfinitySign(t, values[1]), math.Pow10(field.Scale)
-		switch {
+		switch infinitySign := getInfinitySign(t, values[1]); {
 		case infinitySign != 0 && !unit.IsMonotonic(t == types.Interval):
 			return types.Null, nil
 		case infinitySign != 0 && result == types.Float8:
@@ -192,12 +193,22 @@ func newExtraction(t, result types.Type) evaluator {
 		case result == types.Numeric:
 			return types.NewNumericResult(decimal.Add(decimal.FromInt(field.Whole, 0), decimal.FromInt(field.Fraction, field.Scale)))
 		}
-		if scaled, isExact := multiplyIntegers(field.Whole, int64(denominator)); unit == datetime.UnitEpoch && isExact {
-			// One division rounds as PostgreSQL's does.
-			return types.NewFloat(float64(scaled+field.Fraction) / denominator), nil
-		}
-		return types.NewFloat(float64(field.Whole) + float64(field.Fraction)/denominator), nil
+		return types.NewFloat(convertFieldToFloat(field, unit, t, values[1])), nil
 	}
+}
+
+// convertFieldToFloat returns the result of date_part, with the same rounding errors as in PostgreSQL.
+func convertFieldToFloat(field datetime.Field, unit datetime.Unit, t types.Type, value types.Datum) float64 {
+	switch {
+	case unit != datetime.UnitEpoch:
+		return float64(field.Whole) + float64(field.Fraction)/math.Pow10(field.Scale)
+	case t == types.Interval:
+		return value.Interval().GetSeconds()
+	}
+	if microseconds, isExact := subtractIntegers(value.Int(), datetime.UnixEpoch); isExact {
+		return float64(microseconds) / float64(datetime.Second)
+	}
+	return (float64(value.Int()) - float64(datetime.UnixEpoch)) / float64(datetime.Second)
 }
 
 func extractFromDateAsTimestamp(ctx *Context, values arguments) (types.Datum, error) {
@@ -252,7 +263,7 @@ func findBinStart(_ *Context, values arguments) (types.Datum, error) {
 func newZoneConversion(source, target types.Type) evaluator {
 	return func(_ *Context, values arguments) (types.Datum, error) {
 		location, err := datetime.LoadZone(values[0].Text())
-		if err != nil {
+		if err != nil && datetime.IsFinite(values[1].Int()) {
 			return types.Null, err
 		}
 		return types.NewIntResult(datetime.CheckTimestamp(types.ConvertDateTime(values[1].Int(), source.Kind, target.Kind, location)))

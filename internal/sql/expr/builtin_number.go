@@ -164,16 +164,25 @@ func (r registry) addFloatFunctions() {
 		isInfinite := math.IsInf(values[0].Float(), 0)
 		return checkFloat(math.Exp(values[0].Float()), isInfinite, isInfinite)
 	}, t)
-	r.add("ln", t, newLogarithm(math.Log), t)
+	r.add("ln", t, newLogarithm(computeLn), t)
 	r.add("log log10", t, newLogarithm(computeLog10), t)
 	r.add("^ power pow", t, computeFloatPower, t, t)
 	r.add("pi", t, func(*Context, arguments) (types.Datum, error) { return types.NewFloat(math.Pi), nil })
 	r.addVolatile("random", t, func(*Context, arguments) (types.Datum, error) { return types.NewFloat(rand.Float64()), nil })
 }
 
+// computeLn also handles subnormal numbers, for which math.Log is wrong on amd64.
+func computeLn(value float64) float64 {
+	const scale = 1 << 60
+	if value < 1e-300 {
+		return math.Log(value*scale) - math.Log(scale)
+	}
+	return math.Log(value)
+}
+
 // computeLog10 is exact for powers of ten, unlike math.Log10.
 func computeLog10(value float64) float64 {
-	result := math.Log10(value)
+	result := computeLn(value) / math.Ln10
 	if rounded := math.Round(result); math.Abs(rounded) <= 308 && math.Pow10(int(rounded)) == value {
 		return rounded
 	}

@@ -76,7 +76,7 @@ func (r registry) addTextFunctions() {
 	r.add("replace", text, replaceSubstrings, text, text, text)
 	r.add("repeat", text, repeatText, text, integer)
 	r.add("split_part", text, getPart, text, text, integer)
-	r.add("string_to_array", text.Array(), splitToArray, text, text)
+	r.addFunction("string_to_array", function{result: text.Array(), evaluate: splitToArray, parameters: []types.Type{text, text}, acceptsNull: true})
 	r.add("chr", text, encodeCodePoint, integer)
 	r.add("like_escape", text, convertLikeEscape, text, text)
 	r.add("starts_with", types.Bool, func(_ *Context, values arguments) (types.Datum, error) {
@@ -170,12 +170,13 @@ func repeatText(_ *Context, values arguments) (types.Datum, error) {
 	return types.NewText(strings.Repeat(values[0].Text(), int(count))), nil
 }
 
-// splitText splits values[0] at values[1]. Empty text has no parts, and an empty separator never matches.
+// splitText splits values[0] at values[1]. Empty text has no parts, an empty separator never matches,
+// and a NULL separator splits into characters.
 func splitText(values arguments) []string {
 	switch text, separator := values[0].Text(), values[1].Text(); {
 	case text == "":
 		return nil
-	case separator == "":
+	case separator == "" && !values[1].IsNull():
 		return []string{text}
 	default:
 		return strings.Split(text, separator)
@@ -197,6 +198,9 @@ func getPart(_ *Context, values arguments) (types.Datum, error) {
 }
 
 func splitToArray(_ *Context, values arguments) (types.Datum, error) {
+	if values[0].IsNull() {
+		return types.Null, nil
+	}
 	var packed []byte
 	for _, part := range splitText(values) {
 		packed = types.NewText(part).AppendPacked(packed)

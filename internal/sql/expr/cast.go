@@ -44,10 +44,13 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	if source == target || target == types.Unknown {
 		return operand, nil
 	}
-	if literal, ok := operand.(*Constant); ok && source == types.Unknown && !literal.Value.IsNull() && target.Base() == types.Interval {
-		// The modifier gives the unit of a bare number, as in interval '1' day.
-		value, err := types.ParseText(target, literal.Value.Text(), nil)
-		return NewConstant(value, target), err
+	if source == types.Unknown && target.Base() == types.Interval && target != types.Interval {
+		// The modifier gives the unit of a bare number, as in interval '1' day, so the parser needs it.
+		text, err := assignType(operand, types.Text)
+		if err != nil {
+			return nil, err
+		}
+		return newInputCast(target).newCall(text, target), nil
 	}
 	if source == types.Unknown {
 		typed, err := assignType(operand, target.Base())
@@ -57,6 +60,9 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		return NewCast(typed, target, castContext)
 	}
 	found := findCast(source.Base(), target.Base())
+	if castContext == Explicit && (source.IsInteger() && target == types.Bytea || source == types.Bytea && target.IsInteger()) {
+		return nil, sqlerror.NewUnsupported("a cast between bytea and an integer type")
+	}
 	if found.context > castContext {
 		code := pgerrcode.DatatypeMismatch
 		if castContext == Explicit {
@@ -317,7 +323,12 @@ func findCommonType(construct string, operands []Expr) (types.Type, error) {
 		case canCastImplicitly(common, next):
 			common = next
 		default:
-			return common, sqlerror.Newf(pgerrcode.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, next)
+			code := pgerrcode.DatatypeMismatch
+			if isUncategorized := func(t types.Type) bool { return t == types.Bytea || t == types.UUID }; common.IsArray && next.IsArray ||
+				isUncategorized(common) && isUncategorized(next) {
+				code = pgerrcode.CannotCoerce // PostgreSQL has these in one category, and fails later.
+			}
+			return common, sqlerror.Newf(code, "%s types %s and %s cannot be matched", construct, common, next)
 		}
 	}
 	if common == types.Unknown {

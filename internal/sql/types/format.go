@@ -70,7 +70,7 @@ var codecs = [kindCount]codec{
 	KindOID:         newCodec(appendIntText, appendInt4Binary, newIntTextInput(OID), parseOIDBinary),
 	KindNumeric:     newCodec(appendNumericText, appendBytes, parseNumericText, parseNumericBinary),
 	KindFloat4:      newCodec(newFloatTextOutput(32), appendFloat4Binary, newFloatTextInput(Float4), parseFloat4Binary),
-	KindFloat8:      newCodec(newFloatTextOutput(64), appendInt8Binary, newFloatTextInput(Float8), parseInt8Binary),
+	KindFloat8:      newCodec(newFloatTextOutput(64), appendFloat8Binary, newFloatTextInput(Float8), parseInt8Binary),
 	KindBpchar:      newCodec(appendBytes, appendBytes, parseBpchar, parseBpchar),
 	KindName:        newCodec(appendBytes, appendBytes, parseName, parseName),
 	KindVarchar:     textCodec,

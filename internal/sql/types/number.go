@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -59,7 +60,12 @@ func newIntTextInput(t Type) InputFunc {
 			value, err = parseInteger(trimSpace(data))
 		}
 		if errors.Is(err, strconv.ErrSyntax) {
-			return Null, newSyntaxError(t, data)
+			// PostgreSQL reads from the left, so it reports an overflow before a later invalid character.
+			text := trimSpace(data)
+			value, err = strconv.ParseInt(text[:len(text)-len(strings.TrimLeft(strings.TrimLeft(text, "+-"), "0123456789"))], 10, 64)
+			if !errors.Is(err, strconv.ErrRange) && value/10 >= least/10 && value/10 <= greatest/10 {
+				return Null, newSyntaxError(t, data)
+			}
 		}
 		if err != nil || value < least || value > greatest {
 			return Null, newInputError(pgerrcode.NumericValueOutOfRange, "value %s is out of range for type "+t.String(), data)
@@ -137,8 +143,31 @@ func newFloatTextOutput(bitSize int) OutputFunc {
 		case magnitude == 0 || magnitude >= least && magnitude < end:
 			return strconv.AppendFloat(buffer, number, 'f', -1, bitSize)
 		default:
-			return strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
+			return appendScientific(buffer, number, bitSize)
 		}
+	}
+}
+
+// appendScientific differs from strconv's shortest form in one case, as PostgreSQL does: it avoids
+// text that lies exactly halfway between two floats, such as 1e+23.
+func appendScientific(buffer []byte, number float64, bitSize int) []byte {
+	result := strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
+	// Outside this range no halfway point has few enough digits.
+	if magnitude := math.Abs(number); !(magnitude >= 1<<24 && magnitude < 1e40) {
+		return result
+	}
+	exact := new(big.Rat).SetFloat64(number)
+	for {
+		text := string(result[len(buffer):])
+		// The text is halfway if the mirror image of number about it is a float too.
+		mirror, _ := new(big.Rat).SetString(text)
+		mirror.Sub(mirror.Add(mirror, mirror), exact)
+		neighbor, isFloat := mirror.Float64()
+		if neighbor == number || !isFloat || bitSize == 32 && float64(float32(neighbor)) != neighbor {
+			return result
+		}
+		digitCount := max(strings.IndexByte(strings.TrimPrefix(text, "-"), 'e')-1, 1)
+		result = strconv.AppendFloat(buffer, number, 'e', digitCount, bitSize)
 	}
 }
 
@@ -157,15 +186,16 @@ func newFloatTextInput(t Type) InputFunc {
 		if err != nil || isUnderflow {
 			return Null, newInputError(pgerrcode.NumericValueOutOfRange, "%s is out of range for type "+t.String(), data)
 		}
-		if math.IsNaN(value) {
-			return NewInt(quietNaNBits), nil
-		}
 		return NewFloat(value), nil
 	}
 }
 
-// quietNaNBits is C's NaN, which differs from Go's in the lowest bit.
-const quietNaNBits = 0x7ff8 << 48
+func appendFloat8Binary(buffer []byte, value Datum, _ *Environment) []byte {
+	if value.bits == math.Float64bits(math.NaN()) {
+		value.bits-- // C's NaN differs from Go's in the lowest bit.
+	}
+	return binary.BigEndian.AppendUint64(buffer, value.bits)
+}
 
 func appendFloat4Binary(buffer []byte, value Datum, _ *Environment) []byte {
 	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(value.Float())))

@@ -275,7 +275,8 @@ func (t Type) CheckColumnType() error {
 	switch {
 	case t.IsArray:
 		return sqlerror.NewUnsupported("a column of array type " + t.String())
-	case t.Kind == KindUnknown, t.Kind == KindVoid, t.Kind == KindBpchar, t.Kind == KindName, t.Kind == KindOID:
+	case t.Kind == KindUnknown, t.Kind == KindVoid, t.Kind == KindBpchar, t.Kind == KindName, t.Kind == KindOID,
+		t.Kind == KindInterval && t != Interval:
 		return sqlerror.NewUnsupported("a column of type " + t.String())
 	}
 	return nil

@@ -17,7 +17,7 @@ type Field struct {
 // IsMonotonic reports whether the field grows with time, so that it is infinite, not NULL, for an
 // infinite value.
 func (u Unit) IsMonotonic(isInterval bool) bool {
-	return u >= UnitYear && u <= UnitEpoch || u == UnitISOYear || isInterval && (u == UnitHour || u == UnitDay || u == UnitWeek)
+	return u >= UnitYear && u <= UnitEpoch || u == UnitISOYear || isInterval && (u == UnitHour || u == UnitDay)
 }
 
 // extractClock returns a field below UnitDay.
@@ -133,6 +133,15 @@ func (i Interval) Extract(unit Unit) (Field, error) {
 		return Field{Whole: quarterDays*(Day/Second/4) + i.Microseconds/Second, Fraction: i.Microseconds % Second, Scale: 6}, nil
 	}
 	return Field{}, ErrUnit
+}
+
+// GetSeconds returns the UnitEpoch field of a finite interval, with PostgreSQL's rounding errors.
+func (i Interval) GetSeconds() float64 {
+	seconds := float64(i.Microseconds) / float64(Second)
+	for _, days := range []float64{365.25 * float64(i.Months/monthsPerYear), daysPerMonth * float64(i.Months%monthsPerYear), float64(i.Days)} {
+		seconds += days * float64(Day/Second)
+	}
+	return seconds
 }
 
 // Truncate returns the start of the unit of local time in location that contains timestamp.

@@ -156,6 +156,9 @@ func (p *intervalParser) parseYearMonth(years quantity, sign int64) error {
 	if months >= monthsPerYear {
 		return ErrFieldRange
 	}
+	if p.rest != "" && !isSpace(p.peek(0)) {
+		return ErrSyntax
+	}
 	p.add(&p.months, years.whole, monthsPerYear)
 	return p.addQuantity(quantity{whole: sign * months}, UnitMonth)
 }

@@ -182,12 +182,8 @@ func (l *literal) scanNumber(input *scanner) error {
 		}
 		return l.setClock(value/10000, value/100%100*Minute+value%100*Second+input.readMicroseconds())
 	case l.numberCount == 0 && l.namedMonth == 0 && width >= 6 && input.peek(0) != '-':
-		// YYYYMMDD or YYMMDD. A year width of 1 or 2 would mean month first, so expand it here.
-		year := value / 10000
-		if width == 6 {
-			year = expandYear(year)
-		}
-		l.numbers, l.widths, l.numberCount = [3]int64{year, value / 100 % 100, value % 100}, [3]int{4, 2, 2}, 3
+		// YYYYMMDD or YYMMDD, stored as month, day and year.
+		l.numbers, l.widths, l.numberCount = [3]int64{value / 100 % 100, value % 100, value / 10000}, [3]int{2, 2, width - 4}, 3
 	default:
 		l.numbers[l.numberCount], l.widths[l.numberCount] = value, width
 		l.numberCount++
