@@ -23,7 +23,8 @@ var flagChoices = map[cluster.Role][][]string{
 	},
 	cluster.RoleStore: {
 		{"--drop-unsynced-writes"},
-		{"--cache-size=16MiB", "--cache-size=64MiB"},
+		{"--cache-size=1MiB", "--cache-size=4MiB", "--cache-size=64MiB"},
+		{"--row-cache-percent=0", "--row-cache-percent=25", "--row-cache-percent=80", "--row-cache-percent=80"},
 	},
 	cluster.RoleGateway: {
 		{fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},

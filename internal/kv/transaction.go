@@ -77,6 +77,9 @@ func (r *Reader) BeginBackfill() *Transaction {
 // Put buffers a copy of a write. Writes to one key apply in the order of the calls.
 func (t *Transaction) Put(key, value []byte) { t.addWrite(storepb.Put, key, value) }
 
+// PutNew is a cheaper Put for a key that is expected to be absent.
+func (t *Transaction) PutNew(key, value []byte) { t.addWrite(storepb.PutNew, key, value) }
+
 // Insert is Put, but a later flush fails with *KeyExistsError if key exists.
 func (t *Transaction) Insert(key, value []byte) { t.addWrite(storepb.Insert, key, value) }
 

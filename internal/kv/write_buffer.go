@@ -96,6 +96,12 @@ func (b *writeBuffer) sortAndCollapse() error {
 // combineKinds returns the kind that stands for two successive writes of one key, or false if one of
 // them inserts a key that exists.
 func combineKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
+	if first == storepb.PutNew {
+		first = storepb.Put
+	}
+	if second == storepb.PutNew {
+		second = storepb.Put
+	}
 	switch {
 	case first == storepb.Insert && second == storepb.Put:
 		return storepb.Insert, true

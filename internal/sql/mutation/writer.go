@@ -20,6 +20,7 @@ const (
 // Sink receives writes and copies their bytes. *kv.Transaction implements it.
 type Sink interface {
 	Put(key, value []byte)
+	PutNew(key, value []byte)
 	Insert(key, value []byte)
 	Delete(key []byte)
 	Lock(key []byte)
@@ -108,6 +109,6 @@ func (w *Writer) writeNewEntry(isUnique bool) {
 	if isUnique {
 		w.Sink.Insert(w.key, w.value)
 	} else {
-		w.Sink.Put(w.key, w.value)
+		w.Sink.PutNew(w.key, w.value)
 	}
 }

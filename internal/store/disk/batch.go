@@ -2,6 +2,9 @@ package disk
 
 import "github.com/cockroachdb/pebble/v2"
 
+// retainBuffer lets the pool of batches keep the buffers of a bulk load.
+var retainBuffer = pebble.WithMaxRetainedSizeBytes(16 << 20)
+
 // Batch collects writes that commit atomically. It is reusable, and not safe for concurrent use.
 //
 // Pebble's batch methods fail only for indexed batches, which this type does not use.
@@ -16,10 +19,13 @@ func (db *DB) NewBatch() *Batch { return &Batch{db: db} }
 
 func (b *Batch) get() *pebble.Batch {
 	if b.batch == nil {
-		b.batch = b.db.pebble.NewBatch()
+		b.batch = b.db.pebble.NewBatch(retainBuffer)
 	}
 	return b.batch
 }
+
+// IsEmpty reports whether the batch has no write.
+func (b *Batch) IsEmpty() bool { return b.batch == nil }
 
 // PutRecord sets an unversioned record.
 func (b *Batch) PutRecord(space Space, name, value []byte) {

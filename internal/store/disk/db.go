@@ -32,7 +32,7 @@ import (
 )
 
 const (
-	minMemtableBytes = 4 << 20
+	minMemtableBytes = 1 << 20
 	maxMemtableBytes = 64 << 20
 	// throttleSublevels is the L0 depth at which bulk writes wait for compactions.
 	throttleSublevels = 12
@@ -42,7 +42,7 @@ const (
 // Config configures a DB.
 type Config struct {
 	Directory string
-	// CacheBytes is the size of the block cache. Each memtable has half of it, within 4 to 64 MiB.
+	// CacheBytes is the size of the block cache. Each memtable has half of it, within 1 to 64 MiB.
 	CacheBytes int64
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS

@@ -65,7 +65,7 @@ func (s *benchmarkStore) buildRows(firstID, count int) []storepb.Write {
 			value = append(value, byte(s.random.IntN(256)))
 		}
 		writes = append(writes, storepb.Write{Kind: storepb.Insert, Key: buildKey(rowIndexID, id), Value: value},
-			storepb.Write{Kind: storepb.Put, Key: buildKey(ownerIndexID, s.random.IntN(benchmarkOwnerCount), benchmarkMicrosecond+id*1000, id)})
+			storepb.Write{Kind: storepb.PutNew, Key: buildKey(ownerIndexID, s.random.IntN(benchmarkOwnerCount), benchmarkMicrosecond+id*1000, id)})
 	}
 	slices.SortFunc(writes, func(a, b storepb.Write) int { return bytes.Compare(a.Key, b.Key) })
 	return writes

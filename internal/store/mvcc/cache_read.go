@@ -220,6 +220,7 @@ func (r *Reader) publishStaged() {
 	for _, staged := range f.records {
 		if staged.group.changedAt <= staged.changeCount {
 			key := rowcache.Key{Hash: staged.hash, Namespace: staged.group.cacheNamespace, Kind: staged.kind, Bytes: f.bytes[staged.keyStart:staged.keyEnd]}
+			staged.group.cachedIndexes.add(key.Bytes)
 			engine.cache.Put(&key, staged.timestamp, f.bytes[staged.keyEnd:staged.end], 0)
 		}
 	}

@@ -3,23 +3,25 @@ package mvcc
 import (
 	"slices"
 
+	"ordex/internal/encoding"
 	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
 
-const (
-	// maxUpdatedWrites is the size of the largest prepare that updates cached records. A larger one
-	// invalidates them, which costs less and keeps the lock for less time.
-	maxUpdatedWrites = 64
-	// A window that grows gets 1/windowSpareShare of its size as room for further writes.
-	windowSpareShare = 8
-)
+// A window that grows gets 1/windowSpareShare of its size as room for further writes.
+const windowSpareShare = 8
+
+// indexSet is a set of index IDs that may contain more than was added.
+type indexSet uint64
+
+func (s *indexSet) add(key []byte) { *s |= 1 << (encoding.GetIndexID(key) % 64) }
 
 // cacheChanges are the effects of one command on the row cache.
 type cacheChanges struct {
 	updates []cacheUpdate
 	// invalidated are the hashes of the records to remove, after the updates.
-	invalidated []uint64
+	invalidated        []uint64
+	invalidatedIndexes indexSet
 	// isNamespaceStale is set by a range deletion.
 	isNamespaceStale bool
 }
@@ -49,6 +51,7 @@ func (c *command) invalidate(key []byte) {
 	if c.group.engine.cache != nil {
 		point, span := getCacheKeys(0, key)
 		c.cache.invalidated = append(c.cache.invalidated, point.Hash, span.Hash)
+		c.cache.invalidatedIndexes.add(key)
 	}
 }
 
@@ -64,11 +67,10 @@ func (c *command) publishToCache() {
 		if !isMarked {
 			group.markChangedLocked()
 		}
-		if isMarked = true; engine.cache.GetLiveBytes() > 0 {
-			edit()
-		}
+		isMarked = true
+		edit()
 	}
-	for updates := range slices.Chunk(c.cache.updates, maxUpdatedWrites) {
+	for updates := range slices.Chunk(c.cache.updates, maxSmallWrites) {
 		runLocked(func() {
 			for _, update := range updates {
 				engine.updateCacheLocked(group.cacheNamespace, update)
@@ -77,6 +79,10 @@ func (c *command) publishToCache() {
 	}
 	for hashes := range slices.Chunk(c.cache.invalidated, lockedKeyCount) {
 		runLocked(func() {
+			// This spares the load of a table that nobody reads.
+			if group.cachedIndexes&c.cache.invalidatedIndexes == 0 {
+				return
+			}
 			for _, hash := range hashes {
 				engine.cache.Invalidate(hash)
 			}
@@ -104,7 +110,7 @@ func (e *Engine) updateCacheLocked(namespace uint32, update cacheUpdate) {
 	if window.GetEdges()&rowcache.IsWhole == rowcache.IsWhole {
 		maxBytes = rowcache.MaxBodyBytes
 	}
-	editor.body = editor.builder.AppendChanged(editor.body[:0], window, update.Key, update.Value, isLive(update.Write), maxBytes)
+	editor.body = editor.builder.AppendChanged(editor.body[:0], window, update.Key, update.Value, hasValue(update.Write), maxBytes)
 	if len(editor.body) == 0 {
 		e.cache.Invalidate(span.Hash)
 		return

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -11,8 +12,13 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-// retainedWriteCount is the capacity above which an idle group releases its buffers.
-const retainedWriteCount = 256
+const (
+	// retainedWriteCount is the capacity above which an idle group releases its buffers.
+	retainedWriteCount = 256
+	// maxSmallWrites is the size of the largest prepare that updates cached records. A larger one
+	// invalidates them, which costs less and keeps the lock for less time.
+	maxSmallWrites = 64
+)
 
 // command applies one entry at a time, in the order that the package comment gives.
 type command struct {
@@ -103,7 +109,7 @@ func decodeAndRun[Request interface{}, Pointer interface {
 }
 
 func refuse(code storepb.Code, key []byte) *storepb.Outcome {
-	return &storepb.Outcome{Code: code, Key: key}
+	return &storepb.Outcome{Code: code, Key: bytes.Clone(key)}
 }
 
 func refuseInvalid(message string) *storepb.Outcome {
@@ -138,14 +144,19 @@ func (c *command) commit() error {
 		group.setStateLocked(c.state)
 		engine.mutex.Unlock()
 	}
-	c.name = appendApplied(c.name[:0], c.position)
-	c.batch.PutRecord(group.getSpace(spaceState), appliedRecord, c.name)
-	if err := c.batch.Commit(); err != nil {
-		return err
+	if !c.batch.IsEmpty() {
+		if err := c.commitBatch(c.position); err != nil {
+			return err
+		}
+	}
+	// A transaction that was aborted before any checkpoint must not keep its intents reachable.
+	if len(c.resolved) > 0 {
+		group.unstored = slices.DeleteFunc(group.unstored, func(p *prepare) bool { return p.unstored == nil })
 	}
 
 	if c.prepared != nil {
-		group.intents.addPrepare(c.prepared, c.writes, c.position.Index)
+		added := group.intents.addPrepare(c.prepared, c.writes, c.position.Index)
+		added.unstored, group.unstored = c.prepared, append(group.unstored, added)
 	}
 	if c.spilled != nil {
 		group.intents.setSpilled(c.spilled)
@@ -167,12 +178,31 @@ func (c *command) commit() error {
 	return nil
 }
 
+// commitBatch completes the batch to a checkpoint of the state at position (I7), and commits it.
+// Entries that change only memory do not call it, so most prepares are resolved without being stored.
+func (c *command) commitBatch(position replication.Position) error {
+	group := c.group
+	for _, prepare := range group.unstored {
+		if request := prepare.unstored; request != nil {
+			c.name = appendUint64s(c.name[:0], request.Transaction.Id, prepare.logIndex)
+			c.batch.PutRecord(group.getSpace(spacePrepares), c.name, appendMessage(nil, request))
+			prepare.unstored = nil
+		}
+	}
+	clear(group.unstored)
+	group.unstored, group.checkpointed = group.unstored[:0], position
+	c.name = checkpoint{position, group.recent.newest}.appendTo(c.name[:0])
+	c.batch.PutRecord(group.getSpace(spaceState), appliedRecord, c.name)
+	return c.batch.Commit()
+}
+
 // putVersion stores a committed write, and notes it for GC, for the moves that include it and for
 // the row cache. isSmall permits updating the cache: write is the newest version of its key, and
 // stays valid until the command ends.
 func (c *command) putVersion(write storepb.Write, timestamp uint64, isSmall bool) {
 	group, header := c.group, getHeader(write)
 	c.batch.PutVersion(group.getSpace(spaceVersions), write.Key, timestamp, header, write.Value)
+	group.recent.add(write.Key, timestamp, isSmall)
 	if isSmall && group.engine.cache != nil {
 		c.cache.updates = append(c.cache.updates, cacheUpdate{write, timestamp})
 	} else {

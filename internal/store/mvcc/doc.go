@@ -3,8 +3,8 @@
 // # State
 //
 // A group has committed versions on disk and the intents of unresolved transactions. Intents are
-// normally in a B-tree in memory, and each prepare is stored as one record from which a restart
-// rebuilds them. Above fixed size limits a transaction spills further intents to disk, key by key.
+// normally in a B-tree in memory, and a prepare that is unresolved at a checkpoint is stored as one
+// record, from which a restart rebuilds them. Above fixed size limits a transaction spills further intents to disk, key by key.
 // The outcome of every command is a function of the log alone.
 //
 // # Concurrency
@@ -14,7 +14,7 @@
 // under one read lock, which gives it one view (I3) because each command acts in this order:
 //
 //  1. It publishes any new refusal (route version, GC watermark) before deleting what that protects.
-//  2. It commits its batch, with the applied position (I7).
+//  2. It commits its batch, if it has one, as a checkpoint (I7).
 //  3. It adds its intents, updates the row cache, and then publishes the applied position.
 //  4. It removes the intents that it resolved. Until then they duplicate the new versions.
 //

@@ -259,7 +259,7 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 	for timestamp := uint64(2); timestamp <= lastTimestamp; timestamp++ {
 		// The padding makes a commit update the cache, invalidate it, or spill.
 		var writes []storepb.Write
-		for number := range keyCount + []int{0, 0, 0, 0, 0, maxUpdatedWrites, 200}[timestamp%7] {
+		for number := range keyCount + []int{0, 0, 0, 0, 0, maxSmallWrites, 200}[timestamp%7] {
 			writes = append(writes, newPut(buildKey(1, number/keyCount, number%keyCount), fmt.Sprint(timestamp)))
 		}
 		latest.Store(&snapshot{timestamp, s.prepare(1, timestamp, timestamp-1, writes...).Index})
@@ -310,4 +310,23 @@ func FuzzApply(f *testing.F) {
 			require.NoError(t, s.getGroup(groupID).Apply([]replication.Entry{{Position: position, Data: data}}))
 		}
 	})
+}
+
+func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
+	const keyCount = 3 * generationKeys
+	var recent recentWrites
+	getKey := func(number uint64) []byte { return appendUint64s(nil, number) }
+	for timestamp := uint64(1); timestamp <= keyCount; timestamp++ {
+		recent.add(getKey(timestamp), timestamp, false)
+	}
+	falsePositiveCount := 0
+	for timestamp := uint64(1); timestamp <= keyCount; timestamp += 97 {
+		require.True(t, recent.mayHaveNewer(getKey(timestamp), timestamp-1))
+		if recent.mayHaveNewer(getKey(keyCount+timestamp), generationKeys) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, keyCount/97/50)
+	recent.releaseFilters()
+	require.True(t, recent.mayHaveNewer(getKey(keyCount), keyCount-1))
 }

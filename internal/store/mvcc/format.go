@@ -41,20 +41,30 @@ var (
 // formatVersion starts the applied record, and covers all of a group's spaces.
 const formatVersion = 1
 
-const appliedRecordBytes = 1 + 8 + 8
+const appliedRecordBytes = 1 + 8 + 8 + 8
 
-func appendApplied(buffer []byte, position replication.Position) []byte {
-	return appendUint64s(append(buffer, formatVersion), position.Term, position.Index)
+// checkpoint is the content of the applied record.
+type checkpoint struct {
+	applied replication.Position
+	// newestTimestamp is the highest timestamp of any version.
+	newestTimestamp uint64
 }
 
-func decodeApplied(record []byte) (replication.Position, error) {
+func (c checkpoint) appendTo(buffer []byte) []byte {
+	return appendUint64s(append(buffer, formatVersion), c.applied.Term, c.applied.Index, c.newestTimestamp)
+}
+
+// readCheckpoint returns the zero value for an empty group.
+func (g *Group) readCheckpoint(cursor *disk.Cursor) (checkpoint, error) {
+	record := cursor.GetRecord(g.getSpace(spaceState), appliedRecord)
 	if record == nil {
-		return replication.Position{}, nil
+		return checkpoint{}, cursor.Err()
 	}
 	if len(record) != appliedRecordBytes || record[0] != formatVersion {
-		return replication.Position{}, fmt.Errorf("applied record %x does not have format version %d", record, formatVersion)
+		return checkpoint{}, fmt.Errorf("applied record %x does not have format version %d", record, formatVersion)
 	}
-	return replication.Position{Term: binary.BigEndian.Uint64(record[1:]), Index: binary.BigEndian.Uint64(record[9:])}, nil
+	position := replication.Position{Term: binary.BigEndian.Uint64(record[1:]), Index: binary.BigEndian.Uint64(record[9:])}
+	return checkpoint{position, binary.BigEndian.Uint64(record[17:])}, nil
 }
 
 func appendUint64s(buffer []byte, values ...uint64) []byte {
@@ -64,8 +74,13 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// hasValue is false for a delete and for a lock.
+func hasValue(write storepb.Write) bool {
+	return write.Kind != storepb.Delete && write.Kind != storepb.Lock
+}
+
 func getHeader(write storepb.Write) []byte {
-	if isLive(write) {
+	if hasValue(write) {
 		return liveHeader
 	}
 	return tombstoneHeader

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,8 @@ type Group struct {
 	// changedAt is engine.changeCount at the last publication of new stored data.
 	changedAt      uint64
 	cacheNamespace uint32
+	// cachedIndexes includes every index that has a record in cacheNamespace.
+	cachedIndexes indexSet
 	// state is replaced, never modified.
 	state *storepb.GroupState
 
@@ -36,7 +39,15 @@ type Group struct {
 	engine *Engine
 	// oldestGarbage is a lower bound of the timestamps in spaceGarbage, or MaxUint64 if it is empty.
 	oldestGarbage atomic.Uint64
-	command       command
+
+	// applyMutex lets MakeDurable write a checkpoint between entries. It guards the fields below.
+	applyMutex sync.Mutex
+	command    command
+	recent     recentWrites
+	// checkpointed is the applied position on disk. The entries after it changed only memory.
+	checkpointed replication.Position
+	// unstored are the prepares after checkpointed.
+	unstored []*prepare
 }
 
 func newGroup(engine *Engine, id uint32) *Group {
@@ -70,6 +81,8 @@ func (g *Group) HasGarbage(watermark uint64) bool { return g.oldestGarbage.Load(
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
 	for index := range entries {
 		entry := &entries[index]
 		if err := g.command.apply(entry); err != nil {
@@ -83,16 +96,34 @@ func (g *Group) Apply(entries []replication.Entry) error {
 func (g *Group) MakeDurable(position replication.Position) error {
 	var cursor disk.Cursor
 	cursor.Open(g.engine.db, disk.DurableView)
-	durable, err := decodeApplied(cursor.GetRecord(g.getSpace(spaceState), appliedRecord))
+	durable, err := g.readCheckpoint(&cursor)
 	cursor.Close()
-	if err := errors.Join(err, cursor.Err()); err != nil || durable.Covers(position) {
+	if err != nil || durable.applied.Covers(position) {
+		return err
+	}
+	if err := g.updateCheckpoint(); err != nil {
 		return err
 	}
 	return g.engine.db.Flush()
 }
 
-// OpenSnapshot captures the group's stored state.
-func (g *Group) OpenSnapshot() (replication.Snapshot, error) { return g.engine.db.OpenSnapshot(g.id) }
+// updateCheckpoint brings the stored state up to the applied position.
+func (g *Group) updateCheckpoint() error {
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
+	if g.checkpointed == g.applied {
+		return nil
+	}
+	return g.command.commitBatch(g.applied)
+}
+
+// OpenSnapshot captures the group's state.
+func (g *Group) OpenSnapshot() (replication.Snapshot, error) {
+	if err := g.updateCheckpoint(); err != nil {
+		return nil, err
+	}
+	return g.engine.db.OpenSnapshot(g.id)
+}
 
 // RestoreSnapshot replaces the state. Reads use the old state until the stream is complete.
 func (g *Group) RestoreSnapshot(position replication.Position, reader io.Reader) error {
@@ -101,12 +132,8 @@ func (g *Group) RestoreSnapshot(position replication.Position, reader io.Reader)
 		return err
 	}
 	defer replacement.Discard()
-	g.clear()
-	if err := replacement.Install(); err != nil {
+	if err := g.replaceState(replacement.Install); err != nil {
 		return err
-	}
-	if err := g.load(); err != nil {
-		return g.engine.db.Fail(err)
 	}
 	if g.applied != position {
 		return errors.Join(fmt.Errorf("snapshot of group %d is at position %v, expected %v", g.id, g.applied, position), g.Wipe())
@@ -116,18 +143,28 @@ func (g *Group) RestoreSnapshot(position replication.Position, reader io.Reader)
 
 // Wipe removes all of the group's state.
 func (g *Group) Wipe() error {
+	return g.replaceState(func() error { return g.engine.db.DeleteGroup(g.id) })
+}
+
+// replaceState reloads the group after replace has changed its stored state.
+func (g *Group) replaceState(replace func() error) error {
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
 	g.clear()
-	if err := g.engine.db.DeleteGroup(g.id); err != nil {
+	if err := replace(); err != nil {
 		return err
 	}
-	return g.load()
+	if err := g.load(); err != nil {
+		return g.engine.db.Fail(err)
+	}
+	return nil
 }
 
 // clear empties the state in memory and refuses all reads until load.
 func (g *Group) clear() {
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
-	g.applied = replication.Position{}
+	g.applied, g.checkpointed, g.unstored = replication.Position{}, replication.Position{}, nil
 	g.setStateLocked(&storepb.GroupState{MinRouteVersion: routeVersionCleared})
 	g.markChangedLocked()
 	g.dropCachedLocked()
@@ -148,7 +185,7 @@ func (g *Group) markChangedLocked() {
 // dropCachedLocked invalidates all of the group's cached records.
 func (g *Group) dropCachedLocked() {
 	g.engine.lastCacheNamespace++
-	g.cacheNamespace = g.engine.lastCacheNamespace
+	g.cacheNamespace, g.cachedIndexes = g.engine.lastCacheNamespace, 0
 }
 
 // load rebuilds the cleared state in memory from disk.
@@ -156,7 +193,7 @@ func (g *Group) load() error {
 	var cursor disk.Cursor
 	cursor.Open(g.engine.db, disk.ReadView)
 	defer cursor.Close()
-	applied, err := decodeApplied(cursor.GetRecord(g.getSpace(spaceState), appliedRecord))
+	stored, err := g.readCheckpoint(&cursor)
 	state := &storepb.GroupState{}
 	if err == nil {
 		err = errors.Join(proto.Unmarshal(cursor.GetRecord(g.getSpace(spaceState), stateRecord), state), g.loadIntents(&cursor))
@@ -170,7 +207,8 @@ func (g *Group) load() error {
 	}
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
-	g.applied = applied
+	g.applied, g.checkpointed = stored.applied, stored.applied
+	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
 	g.setStateLocked(state)
 	g.markChangedLocked()
 	return nil

@@ -26,8 +26,8 @@ const (
 	btreeDegree    = 16
 )
 
-// intent is one provisional write. It is immutable. Its kind is Insert exactly if the key has no
-// older version or intent.
+// intent is one provisional write. It is immutable. Its kind is Insert if it supersedes no live
+// version, and so leaves no garbage.
 type intent struct {
 	storepb.Write
 	owner    *Transaction
@@ -148,13 +148,14 @@ func (t *intentTable) getOrAddLocked(record *storepb.Transaction, firstIndex uin
 }
 
 // addPrepare adds writes, which are views into request, as intents.
-func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []storepb.Write, logIndex uint64) {
+func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []storepb.Write, logIndex uint64) *prepare {
 	intents := make([]intent, len(writes))
+	result := &prepare{logIndex: logIndex, intents: intents}
 	size := getMemoryBytes(request, len(writes))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	owner := t.getOrAddLocked(request.Transaction, logIndex)
-	owner.prepares = append(owner.prepares, prepare{logIndex, intents})
+	owner.prepares = append(owner.prepares, result)
 	owner.memoryBytes += size
 	t.memoryBytes += size
 	for index, write := range writes {
@@ -166,6 +167,7 @@ func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []store
 		}
 		t.yieldPeriodically(index)
 	}
+	return result
 }
 
 func (t *intentTable) yieldPeriodically(index int) {

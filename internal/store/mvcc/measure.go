@@ -76,8 +76,6 @@ func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes 
 	return meter.size
 }
 
-func hasValue(write storepb.Write) bool { return isLive(write) && write.Kind != storepb.Lock }
-
 // mergeEntrySizes yields each key once, with its size in newer if it has one there. Only newer pays
 // for a coroutine switch per key.
 func mergeEntrySizes(newer, older entrySizes) entrySizes {

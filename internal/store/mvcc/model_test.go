@@ -21,7 +21,7 @@ import (
 const (
 	modelIndexID       = 7
 	modelPrefixCount   = 5
-	modelKeysPerPrefix = 14
+	modelKeysPerPrefix = 16
 )
 
 // model plays meta and the gateways against two replicas, and knows every committed version. One
@@ -96,7 +96,8 @@ func (m *model) runStep() {
 	case choice < 103:
 		m.advanceMove()
 	case choice < 105:
-		require.NoError(m.t, m.follower.db.Flush())
+		group := m.follower.getGroup(1 + m.random.Uint32N(2))
+		require.NoError(m.t, group.MakeDurable(group.GetAppliedPosition()))
 	case choice < 106:
 		m.follower.crash()
 		for groupID := uint32(1); groupID <= 2; groupID++ {
@@ -131,7 +132,7 @@ func (m *model) pickKey() []byte {
 }
 
 func (m *model) pickWrites() []storepb.Write {
-	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 60}[m.random.IntN(8)])
+	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 200}[m.random.IntN(8)])
 	kinds := []storepb.WriteKind{storepb.Put, storepb.Put, storepb.Put, storepb.Insert, storepb.Delete, storepb.Lock}
 	if len(writes) > 4 {
 		kinds[3] = storepb.Put
@@ -153,7 +154,7 @@ func (m *model) getValue(key string, timestamp uint64, x *modelTransaction, sequ
 	update := func(versions []modelVersion, limit uint64) {
 		for _, version := range versions {
 			if version.timestamp <= limit && version.write.Kind != storepb.Lock {
-				value, exists = version.write.Value, isLive(version.write)
+				value, exists = version.write.Value, hasValue(version.write)
 			}
 		}
 	}
@@ -197,6 +198,11 @@ func (m *model) prepare() {
 		m.transactions = append(m.transactions, x)
 	}
 	writes := m.pickWrites()
+	for index, write := range writes {
+		if _, exists := m.getValue(string(write.Key), x.record.Snapshot, nil, 0); !exists && write.Kind == storepb.Put && m.random.IntN(2) == 0 {
+			writes[index].Kind = storepb.PutNew
+		}
+	}
 	request := &storepb.PrepareRequest{RouteVersion: m.timestamp, Transaction: x.record, Sequence: x.sequence + 1, Writes: packWrites(writes...)}
 	refusals, isRequired := m.listRefusals(x, writes)
 	outcome := m.apply(m.owner, CommandPrepare, request)

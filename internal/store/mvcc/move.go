@@ -174,6 +174,7 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 	for index, version := range versions {
 		c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, nil, version.Value)
 		c.invalidate(version.Key)
+		c.group.recent.addUnfiltered(version.Timestamp)
 		// The version after the last is in the next request, and may have the same key.
 		hasOlder := index+1 == len(versions) || bytes.Equal(version.Key, versions[index+1].Key)
 		if _, isLive := getLiveValue(version.Value); hasOlder || !isLive || request.IsRemainder {

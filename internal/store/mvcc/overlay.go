@@ -31,8 +31,6 @@ type overlay struct {
 	pivots   pivots
 }
 
-func isLive(write storepb.Write) bool { return write.Kind != storepb.Delete }
-
 func (o *overlay) reset(item *readwire.Item) {
 	clear(o.writes)
 	o.start, o.end, o.isClipped, o.writes, o.code = item.Start, item.End, false, o.writes[:0], readwire.Complete

@@ -133,6 +133,9 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 	// The request now holds only the accepted writes, and c.writes are views into it.
 	request.Writes = accepted
 	c.writes, _ = decodeWrites(c.writes[:0], accepted)
+	if len(c.writes) <= maxSmallWrites && record.Snapshot >= c.group.recent.newest {
+		c.group.recent.releaseFilters()
+	}
 	if c.isSampled {
 		c.group.engine.load.recordWrites(c.group.id, c.writes)
 	}
@@ -140,8 +143,6 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 		c.spill(owner, request)
 		return nil
 	}
-	c.name = appendUint64s(c.name[:0], record.Id, c.position.Index)
-	c.batch.PutRecord(c.group.getSpace(spacePrepares), c.name, appendMessage(nil, request))
 	c.prepared = request
 	return nil
 }
@@ -150,8 +151,9 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 // A conflict outranks a blocker, since waiting cannot remove it, and a blocker outranks a duplicate
 // key, since the blocker may delete that key.
 func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb.Outcome) {
-	accepted := make([]byte, 0, len(request.Writes))
 	held := c.findIntents()
+	// No write grows, so the result can overwrite the writes that were checked.
+	accepted := request.Writes[:0]
 	var blocked, duplicate *storepb.Outcome
 	for index, write := range c.writes {
 		var holder heldIntent
@@ -166,19 +168,19 @@ func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb
 			blocked = addBlocker(blocked, write.Key, holder.owner.Record)
 			continue
 		}
-		hasHistory, exists := true, holder.kind != storepb.Delete
-		if !isOwn || holder.kind == storepb.Lock {
+		exists := holder.kind != storepb.Delete
+		if (!isOwn || holder.kind == storepb.Lock) &&
+			(write.Kind == storepb.Insert || c.group.recent.mayHaveNewer(write.Key, request.Transaction.Snapshot)) {
 			version := c.getNewestVersion(write.Key)
 			if version.Timestamp > request.Transaction.Snapshot {
 				return nil, refuse(storepb.Code_CODE_CONFLICT, write.Key)
 			}
 			_, exists = getLiveValue(version.Value)
-			hasHistory = isOwn || version.Value != nil
 		}
 		if write.Kind == storepb.Insert && exists && duplicate == nil {
 			duplicate = refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
 		}
-		accepted = appendIntent(accepted, write, hasHistory)
+		accepted = appendIntent(accepted, write, isOwn)
 	}
 	if blocked != nil {
 		return nil, blocked
@@ -186,12 +188,13 @@ func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb
 	return accepted, duplicate
 }
 
-// appendIntent appends write in the form that intents have.
-func appendIntent(packed []byte, write storepb.Write, hasHistory bool) []byte {
+// appendIntent appends write in the form that intents have. isRewrite says that its transaction has
+// written the key before.
+func appendIntent(packed []byte, write storepb.Write, isRewrite bool) []byte {
 	switch {
-	case write.Kind == storepb.Delete || write.Kind == storepb.Lock:
+	case !hasValue(write):
 		return storepb.AppendWrite(packed, write.Kind, write.Key, nil)
-	case hasHistory:
+	case isRewrite || write.Kind == storepb.Put:
 		return storepb.AppendWrite(packed, storepb.Put, write.Key, write.Value)
 	}
 	return storepb.AppendWrite(packed, storepb.Insert, write.Key, write.Value)
@@ -200,7 +203,7 @@ func appendIntent(packed []byte, write storepb.Write, hasHistory bool) []byte {
 // addBlocker adds blocker to refusal, which is nil before the first.
 func addBlocker(refusal *storepb.Outcome, key []byte, blocker *storepb.Transaction) *storepb.Outcome {
 	if refusal == nil {
-		refusal = refuse(storepb.Code_CODE_BLOCKED, bytes.Clone(key))
+		refusal = refuse(storepb.Code_CODE_BLOCKED, key)
 	}
 	if len(refusal.Blockers) < maxBlockers && !slices.Contains(refusal.Blockers, blocker) {
 		refusal.Blockers = append(refusal.Blockers, blocker)
@@ -255,10 +258,10 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 		return refusal
 	}
 	for _, write := range c.writes {
-		if write.Kind != storepb.Put && write.Kind != storepb.Insert {
+		if !hasValue(write) {
 			return refuseInvalid("a backfill has only puts and inserts")
 		}
-		if write.Kind == storepb.Put {
+		if write.Kind != storepb.Insert {
 			continue
 		}
 		version := c.getNewestVersion(write.Key)

@@ -222,7 +222,7 @@ func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 			return appendCode(reply, code)
 		}
 		if writes := r.overlay.writes; len(writes) > 0 {
-			return r.appendPoint(reply, writes[0].Value, isLive(writes[0]))
+			return r.appendPoint(reply, writes[0].Value, hasValue(writes[0]))
 		}
 	}
 	value, exists := getLiveValue(r.getStoredVersion(group, getPointHash(key, prefixLength, prefixHash)))

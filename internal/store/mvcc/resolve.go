@@ -42,11 +42,14 @@ func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
 // overwrites an earlier one, since both get the same timestamp.
 func (c *command) resolveInMemory(owner *Transaction, timestamp uint64) {
 	for _, prepare := range owner.prepares {
-		c.name = appendUint64s(c.name[:0], owner.Record.Id, prepare.logIndex)
-		c.batch.DeleteRecordPutOnce(c.group.getSpace(spacePrepares), c.name)
+		if prepare.unstored == nil {
+			c.name = appendUint64s(c.name[:0], owner.Record.Id, prepare.logIndex)
+			c.batch.DeleteRecordPutOnce(c.group.getSpace(spacePrepares), c.name)
+		}
+		prepare.unstored = nil
 		for index := range prepare.intents {
 			if write := prepare.intents[index].Write; timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp, len(prepare.intents) <= maxUpdatedWrites)
+				c.putVersion(write, timestamp, len(prepare.intents) <= maxSmallWrites)
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (w *spanWriter) merge(key, value []byte, exists bool) bool {
 			break
 		}
 		w.pending = w.pending[1:]
-		if isContinued := w.add(write.Key, write.Value, isLive(write)); !isContinued || order == 0 {
+		if isContinued := w.add(write.Key, write.Value, hasValue(write)); !isContinued || order == 0 {
 			return isContinued
 		}
 	}
@@ -78,7 +78,7 @@ func (w *spanWriter) stopBefore(key []byte) bool {
 func (w *spanWriter) finish(reply []byte) []byte {
 	for index := 0; index < len(w.pending) && !w.isStopped; index++ {
 		write := w.pending[index]
-		w.add(write.Key, write.Value, isLive(write))
+		w.add(write.Key, write.Value, hasValue(write))
 	}
 	result := readwire.Result{Code: readwire.Resume, Data: w.data, ResumeKey: w.resumeKey, NeededBytes: w.neededBytes}
 	switch overlay := &w.reader.overlay; {

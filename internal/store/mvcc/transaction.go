@@ -19,16 +19,18 @@ type Transaction struct {
 	status     atomic.Pointer[Status]
 
 	// These fields change under the intent table's lock, on the goroutine that applies.
-	prepares    []prepare
+	prepares    []*prepare
 	memoryBytes int
 	// spilled is nil unless the transaction has intents on disk. It is replaced, never modified.
 	spilled *storepb.SpilledTransaction
 }
 
-// prepare holds the intents of one record in spacePrepares.
+// prepare holds the intents in memory that one log entry added.
 type prepare struct {
 	logIndex uint64
 	intents  []intent
+	// unstored is nil once the prepare has a record in spacePrepares, or no longer needs one.
+	unstored *storepb.PrepareRequest
 }
 
 // Status is what meta has said about a transaction.

@@ -26,6 +26,9 @@ const (
 	Delete WriteKind = 3
 	// Lock conflicts with other writers and changes nothing.
 	Lock WriteKind = 4
+	// PutNew is Put of a key that the writer expects to be absent, such as a new entry of a non-unique
+	// index. It is the cheapest write. If the key exists, its old value is only collected later.
+	PutNew WriteKind = 5
 )
 
 // Write is one element of a packed writes field.
@@ -46,7 +49,7 @@ func AppendWrite(writes []byte, kind WriteKind, key, value []byte) []byte {
 
 // NextWrite returns the first write of writes, as a view into it, and the remaining writes.
 func NextWrite(writes []byte) (write Write, rest []byte, err error) {
-	if len(writes) == 0 || WriteKind(writes[0]) < Put || WriteKind(writes[0]) > Lock {
+	if len(writes) == 0 || WriteKind(writes[0]) < Put || WriteKind(writes[0]) > PutNew {
 		return Write{}, nil, ErrMalformedWrites
 	}
 	write.Kind = WriteKind(writes[0])
