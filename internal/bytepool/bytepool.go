@@ -1,5 +1,5 @@
-// Package bytepool recycles byte buffers in power-of-two size classes, so that connections and
-// batches hold memory only while they have bytes in transit.
+// Package bytepool recycles byte buffers in size classes, so that connections and batches
+// hold memory only while they have bytes in transit.
 package bytepool
 
 import (
@@ -7,33 +7,42 @@ import (
 	"sync"
 )
 
+// There are four classes per power of two, so a buffer exceeds its requested size by under a quarter.
 const (
-	minShift       = 12
-	maxPooledShift = 23
+	minCapacity       = 4 << 10
+	maxPooledCapacity = 8 << 20
+	classCount        = 4 * 24
 )
 
 // Buffer is a pooled byte slice. A nil *Buffer is empty.
 type Buffer struct{ Data []byte }
 
-var pools [maxPooledShift + 1]sync.Pool
+var pools [classCount]sync.Pool
+
+// findClass returns the smallest class that holds capacity bytes, and its size.
+func findClass(capacity int) (class, size int) {
+	last := max(capacity, minCapacity) - 1
+	shift := bits.Len(uint(last)) - 3
+	return 4*shift + last>>shift - 4, (last>>shift + 1) << shift
+}
 
 // Acquire returns an empty buffer with at least the given capacity.
 func Acquire(capacity int) *Buffer {
-	shift := max(bits.Len(uint(max(capacity, 1)-1)), minShift)
-	if shift > maxPooledShift {
-		return &Buffer{Data: make([]byte, 0, capacity)}
+	class, size := findClass(capacity)
+	if size <= maxPooledCapacity {
+		if b, ok := pools[class].Get().(*Buffer); ok {
+			return b
+		}
 	}
-	if b, ok := pools[shift].Get().(*Buffer); ok {
-		return b
-	}
-	return &Buffer{Data: make([]byte, 0, 1<<shift)}
+	return &Buffer{Data: make([]byte, 0, size)}
 }
 
 // Release returns b to its pool. Its bytes must not be used afterwards.
 func (b *Buffer) Release() {
-	if b != nil && cap(b.Data) <= 1<<maxPooledShift {
+	if b != nil && cap(b.Data) <= maxPooledCapacity {
+		class, _ := findClass(cap(b.Data))
 		b.Data = b.Data[:0]
-		pools[bits.Len(uint(cap(b.Data)))-1].Put(b)
+		pools[class].Put(b)
 	}
 }
 
@@ -61,7 +70,7 @@ func (b *Buffer) Grow(byteCount int) *Buffer {
 	if byteCount <= b.Available() {
 		return b
 	}
-	larger := Acquire(len(b.Data) + max(byteCount, len(b.Data)/2))
+	larger := Acquire(len(b.Data) + max(byteCount, min(len(b.Data), maxPooledCapacity)))
 	larger.Data = append(larger.Data, b.Data...)
 	b.Release()
 	return larger
