@@ -1,0 +1,234 @@
+// Package hotcache is a gateway's cache of hot rows and short spans.
+//
+// # Exactness
+//
+// An entry is the result of a read at some timestamp, filed under the hash of its key prefix. The
+// cache observes every commit before any snapshot that includes the commit is handed out. A commit
+// removes the entries of the prefixes that it wrote, and leaves its timestamp behind, so that the
+// result of an older read that is still in flight is refused. An entry that is present was therefore
+// not overwritten between its timestamp and the newest snapshot, and is right for every reader in
+// that interval. Hash collisions only remove or refuse more than necessary.
+//
+// # Layout
+//
+// Entries are appended to a ring of byte segments, and evicted a segment at a time. A bucket is one
+// cache line of tagged log positions. The garbage collector sees one pointer per segment. Written
+// bytes never change, so lookups take no lock.
+//
+// # Admission
+//
+// Each bucket counts the misses of its last few distinct keys. A key is admitted at its third miss
+// within that window, which spans about as many misses as the cache has entries.
+package hotcache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// MaxEntryBytes is the size limit of an entry: its key, its value and a header.
+	MaxEntryBytes = 4 << 10
+	// MinSizeBytes is the size of the smallest cache.
+	MinSizeBytes = 4 * segmentBytes
+
+	segmentBytes = 256 << 10
+	// bytesPerBucket is the cache size per bucket: the bucket and about three typical entries.
+	bytesPerBucket = 512
+	slotCount      = 6
+	positionBits   = 48
+	positionMask   = 1<<positionBits - 1
+	// An entry is its timestamp, its variant, three uint16 lengths, the start key, the end key and the value.
+	entryHeaderBytes = 8 + 8 + 3*2
+	indexClockCount  = 1024
+)
+
+// Key identifies a read.
+type Key struct {
+	// PrefixHash is the hash under which commits report writes to any key that the read covers.
+	PrefixHash uint64
+	// Variant distinguishes reads of the same bounds, such as by their filters.
+	Variant    uint64
+	IndexID    uint32
+	Start, End []byte
+}
+
+type bucket struct {
+	// lastWrite is the timestamp of the last commit that wrote a prefix of this bucket.
+	lastWrite atomic.Uint64
+	misses    missCounters
+	// A slot is 0, or the high bits of a prefix hash above a log position.
+	slots [slotCount]atomic.Uint64
+}
+
+type segment struct {
+	number uint64
+	data   []byte
+}
+
+// Cache is safe for concurrent use. It implements metaclient.Observer.
+type Cache struct {
+	buckets  []bucket
+	segments []atomic.Pointer[segment]
+	// indexWrites has the last commit that reported a whole index, by index ID modulo its length.
+	indexWrites [indexClockCount]atomic.Uint64
+
+	// mutex orders insertions and commits.
+	mutex        sync.Mutex
+	nextPosition uint64
+}
+
+// New returns a cache that takes at most sizeBytes, which is at least MinSizeBytes.
+func New(sizeBytes int) *Cache {
+	bucketCount := sizeBytes / bytesPerBucket
+	return &Cache{
+		buckets:  make([]bucket, bucketCount),
+		segments: make([]atomic.Pointer[segment], (sizeBytes-64*bucketCount)/segmentBytes),
+		// Position 0 would look like an empty slot.
+		nextPosition: segmentBytes,
+	}
+}
+
+// getBucket uses the low half of the hash, and a slot's tag the high bits.
+func (c *Cache) getBucket(prefixHash uint64) *bucket {
+	index, _ := bits.Mul64(prefixHash<<32, uint64(len(c.buckets)))
+	return &c.buckets[index]
+}
+
+func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash)>>positionBits == 0 }
+
+// Prefetch starts loading the bucket of a later Get, so that the cache misses of a batch overlap.
+func (c *Cache) Prefetch(prefixHash uint64) { c.getBucket(prefixHash).lastWrite.Load() }
+
+// Get returns the value that a read of key at timestamp would give, or nil. timestamp belongs to a
+// snapshot that was handed out. The value must not be modified, and should be copied, since a
+// reference to it retains a whole segment.
+func (c *Cache) Get(key *Key, timestamp uint64) []byte {
+	b := c.getBucket(key.PrefixHash)
+	for i := range b.slots {
+		if entryTimestamp, value := c.readSlot(b.slots[i].Load(), key); value != nil && entryTimestamp <= timestamp {
+			return value
+		}
+	}
+	return nil
+}
+
+// readSlot returns the entry of slot if that is a valid entry for key.
+func (c *Cache) readSlot(slot uint64, key *Key) (timestamp uint64, value []byte) {
+	if !hasTag(slot, key.PrefixHash) {
+		return 0, nil
+	}
+	position := slot & positionMask
+	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
+	if holder.number != position/segmentBytes {
+		return 0, nil
+	}
+	entry := holder.data[position%segmentBytes:]
+	timestamp = binary.LittleEndian.Uint64(entry)
+	startLimit := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[16:]))
+	endLimit := startLimit + int(binary.LittleEndian.Uint16(entry[18:]))
+	if binary.LittleEndian.Uint64(entry[8:]) != key.Variant || c.indexWrites[key.IndexID%indexClockCount].Load() > timestamp ||
+		!bytes.Equal(entry[entryHeaderBytes:startLimit], key.Start) || !bytes.Equal(entry[startLimit:endLimit], key.End) {
+		return 0, nil
+	}
+	return timestamp, entry[endLimit:][:binary.LittleEndian.Uint16(entry[20:])]
+}
+
+// IsUnchanged reports true only if no observed commit after timestamp has written the prefix.
+func (c *Cache) IsUnchanged(indexID uint32, prefixHash, timestamp uint64) bool {
+	return max(c.getBucket(prefixHash).lastWrite.Load(), c.indexWrites[indexID%indexClockCount].Load()) <= timestamp
+}
+
+// RecordMiss counts a miss of key, and reports whether the key is hot enough for Put.
+func (c *Cache) RecordMiss(key *Key) bool {
+	fingerprint := key.PrefixHash ^ key.Variant
+	// Reads of one prefix differ in their last bytes.
+	for _, value := range key.Start[max(len(key.Start)-8, 0):] {
+		fingerprint = fingerprint*31 + uint64(value)
+	}
+	return c.getBucket(key.PrefixHash).misses.add(fingerprint)
+}
+
+// Put stores the result of a read of key at timestamp, the concatenation of valueParts, unless it is
+// too large or may have been overwritten since.
+func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
+	valueBytes := 0
+	for _, part := range valueParts {
+		valueBytes += len(part)
+	}
+	entryBytes := entryHeaderBytes + len(key.Start) + len(key.End) + valueBytes
+	if entryBytes > MaxEntryBytes {
+		return
+	}
+	b := c.getBucket(key.PrefixHash)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
+		return
+	}
+	oldest := &b.slots[0]
+	for i := range b.slots {
+		slot := b.slots[i].Load()
+		if _, value := c.readSlot(slot, key); value != nil {
+			return
+		}
+		if slot&positionMask < oldest.Load()&positionMask {
+			oldest = &b.slots[i]
+		}
+	}
+	position, entry := c.allocate(entryBytes)
+	entry = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entry, timestamp), key.Variant)
+	for _, length := range [...]int{len(key.Start), len(key.End), valueBytes} {
+		entry = binary.LittleEndian.AppendUint16(entry, uint16(length))
+	}
+	entry = append(append(entry, key.Start...), key.End...)
+	for _, part := range valueParts {
+		entry = append(entry, part...)
+	}
+	oldest.Store(key.PrefixHash&^positionMask | position)
+}
+
+// allocate returns the position of a new entry and an empty slice with room for it. A segment is
+// replaced instead of reused, because a lookup may still be reading it.
+func (c *Cache) allocate(entryBytes int) (position uint64, entry []byte) {
+	if offset := c.nextPosition % segmentBytes; offset+uint64(entryBytes) > segmentBytes {
+		c.nextPosition += segmentBytes - offset
+	}
+	position = c.nextPosition
+	c.nextPosition += uint64(entryBytes)
+	holder := &c.segments[position/segmentBytes%uint64(len(c.segments))]
+	if position%segmentBytes == 0 {
+		holder.Store(&segment{number: position / segmentBytes, data: make([]byte, segmentBytes)})
+	}
+	return position, holder.Load().data[position%segmentBytes:][:0]
+}
+
+// ObserveCommit invalidates what a commit wrote: whole indexes, and single prefixes.
+func (c *Cache) ObserveCommit(timestamp uint64, indexIDs []uint32, prefixHashes []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, indexID := range indexIDs {
+		c.indexWrites[indexID%indexClockCount].Store(timestamp)
+	}
+	for _, prefixHash := range prefixHashes {
+		b := c.getBucket(prefixHash)
+		b.lastWrite.Store(timestamp)
+		for i := range b.slots {
+			if hasTag(b.slots[i].Load(), prefixHash) {
+				b.slots[i].Store(0)
+			}
+		}
+	}
+}
+
+// ObserveGap invalidates everything that was read before timestamp.
+func (c *Cache) ObserveGap(timestamp uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i := range c.indexWrites {
+		c.indexWrites[i].Store(timestamp)
+	}
+}

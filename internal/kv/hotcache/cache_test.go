@@ -1,0 +1,102 @@
+package hotcache
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func makeKey(row int) *Key {
+	start := binary.BigEndian.AppendUint64(nil, uint64(row))
+	return &Key{PrefixHash: xxhash.Sum64(start), IndexID: uint32(row % 3), Start: start}
+}
+
+// TestHitsMatchHistory fills and reads at arbitrary past timestamps while commits arrive.
+func TestHitsMatchHistory(t *testing.T) {
+	const rowCount, commitCount = 200, 20000
+	// Commit t writes row t%rowCount, so the version of a row at any timestamp is computable.
+	getValue := func(row int, timestamp uint64) string {
+		version := timestamp - (timestamp+rowCount-uint64(row))%rowCount
+		return fmt.Sprint(row, "@", version, strings.Repeat(".", row*5))
+	}
+	cache := New(MinSizeBytes)
+	var latest, hitCount atomic.Uint64
+	latest.Store(2 * rowCount)
+	cache.ObserveGap(latest.Load())
+	readRandomRow := func(random *rand.Rand) bool {
+		row, timestamp := random.IntN(rowCount), latest.Load()-uint64(random.IntN(1<<random.IntN(8)))
+		value := cache.Get(makeKey(row), timestamp)
+		if value == nil {
+			cache.Put(makeKey(row), timestamp, []byte(getValue(row, timestamp)))
+			return true
+		}
+		hitCount.Add(1)
+		return assert.Equal(t, getValue(row, timestamp), string(value))
+	}
+	var readers sync.WaitGroup
+	for seed := range uint64(2) {
+		readers.Go(func() {
+			for random := rand.New(rand.NewPCG(seed, 0)); latest.Load() < commitCount && readRandomRow(random); {
+			}
+		})
+	}
+	random := rand.New(rand.NewPCG(9, 0))
+	for timestamp := latest.Load() + 1; timestamp <= commitCount; timestamp++ {
+		switch key := makeKey(int(timestamp % rowCount)); random.IntN(200) {
+		case 0:
+			cache.ObserveGap(timestamp)
+		case 1:
+			cache.ObserveCommit(timestamp, []uint32{key.IndexID}, nil)
+		default:
+			cache.ObserveCommit(timestamp, nil, []uint64{key.PrefixHash})
+		}
+		latest.Store(timestamp)
+		for range 4 {
+			readRandomRow(random)
+		}
+	}
+	readers.Wait()
+	require.Greater(t, hitCount.Load(), uint64(commitCount/2))
+	require.Greater(t, cache.nextPosition, uint64(2*MinSizeBytes), "segments were evicted")
+}
+
+func TestKeysOfOnePrefixStayDistinct(t *testing.T) {
+	cache := New(MinSizeBytes)
+	keys := []*Key{
+		{Start: []byte("ab")}, {Start: []byte("a"), End: []byte("b")}, {Start: []byte("ab"), Variant: 1}, {Start: []byte("ac")},
+	}
+	for i, key := range keys {
+		require.Nil(t, cache.Get(key, 1))
+		cache.Put(key, 1, []byte("value"), []byte{byte(i)})
+	}
+	for i, key := range keys {
+		require.Equal(t, append([]byte("value"), byte(i)), cache.Get(key, 1))
+	}
+	cache.Put(makeKey(1), 1, make([]byte, MaxEntryBytes))
+	require.Nil(t, cache.Get(makeKey(1), 1))
+}
+
+func TestOnlyHotKeysAreAdmitted(t *testing.T) {
+	const missCount, hotKeyCount = 100000, 50
+	cache := New(MinSizeBytes)
+	coldAdmissions, hotAdmissions := 0, map[int]bool{}
+	for i := range missCount {
+		// The cold keys repeat too, but at a distance of several windows.
+		if cache.RecordMiss(makeKey(hotKeyCount + i%(missCount/4))) {
+			coldAdmissions++
+		}
+		if cache.RecordMiss(makeKey(i % hotKeyCount)) {
+			hotAdmissions[i%hotKeyCount] = true
+		}
+	}
+	require.Len(t, hotAdmissions, hotKeyCount)
+	require.Less(t, coldAdmissions, missCount/100)
+}
