@@ -30,6 +30,8 @@ var flagChoices = map[cluster.Role][][]string{
 		{fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
 		{"", "--hedge-delay=1ms"},
 		{"", "--unavailable-timeout=2s"},
+		{"", "--pacing-interval=2ms", "--write-pacing-interval=3ms"},
+		{"", "", "--hot-cache-mib=1", "--disable-hot-cache"},
 	},
 }
 

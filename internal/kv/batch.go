@@ -4,8 +4,12 @@ import (
 	"sync"
 )
 
-// maxPooledItemCount keeps the slices of an unusually large batch out of the pool.
-const maxPooledItemCount = 16 << 10
+const (
+	// maxPooledItemCount keeps the slices of an unusually large batch out of the pool.
+	maxPooledItemCount = 16 << 10
+	// longScanKeyCount is the number of keys examined at one snapshot from which spans are bulk traffic.
+	longScanKeyCount = 4000
+)
 
 // ReadOptions apply to every item of a batch.
 type ReadOptions struct {
@@ -49,10 +53,14 @@ type Stats struct {
 
 // item is one point or span. It holds no pointer.
 type item struct {
+	// prefixHash is set if one key prefix covers the item, since commits report prefixes. Otherwise it is 0.
+	prefixHash uint64
 	// The start key is keys[startOffset:endOffset], and a span's end key follows it up to limitOffset.
 	startOffset, endOffset, limitOffset int32
 	rowLimit                            int32
 	isSpan, isSettled                   bool
+	// isHot admits the result to the cache.
+	isHot bool
 	// inFlightCount is the number of unanswered requests that include the item.
 	inFlightCount uint8
 	// tried holds the replicas that were asked since the last backoff.
@@ -63,6 +71,8 @@ type batchState uint8
 
 const (
 	batchBuilding batchState = iota
+	// batchDeferred cannot be checked against later commits, so it waits for a tentative snapshot to be confirmed.
+	batchDeferred
 	batchReading
 	// batchValidating waits for the confirmation that the transaction's own writes still existed.
 	batchValidating
@@ -77,11 +87,14 @@ type Batch struct {
 
 // batchFields is the part of a Batch that belongs to the reader's goroutine.
 type batchFields struct {
-	reader  *Reader
-	state   batchState
-	options ReadOptions
-	err     error
-	stats   Stats
+	reader    *Reader
+	state     batchState
+	options   ReadOptions
+	err       error
+	stats     Stats
+	timestamp uint64
+	// programHash identifies the options in the cache.
+	programHash uint64
 	// ownWrites is the transaction whose finished statements the batch sees, or nil.
 	ownWrites *Transaction
 	sequence  uint32
@@ -145,16 +158,35 @@ func (b *Batch) GetItem(index int) (start, end []byte) {
 // Start sends the requests. It never blocks.
 func (b *Batch) Start(options ReadOptions) {
 	options.Program = append(b.options.Program[:0], options.Program...)
-	b.options, b.state, b.unsettledCount = options, batchReading, len(b.items)
+	// A selective scan returns few bytes for much work. It would delay pages and look like a slow store.
+	options.Bulk = options.Bulk || b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
+	b.options, b.state, b.unsettledCount = options, batchDeferred, len(b.items)
 	b.results = append(b.results, make([]Result, len(b.items))...)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
 	if t := b.reader.transaction; t != nil && t.hasVisibleWrites(b) {
 		b.ownWrites, b.sequence = t, t.visibleSequence
 	}
-	for index := range b.items {
-		b.unsent = append(b.unsent, int32(index))
+	if b.reader.isTentative || b.getCache() != nil {
+		b.hashPrefixes()
 	}
-	b.sendUnsent(attemptFirst)
+	if b.reader.admitBatch(b) {
+		b.startReading()
+	}
+}
+
+func (b *Batch) startReading() {
+	b.state, b.timestamp = batchReading, b.reader.snapshot.Timestamp
+	if cache := b.getCache(); cache != nil {
+		b.readCache(cache)
+	}
+	for index := range b.items {
+		if !b.items[index].isSettled {
+			b.unsent = append(b.unsent, int32(index))
+		}
+	}
+	if len(b.unsent) > 0 {
+		b.sendUnsent(attemptFirst)
+	}
 	b.finishIfSettled()
 }
 
@@ -174,7 +206,7 @@ func (b *Batch) Stats() Stats { return b.stats }
 
 // Release returns the batch to the pool. It is legal at any time; late replies are dropped.
 func (b *Batch) Release() {
-	if b.state == batchReading || b.state == batchValidating {
+	if b.state != batchBuilding && b.state != batchDone {
 		b.reader.deactivate(b)
 	}
 	b.inbox.reset()
@@ -197,6 +229,9 @@ func (b *Batch) finish(err error) {
 		b.state, b.err, b.retryTime = batchDone, err, 0
 		b.reader.deactivate(b)
 		b.reader.hasCompletion = true
+		b.reader.examinedKeyCount += b.stats.KeysRead
+		// The error may be due to the age of a tentative timestamp.
+		b.reader.hasTentativeError = b.reader.hasTentativeError || err != nil
 		b.inbox.close()
 	}
 }

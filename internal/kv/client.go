@@ -1,13 +1,16 @@
 package kv
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"ordex/internal/kv/hotcache"
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/store/readwire"
 	"ordex/internal/transport"
@@ -15,6 +18,7 @@ import (
 
 const (
 	defaultHedgeDelay         = 8 * time.Millisecond
+	defaultHotCacheMebibytes  = 64
 	defaultUnavailableTimeout = 15 * time.Second
 )
 
@@ -24,12 +28,26 @@ type Config struct {
 	HedgeDelay time.Duration
 	// UnavailableTimeout is how long a request retries before it fails with SQLSTATE 58000.
 	UnavailableTimeout time.Duration
+	// PacingInterval and WritePacingInterval, if positive, are a fixed time between two flushes of page
+	// reads or of writes. A negative one disables pacing, which lowers the latency of a loaded gateway
+	// and multiplies the CPU per query, so set it only with cores to spare (journal/pacing.md).
+	PacingInterval, WritePacingInterval time.Duration
+	// HotCacheMebibytes is the size of the cache of hot rows and short spans.
+	HotCacheMebibytes int
+	// DisableHotCache saves the cache's memory and its cost per miss. It is off because skewed traffic
+	// gains more than that; set it for uniform traffic over large data (journal/gateway-cache.md).
+	DisableHotCache bool
+	// DisableTentativeReads saves the restarts of queries that a commit overtakes. It is off because each
+	// query would pay a round trip; set it if most reads are of rows written within the last few
+	// milliseconds (journal/snapshot-overlap.md).
+	DisableTentativeReads bool
 }
 
 func (c *Config) setDefaults() {
 	if c.HedgeDelay <= 0 {
 		c.HedgeDelay = defaultHedgeDelay
 	}
+	c.HotCacheMebibytes = cmp.Or(c.HotCacheMebibytes, defaultHotCacheMebibytes)
 	if c.UnavailableTimeout <= 0 {
 		c.UnavailableTimeout = defaultUnavailableTimeout
 	}
@@ -42,6 +60,23 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"least time before a read is repeated at another replica; it grows with the observed latency")
 	flags.DurationVar(&c.UnavailableTimeout, "unavailable-timeout", c.UnavailableTimeout,
 		"how long a read or write retries when no replica of its data answers")
+	flags.DurationVar(&c.PacingInterval, "pacing-interval", c.PacingInterval,
+		"fixed time between two writes of read requests to a store; 0 adapts to the load, and a negative value sends at once")
+	flags.DurationVar(&c.WritePacingInterval, "write-pacing-interval", c.WritePacingInterval,
+		"the same as --pacing-interval, for prepares and commits")
+	flags.IntVar(&c.HotCacheMebibytes, "hot-cache-mib", c.HotCacheMebibytes, "size of the cache of hot rows and short spans, in MiB")
+	flags.BoolVar(&c.DisableHotCache, "disable-hot-cache", c.DisableHotCache, "read every row from a store")
+	flags.BoolVar(&c.DisableTentativeReads, "disable-tentative-reads", c.DisableTentativeReads,
+		"wait for a query's snapshot before its first read")
+}
+
+// GetCacheSizeBytes returns the memory that the hot cache takes. A disabled cache keeps a small
+// table of recent commits, for tentative reads.
+func (c Config) GetCacheSizeBytes() int {
+	if c.setDefaults(); c.DisableHotCache {
+		return hotcache.MinSizeBytes
+	}
+	return c.HotCacheMebibytes << 20
 }
 
 // Client is the process-wide connection to a cluster. It is safe for concurrent use.
@@ -51,11 +86,13 @@ type Client struct {
 	meta   *metaclient.Client
 	mirror *metaclient.Mirror
 
-	router       router
-	pageRequests *dispatcher
-	bulkRequests *dispatcher
-	monitor      *monitor
-	resolver     *resolver
+	cache         *hotcache.Cache
+	router        router
+	pageRequests  *dispatcher
+	bulkRequests  *dispatcher
+	writeRequests *writeDispatcher
+	monitor       *monitor
+	resolver      *resolver
 	// lanesByConn maps each open *transport.Conn that carries reads to its *lane.
 	lanesByConn        sync.Map
 	isRefreshingRoutes atomic.Bool
@@ -69,20 +106,23 @@ type Client struct {
 // A node can have only one client.
 func Open(ctx context.Context, node *transport.Node, config Config) (*Client, error) {
 	config.setDefaults()
-	c := &Client{config: config, node: node, meta: metaclient.New(node)}
+	if config.HotCacheMebibytes < 1 || config.HotCacheMebibytes > 1<<20 {
+		return nil, fmt.Errorf("--hot-cache-mib is %d, expected 1 to %d", config.HotCacheMebibytes, 1<<20)
+	}
+	c := &Client{config: config, node: node, meta: metaclient.New(node), cache: hotcache.New(config.GetCacheSizeBytes())}
 	var err error
-	if c.mirror, err = c.meta.OpenMirror(ctx, nil); err != nil {
+	if c.mirror, err = c.meta.OpenMirror(ctx, c.cache); err != nil {
 		c.meta.Close()
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
 	c.monitor, c.resolver = newMonitor(c), newResolver(c)
-	c.pageRequests, c.bulkRequests = newDispatcher(c), newDispatcher(c)
+	c.pageRequests, c.bulkRequests = newDispatcher(c, config.PacingInterval), newDispatcher(c, -1)
+	c.writeRequests = newWriteDispatcher(c)
+	c.goroutines.Go(c.resolver.run)
 	node.HandleMessages(readwire.MethodReply, c.newReplyHandler)
 	c.goroutines.Go(c.monitor.run)
-	c.goroutines.Go(c.pageRequests.run)
-	c.goroutines.Go(c.bulkRequests.run)
 	return c, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 )
 
+// processStartTime anchors the monotonic clock.
 var processStartTime = time.Now()
 
 // instant is a reading of the monotonic clock. It fits in an atomic word.

@@ -1,7 +1,7 @@
 package kv
 
 import (
-	"sync"
+	"time"
 )
 
 // maxRetainedQueueBytes keeps the buffer of an unusual burst from staying allocated.
@@ -42,59 +42,49 @@ func (q *requestQueue) reset() {
 	q.data, q.entries = q.data[:0], q.entries[:0]
 }
 
-// dispatcher merges the requests of concurrent queries into one write per lane. A query takes one
-// lock per batch, however many stores it reads. Flushing never blocks, so the queue holds only what
-// arrives between two flushes, which the queries' memory budgets bound.
+// snapshotWriteCount is what a snapshot call costs the cluster, in writes: to the leader and a quorum.
+const snapshotWriteCount = 3
+
+var readPacing = pacingPolicy{intervalUnit: 15 * time.Microsecond, maxInterval: 4 * time.Millisecond}
+
+// dispatcher merges the read requests of concurrent queries into one write per lane, and their
+// snapshots into one call. A query takes one lock per batch, however many stores it reads. The queue
+// holds only what arrives between two flushes, which the queries' memory budgets bound.
 type dispatcher struct {
-	client *Client
-	// wake passes the flusher's role to the background goroutine.
-	wake chan struct{}
-
-	mutex  sync.Mutex
-	queued requestQueue
-	// hasFlusher reports that some goroutine is responsible for flushing the queue.
-	hasFlusher bool
-
-	// The remaining fields belong to the flusher.
-	flushing    requestQueue
-	activeLanes []*lane
+	client           *Client
+	pacer            *pacer
+	queued, flushing requestQueue
+	activeLanes      []*lane
 }
 
-func newDispatcher(client *Client) *dispatcher {
-	return &dispatcher{client: client, wake: make(chan struct{}, 1)}
+func newDispatcher(client *Client, fixedInterval time.Duration) *dispatcher {
+	d, policy := &dispatcher{client: client}, readPacing
+	policy.fixedInterval = fixedInterval
+	d.pacer = newPacer(policy, d)
+	return d
 }
 
-// submit copies requests into the queue. If nobody is flushing, the caller does, once.
-func (d *dispatcher) submit(requests *requestQueue) {
-	d.mutex.Lock()
-	d.queued.appendAll(requests)
-	hadFlusher := d.hasFlusher
-	d.hasFlusher = true
-	d.mutex.Unlock()
-	if !hadFlusher && d.flush() {
-		signal(d.wake)
+// submit copies requests, which may be nil, into the queue. The page dispatcher's next flush also
+// sends the deferred snapshot call.
+func (d *dispatcher) submit(lastRound *uint64, requests *requestQueue) {
+	d.pacer.mutex.Lock()
+	defer d.pacer.mutex.Unlock()
+	if requests != nil {
+		d.queued.appendAll(requests)
 	}
+	d.pacer.scheduleLocked(lastRound)
 }
 
-func (d *dispatcher) run() {
-	for {
-		select {
-		case <-d.client.ctx.Done():
-			return
-		case <-d.wake:
-		}
-		for d.flush() {
-		}
+func (d *dispatcher) takeQueued() { d.queued, d.flushing = d.flushing, d.queued }
+
+func (d *dispatcher) flush() (writeCount int) {
+	if d == d.client.pageRequests {
+		d.client.mirror.SendDeferred()
+		writeCount = snapshotWriteCount
 	}
-}
-
-// flush sends the queue. It reports whether more requests have arrived, in which case the caller
-// is still the flusher.
-func (d *dispatcher) flush() bool {
-	d.mutex.Lock()
-	d.queued, d.flushing = d.flushing, d.queued
-	d.mutex.Unlock()
-
+	if len(d.flushing.entries) == 0 {
+		return writeCount
+	}
 	for i := range d.flushing.entries {
 		destination := d.flushing.entries[i].lane
 		if len(destination.staged) == 0 {
@@ -106,14 +96,11 @@ func (d *dispatcher) flush() bool {
 		destination.send(d.flushing.data, destination.staged)
 		destination.staged = destination.staged[:0]
 	}
+	writeCount += len(d.activeLanes)
 	readRequests.Add(float64(len(d.flushing.entries)))
 	readWrites.Add(float64(len(d.activeLanes)))
 	d.activeLanes = d.activeLanes[:0]
 	d.flushing.reset()
 	d.client.monitor.activate()
-
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.hasFlusher = len(d.queued.entries) > 0
-	return d.hasFlusher
+	return writeCount
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/meta/metapb"
@@ -21,8 +19,6 @@ const (
 	maxFlushCount = 2
 	// targetRequestBytes is the size at which a group's writes are split into another request.
 	targetRequestBytes = 1 << 20
-	// maxParallelRequests bounds the goroutines of one flush.
-	maxParallelRequests = 256
 	// frozenTimeoutFactor times Config.UnavailableTimeout ends the wait for a range move.
 	frozenTimeoutFactor = 4
 )
@@ -170,34 +166,49 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 	return requests, nil
 }
 
+// sendRequests sends all requests at once, and then handles their outcomes in order.
 func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
-	if len(requests) == 1 {
-		return f.sendRequest(ctx, requests[0])
+	calls := make([]*leaderCall, len(requests))
+	for i, request := range requests {
+		calls[i] = f.newCall(request)
 	}
-	senders, sendContext := errgroup.WithContext(ctx)
-	senders.SetLimit(maxParallelRequests)
-	for _, request := range requests {
-		senders.Go(func() error { return f.sendRequest(sendContext, request) })
-	}
-	return senders.Wait()
-}
-
-// sendRequest repeats a request until its group has accepted it, or refused it for good or for a move.
-func (f *flush) sendRequest(ctx context.Context, request *writeRequest) error {
-	t := f.transaction
-	method := storepb.MethodPrepare
-	var message proto.Message = &storepb.PrepareRequest{
-		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes,
-		Transaction: t.identity, Sequence: f.sequence,
-	}
-	if t.isBackfill {
-		method, message = storepb.MethodBackfill, &storepb.BackfillRequest{
-			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
+	dispatcher := f.transaction.client.writeRequests
+	if f.sizeBytes < bulkWriteBytes {
+		dispatcher.submit(calls...)
+		dispatcher.pacer.beginWait()
+		defer dispatcher.pacer.endWait()
+	} else {
+		for _, call := range calls {
+			call.flush()
 		}
 	}
+	for i, request := range requests {
+		if err := f.finishRequest(ctx, request, calls[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *flush) newCall(request *writeRequest) *leaderCall {
+	t := f.transaction
 	_ = t.recordPosition(request.groupID, nil)
-	for {
-		outcome, err := t.client.callLeader(ctx, request.groupID, method, message)
+	if t.isBackfill {
+		return t.client.newLeaderCall(request.groupID, storepb.MethodBackfill, &storepb.BackfillRequest{
+			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
+		})
+	}
+	return t.client.newLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
+		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes,
+		Transaction: t.identity, Sequence: f.sequence,
+	})
+}
+
+// finishRequest repeats a request until its group has accepted it, or refused it for good or for a move.
+func (f *flush) finishRequest(ctx context.Context, request *writeRequest, call *leaderCall) error {
+	t := f.transaction
+	for ; ; call.repeat() {
+		outcome, err := call.wait(ctx)
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,9 @@ type lane struct {
 	lastReplyTime   instant
 	// latency is a moving average of the time to a reply.
 	latency time.Duration
-	probe   probeState
+	// replyCount and tailCount are the replies since the monitor's last tick, and the late ones among them.
+	replyCount, tailCount int
+	probe                 probeState
 }
 
 func (l *lane) getFlight(id uint64) *flight { return &l.flights[id&uint64(len(l.flights)-1)] }
@@ -152,15 +154,20 @@ func (h *replyHandler) EndBurst() {
 		return
 	}
 	l, now := h.lane, readClock()
+	tailLatency := time.Duration(l.client.monitor.tailLatency.Load())
 	var totalLatency, sampleCount time.Duration
 	l.mutex.Lock()
 	for _, reply := range h.replies {
 		answered := l.takeFlightLocked(binary.LittleEndian.Uint64(reply))
 		h.tickets = append(h.tickets, answered.ticket)
-		if answered.isPending {
-			totalLatency, sampleCount = totalLatency+now-answered.sendTime, sampleCount+1
-			if answered.isProbe() {
-				l.probe.recordReply(now - answered.sendTime)
+		switch latency := now - answered.sendTime; {
+		case !answered.isPending:
+		case answered.isProbe():
+			l.probe.recordReply(latency)
+		default:
+			totalLatency, sampleCount = totalLatency+latency, sampleCount+1
+			if l.replyCount++; latency > tailLatency {
+				l.tailCount++
 			}
 		}
 	}

@@ -21,39 +21,110 @@ const (
 	writeTimeoutFactor = 2
 )
 
-// callLeader sends an idempotent request to the leader of a group, and follows leader changes.
-func (c *Client) callLeader(ctx context.Context, groupID uint32, method transport.Method, request proto.Message) (*storepb.Outcome, error) {
-	encoded, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
+var errNoReplica = errors.New("the group has no known replica")
+
+// leaderCall is an idempotent request to the leader of a group, through all its attempts.
+type leaderCall struct {
+	client  *Client
+	groupID uint32
+	method  transport.Method
+	request []byte
+
+	// The current attempt went to target. If it could not be sent, attempt is nil and err says why.
+	route   *groupRoute
+	target  *replica
+	attempt *transport.PendingCall
+	err     error
+}
+
+// newLeaderCall appends the first attempt to a connection's buffer, for writeDispatcher.submit.
+func (c *Client) newLeaderCall(groupID uint32, method transport.Method, request proto.Message) *leaderCall {
+	call := &leaderCall{client: c, groupID: groupID, method: method}
+	// The requests have no string field, so they always marshal.
+	call.request, _ = proto.Marshal(request)
+	call.appendAttempt()
+	return call
+}
+
+func (l *leaderCall) appendAttempt() {
+	l.route, l.target, l.attempt, l.err = l.client.router.getLatestTable().getGroup(l.groupID), nil, nil, errNoReplica
+	if len(l.route.replicas) == 0 {
+		return
 	}
-	deadline := time.Now().Add(writeTimeoutFactor * c.config.UnavailableTimeout)
+	l.target = &l.route.replicas[max(l.route.findReplica(l.route.leaderStoreID.Load()), 0)]
+	peer := l.target.store.writePeer
+	if len(l.request) >= bulkWriteBytes {
+		peer = l.target.store.bulkPeer
+	}
+	l.attempt, l.err = peer.AppendCall(l.method, l.request)
+}
+
+// flush sends the current attempt without pacing.
+func (l *leaderCall) flush() {
+	if l.attempt != nil {
+		l.attempt.Conn().Flush()
+	}
+}
+
+// repeat starts another attempt.
+func (l *leaderCall) repeat() {
+	l.appendAttempt()
+	l.flush()
+}
+
+// wait returns the leader's verdict, following leader changes.
+func (l *leaderCall) wait(ctx context.Context) (*storepb.Outcome, error) {
+	deadline := time.Now().Add(writeTimeoutFactor * l.client.config.UnavailableTimeout)
 	var delays backoff
 	for attemptCount := 1; ; attemptCount++ {
-		route := c.router.getLatestTable().getGroup(groupID)
-		if len(route.replicas) > 0 {
-			target := &route.replicas[max(route.findReplica(route.leaderStoreID.Load()), 0)]
-			var outcome *storepb.Outcome
-			outcome, err = c.callReplica(ctx, deadline, route, target, method, encoded)
-			if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
-				return outcome, nil
-			}
-			route.replaceLeader(target.storeID, outcome.GetLeaderStoreId())
+		outcome, err := l.waitForAttempt(ctx, deadline)
+		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
+			return outcome, nil
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if l.target != nil {
+			l.route.replaceLeader(l.target.storeID, outcome.GetLeaderStoreId())
 		}
 		switch {
-		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
 		case time.Now().After(deadline) && err != nil:
-			return nil, newUnavailableError(groupID, "leader").WithDetail("The last attempt failed with: " + err.Error() + ".")
+			return nil, newUnavailableError(l.groupID, "leader").WithDetail("The last attempt failed with: " + err.Error() + ".")
 		case time.Now().After(deadline):
-			return nil, newUnavailableError(groupID, "leader")
-		case attemptCount > len(route.replicas) && !errors.Is(err, context.Canceled):
-			c.startRouteRefresh()
+			return nil, newUnavailableError(l.groupID, "leader")
+		case attemptCount > len(l.route.replicas) && !errors.Is(err, context.Canceled):
+			l.client.startRouteRefresh()
 			if err := delays.wait(ctx); err != nil {
 				return nil, err
 			}
 		}
+		l.repeat()
 	}
+}
+
+// waitForAttempt waits for the current attempt. A paused leader never refuses, so the attempt is
+// canceled as soon as another replica is known to lead.
+func (l *leaderCall) waitForAttempt(ctx context.Context, deadline time.Time) (*storepb.Outcome, error) {
+	if l.attempt == nil {
+		return nil, l.err
+	}
+	if !l.attempt.IsDone() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		route, target, attemptContext := l.route, l.target, ctx
+		watchdog := time.AfterFunc(leaderCheckInterval, func() {
+			defer cancel()
+			l.client.waitForOtherLeader(attemptContext, deadline, route, target)
+		})
+		defer watchdog.Stop()
+	}
+	reply, err := l.attempt.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &storepb.Outcome{}
+	return outcome, proto.Unmarshal(reply, outcome)
 }
 
 // replaceLeader moves the hint away from a store that did not act as the leader: to suggestedStoreID
@@ -65,30 +136,6 @@ func (g *groupRoute) replaceLeader(failedStoreID, suggestedStoreID uint32) {
 	if current := g.leaderStoreID.Load(); current == failedStoreID || g.findReplica(current) < 0 {
 		g.leaderStoreID.CompareAndSwap(current, suggestedStoreID)
 	}
-}
-
-// callReplica makes one attempt. A paused leader never refuses, so the attempt is canceled as soon
-// as another replica is known to lead.
-func (c *Client) callReplica(
-	ctx context.Context, deadline time.Time, route *groupRoute, target *replica, method transport.Method, request []byte,
-) (*storepb.Outcome, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(leaderCheckInterval, func() {
-		defer cancel()
-		c.waitForOtherLeader(ctx, deadline, route, target)
-	})
-	defer watchdog.Stop()
-	peer := target.store.writePeer
-	if len(request) >= bulkWriteBytes {
-		peer = target.store.bulkPeer
-	}
-	reply, err := peer.Call(ctx, method, request)
-	if err != nil {
-		return nil, err
-	}
-	outcome := &storepb.Outcome{}
-	return outcome, proto.Unmarshal(reply, outcome)
 }
 
 // waitForOtherLeader returns when the leader hint has moved away from presumed, or at the deadline.

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +14,12 @@ const (
 	// monitorIdleTime without a read puts the monitor to sleep.
 	monitorIdleTime = 300 * time.Millisecond
 
-	// hedgeLatencyFactor times the typical latency of a store is the hedge delay.
-	hedgeLatencyFactor = 4
-	// latencySampleLifetime is how long the latency of a silent lane counts as typical.
-	latencySampleLifetime = time.Second
+	// The hedge delay is hedgeLatencyFactor times the latency that tailFraction of the replies exceed.
+	hedgeLatencyFactor = 3
+	tailFraction       = 0.1
+	// tailAdaptationRate is the largest relative change of that estimate in one tick, so the late
+	// replies of one stalled store barely move it, and general overload doubles it in 25 ms.
+	tailAdaptationRate = 0.1
 	// bulkHedgeDelay is long, because a bulk reply is large and nobody waits for it interactively.
 	bulkHedgeDelay = 500 * time.Millisecond
 	// A request earns hedgeTokensPerRequest and a monitor tick hedgeTokensPerTick. A hedge costs 1.
@@ -56,15 +57,25 @@ type monitor struct {
 	// hasActivity is set by every flush and cleared by every tick.
 	hasActivity atomic.Bool
 
+	// tailLatency is the threshold by which lanes count late replies, in nanoseconds.
+	tailLatency atomic.Int64
+
 	hedgeDelay  time.Duration
 	hedgeTokens float64
 	// requestCount is the number of page requests that have earned tokens.
 	requestCount uint64
-	latencies    []time.Duration
 }
 
 func newMonitor(client *Client) *monitor {
-	return &monitor{client: client, wake: make(chan struct{}, 1), hedgeDelay: client.config.HedgeDelay}
+	m := &monitor{client: client, wake: make(chan struct{}, 1)}
+	m.setHedgeDelay(0)
+	return m
+}
+
+func (m *monitor) setHedgeDelay(delay time.Duration) {
+	m.hedgeDelay = max(delay, m.client.config.HedgeDelay)
+	m.tailLatency.Store(int64(m.hedgeDelay / hedgeLatencyFactor))
+	hedgeDelayMetric.Set(m.hedgeDelay.Seconds())
 }
 
 func (m *monitor) activate() {
@@ -100,15 +111,13 @@ func (m *monitor) run() {
 func (m *monitor) checkStores(now instant) (hasPending bool) {
 	routes := m.client.router.getLatestTable()
 	var requestCount uint64
-	avoidedCount := 0
-	m.latencies = m.latencies[:0]
+	var avoidedCount, replyCount, tailCount int
 	for _, store := range routes.stores {
 		l := store.pageLane
 		l.mutex.Lock()
 		requestCount += l.nextID
-		if l.lastReplyTime > 0 && now-l.lastReplyTime < latencySampleLifetime {
-			m.latencies = append(m.latencies, l.latency)
-		}
+		replyCount, tailCount = replyCount+l.replyCount, tailCount+l.tailCount
+		l.replyCount, l.tailCount = 0, 0
 		if l.latency > m.hedgeDelay && store.health.Load() == storeHealthy {
 			l.avoidStoreLocked(storeSlow, now+slowStorePenalty)
 		}
@@ -128,12 +137,11 @@ func (m *monitor) checkStores(now instant) (hasPending bool) {
 	}
 	earnedTokens := hedgeTokensPerTick + hedgeTokensPerRequest*float64(requestCount-m.requestCount)
 	m.hedgeTokens, m.requestCount = min(m.hedgeTokens+earnedTokens, maxHedgeTokens), requestCount
-	// The lower quartile is unaffected by a slow zone, and rises when every store is slow.
-	if slices.Sort(m.latencies); len(m.latencies) > 0 {
-		m.hedgeDelay = max(m.client.config.HedgeDelay, hedgeLatencyFactor*m.latencies[len(m.latencies)/4])
+	if replyCount > 0 {
+		excess := float64(tailCount)/float64(replyCount) - tailFraction
+		m.setHedgeDelay(time.Duration(float64(m.hedgeDelay) * (1 + tailAdaptationRate*excess)))
 	}
 	avoidedStores.Set(float64(avoidedCount))
-	hedgeDelayMetric.Set(m.hedgeDelay.Seconds())
 	return hasPending
 }
 

@@ -9,6 +9,9 @@ import (
 	"ordex/internal/meta/metaclient"
 )
 
+// metricsBatchSize is the number of cache lookups that a reader counts before it publishes them.
+const metricsBatchSize = 1000
+
 var errNothingToWaitFor = errors.New("kv: Wait was called with no batch in progress")
 
 // Catalog is an immutable set of table descriptors.
@@ -26,14 +29,25 @@ type Reader struct {
 	client   *Client
 	pin      *metaclient.Snapshot
 	snapshot Snapshot
+	// isSnapshotSubmitted reports that a flush will send the call of pin.
+	isSnapshotSubmitted bool
 
 	// wake is signaled when an active batch needs attention.
 	wake          chan struct{}
 	activeBatches []*Batch
 	// hasCompletion reports that a batch has completed since the last Wait.
-	hasCompletion bool
+	hasCompletion    bool
+	examinedKeyCount int
 
-	transaction *Transaction
+	// lastPageRound and lastBulkRound belong to the pacers.
+	lastPageRound, lastBulkRound uint64
+	// cacheHitCount and cacheMissCount are published in bulk, to keep queries off a shared cache line.
+	cacheHitCount, cacheMissCount int
+
+	tentativeState
+
+	transaction         *Transaction
+	lastCommitTimestamp uint64
 	// retryAge is the age of the last transaction if a conflict ended it, or 0.
 	retryAge uint64
 }
@@ -43,15 +57,38 @@ func (c *Client) NewReader() *Reader { return &Reader{client: c, wake: make(chan
 
 // Begin takes a fresh snapshot (I1) and pins it.
 func (r *Reader) Begin(ctx context.Context) error {
-	r.End()
-	r.pin = r.client.mirror.RequestSnapshot()
-	view, err := r.pin.Wait(ctx)
+	r.requestSnapshot()
+	view, err := r.waitForSnapshot(ctx)
 	if err != nil {
 		r.End()
 		return err
 	}
-	r.snapshot = Snapshot{Timestamp: view.Timestamp, GCWatermark: view.GCWatermark, Catalog: view.Catalog}
+	r.setSnapshot(view)
 	return nil
+}
+
+// requestSnapshot joins the snapshot call of the page dispatcher's next flush.
+func (r *Reader) requestSnapshot() {
+	r.End()
+	r.pin, r.isSnapshotSubmitted = r.client.mirror.DeferSnapshot(), false
+}
+
+func (r *Reader) submitPageRequests(requests *requestQueue) {
+	r.isSnapshotSubmitted = true
+	r.client.pageRequests.submit(&r.lastPageRound, requests)
+}
+
+func (r *Reader) waitForSnapshot(ctx context.Context) (*metaclient.View, error) {
+	if !r.isSnapshotSubmitted {
+		r.submitPageRequests(nil)
+	}
+	r.client.pageRequests.pacer.beginWait()
+	defer r.client.pageRequests.pacer.endWait()
+	return r.pin.Wait(ctx)
+}
+
+func (r *Reader) setSnapshot(view *metaclient.View) {
+	r.snapshot = Snapshot{Timestamp: view.Timestamp, GCWatermark: view.GCWatermark, Catalog: view.Catalog}
 }
 
 // End rolls back an unfinished transaction and unpins the snapshot. Every batch was released.
@@ -64,7 +101,13 @@ func (r *Reader) End() {
 		r.pin.Release()
 		r.pin = nil
 	}
-	r.hasCompletion = false
+	r.hasCompletion, r.isTentative, r.isInvalidated = false, false, false
+	r.examinedKeyCount = 0
+	if r.cacheHitCount+r.cacheMissCount >= metricsBatchSize {
+		cacheHits.Add(float64(r.cacheHitCount))
+		cacheMisses.Add(float64(r.cacheMissCount))
+		r.cacheHitCount, r.cacheMissCount = 0, 0
+	}
 }
 
 // Snapshot returns the snapshot of the last Begin. The next Begin overwrites it.
@@ -74,13 +117,9 @@ func (r *Reader) Snapshot() *Snapshot { return &r.snapshot }
 // hedges. If ctx ends, it returns context.Cause(ctx).
 func (r *Reader) Wait(ctx context.Context) error {
 	for {
-		var retryTime instant
 		// A batch that completes removes itself, which moves only the batches after it.
 		for i := len(r.activeBatches) - 1; i >= 0; i-- {
-			b := r.activeBatches[i]
-			if b.advance(); b.retryTime != 0 && (retryTime == 0 || b.retryTime < retryTime) {
-				retryTime = b.retryTime
-			}
+			r.activeBatches[i].advance()
 		}
 		if r.hasCompletion {
 			r.hasCompletion = false
@@ -89,17 +128,40 @@ func (r *Reader) Wait(ctx context.Context) error {
 		if len(r.activeBatches) == 0 {
 			return errNothingToWaitFor
 		}
-		var retryTimeout <-chan time.Time
-		if retryTime != 0 {
-			retryTimeout = time.After(retryTime - readClock())
-		}
-		select {
-		case <-r.wake:
-		case <-retryTimeout:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := r.waitForEvent(ctx); err != nil {
+			return err
 		}
 	}
+}
+
+// waitForEvent blocks until an active batch can advance.
+func (r *Reader) waitForEvent(ctx context.Context) error {
+	var retryTime instant
+	isPaced := false
+	for _, b := range r.activeBatches {
+		if b.state == batchDeferred {
+			return r.resolveTentativeSnapshot(ctx)
+		}
+		if b.retryTime != 0 && (retryTime == 0 || b.retryTime < retryTime) {
+			retryTime = b.retryTime
+		}
+		isPaced = isPaced || !b.options.Bulk && b.retryTime == 0
+	}
+	var retryTimeout <-chan time.Time
+	if retryTime != 0 {
+		retryTimeout = time.After(retryTime - readClock())
+	}
+	if isPaced {
+		r.client.pageRequests.pacer.beginWait()
+		defer r.client.pageRequests.pacer.endWait()
+	}
+	select {
+	case <-r.wake:
+	case <-retryTimeout:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 func (r *Reader) deactivate(b *Batch) {

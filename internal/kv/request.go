@@ -20,6 +20,7 @@ type request struct {
 	memberCount             int32
 	store                   *storeLink
 	routes                  *routeTable
+	timestamp               uint64
 	isAnswered              bool
 }
 
@@ -107,21 +108,16 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 		if kind == attemptFirst {
 			b.inbox.expect(requestCount, b.reader.wake)
 		}
-		if requestCount > 0 {
-			b.getDispatcher().submit(&builder.output)
+		if requestCount > 0 && b.options.Bulk {
+			client.bulkRequests.submit(&b.reader.lastBulkRound, &builder.output)
+		} else if requestCount > 0 {
+			b.reader.submitPageRequests(&builder.output)
 		}
 	}
 	builder.output.reset()
 	builder.batch, builder.view, builder.routes, builder.index = nil, nil, nil, nil
 	requestBuilderPool.Put(builder)
 	return unroutable, failedGroupID
-}
-
-func (b *Batch) getDispatcher() *dispatcher {
-	if b.options.Bulk {
-		return b.reader.client.bulkRequests
-	}
-	return b.reader.client.pageRequests
 }
 
 func (b *Batch) countRequests(firstRequest int, kind attemptKind) {
@@ -159,7 +155,7 @@ func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bo
 	}
 	index := r.findIndex(start)
 	if index == nil {
-		b.finish(newMissingIndexError(r.view, b.reader.snapshot.Timestamp, start))
+		b.finish(newMissingIndexError(r.view, b.timestamp, start))
 		return 0, true
 	}
 	added := member{itemIndex: itemIndex, next: -1, boundaryIndex: -1}
@@ -220,7 +216,7 @@ func (r *requestBuilder) addMember(store *storeLink, added member) {
 		return
 	}
 	b.requests = append(b.requests, request{
-		firstMember: memberIndex, lastMember: memberIndex, memberCount: 1, store: store, routes: r.routes,
+		firstMember: memberIndex, lastMember: memberIndex, memberCount: 1, store: store, routes: r.routes, timestamp: b.timestamp,
 	})
 	r.requestNumbers[store.index] = int32(len(b.requests))
 }
@@ -230,7 +226,7 @@ func (r *requestBuilder) encodeRequest(requestIndex int) {
 	b := r.batch
 	current := &b.requests[requestIndex]
 	header := readwire.Header{
-		Timestamp: b.reader.snapshot.Timestamp, RouteVersion: r.view.Timestamp,
+		Timestamp: b.timestamp, RouteVersion: r.view.Timestamp,
 		MaxBytes: min(b.options.MaxBytes-b.dataBytes, maxReplyDataBytes) * int(current.memberCount) / b.unsettledCount,
 		Reverse:  b.options.Reverse, Bulk: b.options.Bulk, Program: b.options.Program,
 	}

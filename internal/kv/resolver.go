@@ -24,60 +24,82 @@ const (
 // resolver turns the intents of decided transactions into versions, in the background.
 type resolver struct {
 	client *Client
+	wake   chan struct{}
+
 	mutex  sync.Mutex
-	// queues has an entry for each group whose goroutine is running.
 	queues map[uint32][]*storepb.Resolution
+	// busyGroups have a call in flight, so that an unavailable group holds one goroutine.
+	busyGroups map[uint32]bool
 }
 
 func newResolver(client *Client) *resolver {
-	return &resolver{client: client, queues: map[uint32][]*storepb.Resolution{}}
+	return &resolver{
+		client: client, wake: make(chan struct{}, 1), queues: map[uint32][]*storepb.Resolution{}, busyGroups: map[uint32]bool{},
+	}
 }
 
 func (r *resolver) add(groupIDs iter.Seq[uint32], resolution *storepb.Resolution) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for groupID := range groupIDs {
-		queue, isRunning := r.queues[groupID]
-		if len(queue) < maxQueuedResolutions {
-			r.queues[groupID] = append(queue, resolution)
-		}
-		if !isRunning {
-			r.client.goroutines.Go(func() { r.runGroup(groupID) })
+		if len(r.queues[groupID]) < maxQueuedResolutions {
+			r.queues[groupID] = append(r.queues[groupID], resolution)
 		}
 	}
+	signal(r.wake)
 }
 
-func (r *resolver) runGroup(groupID uint32) {
-	ctx := r.client.ctx
-	for sleep(ctx, resolveDelay) == nil {
-		r.mutex.Lock()
-		resolutions := r.queues[groupID]
-		r.queues[groupID] = nil
-		r.mutex.Unlock()
-		if err := r.client.resolveIntents(ctx, groupID, resolutions); err != nil && ctx.Err() == nil {
-			slog.Warn("leaving intents to the group's sweeper", "group", groupID, "transactions", len(resolutions), "error", err)
+func (r *resolver) run() {
+	for ctx := r.client.ctx; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wake:
 		}
-		if r.removeIfEmpty(groupID) {
+		if sleep(ctx, resolveDelay) != nil {
 			return
 		}
+		r.sendQueues()
 	}
 }
 
-func (r *resolver) removeIfEmpty(groupID uint32) bool {
+func (r *resolver) sendQueues() {
+	var started []resolveCall
+	var calls []*leaderCall
+	r.mutex.Lock()
+	for groupID, resolutions := range r.queues {
+		if !r.busyGroups[groupID] {
+			r.busyGroups[groupID] = true
+			delete(r.queues, groupID)
+			call := r.client.newResolveCall(groupID, resolutions)
+			started, calls = append(started, call), append(calls, call.leaderCall)
+		}
+	}
+	r.mutex.Unlock()
+	if len(calls) > 0 {
+		r.client.writeRequests.submit(calls...)
+	}
+	for _, call := range started {
+		r.client.goroutines.Go(func() { r.finishCall(call) })
+	}
+}
+
+func (r *resolver) finishCall(call resolveCall) {
+	if err := call.finish(r.client.ctx); err != nil && r.client.ctx.Err() == nil {
+		slog.Warn("leaving intents to the group's sweeper", "group", call.groupID, "transactions", len(call.resolutions), "error", err)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isEmpty := len(r.queues[groupID]) == 0
-	if isEmpty {
-		delete(r.queues, groupID)
+	if delete(r.busyGroups, call.groupID); len(r.queues[call.groupID]) > 0 {
+		signal(r.wake)
 	}
-	return isEmpty
 }
 
 // drain waits briefly for the queues to empty.
 func (r *resolver) drain() {
 	for deadline := readClock() + resolverDrainTimeout; readClock() < deadline; time.Sleep(resolveDelay) {
 		r.mutex.Lock()
-		groupCount := len(r.queues)
+		groupCount := len(r.queues) + len(r.busyGroups)
 		r.mutex.Unlock()
 		if groupCount == 0 {
 			return
@@ -85,19 +107,33 @@ func (r *resolver) drain() {
 	}
 }
 
-// resolveIntents returns once the group holds no intent of the given transactions.
-func (c *Client) resolveIntents(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
-	for len(resolutions) > 0 {
-		outcome, err := c.callLeader(ctx, groupID, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions})
+// resolveCall applies decisions to one group.
+type resolveCall struct {
+	*leaderCall
+	resolutions []*storepb.Resolution
+}
+
+func (c *Client) newResolveCall(groupID uint32, resolutions []*storepb.Resolution) resolveCall {
+	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions}
+	return resolveCall{c.newLeaderCall(groupID, storepb.MethodResolve, request), resolutions}
+}
+
+// finish returns once the group holds no intent of the transactions.
+func (r resolveCall) finish(ctx context.Context) error {
+	for {
+		outcome, err := r.wait(ctx)
 		if err != nil {
 			return err
 		}
 		if outcome.Code != storepb.Code_CODE_OK {
-			return fmt.Errorf("group %d refused a resolution with %s: %s", groupID, outcome.Code, outcome.Message)
+			return fmt.Errorf("group %d refused a resolution with %s: %s", r.groupID, outcome.Code, outcome.Message)
 		}
-		resolutions = slices.DeleteFunc(resolutions, func(resolution *storepb.Resolution) bool {
+		if len(outcome.Unfinished) == 0 {
+			return nil
+		}
+		r = r.client.newResolveCall(r.groupID, slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution *storepb.Resolution) bool {
 			return !slices.Contains(outcome.Unfinished, resolution.TransactionId)
-		})
+		}))
+		r.flush()
 	}
-	return nil
 }

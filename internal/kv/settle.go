@@ -111,7 +111,11 @@ func (b *Batch) handleReply(current *request, reply []byte) error {
 			current.routes.getGroup(m.groupID).replicas[m.replicaIndex].avoid()
 			b.retryItem(m.itemIndex)
 		case readwire.SnapshotTooOld:
-			return errSnapshotTooOld
+			if current.timestamp == b.timestamp {
+				return errSnapshotTooOld
+			}
+			// The request was sent at a tentative timestamp.
+			b.retryItem(m.itemIndex)
 		case readwire.Failed:
 			return sqlerror.Newf(pgerrcode.InternalError, "group %d failed a read: %s", m.groupID, received.Data)
 		default:
@@ -137,6 +141,9 @@ func (b *Batch) settleMember(m *member, received *readwire.Result) {
 		result.Status, result.ResumeKey = Resume, b.boundaries[m.boundaryIndex]
 	case !b.items[m.itemIndex].isSpan:
 		result.Found, result.Filtered = received.Code != readwire.Absent, received.Code == readwire.Filtered
+	}
+	if b.items[m.itemIndex].isHot {
+		b.fillCache(m.itemIndex)
 	}
 }
 

@@ -48,7 +48,7 @@ type Transaction struct {
 
 // BeginTransaction starts a transaction at the reader's snapshot. The reader's later batches see
 // its finished statements. If the reader's previous transaction failed with a conflict, the new one
-// inherits its age, so that it eventually wins.
+// inherits its age, so that it eventually wins. The snapshot must not be tentative.
 func (r *Reader) BeginTransaction() *Transaction {
 	if r.transaction != nil {
 		r.transaction.Rollback()
@@ -172,7 +172,10 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	// Once the record is sent, cancellation could only turn a known outcome into an unknown one.
 	commitContext, cancel := context.WithTimeout(t.client.ctx, t.client.config.UnavailableTimeout)
 	defer cancel()
-	result, err := t.client.meta.Commit(commitContext, commit)
+	dispatcher := t.client.writeRequests
+	dispatcher.pacer.beginWait()
+	result, err := t.client.meta.CommitPaced(commitContext, commit, func() { dispatcher.submit() })
+	dispatcher.pacer.endWait()
 	switch {
 	case errors.Is(err, metaclient.ErrOutcomeUnknown):
 		t.detach()
@@ -184,6 +187,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return t.fail(convertRefusal(result))
 	}
 	commits.Inc()
+	t.reader.lastCommitTimestamp = result.Timestamp
 	t.detach()
 	t.resolve(result.Timestamp)
 	return nil

@@ -43,7 +43,9 @@ func (t *Transaction) removeBlockers(ctx context.Context, groupID uint32, blocke
 			resolutions = appendResolutions(resolutions, younger, statuses)
 		}
 		if len(resolutions) > 0 {
-			return t.client.resolveIntents(ctx, groupID, resolutions)
+			resolving := t.client.newResolveCall(groupID, resolutions)
+			resolving.flush()
+			return resolving.finish(ctx)
 		}
 		if err := delays.wait(ctx); err != nil {
 			return err

@@ -30,8 +30,7 @@ func encodeCallID(id uint64) (encoded [callIDBytes]byte) {
 	return encoded
 }
 
-func (c *Conn) startCall(method Method, request []byte, callback func([]byte, error)) (uint64, error) {
-	defer c.Flush()
+func (c *Conn) appendCall(method Method, request []byte, callback func([]byte, error)) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.calls.callbacks) >= maxCallsInFlight {
@@ -58,22 +57,42 @@ func (c *Conn) takeCallback(id uint64) func([]byte, error) {
 	return callback
 }
 
-func (c *Conn) call(ctx context.Context, method Method, request []byte) ([]byte, error) {
-	type outcome struct {
-		reply []byte
-		err   error
-	}
-	outcomes := make(chan outcome, 1)
-	id, err := c.startCall(method, request, func(reply []byte, err error) { outcomes <- outcome{bytes.Clone(reply), err} })
-	if err != nil {
-		return nil, err
-	}
+// PendingCall is a call that was appended to a connection's buffer. It needs no cleanup: it ends
+// with its reply or its connection.
+type PendingCall struct {
+	conn  *Conn
+	id    uint64
+	done  chan struct{}
+	reply []byte
+	err   error
+}
+
+func (p *PendingCall) finish(reply []byte, err error) {
+	p.reply, p.err = bytes.Clone(reply), err
+	close(p.done)
+}
+
+// Conn returns the connection whose Flush sends the call.
+func (p *PendingCall) Conn() *Conn { return p.conn }
+
+// IsDone reports whether Wait would not block.
+func (p *PendingCall) IsDone() bool {
 	select {
-	case result := <-outcomes:
-		return result.reply, result.err
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wait returns the reply, which the caller owns. If ctx ends first, it cancels the handler.
+func (p *PendingCall) Wait(ctx context.Context) ([]byte, error) {
+	select {
+	case <-p.done:
+		return p.reply, p.err
 	case <-ctx.Done():
-		if prefix := encodeCallID(id); c.takeCallback(id) != nil && c.appendFrame(kindCancel, prefix[:]) == nil {
-			c.Flush()
+		if prefix := encodeCallID(p.id); p.conn.takeCallback(p.id) != nil && p.conn.appendFrame(kindCancel, prefix[:]) == nil {
+			p.conn.Flush()
 		}
 		return nil, ctx.Err()
 	}

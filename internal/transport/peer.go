@@ -113,11 +113,25 @@ func (p *Peer) Call(ctx context.Context, method Method, request []byte) ([]byte,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	pending, err := p.AppendCall(method, request)
+	if err != nil {
+		return nil, err
+	}
+	pending.conn.Flush()
+	return pending.Wait(ctx)
+}
+
+// AppendCall is the first half of Call: it buffers request, so that one write can carry many calls.
+func (p *Peer) AppendCall(method Method, request []byte) (*PendingCall, error) {
 	c, err := p.GetConn()
 	if err != nil {
 		return nil, err
 	}
-	return c.call(ctx, method, request)
+	pending := &PendingCall{conn: c, done: make(chan struct{})}
+	if pending.id, err = c.appendCall(method, request, pending.finish); err != nil {
+		return nil, err
+	}
+	return pending, nil
 }
 
 // CallProto is Call for Protocol Buffers.
@@ -137,7 +151,8 @@ func (p *Peer) CallProto(ctx context.Context, method Method, request, reply prot
 func (p *Peer) StartCall(method Method, request []byte, callback func(reply []byte, err error)) error {
 	c, err := p.GetConn()
 	if err == nil {
-		_, err = c.startCall(method, request, callback)
+		_, err = c.appendCall(method, request, callback)
+		c.Flush()
 	}
 	return err
 }

@@ -40,6 +40,8 @@ type Client struct {
 	node    *transport.Node
 	leaders *leaderTracker
 	commits chan *pendingCommit
+	// commitsDue wakes sendCommits.
+	commitsDue chan struct{}
 	// statusAddress is the member that served the last status lookup.
 	statusAddress atomic.Pointer[string]
 
@@ -51,6 +53,7 @@ type Client struct {
 // New returns a client. It does not wait for a connection.
 func New(node *transport.Node) *Client {
 	c := &Client{node: node, leaders: newLeaderTracker(node), commits: make(chan *pendingCommit, maxQueuedCommits)}
+	c.commitsDue = make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.workers.Go(c.sendCommits)
 	return c

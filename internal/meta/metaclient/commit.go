@@ -34,6 +34,11 @@ type pendingCommit struct {
 // wraps ErrOutcomeUnknown unless the commit was never sent. A catalog change, or a record that only
 // raises required positions, is a Commit too.
 func (c *Client) Commit(ctx context.Context, commit *metapb.Commit) (*metapb.CommitResult, error) {
+	return c.CommitPaced(ctx, commit, c.SendCommits)
+}
+
+// CommitPaced is Commit, but commit stays queued until SendCommits, which schedule must bring about.
+func (c *Client) CommitPaced(ctx context.Context, commit *metapb.Commit, schedule func()) (*metapb.CommitResult, error) {
 	encoded, err := proto.Marshal(&metapb.CommitRequest{Commits: []*metapb.Commit{commit}})
 	if err != nil {
 		return nil, err
@@ -44,6 +49,7 @@ func (c *Client) Commit(ctx context.Context, commit *metapb.Commit) (*metapb.Com
 	pending := &pendingCommit{encoded: encoded, done: make(chan struct{})}
 	select {
 	case c.commits <- pending:
+		schedule()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case <-c.ctx.Done():
@@ -58,6 +64,17 @@ func (c *Client) Commit(ctx context.Context, commit *metapb.Commit) (*metapb.Com
 	return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, c.getStopCause(ctx))
 }
 
+// SendCommits makes the queued commits due. It does not block.
+func (c *Client) SendCommits() {
+	if len(c.commits) == 0 {
+		return
+	}
+	select {
+	case c.commitsDue <- struct{}{}:
+	default:
+	}
+}
+
 // sendCommits keeps one batch in flight. The next batch is whatever has queued in the meantime, and
 // becomes one log entry.
 func (c *Client) sendCommits() {
@@ -65,12 +82,18 @@ func (c *Client) sendCommits() {
 		select {
 		case <-c.ctx.Done():
 			return
-		case first := <-c.commits:
-			batch, request := []*pendingCommit{first}, first.encoded
-			for len(c.commits) > 0 && len(request) < maxCommitBatchBytes {
-				next := <-c.commits
-				batch, request = append(batch, next), append(request, next.encoded...)
-			}
+		case <-c.commitsDue:
+		}
+		var batch []*pendingCommit
+		var request []byte
+		for len(c.commits) > 0 && len(request) < maxCommitBatchBytes {
+			next := <-c.commits
+			batch, request = append(batch, next), append(request, next.encoded...)
+		}
+		if len(request) >= maxCommitBatchBytes {
+			c.SendCommits()
+		}
+		if len(batch) > 0 {
 			c.sendBatch(batch, request)
 		}
 	}

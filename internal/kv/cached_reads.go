@@ -1,0 +1,106 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ordex/internal/encoding"
+	"ordex/internal/kv/hotcache"
+	"ordex/internal/meta/rangemap"
+)
+
+// A cached value is a flag byte, the length of the resume key as a uint16, the resume key and the data.
+const cachedHeaderBytes = 3
+
+const (
+	cachedResume = 1 << iota
+	cachedFound
+	cachedFiltered
+)
+
+var programHashSeed = maphash.MakeSeed()
+
+// getCache returns the cache that the batch may use, or nil.
+func (b *Batch) getCache() *hotcache.Cache {
+	if b.options.Bulk || b.ownWrites != nil || b.reader.client.config.DisableHotCache {
+		return nil
+	}
+	return b.reader.client.cache
+}
+
+func (b *Batch) hashPrefixes() {
+	for index := range b.items {
+		start, end := b.GetItem(index)
+		prefix := start[:encoding.GetPrefixLength(start)]
+		if len(start) > rangemap.IndexIDLength && (end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, prefix)) {
+			b.items[index].prefixHash = xxhash.Sum64(prefix)
+		}
+	}
+}
+
+// readCache settles the items that the cache holds, and marks the hot ones among the others.
+func (b *Batch) readCache(cache *hotcache.Cache) {
+	if b.programHash = maphash.Bytes(programHashSeed, b.options.Program); b.options.Reverse {
+		b.programHash = ^b.programHash
+	}
+	for index := range b.items {
+		cache.Prefetch(b.items[index].prefixHash)
+	}
+	var key hotcache.Key
+	for index := range b.items {
+		it := &b.items[index]
+		if it.prefixHash == 0 {
+			continue
+		}
+		b.setCacheKey(&key, index)
+		if value := cache.Get(&key, b.timestamp); value == nil {
+			it.isHot = cache.RecordMiss(&key)
+		} else if b.dataBytes+len(value) <= b.options.MaxBytes {
+			b.settleFromCache(int32(index), b.inbox.copyReply(value))
+		}
+	}
+	b.reader.cacheHitCount += b.stats.CacheHits
+	b.reader.cacheMissCount += b.unsettledCount
+}
+
+func (b *Batch) setCacheKey(key *hotcache.Key, index int) {
+	key.Start, key.End = b.GetItem(index)
+	key.PrefixHash, key.IndexID = b.items[index].prefixHash, rangemap.GetIndexID(key.Start)
+	key.Variant = b.programHash + uint64(b.items[index].rowLimit)
+}
+
+func (b *Batch) settleFromCache(index int32, value []byte) {
+	result := b.settle(index)
+	flags, dataOffset := value[0], cachedHeaderBytes+int(binary.LittleEndian.Uint16(value[1:]))
+	if flags&cachedResume != 0 {
+		result.Status, result.ResumeKey = Resume, value[cachedHeaderBytes:dataOffset:dataOffset]
+	}
+	result.Found, result.Filtered, result.Data = flags&cachedFound != 0, flags&cachedFiltered != 0, value[dataOffset:]
+	b.dataBytes += len(result.Data)
+	b.stats.CacheHits++
+}
+
+// fillCache stores the result of a hot item, unless this batch's byte cap shaped it.
+func (b *Batch) fillCache(index int32) {
+	result := &b.results[index]
+	var header [cachedHeaderBytes]byte
+	if result.Status == Resume {
+		if len(result.ResumeKey) == 0 || result.NeededBytes > 0 {
+			return
+		}
+		header[0] |= cachedResume
+	}
+	if result.Found {
+		header[0] |= cachedFound
+	}
+	if result.Filtered {
+		header[0] |= cachedFiltered
+	}
+	binary.LittleEndian.PutUint16(header[1:], uint16(len(result.ResumeKey)))
+	var key hotcache.Key
+	b.setCacheKey(&key, int(index))
+	b.getCache().Put(&key, b.timestamp, header[:], result.ResumeKey, result.Data)
+}
