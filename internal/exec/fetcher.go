@@ -117,7 +117,7 @@ func (f *fetcher) close() {
 // positions get a wide margin for uneven sizes.
 func (f *fetcher) getPageBytes(positionCount, replyBytes int) int {
 	marginBytes := min(positionCount, 64) * (2*replyBytes + 256)
-	return positionCount*(replyBytes+replyBytes/2) + min(marginBytes, f.account.readAheadBytes/8)
+	return positionCount*(replyBytes+replyBytes/2) + min(marginBytes, f.account.readAheadBytes/16)
 }
 
 // request starts one page for the first unrequested positions, at most maxCount of them, and reports
@@ -149,12 +149,12 @@ func (f *fetcher) request(positions []position, maxCount int, isRequired bool) (
 			break
 		}
 	}
-	if len(p.positions) == 0 {
-		f.freePages = append(f.freePages, p)
-		return false, nil
-	}
 	if len(p.positions) == 1 {
 		capBytes = f.getSinglePageBytes(p, capBytes)
+	}
+	if len(p.positions) == 0 || !isRequired && !f.account.hasRoom(p.keyBytes+capBytes) {
+		f.freePages = append(f.freePages, p)
+		return false, nil
 	}
 	return true, f.startPage(p, capBytes)
 }

@@ -171,12 +171,15 @@ func (l *lookup) readAhead() error {
 	if l.isLazy {
 		return nil
 	}
-	for i := 0; i < len(l.window) || l.canExtendWindow() && l.addSegment(false); i++ {
+	for i := 0; i < len(l.window) || l.extendWindow(); i++ {
 		s := l.window[i]
 		for s.requestIndex = max(s.requestIndex, s.headIndex); s.requestIndex < len(s.positions); s.requestIndex++ {
 			// The next page of a span is requested when the span is the head.
 			if candidate := &s.positions[s.requestIndex]; candidate.state != positionUnrequested || candidate.pageCount > 0 {
 				continue
+			}
+			if !l.hasRoomForPage() {
+				return nil
 			}
 			if started, err := l.request(s.positions[s.requestIndex:], l.pagePositions, false); !started || err != nil {
 				return err
@@ -186,11 +189,14 @@ func (l *lookup) readAhead() error {
 	return nil
 }
 
-// canExtendWindow reports whether there is room for a segment that is worth a round trip.
-func (l *lookup) canExtendWindow() bool {
+// hasRoomForPage keeps read-ahead from spending a request on each row that frees its memory.
+func (l *lookup) hasRoomForPage() bool {
 	a := l.account
-	return !l.isInputEnded && len(l.window) < maxWindowSegments &&
-		a.usedBytes <= a.readAheadBytes*2/3 && a.hasRoom(a.shareBytes/2)
+	return a.usedBytes <= a.readAheadBytes*3/4 && a.hasRoom(a.shareBytes/2)
+}
+
+func (l *lookup) extendWindow() bool {
+	return !l.isInputEnded && len(l.window) < maxWindowSegments && l.hasRoomForPage() && l.addSegment(false)
 }
 
 // addSegment appends the events that the input has ready to the window, and reports whether there
