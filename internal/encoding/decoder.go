@@ -1,7 +1,9 @@
 package encoding
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -21,20 +23,17 @@ type keyField struct {
 	isEscaped bool
 }
 
-type valueField struct {
-	slot    int
-	missing types.Datum
-}
-
 // slotCopy fills a second slot of one column.
 type slotCopy struct{ source, destination int }
 
 // Decoder extracts columns from the entries of one index. It is immutable.
 type Decoder struct {
 	// Each list ends with the last field that has a slot.
-	keyFields   []keyField
-	valueFields []valueField
-	copies      []slotCopy
+	keyFields  []keyField
+	valueSlots []int
+	// missingValues has one element for each of valueSlots.
+	missingValues []types.Datum
+	copies        []slotCopy
 }
 
 // NewDecoder returns a decoder, or an error if layout lacks one of the columns.
@@ -75,13 +74,17 @@ func NewDecoder(layout *IndexLayout, slots []ColumnSlot) (*Decoder, error) {
 		}
 	}
 	layout.visitValueFields(func(column int, missing types.Datum) {
-		field := valueField{slot: takeSlot(column), missing: missing}
-		if decoder.valueFields = append(decoder.valueFields, field); field.slot != noSlot {
-			valueFieldCount = len(decoder.valueFields)
+		slot := takeSlot(column)
+		if decoder.addValueField(slot, missing); slot != noSlot {
+			valueFieldCount = len(decoder.valueSlots)
 		}
 	})
-	decoder.keyFields, decoder.valueFields = decoder.keyFields[:keyFieldCount], decoder.valueFields[:valueFieldCount]
+	decoder.keyFields, decoder.valueSlots = decoder.keyFields[:keyFieldCount], decoder.valueSlots[:valueFieldCount]
 	return decoder, nil
+}
+
+func (d *Decoder) addValueField(slot int, missing types.Datum) {
+	d.valueSlots, d.missingValues = append(d.valueSlots, slot), append(d.missingValues, missing)
 }
 
 // Decode sets the slots of row. They point into key, value, or bytes appended to *scratch, which
@@ -89,30 +92,38 @@ func NewDecoder(layout *IndexLayout, slots []ColumnSlot) (*Decoder, error) {
 func (d *Decoder) Decode(key, value []byte, row []types.Datum, scratch *[]byte) error {
 	offset := IndexIDLength
 	for _, field := range d.keyFields {
-		end := findColumnEnd(key, offset)
-		if end < 0 {
+		if offset >= len(key) {
 			return newCorruptionError(key)
 		}
-		if field.slot != noSlot {
-			row[field.slot] = decodeColumn(key, offset, end, field.isEscaped, scratch)
-		}
-		offset = end
-	}
-
-	if len(value) > 0 && value[0] != valueVersion {
-		return newCorruptionError(key)
-	}
-	offset = 1
-	for index := range d.valueFields {
-		field := &d.valueFields[index]
-		datum := field.missing
-		if offset < len(value) {
-			if datum, offset = types.ReadPacked(value, offset); offset < 0 {
+		var datum types.Datum
+		// An ascending positive integer, the usual key column, is decoded without a call.
+		if width := uint(key[offset]) - tagLastSmallInteger; width-1 < 8 && offset+int(width) < len(key) && offset+int(width) >= 7 {
+			offset += 1 + int(width)
+			datum = types.NewInt(int64(binary.BigEndian.Uint64(key[offset-8:]) & (math.MaxUint64 >> ((64 - 8*width) & 63))))
+		} else {
+			end := findColumnEnd(key, offset)
+			if end < 0 {
 				return newCorruptionError(key)
 			}
+			if field.slot != noSlot {
+				datum = decodeColumn(key, offset, end, field.isEscaped, scratch)
+			}
+			offset = end
 		}
 		if field.slot != noSlot {
 			row[field.slot] = datum
+		}
+	}
+
+	if len(d.valueSlots) > 0 {
+		count := types.UnpackInto(row, d.valueSlots, value, 1)
+		if count < 0 || len(value) > 0 && value[0] != valueVersion {
+			return newCorruptionError(key)
+		}
+		for ; count < len(d.valueSlots); count++ {
+			if slot := d.valueSlots[count]; slot != noSlot {
+				row[slot] = d.missingValues[count]
+			}
 		}
 	}
 	for _, pair := range d.copies {
@@ -131,7 +142,7 @@ func (d *Decoder) SkipsVariableLengthField(layout *IndexLayout) bool {
 	index := -len(layout.StoredColumns)
 	layout.visitValueFields(func(int, types.Datum) { index++ })
 	for _, column := range layout.StoredColumns {
-		if !column.Type.IsScalar() && (index >= len(d.valueFields) || d.valueFields[index].slot == noSlot) {
+		if !column.Type.IsScalar() && (index >= len(d.valueSlots) || d.valueSlots[index] == noSlot) {
 			return true
 		}
 		index++
@@ -142,16 +153,16 @@ func (d *Decoder) SkipsVariableLengthField(layout *IndexLayout) bool {
 // AppendProjection appends a value from which d decodes the same columns as from value. The other
 // fields become NULL, or are dropped from the end.
 func (d *Decoder) AppendProjection(projected, key, value []byte) ([]byte, error) {
-	if len(value) == 0 || len(d.valueFields) == 0 {
+	if len(value) == 0 || len(d.valueSlots) == 0 {
 		return projected, nil
 	}
 	projected = append(projected, value[0])
-	for index, offset := 0, 1; index < len(d.valueFields) && offset < len(value); index++ {
+	for index, offset := 0, 1; index < len(d.valueSlots) && offset < len(value); index++ {
 		_, end := types.ReadPacked(value, offset)
 		switch {
 		case end < 0:
 			return nil, newCorruptionError(key)
-		case d.valueFields[index].slot == noSlot:
+		case d.valueSlots[index] == noSlot:
 			projected = types.Null.AppendPacked(projected)
 		default:
 			projected = append(projected, value[offset:end]...)
@@ -168,8 +179,8 @@ func (d *Decoder) AppendPacked(buffer []byte) []byte {
 	for _, field := range d.keyFields {
 		buffer = types.NewBool(field.isEscaped).AppendPacked(types.NewInt(int64(field.slot)).AppendPacked(buffer))
 	}
-	for _, field := range d.valueFields {
-		buffer = field.missing.AppendPacked(types.NewInt(int64(field.slot)).AppendPacked(buffer))
+	for index, slot := range d.valueSlots {
+		buffer = d.missingValues[index].AppendPacked(types.NewInt(int64(slot)).AppendPacked(buffer))
 	}
 	return buffer
 }
@@ -190,7 +201,7 @@ func UnpackDecoder(data []byte, slotCount int) (*Decoder, error) {
 		case int64(len(decoder.keyFields)) < values[0].Int():
 			decoder.keyFields = append(decoder.keyFields, keyField{slot: slot, isEscaped: pair[1].Bool()})
 		default:
-			decoder.valueFields = append(decoder.valueFields, valueField{slot: slot, missing: pair[1]})
+			decoder.addValueField(slot, pair[1])
 		}
 	}
 	return decoder, nil

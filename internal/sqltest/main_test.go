@@ -28,7 +28,7 @@ func TestAgainstPostgres(t *testing.T) {
 	postgresDSN := startReference(t)
 	both := servers{ordexDSN: clustertest.Start(t, cluster.Options{}).DSNs[0], postgresDSN: postgresDSN}
 	for name, run := range map[string]func(*testing.T, servers){
-		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas,
+		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

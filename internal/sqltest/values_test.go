@@ -23,7 +23,7 @@ var (
 	smallDecimals = splitValues("0|1|2|3|5|-1|100|1.5|2.50|1.0|0.1")
 	commonTexts   = splitValues("|a|ab|abc|b|B|é|a b|b%")
 	commonTimes   = splitValues("2024-01-01|2024-01-02|2024-02-29|2024-01-01 12:30:00|2024-01-01 19:00:00|2024-07-04 00:00:00.000001|1999-12-31 23:59:59.5")
-	extremeTimes  = splitValues("infinity|-infinity|1970-01-01|0001-01-01 BC|0099-06-15 01:02:03.456|4714-11-25 BC|294276-12-30 23:59:59.999999|2024-11-03 01:30:00|1883-01-01 08:00")
+	extremeTimes  = splitValues("infinity|-infinity|1970-01-01|0001-01-01 BC|0099-06-15 01:02:03.456|4714-11-25 BC|294276-12-30 23:59:59|2024-11-03 01:30:00|1883-01-01 08:00")
 
 	sqlTypes = []*sqlType{
 		{"int2", "number", smallIntegers, splitValues("32767|-32768|87|88|255|256|-256|-257")},

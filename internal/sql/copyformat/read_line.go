@@ -36,16 +36,20 @@ func (c *Config) getSpecialCharacter() byte {
 	return '\\'
 }
 
-// findPlainLine returns the length of the next line if it is buffered and has no quotes, escapes
-// or stray carriage returns, and otherwise -1. It is the vectorized path for nearly all lines.
+// findPlainLine returns the length of the next row if it is buffered, has no line breaks inside it,
+// and that can be seen without a scan, and otherwise -1. It is the vectorized path for nearly all rows.
 func (r *Reader) findPlainLine() int {
 	if r.lineEnding == "" || r.lineEnding == "\r" {
 		return -1
 	}
 	unread := r.input.unread
 	length := bytes.IndexByte(unread, '\n') + 1 - len(r.lineEnding)
-	if length < 0 || unread[length] != r.lineEnding[0] ||
-		bytes.IndexByte(unread[:length], '\r') >= 0 || bytes.IndexByte(unread[:length], r.config.getSpecialCharacter()) >= 0 {
+	if length < 0 || unread[length] != r.lineEnding[0] || bytes.IndexByte(unread[:length], '\r') >= 0 {
+		return -1
+	}
+	line, config := unread[:length], r.config
+	if config.isCSV() && (bytes.Count(line, []byte{config.quote})%2 != 0 || config.escape != config.quote && bytes.IndexByte(line, config.escape) >= 0) ||
+		!config.isCSV() && bytes.HasSuffix(line, []byte(`\`)) {
 		return -1
 	}
 	return length

@@ -71,11 +71,18 @@ func (r *Reader) readTextFields() (line []byte, err error) {
 
 // unescapeField decodes the field at the start of text into scratch. end is the offset of its delimiter.
 func (r *Reader) unescapeField(text []byte) (data []byte, end int, err error) {
-	start := len(r.scratch)
-	if r.config.isCSV() {
-		r.scratch, end, err = r.config.appendUnquoted(r.scratch, text)
+	start, config := len(r.scratch), r.config
+	if config.isCSV() && text[0] == config.quote {
+		// A field that is quoted as a whole and has no escapes needs no copy.
+		end = bytes.IndexByte(text[1:], config.quote) + 2
+		if end > 1 && (end == len(text) || text[end] == config.delimiter) && bytes.IndexByte(text[1:end-1], config.escape) < 0 {
+			return text[1 : end-1], end, nil
+		}
+	}
+	if config.isCSV() {
+		r.scratch, end, err = config.appendUnquoted(r.scratch, text)
 	} else {
-		r.scratch, end, err = r.config.appendUnescaped(r.scratch, text)
+		r.scratch, end, err = config.appendUnescaped(r.scratch, text)
 	}
 	return r.scratch[start:], end, err
 }

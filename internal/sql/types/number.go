@@ -36,7 +36,7 @@ func (t Type) GetBitSize() int {
 }
 
 func appendIntText(buffer []byte, value Datum, _ *Environment) []byte {
-	return strconv.AppendInt(buffer, value.Int(), 10)
+	return appendDecimal(buffer, value.Int())
 }
 
 func appendInt2Binary(buffer []byte, value Datum, _ *Environment) []byte {
@@ -186,15 +186,20 @@ func newFloatTextInput(t Type) InputFunc {
 		if err != nil || isUnderflow {
 			return Null, newInputError(pgerrcode.NumericValueOutOfRange, "%s is out of range for type "+t.String(), data)
 		}
-		return NewFloat(value), nil
+		return convertNaN(NewFloat(value)), nil
 	}
 }
 
-func appendFloat8Binary(buffer []byte, value Datum, _ *Environment) []byte {
+// convertNaN replaces Go's NaN with C's, which differs in the lowest bit.
+func convertNaN(value Datum) Datum {
 	if value.bits == math.Float64bits(math.NaN()) {
-		value.bits-- // C's NaN differs from Go's in the lowest bit.
+		value.bits--
 	}
-	return binary.BigEndian.AppendUint64(buffer, value.bits)
+	return value
+}
+
+func appendFloat8Binary(buffer []byte, value Datum, _ *Environment) []byte {
+	return binary.BigEndian.AppendUint64(buffer, convertNaN(value).bits)
 }
 
 func appendFloat4Binary(buffer []byte, value Datum, _ *Environment) []byte {

@@ -75,6 +75,33 @@ func ReadPacked(data []byte, offset int) (value Datum, next int) {
 	return readBytes(data, offset+lengthWidth, length)
 }
 
+// UnpackInto decodes consecutive packed values from data[offset:] into row[slots[0]], row[slots[1]]
+// and so on, skipping those with a negative slot. It returns how many values data has, up to
+// len(slots), or -1 if one is truncated.
+//
+// It is the inner loop of every scan, so it repeats the common cases of ReadPacked without a call.
+func UnpackInto(row []Datum, slots []int, data []byte, offset int) int {
+	for index, slot := range slots {
+		if uint(offset) >= uint(len(data)) {
+			return index
+		}
+		var value Datum
+		tag := int(data[offset])
+		if length := tag - packedShortBytes; length > 0 && offset+length < len(data) {
+			value, offset = Datum{pointer: &data[offset+1], bits: uint64(length)}, offset+1+length
+		} else if uint(tag-1) < packedWidestScalar && offset+9 <= len(data) {
+			shift := uint(64-8*tag) & 63
+			value, offset = NewInt(int64(binary.LittleEndian.Uint64(data[offset+1:offset+9]))<<shift>>shift), offset+1+tag
+		} else if value, offset = ReadPacked(data, offset); offset < 0 {
+			return -1
+		}
+		if slot >= 0 {
+			row[slot] = value
+		}
+	}
+	return len(slots)
+}
+
 func readBytes(data []byte, offset int, length uint64) (value Datum, next int) {
 	if length > uint64(len(data)-offset) {
 		return Null, -1
