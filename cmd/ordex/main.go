@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newDumpCommand(),
 		newRestoreCommand(),
+		newBenchCommand(),
 		newGatewayCommand(),
 		newLocalCommand(),
 		newAdminCommand(),

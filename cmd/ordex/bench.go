@@ -1,0 +1,49 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ordex/internal/benchmark"
+)
+
+func newBenchCommand() *cobra.Command {
+	var options benchmark.Options
+	command := &cobra.Command{
+		Use:   "bench [SCENARIO...]",
+		Short: "Measure a temporary local cluster beside PostgreSQL and print a table",
+		Long: "Measure a temporary local cluster beside PostgreSQL and print a table. It needs Linux, and PostgreSQL's\n" +
+			"binaries on PATH or in ORDEX_POSTGRES_BIN.\n\nScenarios (default: all): " + strings.Join(benchmark.ListScenarios(), ", "),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Binary, "binary", "", "ordex binary to measure (default: this one)")
+	flags.Int64Var(&options.OrderCount, "orders", 2_000_000, "orders in the shop")
+	flags.Int64Var(&options.ExportOrderCount, "export-orders", 3_000_000, "orders of the exported seller, a quarter of that scenario's shop")
+	flags.IntVar(&options.StoreCount, "stores", 12, "number of stores")
+	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
+	flags.IntVar(&options.ServerCoreCount, "server-cores", min(12, runtime.NumCPU()/2), "confine the servers to this many cores; 0 does not confine them")
+	flags.IntVar(&options.ConnectionCount, "connections", 64, "connections of a closed loop; an open loop has four times as many")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "unmeasured time before each run")
+	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "measured time of each run")
+	flags.IntVar(&options.RepeatCount, "repeats", 3, "runs of each side of a comparison")
+	flags.BoolVar(&options.TLS, "tls", false, "use TLS for Ordex's clients and between its nodes")
+	curvePath := flags.String("curve", "", "write the latency of each open-loop rate to this CSV file")
+	getRoleFlags := registerRoleFlags(flags)
+	command.RunE = func(command *cobra.Command, scenarios []string) error {
+		options.Scenarios, options.Flags, options.Progress = scenarios, getRoleFlags(), command.ErrOrStderr()
+		report, err := benchmark.Run(command.Context(), options)
+		report.WriteTable(command.OutOrStdout())
+		if *curvePath == "" {
+			return err
+		}
+		var curve bytes.Buffer
+		return errors.Join(err, report.WriteCurve(&curve), os.WriteFile(*curvePath, curve.Bytes(), 0o644))
+	}
+	return command
+}

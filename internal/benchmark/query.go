@@ -1,0 +1,78 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+)
+
+// Query is a prepared statement that a closed loop repeats.
+type Query struct {
+	SQL string
+	// Draw returns the text parameters of one execution, and a check of its rows, which are in binary format.
+	Draw func(random *rand.Rand) (parameters [][]byte, check func(rows *pgconn.ResultReader) error)
+}
+
+// NewQueryTrial returns a trial that runs query on ConnectionCount connections.
+func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
+	return Trial{Name: name, Run: func(ctx context.Context) (Sample, error) {
+		startTime := time.Now().Add(s.Warmup)
+		endTime := startTime.Add(s.Duration)
+		var mutex sync.Mutex
+		latencies := hdrhistogram.New(1, time.Minute.Microseconds(), 3)
+		record := func(sendTime, replyTime time.Time) {
+			if replyTime.After(startTime) && replyTime.Before(endTime) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				_ = latencies.RecordValue(min(replyTime.Sub(sendTime), time.Minute).Microseconds())
+			}
+		}
+		group, groupContext := errgroup.WithContext(ctx)
+		for i := range s.ConnectionCount {
+			group.Go(func() error { return query.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, record) })
+		}
+		meter := cpuMeter{server: server}
+		time.Sleep(time.Until(startTime))
+		meter.start()
+		time.Sleep(time.Until(endTime))
+		meter.stop()
+		err := errors.Join(group.Wait(), meter.err)
+		rate := float64(latencies.TotalCount()) / s.Duration.Seconds()
+		return Sample{
+			Rate: rate, Goodput: rate, BusyCores: meter.busyCores,
+			P50: float64(latencies.ValueAtQuantile(50)) / 1000, P99: float64(latencies.ValueAtQuantile(99)) / 1000,
+		}, err
+	}}
+}
+
+func (q Query) repeat(ctx context.Context, dsn string, endTime time.Time, record func(sendTime, replyTime time.Time)) error {
+	connection, err := pgconn.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	if _, err := connection.Prepare(ctx, "query", q.SQL, nil); err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	for time.Now().Before(endTime) {
+		parameters, check := q.Draw(random)
+		sendTime := time.Now()
+		rows := connection.ExecPrepared(ctx, "query", parameters, nil, []int16{1})
+		checkError := check(rows)
+		if _, err := rows.Close(); err != nil {
+			return err
+		}
+		if checkError != nil {
+			return checkError
+		}
+		record(sendTime, time.Now())
+	}
+	return nil
+}
