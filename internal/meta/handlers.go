@@ -23,14 +23,29 @@ func (s *server) registerHandlers() {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
 	s.node.HandleAsyncCall(metapb.MethodSnapshot, s.handleSnapshot)
-	handle(s, metapb.MethodAwaitLeadership, s.awaitLeadership)
-	handle(s, metapb.MethodGetStatuses, s.getStatuses)
-	handleAtLeader(s, metapb.MethodAbort, (*leader).abort)
-	handleAtLeader(s, metapb.MethodPin, (*leader).recordPin)
-	handleAtLeader(s, metapb.MethodHeartbeat, (*leader).recordHeartbeat)
-	handleAtLeader(s, metapb.MethodGetTopology, (*leader).getTopology)
-	handleAtLeader(s, metapb.MethodListMoves, (*leader).listMoves)
-	handleAtLeader(s, metapb.MethodGetClusterStatus, (*leader).getClusterStatus)
+	s.node.HandleAsyncCall(metapb.MethodWitness, s.handleWitness)
+	s.handleInline(metapb.MethodGetStatuses, newHandler(s.getStatuses))
+	s.handleInline(metapb.MethodPin, newLeaderHandler(s, (*leader).recordPin))
+	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
+	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
+	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
+	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
+	s.handleBlocking(metapb.MethodListMoves, newLeaderHandler(s, (*leader).listMoves))
+	s.handleBlocking(metapb.MethodGetClusterStatus, newLeaderHandler(s, (*leader).getClusterStatus))
+}
+
+// handler turns a request into a reply in the format of metapb.EncodeReply.
+type handler func(ctx context.Context, request []byte) []byte
+
+// handleInline runs handle on the connection's reader, which saves waking another thread.
+func (s *server) handleInline(method transport.Method, handle handler) {
+	s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) {
+		responder.Reply(handle(context.Background(), request))
+	})
+}
+
+func (s *server) handleBlocking(method transport.Method, handle handler) {
+	s.node.HandleCall(method, func(ctx context.Context, request []byte) ([]byte, error) { return handle(ctx, request), nil })
 }
 
 // message is a pointer to the Protocol Buffers message T.
@@ -39,28 +54,25 @@ type message[T interface{}] interface {
 	proto.Message
 }
 
-// handle registers handler with the reply format of metapb.EncodeReply.
-func handle[Request interface{}, Pointer message[Request], Reply proto.Message](
-	s *server, method transport.Method, handler func(context.Context, Pointer) (Reply, error),
-) {
-	s.node.HandleCall(method, func(ctx context.Context, encoded []byte) ([]byte, error) {
+func newHandler[Request interface{}, Pointer message[Request], Reply proto.Message](serve func(context.Context, Pointer) (Reply, error)) handler {
+	return func(ctx context.Context, encoded []byte) []byte {
 		request := Pointer(new(Request))
 		if err := proto.Unmarshal(encoded, request); err != nil {
-			return metapb.EncodeReply(nil, err), nil
+			return metapb.EncodeReply(nil, err)
 		}
-		return metapb.EncodeReply(handler(ctx, request)), nil
-	})
+		return metapb.EncodeReply(serve(ctx, request))
+	}
 }
 
-func handleAtLeader[Request interface{}, Pointer message[Request], Reply proto.Message](
-	s *server, method transport.Method, handler func(*leader, context.Context, Pointer) (Reply, error),
-) {
-	handle(s, method, func(ctx context.Context, request Pointer) (reply Reply, err error) {
+func newLeaderHandler[Request interface{}, Pointer message[Request], Reply proto.Message](
+	s *server, serve func(*leader, context.Context, Pointer) (Reply, error),
+) handler {
+	return newHandler(func(ctx context.Context, request Pointer) (reply Reply, err error) {
 		leader := s.leader.Load()
 		if leader == nil {
 			return reply, metapb.ErrRetry
 		}
-		return handler(leader, ctx, request)
+		return serve(leader, ctx, request)
 	})
 }
 

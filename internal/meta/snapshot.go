@@ -9,44 +9,73 @@ import (
 	"ordex/internal/transport"
 )
 
-var replyBuffers = sync.Pool{New: func() interface{} { return new([]byte) }}
-
-// handleSnapshot answers with the latest timestamp once a quorum has confirmed the leadership (I1).
-// The replica shares one confirmation between concurrent calls.
-func (s *server) handleSnapshot(request []byte, responder transport.Responder) {
-	since, err := feed.DecodeRequest(request)
-	if err == nil && s.leader.Load() == nil {
-		err = metapb.ErrRetry
-	}
-	if err != nil {
-		responder.Reply(metapb.EncodeReply(nil, err))
-		return
-	}
-	s.replica.ReadIndexAsync(func(_ replication.Position, err error) {
-		if err != nil {
-			responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
-			return
-		}
-		s.sendSnapshot(since, responder)
-	})
+// snapshotScratch is the memory for building one reply.
+type snapshotScratch struct {
+	reply    []byte
+	members  []replication.Member
+	voterIDs []uint64
 }
 
-// sendSnapshot sends the changes after since. It does not block.
+var snapshotScratches = sync.Pool{New: func() interface{} { return &snapshotScratch{} }}
+
+// handleSnapshot answers with the latest timestamp. A quorum must confirm the leadership (I1): either
+// the gateway asks witnesses beside this call, or the replica does, once for all concurrent calls.
+func (s *server) handleSnapshot(encoded []byte, responder transport.Responder) {
+	request, err := feed.DecodeRequest(encoded)
+	switch {
+	case err != nil:
+		responder.Reply(metapb.EncodeReply(nil, err))
+	case request.HasWitnesses:
+		s.sendSnapshot(request.Since, responder)
+	default:
+		s.replica.ReadIndexAsync(func(_ replication.Position, err error) {
+			if err != nil {
+				responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
+				return
+			}
+			s.sendSnapshot(request.Since, responder)
+		})
+	}
+}
+
+// sendSnapshot sends the leader's claim and the changes after since. It does not block.
 func (s *server) sendSnapshot(since uint64, responder transport.Responder) {
-	snapshotCount.Inc()
-	buffer := replyBuffers.Get().(*[]byte)
-	defer replyBuffers.Put(buffer)
-	var isIncremental bool
-	if *buffer, isIncremental = s.machine.AppendSnapshotReply(append((*buffer)[:0], metapb.ReplyOK), since); isIncremental {
-		responder.Reply(*buffer)
+	scratch := snapshotScratches.Get().(*snapshotScratch)
+	defer snapshotScratches.Put(scratch)
+	// The claim is read before the state, which thus has everything acknowledged in its term so far.
+	claim := feed.Claim{ReplicaIDs: scratch.voterIDs[:0]}
+	claim.Term, scratch.members = s.replica.AppendMembers(scratch.members[:0])
+	if claim.Term == 0 || s.leader.Load() == nil {
+		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
 		return
 	}
-	go func() {
-		view := s.machine.GetView()
-		reply, err := feed.AppendCompleteReply([]byte{metapb.ReplyOK}, &view, s.machine.GetClusterID())
-		if err != nil {
-			reply = metapb.EncodeReply(nil, err)
+	for _, member := range scratch.members[1:] {
+		if member.IsVoter {
+			claim.ReplicaIDs = append(claim.ReplicaIDs, member.ReplicaID)
 		}
-		responder.Reply(reply)
-	}()
+	}
+	scratch.voterIDs = claim.ReplicaIDs
+	snapshotCount.Inc()
+	var isIncremental bool
+	scratch.reply, isIncremental = s.machine.AppendSnapshotReply(claim.AppendTo(append(scratch.reply[:0], metapb.ReplyOK)), since)
+	if isIncremental {
+		responder.Reply(scratch.reply)
+	} else {
+		go s.sendCompleteView(claim.AppendTo([]byte{metapb.ReplyOK}), responder)
+	}
+}
+
+func (s *server) sendCompleteView(prefix []byte, responder transport.Responder) {
+	view := s.machine.GetView()
+	reply, err := feed.AppendCompleteReply(prefix, &view, s.machine.GetClusterID())
+	if err != nil {
+		reply = metapb.EncodeReply(nil, err)
+	}
+	responder.Reply(reply)
+}
+
+// handleWitness tells a gateway this member's Raft ID and term.
+func (s *server) handleWitness(_ []byte, responder transport.Responder) {
+	replicaID, term := s.replica.GetWitness()
+	responder.Reply(feed.Claim{Term: term, ReplicaIDs: []uint64{replicaID}}.AppendTo(append(make([]byte, 0, 32), metapb.ReplyOK)))
 }

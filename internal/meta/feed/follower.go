@@ -10,23 +10,7 @@ import (
 	"ordex/internal/meta/metapb"
 )
 
-// RequestLength is the size of a snapshot request.
-const RequestLength = 8
-
 var errMalformed = errors.New("malformed snapshot message")
-
-// AppendRequest appends the request of a gateway whose view is at since.
-func AppendRequest(buffer []byte, since uint64) []byte {
-	return binary.LittleEndian.AppendUint64(buffer, since)
-}
-
-// DecodeRequest returns the timestamp of the requester's view.
-func DecodeRequest(request []byte) (since uint64, err error) {
-	if len(request) != RequestLength {
-		return 0, errMalformed
-	}
-	return binary.LittleEndian.Uint64(request), nil
-}
 
 // Observer follows the commit order. Its methods run one at a time, on a connection's reader
 // goroutine, before any view that includes the event is published. They must not block.

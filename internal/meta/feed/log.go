@@ -5,7 +5,8 @@
 // gateway's timestamp, and the reply is a copy of the log's tail, so its cost does not depend on the
 // size of the cluster. A gateway that is behind the log gets the complete view.
 //
-//	request: timestamp (fixed64)
+//	request: timestamp (fixed64), has witnesses (byte)
+//	claim:   term (fixed64), counted Raft IDs (fixed64); it precedes the reply
 //	reply:   timestamp, GC watermark, cluster ID (fixed64 each), events
 //	event:   type (byte), timestamp (uvarint), then
 //	         commit: counted lists of positions, index IDs (uvarints) and prefix hashes (fixed64)

@@ -98,8 +98,11 @@ func (c *Client) GetTopology(ctx context.Context, groupIDs ...uint32) (*metapb.T
 
 // UpdateFollower brings follower up to a fresh snapshot, without pinning it.
 func (c *Client) UpdateFollower(ctx context.Context, follower *feed.Follower) error {
-	request := feed.AppendRequest(nil, follower.GetView().Timestamp)
+	request := feed.Request{Since: follower.GetView().Timestamp}.AppendTo(nil)
 	reply, err := c.callLeader(ctx, &leaderCall{method: metapb.MethodSnapshot, request: request, probeDelay: urgentProbeDelay})
+	if err == nil {
+		reply, err = new(feed.Claim).Decode(reply)
+	}
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 
 const (
 	// watchInterval is how often an overdue snapshot call is looked for, while calls are being made.
-	watchInterval = 25 * time.Millisecond
+	watchInterval = 10 * time.Millisecond
 	// snapshotTimeout is how long meta may be unreachable before waiting queries fail.
 	snapshotTimeout = 15 * time.Second
 )
@@ -49,6 +49,16 @@ func (s *Snapshot) Wait(ctx context.Context) (*View, error) {
 // Release drops one caller's pin.
 func (s *Snapshot) Release() { s.pinCount.Add(-1) }
 
+type attemptPhase uint8
+
+const (
+	phaseSent attemptPhase = iota
+	phaseApplying
+	// phaseConfirming means that the leader's reply is applied, and witnesses are awaited.
+	phaseConfirming
+	phaseFailed
+)
+
 // snapshotBatcher keeps one snapshot call in flight; callers that arrive meanwhile share the next.
 // In the steady state it has no goroutine on the path: a caller or the previous reply sends the call,
 // and the connection's reader applies the reply and wakes the callers. Only failures reach supervise.
@@ -66,12 +76,12 @@ type snapshotBatcher struct {
 	// callCount counts batches sent, so that supervise sees progress without a clock on the hot path.
 	callCount uint64
 	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
-	attempt    uint64
-	target     *leader
-	hasFailed  bool
-	isApplying bool
-	isWatched  bool
-	isClosed   bool
+	attempt   uint64
+	target    *leader
+	phase     attemptPhase
+	panel     witnessPanel
+	isWatched bool
+	isClosed  bool
 	// pinned has the completed snapshots that may have holders, oldest first.
 	pinned      []*Snapshot
 	pruneLength int
@@ -116,58 +126,93 @@ func (b *snapshotBatcher) sendNextAndUnlock() {
 		b.isWatched = true
 		b.wakeSupervisor()
 	}
-	b.sendAttemptAndUnlock()
+	b.sendAttemptAndUnlock(true)
 }
 
-func (b *snapshotBatcher) sendAttemptAndUnlock() {
+// sendAttemptAndUnlock asks for the batch in flight. Only its first attempt uses witnesses.
+func (b *snapshotBatcher) sendAttemptAndUnlock(isFirst bool) {
 	b.attempt++
 	attempt, target := b.attempt, b.client.leaders.get()
-	b.target, b.hasFailed = target, false
+	b.target, b.phase = target, phaseSent
+	b.panel.begin(b.client.leaders, target, isFirst)
+	witnesses := append(make([]string, 0, 4), b.panel.asked...)
 	b.mutex.Unlock()
 	if target.address == "" {
 		b.client.leaders.probe()
 		return
 	}
-	callback := func(reply []byte, err error) { b.receive(attempt, reply, err) }
-	request := feed.AppendRequest(make([]byte, 0, feed.RequestLength), b.latest.Load().Timestamp)
-	if err := b.client.node.GetPeer(target.address, transport.ClassRead).StartCall(metapb.MethodSnapshot, request, callback); err != nil {
+	request := feed.Request{Since: b.latest.Load().Timestamp, HasWitnesses: len(witnesses) > 0}
+	b.startCall(attempt, target.address, metapb.MethodSnapshot, request.AppendTo(make([]byte, 0, feed.RequestLength)), b.applyReplyAndUnlock)
+	for position, address := range witnesses {
+		b.startCall(attempt, address, metapb.MethodWitness, nil, func(reply []byte, err error) {
+			b.panel.record(position, reply, err)
+			b.completeAndUnlock()
+		})
+	}
+}
+
+// startCall passes the outcome of a call to receiveAndUnlock, with the mutex held, unless attempt is over by then.
+func (b *snapshotBatcher) startCall(attempt uint64, address string, method transport.Method, request []byte, receiveAndUnlock func([]byte, error)) {
+	callback := func(reply []byte, err error) {
+		if err == nil {
+			reply, err = metapb.OpenReply(reply)
+		}
+		b.mutex.Lock()
+		if attempt != b.attempt {
+			b.mutex.Unlock()
+			return
+		}
+		receiveAndUnlock(reply, err)
+	}
+	if err := b.client.node.GetPeer(address, transport.ClassRead).StartCall(method, request, callback); err != nil {
 		callback(nil, err)
 	}
 }
 
-func (b *snapshotBatcher) receive(attempt uint64, reply []byte, err error) {
+func (b *snapshotBatcher) applyReplyAndUnlock(reply []byte, err error) {
 	if err == nil {
-		reply, err = metapb.OpenReply(reply)
-	}
-	b.mutex.Lock()
-	if attempt != b.attempt {
-		b.mutex.Unlock()
-		return
+		reply, err = b.panel.leaderClaim.Decode(reply)
 	}
 	if err == nil {
-		// A complete view takes milliseconds to decode, and request must not block.
-		b.isApplying = true
+		// The reply holds committed state even if its sender was deposed, so it needs no confirmation to
+		// be applied. A complete view takes milliseconds to decode, and request must not block.
+		b.phase = phaseApplying
 		b.mutex.Unlock()
 		if err = b.follower.ApplyReply(reply); err != nil {
 			slog.Error("cannot apply a snapshot reply", "error", err)
 		}
 		b.mutex.Lock()
-		b.isApplying = false
+		b.latest.Store(b.follower.GetView())
 	}
 	if err != nil {
-		b.hasFailed = true
+		b.phase = phaseFailed
 		b.client.leaders.suspect(b.target)
 		b.mutex.Unlock()
 		return
 	}
-	snapshot := b.sent
-	b.sent, snapshot.view = nil, b.follower.GetView()
-	b.latest.Store(snapshot.view)
-	if b.pinned = append(b.pinned, snapshot); len(b.pinned) > b.pruneLength {
-		b.prunePins()
+	b.phase = phaseConfirming
+	b.completeAndUnlock()
+}
+
+// completeAndUnlock wakes the batch in flight once the leader's reply is applied and confirmed.
+func (b *snapshotBatcher) completeAndUnlock() {
+	switch {
+	case b.phase == phaseConfirming && b.panel.isConfirmed():
+		b.panel.noteSuccess()
+		snapshot := b.sent
+		b.sent, snapshot.view = nil, b.latest.Load()
+		b.attempt++
+		if b.pinned = append(b.pinned, snapshot); len(b.pinned) > b.pruneLength {
+			b.prunePins()
+		}
+		b.sendNextAndUnlock()
+		close(snapshot.done)
+	case b.phase == phaseConfirming && b.panel.pendingCount == 0:
+		b.panel.noteFailure()
+		b.sendAttemptAndUnlock(false)
+	default:
+		b.mutex.Unlock()
 	}
-	b.sendNextAndUnlock()
-	close(snapshot.done)
 }
 
 func (b *snapshotBatcher) prunePins() {
@@ -189,7 +234,7 @@ func (b *snapshotBatcher) getOldestPin() uint64 {
 // failAll fails the waiting batches, except one whose reply is being applied.
 func (b *snapshotBatcher) failAll(err error) {
 	failed := []*Snapshot{b.next}
-	if b.next, b.isNextDue = nil, false; !b.isApplying {
+	if b.next, b.isNextDue = nil, false; b.phase != phaseApplying {
 		failed, b.sent = append(failed, b.sent), nil
 		b.attempt++
 	}
@@ -240,16 +285,20 @@ func (b *snapshotBatcher) supervise(ctx context.Context) {
 			ticker.Stop()
 		}
 		switch {
-		case b.sent == nil || b.isApplying:
+		case b.sent == nil || b.phase == phaseApplying:
 		case now.Sub(seenAt) > snapshotTimeout:
 			b.failAll(sqlerror.Newf(pgerrcode.SystemError, "no meta leader has answered for %s", snapshotTimeout))
 		case known.address == "":
 			if isTick || retriedAt.IsZero() {
 				b.client.leaders.probe()
 			}
-		case (b.hasFailed || b.target != known) && now.Sub(retriedAt) >= retryDelay:
+		case b.phase == phaseConfirming && now.Sub(seenAt) >= watchInterval/2:
+			b.panel.noteFailure()
+			b.sendAttemptAndUnlock(false)
+			continue
+		case (b.phase == phaseFailed || b.target != known) && now.Sub(retriedAt) >= retryDelay:
 			retriedAt = now
-			b.sendAttemptAndUnlock()
+			b.sendAttemptAndUnlock(false)
 			continue
 		case now.Sub(seenAt) >= urgentProbeDelay:
 			b.client.leaders.probe()

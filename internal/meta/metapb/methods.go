@@ -23,8 +23,9 @@ const (
 	MethodCollectGarbage transport.Method = 50 // CollectGarbageCommand
 )
 
-// Methods that write nothing. All but the first two go to the leader.
+// Methods that write nothing. All but the first three go to the leader.
 const (
+	MethodWitness          transport.Method = 59 // no request; feed.Claim
 	MethodAwaitLeadership  transport.Method = 60 // Empty; LeaderReply
 	MethodGetStatuses      transport.Method = 61 // StatusRequest; StatusReply
 	MethodSnapshot         transport.Method = 62 // see package feed

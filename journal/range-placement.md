@@ -1,0 +1,58 @@
+# Placing ranges
+
+## Problem
+
+Stores do not know range boundaries, so that a split costs them nothing. Meta must still learn sizes and load, spread a new
+table, and leave a balanced cluster alone, at 400,000 ranges.
+
+## Sizes
+
+| Option | Why not |
+| --- | --- |
+| Balance by the groups' file sizes | They lag. Just after a spread of 75 MB, six groups reported 13 MiB, 6.4 MiB, 933 KiB, 426 KiB, 2 KiB and 341 B. |
+| Measure every range | A scan of the whole cluster after each meta election |
+| Keep sizes in meta's log | Log traffic and a stored format for what is only a hint |
+
+Instead stores sample keys from their traffic, and the leader adds the samples to its last measurement of each range.
+Estimates only choose what to measure, and data moves by measured sizes. A new leader assumes that unknown ranges have the
+mean size of the known ones, and measures 1 MiB a second. One round over 400,000 ranges and 20,000 samples takes 39 ms
+(`BenchmarkRound`), and runs every 4 s at that size.
+
+## What went wrong
+
+- **Thresholds alone did not balance.** Ranges split at 64 MiB during a load, and then no range was small enough to narrow the
+  gap: in simulation, 300 MiB on 12 groups left one group empty and seven with 32 MiB. Now an oversized range is split when
+  a gap needs it.
+- **That fix split too much.** Every other group split a range for the same empty group: 15 ranges became 54, and were merged
+  again a minute later. Now a destination is promised to one source per round, and the same seed goes from 15 to 19.
+- **Merging undid a pre-split.** On the shop, two splits raised an index above the requested count, and two empty ranges that
+  waited for future orders were merged. Now an index may have the requested count plus what its data justifies.
+- **Measurements missed intents.** `split` right after `COPY` found an empty table. The balancer first worked around that by
+  measuring again at doubling intervals. The workaround was deleted when stores began to count intents.
+- **Moves would have aborted loads.** A freeze must get rid of intents. Automatic moves now give up instead.
+
+After that, a 600,000-row `COPY` on six groups is spread 4 s after the first split. The pre-split shop (2,049 ranges, 12 groups)
+settled with three moves after its load, and had none during 50 s of `peak`.
+
+## Scatter
+
+Independent random destinations made almost every range a move of its own: 100,000 empty ranges on 450 groups (150 store
+processes on one loaded machine) moved at about 870 a second. Now each source's ranges go in random bundles, 16 per group: the
+same scatter is 8,101 moves and takes 16 s, or 6,100 ranges a second. One run each.
+
+## The range map
+
+Immutable chunks of 512 ranges, so an update copies one chunk (77 µs at 400,000 ranges) and readers take no lock.
+Prefix-compressed, 400,000 integer boundaries are 2.7 MB.
+
+`FindGroup` was 4% of a gateway's CPU, mostly in mispredicted branches. Nanoseconds per random key, five alternating runs
+on a machine at load 100:
+
+| Search | 300 ranges | 400,000 ranges |
+| --- | --- | --- |
+| Binary, with branches | 68 to 78 | 230 to 323 |
+| Without branches | 25 to 42 | 163 to 547 |
+| Without branches, over a sparse first level (chosen) | 40 to 46 | 223 to 422 |
+
+Without branches the processor cannot speculate past a cache miss, so the large map gained nothing; the sparse level is
+there to limit those misses. The noise is too large to rank the three at that size.
