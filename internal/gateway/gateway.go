@@ -20,7 +20,7 @@ import (
 // Run serves clients until ctx ends, and then drains.
 func Run(ctx context.Context, config Config) error {
 	config.applyDefaults()
-	memory, err := planMemory(config.MemoryLimit)
+	memory, err := planMemory(config.MemoryLimit, &config.KV)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"ordex/internal/cluster"
@@ -56,20 +56,28 @@ func TestConnectionLimitAndDrain(t *testing.T) {
 	sqltest.Connect(t, c.DSNs[1]).Expect("SELECT count(*) FROM t", "2")
 }
 
-func TestStalledClientsStayWithinMemoryLimit(t *testing.T) {
-	const stalledCount, limitBytes = 200, 192 << 20
+func TestStalledClientsLeaveMemoryForPages(t *testing.T) {
+	const limitBytes = 192 << 20
 	c := sqltest.StartCluster(t, fmt.Sprint("--memory-limit=", limitBytes))
 	client := sqltest.Connect(t, c.DSNs[0])
 	client.MustRun(`CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide SELECT n, repeat('x', 2000) FROM generate_series(1, 5000) n`)
-	for range stalledCount {
-		stalled := sqltest.Connect(t, c.DSNs[0])
-		stalled.Frontend().Send(&pgproto3.Query{String: "SELECT b.body FROM wide a JOIN wide b ON b.id > a.id"})
-		require.NoError(t, stalled.Frontend().Flush())
-		_, err := stalled.ReceiveMessage(t.Context())
-		require.NoError(t, err)
+	stalledCount := 0
+	for ; ; stalledCount++ {
+		results := sqltest.Connect(t, c.DSNs[0]).Exec(context.Background(), "SELECT b.body FROM wide a JOIN wide b ON b.id > a.id")
 		client.Expect("SELECT id FROM wide WHERE id = 7", "7")
+		require.True(t, results.NextResult())
+		// More rows than one output buffer holds prove that the query was admitted.
+		rowCount := 0
+		for rowCount < 100 && results.ResultReader().NextRow() {
+			rowCount++
+		}
+		if rowCount < 100 {
+			require.Equal(t, "53000", sqltest.GetCode(results.Close()))
+			break
+		}
 	}
-	client.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE state = 'active'", fmt.Sprint(stalledCount+1))
+	require.Greater(t, stalledCount, 20)
+	client.Expect("SELECT count(*) FROM pg_stat_activity WHERE state = 'active'", fmt.Sprint(stalledCount+1))
 	usage, err := c.Gateways[0].GetUsage()
 	require.NoError(t, err)
 	require.Less(t, usage.ResidentBytes, int64(limitBytes))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
 	"runtime/debug"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ordex/internal/exec"
+	"ordex/internal/kv"
 )
 
 const (
@@ -25,15 +27,19 @@ type memoryPlan struct {
 	planCacheBytes int
 }
 
-func planMemory(limit string) (memoryPlan, error) {
+// planMemory also shrinks the hot cache of storage to a quarter of the limit.
+func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 	limitBytes, err := humanize.ParseBytes(limit)
 	if err != nil || limitBytes < minMemoryLimitBytes || limitBytes > math.MaxInt64 {
 		return memoryPlan{}, fmt.Errorf("invalid --memory-limit %q: expected a size of at least %s", limit, humanize.IBytes(minMemoryLimitBytes))
 	}
 	runtimeBytes := int64(limitBytes) - unmanagedBytes
-	return memoryPlan{
-		runtimeBytes: runtimeBytes, poolBytes: runtimeBytes / 2, planCacheBytes: int(min(runtimeBytes/16, maxPlanCacheBytes)),
-	}, nil
+	if maxCacheBytes := int(runtimeBytes / 4); storage.GetCacheSizeBytes() > maxCacheBytes {
+		storage.HotCacheMebibytes = maxCacheBytes >> 20
+		slog.Info("the hot cache is reduced to fit --memory-limit", "mebibytes", storage.HotCacheMebibytes)
+	}
+	heapBytes := runtimeBytes - int64(storage.GetCacheSizeBytes())
+	return memoryPlan{runtimeBytes: runtimeBytes, poolBytes: heapBytes / 2, planCacheBytes: int(min(heapBytes/16, maxPlanCacheBytes))}, nil
 }
 
 // apply limits the runtime and exports the use of pool. It returns the function that undoes both.

@@ -84,6 +84,9 @@ func (c *connection) setStream(stream net.Conn) { c.stream, c.output.writer = st
 
 func (c *connection) serve() {
 	defer c.close()
+	if c.socket.open() != nil {
+		return
+	}
 	err := c.startUp()
 	for err == nil {
 		err = c.handleMessage()
@@ -101,7 +104,7 @@ func (c *connection) close() {
 	if value := recover(); value != nil {
 		slog.Error("panic in a client connection", "value", value, "stack", string(debug.Stack()))
 	}
-	c.socket.Close()
+	c.socket.release()
 	c.input.releaseBody()
 	if c.session != nil {
 		c.session.Close()
@@ -169,7 +172,7 @@ func (c *connection) handleMessage() error {
 		c.isSkippingToSync = true
 		return c.output.flush()
 	}
-	return c.output.flushIfFull(session.MaxOutputBytes)
+	return c.output.flushIfFull()
 }
 
 func (c *connection) dispatchMessage(messageType byte) error {

@@ -30,9 +30,9 @@ func (c *connection) BeginCopyOut(format types.Format, columnCount int) {
 	})
 }
 
-func (c *connection) SendCopyData(data []byte) error {
+func (c *connection) SendCopyData(data []byte) (isFull bool) {
 	c.output.writeMessage(messageCopyData, data...)
-	return c.output.flushIfFull(c.outputLimitBytes)
+	return len(c.output.buffer) >= c.outputLimitBytes
 }
 
 func (c *connection) EndCopyOut() { c.output.writeMessage(messageCopyDone) }

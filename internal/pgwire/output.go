@@ -71,8 +71,8 @@ func (o *output) flush() error {
 	return o.err
 }
 
-func (o *output) flushIfFull(limitBytes int) error {
-	if len(o.buffer) < limitBytes {
+func (o *output) flushIfFull() error {
+	if len(o.buffer) < session.MaxOutputBytes {
 		return nil
 	}
 	return o.flush()

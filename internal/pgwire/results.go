@@ -23,10 +23,12 @@ func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.F
 	}
 }
 
-func (c *connection) SendRow(row []types.Datum) error {
+func (c *connection) SendRow(row []types.Datum) (isFull bool) {
 	c.output.writeDataRow(row, c.encoders, c.environment)
-	return c.output.flushIfFull(c.outputLimitBytes)
+	return len(c.output.buffer) >= c.outputLimitBytes
 }
+
+func (c *connection) Flush() error { return c.output.flush() }
 
 func (c *connection) SendCompletion(command string, rowCount int64) error {
 	if command == "" {
@@ -34,7 +36,7 @@ func (c *connection) SendCompletion(command string, rowCount int64) error {
 	} else {
 		c.output.writeCommandComplete(command, rowCount)
 	}
-	return c.output.flushIfFull(session.MaxOutputBytes)
+	return c.output.flushIfFull()
 }
 
 func (c *connection) SendSuspension() { c.output.writeMessage(messagePortalSuspended) }
@@ -63,4 +65,4 @@ func (c *connection) SetInterrupted(isInterrupted bool) {
 	}
 }
 
-func (c *connection) Disconnect() { c.socket.Close() }
+func (c *connection) Disconnect() { c.socket.shutDown() }

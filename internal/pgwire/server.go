@@ -194,7 +194,7 @@ func (s *Server) drainConnections() {
 		time.Sleep(monitorInterval / 10)
 	}
 	for _, c := range s.listConnections() {
-		c.socket.Close()
+		c.socket.shutDown()
 	}
 	s.engine.CancelAll(errShutdown)
 	s.goroutines.Wait()

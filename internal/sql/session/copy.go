@@ -98,7 +98,10 @@ func (s *Session) sendCopyRows(p *portal, writer *copyformat.Writer) error {
 		if err := s.GetCancellation(); err != nil {
 			return err
 		}
-		return s.client.SendCopyData(data)
+		if s.client.SendCopyData(data) {
+			return s.flushRows(p)
+		}
+		return nil
 	}
 	buffer, err := writer.AppendHeader(nil)
 	for p.rowCount = 0; ; p.rowCount++ {

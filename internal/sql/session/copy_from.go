@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -116,7 +117,7 @@ func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt, isLast bool) error {
 		return err
 	}
 	s.detachPortals(p)
-	if err := errors.Join(s.useSnapshot(), s.useTable(table), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
+	if err := cmp.Or(s.useSnapshot(), s.useTable(table), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
 		return err
 	}
 	defer p.held.release(s.engine.pool)
@@ -147,7 +148,7 @@ func (s *Session) insertCopyRows(p *portal, target *copyTarget, reader *copyform
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := s.accountWrites(writer.TakeWrittenBytes()); err != nil {
+		if err := cmp.Or(s.GetCancellation(), s.accountWrites(writer.TakeWrittenBytes())); err != nil {
 			return err
 		}
 	}

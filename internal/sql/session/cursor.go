@@ -34,7 +34,10 @@ func (s *Session) runDeclare(p *portal, prepared *preparedStatement, node *pg.De
 	// The cursor outlives p, whose buffers the next statement reuses.
 	cursor.context, cursor.parameterMemory, cursor.isStarted = p.context, p.parameterMemory, true
 	p.context.Parameters, p.parameterData, p.parameterMemory = nil, nil, reservation{}
-	if err := s.startQuery(cursor, plan, false); err != nil {
+	if err = s.startQuery(cursor, plan, false); err == nil {
+		err = s.admitClientWait(cursor)
+	}
+	if err != nil {
 		// Without its parameters the statement cannot be retried.
 		p.isFinal = true
 		return err

@@ -50,8 +50,10 @@ type Client interface {
 	exec.WaitObserver
 	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
 	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
-	// SendRow sends the first len(columns) values of row. It blocks while the client does not read.
-	SendRow(row []types.Datum) error
+	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.
+	SendRow(row []types.Datum) (isFull bool)
+	// Flush blocks while the client does not read.
+	Flush() error
 	// SendCompletion ends a statement. command is empty for an empty statement.
 	SendCompletion(command string, rowCount int64) error
 	// SendSuspension ends an execution that reached its row limit.
@@ -63,7 +65,7 @@ type Client interface {
 	// BeginCopyIn asks the client for COPY data, and returns it as a stream.
 	BeginCopyIn(format types.Format, columnCount int) (io.Reader, error)
 	BeginCopyOut(format types.Format, columnCount int)
-	SendCopyData(data []byte) error
+	SendCopyData(data []byte) (isFull bool)
 	EndCopyOut()
 
 	// SetInterrupted, while true, keeps the other methods from blocking. Any goroutine may call it.

@@ -136,6 +136,9 @@ func (s *Session) startStatement(p *portal, prepared *preparedStatement, isLast 
 	if !prepared.isQuery {
 		return s.startUtility(p, prepared, isLast)
 	}
+	if s.transaction.schema == nil {
+		return s.startFirstQuery(p, prepared, isLast)
+	}
 	plan, err := s.getExecutablePlan(p, prepared)
 	if err != nil {
 		return err
@@ -269,6 +272,9 @@ func (s *Session) sendResult(p *portal, maxRowCount int64) error {
 	ctx := s.activity.ctx
 	for sentCount := int64(0); ; sentCount++ {
 		if sentCount == maxRowCount && maxRowCount > 0 {
+			if err := s.admitClientWait(p); err != nil {
+				return err
+			}
 			s.client.SendSuspension()
 			return nil
 		}
@@ -284,8 +290,17 @@ func (s *Session) sendResult(p *portal, maxRowCount int64) error {
 		case ctx.Err() != nil && !p.isCommitted:
 			return s.GetCancellation()
 		}
-		if err := s.client.SendRow(row); err != nil {
-			return err
+		if s.client.SendRow(row) {
+			if err := s.flushRows(p); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+func (s *Session) flushRows(p *portal) error {
+	if err := s.admitClientWait(p); err != nil {
+		return err
+	}
+	return s.client.Flush()
 }

@@ -35,6 +35,22 @@ func (r *reservation) release(pool *exec.MemoryPool) {
 	}
 }
 
+// admitClientWait precedes each point at which a query may hold its memory for as long as the client
+// likes. Such queries are refused once the pool is nearly full, so that stalled clients cannot take the
+// last eighth from the statements that finish by themselves.
+func (s *Session) admitClientWait(p *portal) error {
+	if p.mayWaitForClient || p.query == nil {
+		return nil
+	}
+	reservedBytes, poolBytes := s.engine.pool.GetReservedBytes(), s.engine.config.PoolBytes
+	if p.mayWaitForClient = reservedBytes <= poolBytes-poolBytes/8; p.mayWaitForClient {
+		return nil
+	}
+	return sqlerror.Newf(pgerrcode.InsufficientResources,
+		"gateway memory is too short for another large result or cursor: %d of %d bytes reserved", reservedBytes, poolBytes).
+		WithHint("Retry later, or raise the gateway's --memory-limit.")
+}
+
 // heldRows is a queue of result rows that were computed before the client could take them.
 type heldRows struct {
 	rows [][]types.Datum

@@ -38,8 +38,10 @@ type portal struct {
 type result struct {
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
-	held    heldRows
-	query   *exec.Query
+	// firstRow is a row that query has returned and that precedes all others, or nil.
+	firstRow []types.Datum
+	held     heldRows
+	query    *exec.Query
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
@@ -50,6 +52,8 @@ type result struct {
 	// rowCount is the count of the command tag. If countsSentRows is set, it is the number of rows sent.
 	rowCount       int64
 	countsSentRows bool
+	// mayWaitForClient reports that admitClientWait has accepted the statement.
+	mayWaitForClient bool
 	// isFinal reports that the statement has consumed input or sent output, so that it cannot be retried.
 	isFinal bool
 	// isCommitted reports that the statement's writes are durable, so that it must no longer fail.
@@ -216,7 +220,7 @@ func (s *Session) closePortal(p *portal) {
 func (s *Session) releaseResult(r *result) {
 	r.closeQuery()
 	r.held.release(s.engine.pool)
-	r.cursor = nil
+	r.firstRow, r.cursor = nil, nil
 }
 
 func (r *result) closeQuery() {
@@ -229,6 +233,9 @@ func (r *result) closeQuery() {
 // readRow returns the portal's next row, or nil at the end or with an error.
 func (s *Session) readRow(r *result) (row []types.Datum, err error) {
 	switch {
+	case r.firstRow != nil:
+		row, r.firstRow = r.firstRow, nil
+		return row, nil
 	case len(r.held.rows) > 0:
 		row, r.held.rows = r.held.rows[0], r.held.rows[1:]
 		return row, nil
@@ -254,7 +261,10 @@ func (s *Session) detachPortals(current *portal) {
 			p.finalError = s.startPortalWithRetries(p, false)
 		}
 		for p != current && p.query != nil {
-			row, err := p.query.Next(s.activity.ctx)
+			row, err := p.firstRow, error(nil)
+			if p.firstRow = nil; row == nil {
+				row, err = p.query.Next(s.activity.ctx)
+			}
 			if row != nil {
 				err = s.holdRow(&p.held, row[:len(p.columns)])
 			}

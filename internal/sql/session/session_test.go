@@ -17,6 +17,7 @@ func TestSessions(t *testing.T) {
 	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, dsns[0]) })
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
 		"a block reads one snapshot":            testSnapshot,
+		"a read sees the latest commit":         testFreshness,
 		"single statements are retried":         testRetry,
 		"FOR UPDATE conflicts with writers":     testRowLocks,
 		"a prepared statement follows a schema": testReplanning,
@@ -50,6 +51,22 @@ func testSnapshot(_ *testing.T, reader, writer *sqltest.Client) {
 	reader.Expect("SELECT version FROM versions", "1")
 	reader.Expect("UPDATE versions SET version = version + 10", "ERROR 40001")
 	reader.Expect("COMMIT; SELECT version FROM versions", "ROLLBACK\n2")
+}
+
+// testFreshness makes the reader's gateway start each query at a timestamp before the last write.
+func testFreshness(_ *testing.T, reader, writer *sqltest.Client) {
+	writer.MustRun("CREATE TABLE fresh (id int PRIMARY KEY, version int); INSERT INTO fresh VALUES (1, 0)")
+	reader.MustRun("SET app.versions = ''")
+	versions := ""
+	for version := 1; version < 30; version += 3 {
+		writer.MustRun("UPDATE fresh SET version = version + 1")
+		reader.Expect("SELECT version FROM fresh WHERE id = 1", fmt.Sprint(version))
+		writer.MustRun("UPDATE fresh SET version = version + 1")
+		reader.Expect(fmt.Sprintf("SELECT 1 / (version - %d) FROM fresh WHERE id = 1", version), "1")
+		writer.MustRun("UPDATE fresh SET version = version + 1")
+		versions += fmt.Sprint(version + 2)
+		reader.Expect("SELECT set_config('app.versions', current_setting('app.versions') || version, false) FROM fresh WHERE id = 1", versions)
+	}
 }
 
 func testRetry(_ *testing.T, first, second *sqltest.Client) {

@@ -203,7 +203,10 @@ func (s *Session) GetSetting(name string) (string, error) {
 }
 
 // SetSetting implements expr.Session.
-func (s *Session) SetSetting(name, value string, isLocal bool) (err error) {
+func (s *Session) SetSetting(name, value string, isLocal bool) error {
+	if err := s.confirmSnapshot(); err != nil {
+		return err
+	}
 	state := &s.settings
 	current, err := state.current.withValue(name, value)
 	if err != nil {

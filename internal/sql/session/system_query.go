@@ -75,6 +75,9 @@ func (s *Session) describe() pgcatalog.Session {
 
 // SignalBackend implements expr.Session. It reaches the sessions of this gateway only.
 func (s *Session) SignalBackend(processID int32, terminates bool) (bool, error) {
+	if err := s.confirmSnapshot(); err != nil {
+		return false, err
+	}
 	s.engine.mutex.Lock()
 	target := s.engine.sessions[processID]
 	s.engine.mutex.Unlock()

@@ -45,6 +45,9 @@ type transaction struct {
 	schema *catalog.Catalog
 	// isSnapshotUsed reports that a statement has run on the snapshot, and not merely been planned.
 	isSnapshotUsed bool
+	// isTentative and confirmationError are set only within startFirstQuery.
+	isTentative       bool
+	confirmationError error
 	// writes and schemaChanges are nil until they are needed.
 	writes        *kv.Transaction
 	writtenTables []*catalog.Table
@@ -77,19 +80,20 @@ func (s *Session) getTransactionTime() int64 {
 }
 
 // getCatalog returns the transaction's catalog. It takes the snapshot if there is none.
-func (s *Session) getCatalog() (*catalog.Catalog, error) {
-	t := &s.transaction
-	if t.schema != nil {
-		return t.schema, nil
+func (s *Session) getCatalog() (schema *catalog.Catalog, err error) {
+	if s.transaction.schema == nil {
+		if err = s.reader.Begin(s.activity.ctx); err == nil {
+			err = s.loadCatalog()
+		}
 	}
-	err := s.reader.Begin(s.activity.ctx)
-	if err != nil {
-		return nil, err
-	}
-	if t.schema, err = s.engine.schemas.LoadCatalog(s.reader.Snapshot()); err != nil {
+	return s.transaction.schema, err
+}
+
+func (s *Session) loadCatalog() (err error) {
+	if s.transaction.schema, err = s.engine.schemas.LoadCatalog(s.reader.Snapshot()); err != nil {
 		s.reader.End()
 	}
-	return t.schema, err
+	return err
 }
 
 // useSnapshot must precede a statement's first read or write, and follow getCatalog.
