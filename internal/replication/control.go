@@ -20,9 +20,10 @@ func (h *Host) handleControl(ctx context.Context, request *replicationpb.Control
 		if err := h.executeControl(request); err != nil {
 			return err
 		}
-		state = &replicationpb.ReplicaState{}
+		required := decodePosition(request.GetRequired())
+		state = &replicationpb.ReplicaState{HoldsRequired: required == Position{}}
 		if replica := h.GetReplica(request.GetGroupId()); replica != nil {
-			state = replica.member.describeState(decodePosition(request.GetRequired()))
+			state = replica.member.describeState(required)
 		}
 		return nil
 	})

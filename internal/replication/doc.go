@@ -1,7 +1,7 @@
 // Package replication runs Raft groups for stores and for meta.
 //
-// A Host owns all replicas of a process. One goroutine, the loop, steps their
-// Raft state, writes their logs with one fsync per iteration, and applies
+// A Host owns all replicas of a process. One goroutine at a time, the loop, steps
+// their Raft state, writes their logs with one fsync per iteration, and applies
 // committed entries. Three things bypass the loop, so that a slow fsync delays
 // none of them: heartbeats (one message per pair of nodes), ReadIndex rounds,
 // and applying the log up to a position that a reader knows to be committed.

@@ -7,7 +7,14 @@ import (
 )
 
 const (
-	tickInterval = 100 * time.Millisecond
+	// Meta's failover stops all queries, but a store group's only its writes.
+	metaTickInterval  = 100 * time.Millisecond
+	storeTickInterval = 200 * time.Millisecond
+	// A store group that has logged nothing for idleAfterTicks sends heartbeats only
+	// every idleIntervalTicks, and its timeouts are idleSlackTicks longer.
+	idleAfterTicks    = 10
+	idleIntervalTicks = 5
+	idleSlackTicks    = 2 * idleIntervalTicks
 	// leaderSilenceTicks is the silence after which a follower grants pre-votes.
 	leaderSilenceTicks = 4
 	// electionTimeoutTicks is the silence after which the first follower campaigns.
@@ -22,12 +29,33 @@ const (
 	stallTicks = 40
 )
 
+// idleness measures for how long a log has been applied and unchanged. Only the ticker uses it.
+type idleness struct {
+	last      Position
+	tickCount int
+}
+
+func (i *idleness) countTicks(last, applied Position) int {
+	if i.tickCount++; last != i.last || last != applied {
+		*i = idleness{last: last}
+	}
+	return i.tickCount
+}
+
+// getSlackTicks returns how far in the future the contact is recorded.
+func (b heartbeat) getSlackTicks() int64 {
+	if b.isIdle {
+		return idleSlackTicks
+	}
+	return 0
+}
+
 func (h *Host) isStalled() bool {
 	return h.tick.Load()-h.loopTick.Load() > stallTicks || h.ctx.Err() != nil
 }
 
 func (h *Host) runTicker() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(h.tickInterval)
 	defer ticker.Stop()
 	batches := map[link][]byte{}
 	for {
@@ -49,12 +77,15 @@ func (h *Host) runTicker() {
 func (h *Host) sendHeartbeats(batches map[link][]byte) {
 	for _, replica := range h.getReplicas() {
 		current := replica.getStatus()
-		if !current.isRaftLeader() {
+		idleTicks := replica.idleness.countTicks(getLastPosition(replica.log), replica.GetAppliedPosition())
+		isIdle := replica.groupID != metaGroupID && idleTicks >= idleAfterTicks
+		// The first idle heartbeats are not spaced out, since they announce the slack.
+		if !current.isRaftLeader() || isIdle && idleTicks >= idleAfterTicks+idleIntervalTicks && h.tick.Load()%idleIntervalTicks != 0 {
 			continue
 		}
 		beat := heartbeat{
 			groupID: replica.groupID, leaderID: current.replicaID, term: current.term,
-			round: replica.reads.round.Load(), committed: replica.GetAppliedPosition(),
+			round: replica.reads.round.Load(), committed: replica.GetAppliedPosition(), isIdle: isIdle,
 		}
 		for _, follower := range current.configuration.peers {
 			beat.followerID = follower.replicaID
@@ -84,7 +115,7 @@ func (r *Replica) receiveHeartbeatAck(ack heartbeat) {
 		return
 	}
 	if follower := current.configuration.getPeer(ack.followerID); follower != nil {
-		follower.contactTick.Store(r.host.tick.Load())
+		follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
 		r.reads.receiveAck(follower, ack)
 	}
 }

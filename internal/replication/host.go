@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,6 @@ import (
 const (
 	// metaGroupID is the ID of meta's group. Store groups start at 1.
 	metaGroupID = 0
-
-	storeSegmentBytes = 16 << 20
-	// metaSegmentBytes is smaller because meta replays its whole log at start-up.
-	metaSegmentBytes = 4 << 20
 
 	drainPollInterval = 5 * time.Millisecond
 )
@@ -49,6 +46,8 @@ type Config struct {
 	Transport *transport.Node
 	// Self is this process and its advertised address.
 	Self Node
+	// SegmentSize is the size of a log segment, or 0 for the default of the role.
+	SegmentSize SegmentSize
 }
 
 // environment is what a Host depends on. A simulation replaces it.
@@ -56,16 +55,19 @@ type environment struct {
 	network      network
 	fileSystem   vfs.FS
 	segmentBytes uint32
+	tickInterval time.Duration
 }
 
-func newEnvironment(config Config, segmentBytes uint32) environment {
-	return environment{network: transportNetwork{config.Transport}, fileSystem: vfs.Default, segmentBytes: segmentBytes}
+func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time.Duration) environment {
+	segmentBytes := cmp.Or(uint32(config.SegmentSize), defaultSegmentBytes)
+	return environment{network: transportNetwork{config.Transport}, fileSystem: vfs.Default, segmentBytes: segmentBytes, tickInterval: tickInterval}
 }
 
 // Host runs all replicas of one process over one log.
 type Host struct {
 	self             Node
 	network          network
+	tickInterval     time.Duration
 	openStateMachine func(groupID uint32) (StateMachine, error)
 
 	ctx        context.Context
@@ -92,7 +94,7 @@ type Host struct {
 // openStateMachine is called, then and later, for each group that gets a replica
 // here. Removing a replica wipes its state machine.
 func OpenStoreHost(config Config, openStateMachine func(groupID uint32) (StateMachine, error)) (*Host, error) {
-	return openStoreHost(config, newEnvironment(config, storeSegmentBytes), openStateMachine)
+	return openStoreHost(config, newEnvironment(config, storeSegmentBytes, storeTickInterval), openStateMachine)
 }
 
 func openStoreHost(config Config, env environment, openStateMachine func(uint32) (StateMachine, error)) (*Host, error) {
@@ -108,7 +110,7 @@ func openStoreHost(config Config, env environment, openStateMachine func(uint32)
 // group bootstraps, rejoins and re-forms by itself. memberAddresses is the same
 // list on all members, and config.Self.ID is the index in it plus one.
 func OpenMetaHost(config Config, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
-	return openMetaHost(config, newEnvironment(config, metaSegmentBytes), memberAddresses, stateMachine)
+	return openMetaHost(config, newEnvironment(config, metaSegmentBytes, metaTickInterval), memberAddresses, stateMachine)
 }
 
 func openMetaHost(config Config, env environment, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
@@ -139,10 +141,10 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 		return nil, err
 	}
 	h := &Host{
-		self: config.Self, network: env.network, openStateMachine: openStateMachine,
+		self: config.Self, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		reportNeeded: make(chan struct{}, 1),
 		inbox:        inbox{wakeUp: make(chan struct{}, 1)},
-		loop:         loop{logs: logs},
+		loop:         loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.replicas.Store(&map[uint32]*Replica{})

@@ -77,7 +77,7 @@ func listenOn(tb testing.TB, address string) *loopbackMember {
 func (m *loopbackMember) start(tb testing.TB, index int, addresses []string, segmentBytes uint32) {
 	config := Config{Directory: tb.TempDir(), Transport: m.node, Self: Node{ID: uint32(index + 1), Address: addresses[index]}}
 	var err error
-	m.host, m.replica, err = openMetaHost(config, newEnvironment(config, segmentBytes), addresses, &m.machine)
+	m.host, m.replica, err = openMetaHost(config, newEnvironment(config, segmentBytes, metaTickInterval), addresses, &m.machine)
 	require.NoError(tb, err)
 	m.node.Serve()
 	tb.Cleanup(func() { m.stop(tb) })

@@ -11,7 +11,7 @@ import (
 // preferredLeaderTicks is how long the preferred leader must be a responsive
 // voter before it gets the leadership. A random part is added, so that a zone
 // that returns does not cause all its transfers at once.
-const preferredLeaderTicks = 30
+const preferredLeaderTicks = 15
 
 // leadership is the state of one period as Raft leader.
 type leadership struct {

@@ -7,18 +7,23 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ordex/internal/replication/logstore"
-	"ordex/internal/transport"
 )
 
-// loop is the part of a Host that only the loop's goroutine uses.
+// loop is the part of a Host that belongs to whichever goroutine holds turn.
+// "On the loop" means while holding it.
 type loop struct {
-	logs *logstore.Store
+	// turn is a lock. The goroutine that receives Raft messages takes it if it is
+	// free, which saves waking the loop's own goroutine.
+	turn    chan struct{}
+	logs    *logstore.Store
+	current work
 	// dirty lists the members that may have something to write, send or apply.
 	dirty, processing []*member
 	// afterSync runs once the log changes of this iteration are durable.
 	afterSync      []func()
 	unflushedLinks []link
 	encodeBuffer   []byte
+	deferral       syncDeferral
 
 	isTruncating          bool
 	outgoingSnapshotCount int
@@ -30,7 +35,43 @@ type loop struct {
 type storageFailure struct{ err error }
 
 func (h *Host) runLoop() {
-	var current work
+	for {
+		select {
+		case <-h.inbox.wakeUp:
+		case <-h.ctx.Done():
+		}
+		h.turn <- struct{}{}
+		for h.runIteration() {
+		}
+		if h.ctx.Err() != nil {
+			break // The turn is kept, so that nothing runs after Close.
+		}
+		<-h.turn
+	}
+	failProposals(h.inbox.close().proposals, ErrStopped)
+	for _, replica := range h.getReplicas() {
+		replica.stop()
+	}
+}
+
+// runInline processes the inbox on the calling goroutine if the loop is idle.
+func (h *Host) runInline() {
+	select {
+	case h.turn <- struct{}{}:
+		hasMoreWork := h.runIteration()
+		<-h.turn
+		if !hasMoreWork {
+			return
+		}
+	default:
+	}
+	h.inbox.wakeLoop()
+}
+
+func (h *Host) runIteration() (hasMoreWork bool) {
+	if h.ctx.Err() != nil {
+		return false
+	}
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
@@ -39,24 +80,12 @@ func (h *Host) runLoop() {
 		default:
 			panic(value)
 		}
-		failProposals(h.inbox.close().proposals, ErrStopped)
-		for _, replica := range h.getReplicas() {
-			replica.stop()
-		}
 	}()
-	for h.ctx.Err() == nil {
-		if len(h.dirty) == 0 {
-			select {
-			case <-h.inbox.wakeUp:
-			case <-h.ctx.Done():
-				return
-			}
-		}
-		current = h.inbox.swap(current)
-		h.dispatchWork(current)
-		current.reset()
-		h.stopOnError(h.processDirtyMembers())
-	}
+	h.current = h.inbox.swap(h.current)
+	h.dispatchWork(h.current)
+	h.current.reset()
+	h.stopOnError(h.processDirtyMembers())
+	return len(h.dirty) > 0
 }
 
 func (h *Host) dispatchWork(current work) {
@@ -92,8 +121,11 @@ func (h *Host) processDirtyMembers() error {
 	for _, m := range h.processing {
 		m.applyCommitted()
 	}
-	if err := h.syncLogs(); err != nil {
-		return err
+	if h.isSyncDue() {
+		if err := h.syncLogs(); err != nil {
+			return err
+		}
+		h.releaseAcknowledgments()
 	}
 	for _, m := range h.processing {
 		m.finishReady()
@@ -118,17 +150,13 @@ func (h *Host) syncLogs() error {
 	return err
 }
 
-// appendToLink buffers a message until flushLinks.
-func (h *Host) appendToLink(destination link, method transport.Method, payload []byte) error {
-	if !slices.Contains(h.unflushedLinks, destination) {
+// appendRaftMessage buffers a message. If isUrgent is set, flushLinks sends it.
+func (h *Host) appendRaftMessage(destination link, groupID uint32, message *raftpb.Message, isUrgent bool) error {
+	if isUrgent && !slices.Contains(h.unflushedLinks, destination) {
 		h.unflushedLinks = append(h.unflushedLinks, destination)
 	}
-	return destination.Append(method, payload)
-}
-
-func (h *Host) appendRaftMessage(destination link, groupID uint32, message *raftpb.Message) error {
 	h.encodeBuffer = encodeRaftMessage(h.encodeBuffer[:0], groupID, message)
-	err := h.appendToLink(destination, methodRaft, h.encodeBuffer)
+	err := destination.Append(methodRaft, h.encodeBuffer)
 	if cap(h.encodeBuffer) > 2*maxAppendBytes {
 		h.encodeBuffer = nil
 	}

@@ -53,6 +53,8 @@ type member struct {
 	// emits one per follower and commit, only to announce the commit index, which
 	// the next append or heartbeat carries anyway.
 	sendsEmptyAppends bool
+	// heldAcknowledgments wait for the next fsync.
+	heldAcknowledgments []*raftpb.Message
 
 	isDirty, isStopped, isRestoring bool
 
@@ -124,14 +126,14 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 	if err != nil {
 		panic(err) // NewRawNode has no failure of its own.
 	}
-	m.node, m.leaderID = node, raft.None
+	m.node, m.leaderID, m.heldAcknowledgments = node, raft.None, nil
 	m.leaderContactTick.Store(m.host.tick.Load())
 	m.publishStatus()
 	m.markDirty()
 }
 
 func (m *member) stop() {
-	m.isStopped, m.leaderID = true, raft.None
+	m.isStopped, m.leaderID, m.heldAcknowledgments = true, raft.None, nil
 	m.proposals.failAll(ErrStopped)
 	failProposals(m.queuedProposals, ErrStopped)
 	m.clearQueuedProposals()
@@ -201,8 +203,11 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 	}
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if m.isRestoring && messageType == raftpb.MsgApp {
-			return
+		if messageType == raftpb.MsgApp {
+			if m.isRestoring {
+				return
+			}
+			m.host.deferral.recordAppend(message)
 		}
 		if message.GetTerm() >= m.term {
 			m.leaderContactTick.Store(m.host.tick.Load())
@@ -210,8 +215,9 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		m.sendsEmptyAppends = m.sendsEmptyAppends || message.GetReject()
-		if follower := m.configuration.getPeer(from); follower != nil {
+		if follower := m.configuration.getPeer(from); follower != nil && m.leading != nil {
 			follower.contactTick.Store(m.host.tick.Load())
+			m.penalizeSlowerFollowers(follower, message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		m.prepareForVoteRequest(message)
@@ -247,9 +253,6 @@ func (m *member) handleHeartbeat(source link, beat heartbeat) {
 	m.receiveMessage(source, newMessage(fields))
 }
 
-// isAcknowledgment reports whether a message must wait for the log to be durable.
-func isAcknowledgment(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgAppResp }
-
 // beginReady takes Raft's output, and does the part that precedes the fsync.
 func (m *member) beginReady() {
 	m.stepProposals()
@@ -267,6 +270,8 @@ func (m *member) beginReady() {
 		m.proposals.add(m.queuedProposals, entries[len(entries)-len(m.queuedProposals):])
 		m.clearQueuedProposals()
 		m.log.Append(entries)
+		// Advance counts the leader's own log as durable.
+		m.host.deferral.isSyncRequired = m.host.deferral.isSyncRequired || m.leaderID == m.replicaID
 	}
 	for _, entry := range m.ready.CommittedEntries {
 		m.applyConfigurationChange(entry)
@@ -274,7 +279,9 @@ func (m *member) beginReady() {
 	}
 	m.publishStatus()
 	for _, message := range m.ready.Messages {
-		if !isAcknowledgment(message) {
+		if message.GetType() == raftpb.MsgAppResp {
+			m.holdAcknowledgment(message)
+		} else {
 			m.sendMessage(message)
 		}
 	}
@@ -298,17 +305,14 @@ func (m *member) applyCommitted() {
 	}
 }
 
-// finishReady does the part that follows the fsync.
+// finishReady does the part that follows the fsync, if there is one.
 func (m *member) finishReady() {
 	if m.hasReady {
-		for _, message := range m.ready.Messages {
-			if isAcknowledgment(message) {
-				m.sendMessage(message)
-			}
-		}
 		m.node.Advance(m.ready)
 		m.ready, m.hasReady = raft.Ready{}, false
-		m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+		if m.host.logs.GetUnsyncedBytes() == 0 {
+			m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+		}
 	}
 	if m.leading != nil && m.leading.needsReconciliation {
 		m.reconcileMembership()
@@ -320,7 +324,7 @@ func (m *member) finishReady() {
 
 func (m *member) sendMessage(message *raftpb.Message) {
 	var destination link
-	recipient := m.configuration.getPeer(message.GetTo())
+	recipient, isUrgent := m.configuration.getPeer(message.GetTo()), true
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 	case raftpb.MsgSnap:
@@ -332,8 +336,12 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		if recipient != nil && (!isEmptyAppend || m.sendsEmptyAppends) {
 			destination = recipient.raftLink
 		}
+		if destination != nil && m.canDefer(recipient, message) {
+			// A store's replica needs the entries at once, for reads. Meta's does not.
+			message.Context, isUrgent = deferrableMark, m.groupID != metaGroupID
+		}
 	}
-	if destination != nil && m.host.appendRaftMessage(destination, m.groupID, message) != nil && m.leading != nil {
+	if destination != nil && m.host.appendRaftMessage(destination, m.groupID, message, isUrgent) != nil && m.leading != nil {
 		m.node.ReportUnreachable(message.GetTo())
 	}
 }

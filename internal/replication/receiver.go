@@ -88,7 +88,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 		return
 	}
 	if current.term == beat.term {
-		replica.leaderContactTick.Store(r.host.tick.Load())
+		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.leaderNodeID = current.leader.ID
@@ -103,7 +103,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 // EndBurst implements transport.MessageHandler.
 func (r *receiver) EndBurst() {
 	if r.method == methodRaft {
-		r.host.inbox.wakeLoop()
+		r.host.runInline()
 	}
 }
 

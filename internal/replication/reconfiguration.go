@@ -12,6 +12,8 @@ import (
 	"ordex/internal/replication/replicationpb"
 )
 
+const learnerSilenceTicks = 4 * followerSilenceTicks
+
 // reconcileMembership proposes the next single change toward the assignment. A
 // replacement is added as a learner and promoted before the voter that it replaces
 // is removed, so a group never has fewer voters than it should.
@@ -24,7 +26,9 @@ func (m *member) reconcileMembership() {
 	for _, learner := range m.configuration.peers {
 		successor, hasJoiner := l.joiners[learner.node.ID]
 		isSuperseded := hasJoiner && successor.request.GetMember().GetReplicaId() != learner.replicaID
-		if learner.isLearner && (isSuperseded || !containsNode(assignment.GetVoters(), learner.node.ID)) {
+		// A delayed request can admit an incarnation that has ended. A live one asks again.
+		isSilent := m.host.tick.Load()-learner.contactTick.Load() > learnerSilenceTicks
+		if learner.isLearner && (isSuperseded || isSilent || !containsNode(assignment.GetVoters(), learner.node.ID)) {
 			m.proposeChange(raftpb.ConfChangeRemoveNode, findMember(membership, learner.replicaID))
 			return
 		}

@@ -108,6 +108,30 @@ func TestGroupWaitsForTheOnlyCopyOfAWrite(t *testing.T) {
 	})
 }
 
+func TestNewEpochElectsOnlyReplicasWithItsLog(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		epoch, source, followers := c.getEpoch(1), c.findLeaderMachine(1), c.listFollowers(1)
+		backup := followers[0].disk.copyAfterPowerLoss(c.random)
+		c.isolate(followers[1], true, true)
+		c.writeValues(1, 3)
+		c.crash(c.listStores()...)
+		followers[0].disk = backup
+		c.network.Heal()
+		c.start(c.listStores()...)
+		// Once the epoch is recorded, the followers can join it but get no entries.
+		for c.listGroups()[0].GetEpoch() == epoch {
+			time.Sleep(100 * time.Microsecond)
+		}
+		c.network.DropsAppends.Store(true)
+		time.Sleep(time.Second)
+		c.crash(source)
+		c.network.DropsAppends.Store(false)
+		time.Sleep(10 * time.Second)
+		require.Nil(t, findLeader(c.listStores(), 1))
+		c.start(source)
+	})
+}
+
 func TestReplicaThatAppliedDiscardedEntriesIsWiped(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)

@@ -67,6 +67,58 @@ func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 	})
 }
 
+func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const syncDelay = 2 * time.Second
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		for _, slow := range [][]*machine{followers, {leader, followers[0]}, {leader, followers[1]}} {
+			for _, store := range slow {
+				store.disk.syncDelay.Store(int64(syncDelay))
+			}
+			start := time.Now()
+			_, _, err := getReplica(leader, 1).Propose(t.Context(), []byte("command"))
+			require.NoError(t, err)
+			assert.GreaterOrEqual(t, time.Since(start), syncDelay)
+			(&episode{cluster: c}).heal()
+			time.Sleep(2 * syncDelay)
+		}
+	})
+}
+
+func TestSpareFollowerSyncsRarelyUntilItIsNeeded(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const writeCount = 200
+		time.Sleep(time.Second)
+		followers := c.listFollowers(1)
+		c.writeValues(1, writeCount)
+		slices.SortFunc(followers, func(a, b *machine) int { return int(a.disk.syncCount.Load() - b.disk.syncCount.Load()) })
+		spare, prompt := followers[0], followers[1]
+		assert.Less(t, spare.disk.syncCount.Load()+prompt.disk.syncCount.Load(), int64(writeCount*3/2))
+
+		prompt.disk.syncDelay.Store(int64(time.Second))
+		start := time.Now()
+		c.writeValues(1, writeCount)
+		assert.Less(t, time.Since(start), writeCount*10*time.Millisecond)
+		prompt.disk.syncDelay.Store(0)
+	})
+}
+
+func TestIdleGroupKeepsItsLeaderAndStillFailsOver(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		terms := c.listTerms()
+		for pause := time.Second; pause < 6*time.Second; pause += 130 * time.Millisecond {
+			time.Sleep(pause)
+			require.NoError(t, c.write(1))
+		}
+		assert.Equal(t, terms, c.listTerms())
+		time.Sleep(time.Minute)
+		leader := c.findLeaderMachine(1)
+		c.isolate(leader, true, true)
+		assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 6*time.Second)
+		c.network.Heal()
+	})
+}
+
 func TestUnappliedProposalsAreBounded(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		machine := c.findLeaderMachine(1)

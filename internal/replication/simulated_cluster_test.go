@@ -344,6 +344,23 @@ func (c *cluster) findStore(storeID uint32) *process {
 	return nil
 }
 
+// checkMemberCounts returns an error if a group that p leads has a surplus member.
+func checkMemberCounts(p *process, metaCount int) error {
+	if p == nil {
+		return nil
+	}
+	expected := placement.ReplicaCount
+	if p.directory != nil {
+		expected = metaCount
+	}
+	for _, replica := range p.host.ListReplicas() {
+		if _, members := replica.AppendMembers(nil); len(members) > expected {
+			return fmt.Errorf("group %d has members %v", replica.GroupID(), members)
+		}
+	}
+	return nil
+}
+
 // checkHealthy returns nil if every group has exactly its recorded replicas, all voting.
 func (c *cluster) checkHealthy() error {
 	meta := findLeader(c.metas, 0)
@@ -352,6 +369,11 @@ func (c *cluster) checkHealthy() error {
 	}
 	if report := meta.host.BuildReport().GetReplicas()[0]; len(report.GetVoterNodeIds()) != len(c.metas) || len(report.GetHealthyNodeIds()) != len(c.metas) {
 		return fmt.Errorf("meta is not healthy: %v", report)
+	}
+	for _, m := range c.listMachines() {
+		if err := checkMemberCounts(m.process.Load(), len(c.metas)); err != nil {
+			return err
+		}
 	}
 	records := meta.directory.ListGroups()
 	if len(records) < c.initialStores {

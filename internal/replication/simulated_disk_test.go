@@ -110,6 +110,7 @@ type disk struct {
 	counters *machineCounters
 	// syncDelay is the duration of an fsync in nanoseconds.
 	syncDelay atomic.Int64
+	syncCount atomic.Int64
 	isFull    atomic.Bool
 
 	mutex    sync.Mutex
@@ -123,6 +124,7 @@ func newDisk(counters *machineCounters) *disk {
 func (d *disk) getFileSystem() vfs.FS {
 	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {
+			d.syncCount.Add(1)
 			time.Sleep(200*time.Microsecond + time.Duration(d.syncDelay.Load()))
 		}
 		if operation.Kind == errorfs.OpFileWriteAt && d.isFull.Load() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/replication/replicationpb"
@@ -23,8 +24,8 @@ var errUnreachable = errors.New("unreachable")
 
 // SimulatedNetwork connects Hosts in memory. It is meant for a synctest bubble.
 type SimulatedNetwork struct {
-	// MessageCount counts the flushes of all links.
-	MessageCount atomic.Int64
+	// DropsAppends makes the network lose all of Raft's append messages.
+	DropsAppends atomic.Bool
 
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -96,18 +97,18 @@ func (n *SimulatedNetwork) NewEndpoint(ctx context.Context, address string) *End
 	return &Endpoint{network: n, address: address, ctx: ctx, links: map[simulatedLinkKey]*redialingLink{}}
 }
 
-func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS) (Config, environment) {
+func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS, tickInterval time.Duration) (Config, environment) {
 	return Config{Directory: "/log", Self: Node{ID: id, Address: e.address}},
-		environment{network: e, fileSystem: fileSystem, segmentBytes: simulatedSegmentBytes}
+		environment{network: e, fileSystem: fileSystem, segmentBytes: simulatedSegmentBytes, tickInterval: tickInterval}
 }
 
 func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32) (StateMachine, error)) (*Host, error) {
-	config, env := e.newConfig(id, fileSystem)
+	config, env := e.newConfig(id, fileSystem, storeTickInterval)
 	return openStoreHost(config, env, open)
 }
 
 func (e *Endpoint) OpenMetaHost(id uint32, fileSystem vfs.FS, addresses []string, machine StateMachine) (*Host, *Replica, error) {
-	config, env := e.newConfig(id, fileSystem)
+	config, env := e.newConfig(id, fileSystem, metaTickInterval)
 	return openMetaHost(config, env, addresses, machine)
 }
 
@@ -204,7 +205,7 @@ func (l *redialingLink) Append(method transport.Method, parts ...[]byte) error {
 	return l.conn.Append(method, parts...)
 }
 
-func (l *redialingLink) Flush() { l.local.network.MessageCount.Add(1) }
+func (*redialingLink) Flush() {}
 
 type simulatedMessage struct {
 	method      transport.Method
@@ -224,6 +225,10 @@ func newSimulatedConn(from, to *Endpoint) *simulatedConn {
 
 func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 	delay, isDelivered := c.from.network.drawDelay(c.from.address, c.to.address)
+	if method == methodRaft && c.from.network.DropsAppends.Load() {
+		_, message, _ := decodeRaftMessage(parts[0])
+		isDelivered = isDelivered && message.GetType() != raftpb.MsgApp
+	}
 	if !isDelivered || c.from.ctx.Err() != nil {
 		return nil
 	}
@@ -235,7 +240,7 @@ func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 	}
 }
 
-func (c *simulatedConn) Flush() { c.from.network.MessageCount.Add(1) }
+func (*simulatedConn) Flush() {}
 
 func (c *simulatedConn) deliver(reverse *simulatedConn) {
 	receivers := map[transport.Method]*receiver{}

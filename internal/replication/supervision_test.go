@@ -65,14 +65,10 @@ func TestAddedStoresGetReplicasAndLeaders(t *testing.T) {
 		}
 		time.Sleep(40 * time.Second)
 		for _, store := range c.listStores() {
-			replicas, leaderCount := store.process.Load().host.ListReplicas(), 0
-			for _, replica := range replicas {
-				if replica.IsLeader() {
-					leaderCount++
-				}
-			}
-			assert.Len(t, replicas, placement.ReplicaCount, store.address)
-			assert.InDelta(t, 1, leaderCount, 1, store.address)
+			assert.Len(t, store.process.Load().host.ListReplicas(), placement.ReplicaCount, store.address)
+		}
+		for _, record := range c.listGroups() {
+			assert.Equal(t, record.GetStoreIds()[0], c.findLeaderMachine(record.GetId()).disk.storeID, "group %v", record)
 		}
 	})
 }

@@ -32,13 +32,16 @@ func newMessage(fields messageFields) *raftpb.Message {
 	return m
 }
 
-func encodeRaftMessage(buffer []byte, groupID uint32, m *raftpb.Message) []byte {
-	var reject uint64
-	if m.GetReject() {
-		reject = 1
+func encodeBool(value bool) uint64 {
+	if value {
+		return 1
 	}
+	return 0
+}
+
+func encodeRaftMessage(buffer []byte, groupID uint32, m *raftpb.Message) []byte {
 	buffer = varint.Append(buffer, uint64(groupID), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(),
-		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), reject)
+		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
 	buffer = varint.AppendBytes(buffer, m.GetContext())
 	for _, entry := range m.GetEntries() {
 		buffer = varint.AppendBytes(varint.Append(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
@@ -74,15 +77,18 @@ type heartbeat struct {
 	round uint64
 	// committed is a committed position, or zero.
 	committed Position
+	// isIdle announces that the next heartbeat comes after idleIntervalTicks.
+	isIdle bool
 }
 
 func (b heartbeat) appendTo(buffer []byte) []byte {
-	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index)
+	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index, encodeBool(b.isIdle))
 }
 
 func readHeartbeat(reader *varint.Reader) heartbeat {
 	return heartbeat{
 		groupID: reader.ReadUint32(), leaderID: reader.ReadUint64(), followerID: reader.ReadUint64(), term: reader.ReadUint64(),
 		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()},
+		isIdle: reader.ReadUint64() != 0,
 	}
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type segment struct {
 	file   vfs.File
 	// length is the offset after the last frame.
 	length uint32
+	// fileSize is at least length. The rest of the file is zeros.
+	fileSize uint32
 }
 
 func encodeSegmentHeader(number, previousLength uint32) []byte {
@@ -92,7 +95,8 @@ func (s *segment) getFrame(content []byte, offset uint32) []byte {
 // checkTail distinguishes a torn last write from damage. A frame is written only
 // after the one before it is durable, so no valid frame can follow a torn one.
 func (s *segment) checkTail(content []byte) error {
-	for offset := s.length + 1; int(offset) < len(content); offset++ {
+	end := len(bytes.TrimRight(content, "\x00"))
+	for offset := s.length + 1; int(offset) < end; offset++ {
 		if s.getFrame(content, offset) != nil {
 			return s.reportCorruption(s.length, "frame checksum mismatch")
 		}
@@ -105,6 +109,7 @@ func (s *segment) readContent() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.fileSize = uint32(info.Size())
 	content := make([]byte, info.Size())
 	if _, err := io.ReadFull(io.NewSectionReader(s.file, 0, info.Size()), content); err != nil {
 		return nil, fmt.Errorf("read log segment %s: %w", s.path, err)
@@ -112,11 +117,24 @@ func (s *segment) readContent() ([]byte, error) {
 	return content, nil
 }
 
+// growFile allocates space ahead, so that most syncs have no file size to write.
+func (s *segment) growFile(size uint32) error {
+	_ = s.file.Preallocate(int64(s.length), int64(size-s.length)) // Not every file system can.
+	_, err := s.file.WriteAt([]byte{0}, int64(size-1))
+	s.fileSize = size
+	return err
+}
+
 // writeFrame completes the header at the start of frame, and appends it durably.
-func (s *segment) writeFrame(frame []byte) error {
+func (s *segment) writeFrame(frame []byte, growthBytes uint32) error {
 	records := frame[frameHeaderBytes:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(records)))
 	binary.LittleEndian.PutUint32(frame[4:], s.computeFrameChecksum(s.length, records))
+	if end := s.length + uint32(len(frame)); end > s.fileSize {
+		if err := s.growFile(end + growthBytes); err != nil {
+			return fmt.Errorf("extend log segment %s: %w", s.path, err)
+		}
+	}
 	if _, err := s.file.WriteAt(frame, int64(s.length)); err != nil {
 		return fmt.Errorf("write log segment %s: %w", s.path, err)
 	}

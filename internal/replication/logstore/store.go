@@ -25,6 +25,7 @@ const (
 	temporaryFileName = "next.tmp"
 	// maxRetainedFrameBytes bounds the write buffer that is kept between syncs.
 	maxRetainedFrameBytes = 4 << 20
+	growthStepsPerSegment = 16
 )
 
 // Store is the set of logs in one directory.
@@ -232,7 +233,7 @@ func (s *Store) writeFrame() error {
 	if s.GetUnsyncedBytes() == 0 {
 		return nil
 	}
-	if err := s.getActiveSegment().writeFrame(s.frame); err != nil {
+	if err := s.getActiveSegment().writeFrame(s.frame, s.segmentBytes/growthStepsPerSegment); err != nil {
 		return err
 	}
 	if s.frame = s.frame[:frameHeaderBytes]; cap(s.frame) > maxRetainedFrameBytes {

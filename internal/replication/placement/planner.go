@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 
@@ -16,6 +15,7 @@ const (
 	// lost store are smaller and are copied from more stores.
 	storesPerExtraGroup = 50
 	maxGroupsPerStore   = 4
+	groupsPerCopyset    = 3
 
 	maxIncomingMovesPerStore = 2
 	// Up to one move per storesPerMove stores runs at once, and at least minMoveLimit.
@@ -47,7 +47,10 @@ func (l *layout) planUpdates(initialStoreCount int) []*replicationpb.GroupRecord
 		l.createGroups(initialStoreCount)
 	}
 	if isStable && len(l.updates) == 0 {
-		l.balance()
+		l.balanceReplicas()
+	}
+	if isStable && len(l.updates) == 0 && l.moveCount == 0 {
+		l.balanceLeaders()
 	}
 	return l.updates
 }
@@ -138,13 +141,13 @@ func (l *layout) chooseStore(companions []*storeState) *storeState {
 }
 
 // getCopysetCost rates another group on two stores that share sharedCount. Three
-// stores share ReplicaCount groups, one led by each, before new copysets are used.
+// stores share groupsPerCopyset groups before new copysets are used.
 // Few copysets mean few connections, and few sets of failures that lose data.
 func getCopysetCost(sharedCount int) int {
 	switch {
 	case sharedCount == 0:
 		return 1
-	case sharedCount < ReplicaCount:
+	case sharedCount < groupsPerCopyset:
 		return 0
 	default:
 		return 2
@@ -161,28 +164,38 @@ func (l *layout) createGroups(initialStoreCount int) {
 	if storeCount < ReplicaCount || len(l.groups) == 0 && storeCount < initialStoreCount {
 		return
 	}
+	if len(l.groups) >= getGroupCount(storeCount) {
+		return
+	}
+	copysets := l.listCopysets()
 	for len(l.groups) < getGroupCount(storeCount) {
 		var stores []*storeState
 		for range ReplicaCount {
 			stores = append(stores, l.chooseStore(stores))
 		}
-		slices.SortStableFunc(stores, compareLeaderCounts)
+		key := getCopysetKey(stores)
+		if copysets[key] == nil {
+			// The rotation spreads the leaders of equally loaded stores over the zones.
+			rotation := len(copysets) % ReplicaCount
+			stores = slices.Concat(stores[rotation:], stores[:rotation])
+			slices.SortStableFunc(stores, compareLeaderCounts)
+		} else {
+			stores = copysets[key][0].assigned
+		}
 		// Epoch 0 has no leader, so the group is formed like one that has lost its quorum.
 		group := &groupState{record: &replicationpb.GroupRecord{Id: 1}}
 		if len(l.groups) > 0 {
 			group.record.Id += l.groups[len(l.groups)-1].record.GetId()
 		}
 		l.assign(group, stores)
-		l.groups = append(l.groups, group)
+		l.groups, copysets[key] = append(l.groups, group), append(copysets[key], group)
 		l.updateRecord(group, listStoreIDs(stores), nil)
 	}
 }
 
-func compareLeaderCounts(a, b *storeState) int { return cmp.Compare(a.leaderCount, b.leaderCount) }
-
-// balance makes moves that each improve zone diversity or narrow a difference of
+// balanceReplicas makes moves that each improve zone diversity or narrow a difference of
 // two or more, so it terminates.
-func (l *layout) balance() {
+func (l *layout) balanceReplicas() {
 	receivers := l.listLeastLoadedPerZone()
 	for _, group := range l.groups {
 		if !group.isHealthy() || group.observed.isBusy {
@@ -191,9 +204,6 @@ func (l *layout) balance() {
 		if target := findBetterStores(group.assigned, receivers); target != nil && l.canStartMove() {
 			l.startMove(group, target, "balance")
 			receivers = l.listLeastLoadedPerZone()
-		} else if reordered := slices.SortedStableFunc(slices.Values(group.assigned), compareLeaderCounts); group.assigned[0].leaderCount-reordered[0].leaderCount >= 2 {
-			l.assign(group, reordered)
-			l.updateRecord(group, listStoreIDs(reordered), nil)
 		}
 	}
 }

@@ -110,11 +110,16 @@ func (f *fleet) checkBalance(t *testing.T, zoneCount int) {
 		}
 		require.Len(t, zones, min(zoneCount, ReplicaCount), "group %v", group.record)
 	}
+	for _, groups := range current.listCopysets() {
+		for _, group := range groups {
+			require.Equal(t, groups[0].assigned[0].ID, group.assigned[0].ID, "the groups of a copyset have one leader")
+		}
+	}
 	countsByZone := map[string][]int{}
 	for _, store := range current.stores {
 		if store.canReceive() {
 			countsByZone[store.Zone] = append(countsByZone[store.Zone], store.replicaCount)
-			require.InDelta(t, float64(len(f.records))/float64(len(f.stores)), store.leaderCount, 2, "store %d", store.ID)
+			require.LessOrEqual(t, store.leaderCount, len(f.records)/len(f.stores)+2*groupsPerCopyset, "store %d", store.ID)
 		}
 	}
 	for zone, counts := range countsByZone {

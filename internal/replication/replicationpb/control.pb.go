@@ -591,7 +591,7 @@ func (x *ControlRequest) GetRecordVersion() uint64 {
 	return 0
 }
 
-// ReplicaState answers a ControlRequest. It is empty if the node has no replica.
+// ReplicaState answers a ControlRequest. A node without a replica answers as for an empty log.
 type ReplicaState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        *ReplicaReport         `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
