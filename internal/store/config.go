@@ -19,7 +19,7 @@ import (
 const (
 	minCacheBytes          = 1 << 20
 	maxDefaultCacheBytes   = 2 << 30
-	defaultRowCachePercent = 0
+	defaultRowCachePercent = 80
 	maxRowCachePercent     = 95
 	cgroupMemoryLimit      = "/sys/fs/cgroup/memory.max"
 )

@@ -8,8 +8,12 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-// A window that grows gets 1/windowSpareShare of its size as room for further writes.
-const windowSpareShare = 8
+const (
+	// A window that grows gets 1/windowSpareShare of its size as room for further writes.
+	windowSpareShare = 8
+	// lockedKeyCount is the number of invalidations after which readers get the lock.
+	lockedKeyCount = 256
+)
 
 // indexSet is a set of index IDs that may contain more than was added.
 type indexSet uint64

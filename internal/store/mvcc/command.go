@@ -15,8 +15,8 @@ import (
 const (
 	// retainedWriteCount is the capacity above which an idle group releases its buffers.
 	retainedWriteCount = 256
-	// maxSmallWrites is the size of the largest prepare that updates cached records. A larger one
-	// invalidates them, which costs less and keeps the lock for less time.
+	// maxSmallWrites is the size of the largest prepare that enters the B-tree and updates cached
+	// records. A larger one stays a run and invalidates them, which costs less and holds locks for less time.
 	maxSmallWrites = 64
 )
 

@@ -171,7 +171,7 @@ func TestLargeTransactionUsesBoundedMemory(t *testing.T) {
 	for ; len(s.apply(1, CommandResolve, buildResolve(7, 2)).Unfinished) > 0; commandCount++ {
 		require.Len(t, formatEntries(s.read(1, 2, buildPrefixSpan(29)).Data), 100)
 	}
-	require.Equal(t, 6, commandCount)
+	require.Equal(t, 7, commandCount)
 	require.Equal(t, 3000, s.countVersions(1))
 }
 
@@ -262,7 +262,12 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 		for number := range keyCount + []int{0, 0, 0, 0, 0, maxSmallWrites, 200}[timestamp%7] {
 			writes = append(writes, newPut(buildKey(1, number/keyCount, number%keyCount), fmt.Sprint(timestamp)))
 		}
-		latest.Store(&snapshot{timestamp, s.prepare(1, timestamp, timestamp-1, writes...).Index})
+		// The second flush replaces this write, from another source if it is large.
+		s.prepare(1, timestamp, timestamp-1, newPut(writes[0].Key, "replaced"))
+		outcome := s.apply(1, CommandPrepare, &storepb.PrepareRequest{
+			Transaction: &storepb.Transaction{Id: timestamp, Snapshot: timestamp - 1}, Sequence: 2, Writes: packWrites(writes...),
+		})
+		latest.Store(&snapshot{timestamp, outcome.Index})
 		for count := 0; timestamp == 2 && count < 3; count++ {
 			readers.Go(runReader)
 		}

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -20,10 +19,8 @@ import (
 const (
 	// intentOverheadBytes approximates the memory of an intent beyond its key and value.
 	intentOverheadBytes = 96
-	// lockedKeyCount is the number of keys that a writer handles before it lets readers in.
-	lockedKeyCount = 256
-	filterBits     = 512
-	btreeDegree    = 16
+	filterBits          = 512
+	btreeDegree         = 16
 )
 
 // intent is one provisional write. It is immutable. Its kind is Insert if it supersedes no live
@@ -32,31 +29,8 @@ type intent struct {
 	storepb.Write
 	owner    *Transaction
 	sequence uint32
-	// previous is the owner's earlier write of the key, which its running statement may still read.
+	// previous is the owner's earlier write of the key in the B-tree, which its running statement may still read.
 	previous *intent
-}
-
-// treeItem orders an intent. The first bytes of the key are inline, since they decide most
-// comparisons and following a pointer would miss the processor's cache.
-type treeItem struct {
-	high, low uint64
-	*intent
-}
-
-func buildTreeItem(value *intent) treeItem {
-	var head [16]byte
-	copy(head[:], value.Key)
-	return treeItem{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), value}
-}
-
-func isItemLess(a, b treeItem) bool {
-	if a.high != b.high {
-		return a.high < b.high
-	}
-	if a.low != b.low {
-		return a.low < b.low
-	}
-	return bytes.Compare(a.Key, b.Key) < 0
 }
 
 // pivots are the search keys of one goroutine, so that a search allocates nothing.
@@ -65,12 +39,13 @@ type pivots struct{ lower, upper intent }
 // intentTable holds the transactions of a group and the intents that are in memory. The goroutine
 // that applies is the only writer, and reads without the lock.
 type intentTable struct {
-	// filter has a bit for the prefix of each intent in memory, so that most reads skip the lock.
-	filter       [filterBits / 64]atomic.Uint64
-	spilledCount atomic.Int32
+	// filter has a bit for the prefix of each intent in tree, so that most reads skip the lock.
+	filter                 [filterBits / 64]atomic.Uint64
+	runCount, spilledCount atomic.Int32
 
 	mutex        sync.RWMutex
-	tree         *btree.BTreeG[treeItem]
+	tree         *btree.BTreeG[*intent]
+	runs         []*prepare
 	transactions map[uint64]*Transaction
 	filterCounts [filterBits]uint32
 	memoryBytes  int
@@ -81,12 +56,13 @@ type intentTable struct {
 func (t *intentTable) reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.tree = btree.NewG(btreeDegree, isItemLess)
-	t.transactions = map[uint64]*Transaction{}
+	t.tree = btree.NewG(btreeDegree, func(a, b *intent) bool { return bytes.Compare(a.Key, b.Key) < 0 })
+	t.runs, t.transactions = nil, map[uint64]*Transaction{}
 	t.filterCounts, t.memoryBytes = [filterBits]uint32{}, 0
 	for index := range t.filter {
 		t.filter[index].Store(0)
 	}
+	t.runCount.Store(0)
 	t.spilledCount.Store(0)
 }
 
@@ -98,7 +74,7 @@ func hashPrefix(key []byte) uint64 { return rowcache.HashBytes(getPrefix(key)) }
 // mayHavePrefix is false only if no intent has a prefix with that hash.
 func (t *intentTable) mayHavePrefix(prefixHash uint64) bool {
 	bit := prefixHash % filterBits
-	return t.filter[bit/64].Load()&(1<<(bit%64)) != 0 || t.spilledCount.Load() != 0
+	return t.filter[bit/64].Load()&(1<<(bit%64)) != 0 || t.runCount.Load() != 0 || t.spilledCount.Load() != 0
 }
 
 func (t *intentTable) updateFilter(key []byte, isAdded bool) {
@@ -112,33 +88,56 @@ func (t *intentTable) updateFilter(key []byte, isAdded bool) {
 	}
 }
 
-// get returns the newest intent in memory on key, or nil. Only the goroutine that applies calls it.
-func (t *intentTable) get(key []byte) *intent {
-	t.probe.Key = key
-	found, _ := t.tree.Get(buildTreeItem(&t.probe))
+// findAll visits the intents in memory on the keys of writes, each with its write's index. Only the
+// goroutine that applies calls it.
+func (t *intentTable) findAll(writes []storepb.Write, visit func(writeIndex int, found *intent)) {
+	for index := 0; index < len(writes) && t.tree.Len() > 0; index++ {
+		t.probe.Key = writes[index].Key
+		if found, ok := t.tree.Get(&t.probe); ok {
+			visit(index, found)
+		}
+	}
 	t.probe.Key = nil
-	return found.intent
+	for _, run := range t.runs {
+		run.intersect(writes, visit)
+	}
 }
 
-// scanLocked visits the newest intent on each key in [start, end), until visit returns false.
-func (t *intentTable) scanLocked(pivots *pivots, start, end []byte, reverse bool, visit func(*intent) bool) {
+// scanTreeLocked visits the newest intent on each key in [start, end), until visit returns false.
+func (t *intentTable) scanTreeLocked(pivots *pivots, start, end []byte, reverse bool, visit func(*intent) bool) {
 	pivots.lower.Key, pivots.upper.Key = start, end
-	lower, upper := buildTreeItem(&pivots.lower), buildTreeItem(&pivots.upper)
 	if !reverse {
-		t.tree.AscendRange(lower, upper, func(item treeItem) bool { return visit(item.intent) })
+		t.tree.AscendRange(&pivots.lower, &pivots.upper, visit)
 		return
 	}
-	t.tree.DescendLessOrEqual(upper, func(item treeItem) bool {
-		return !isItemLess(item, upper) || !isItemLess(item, lower) && visit(item.intent)
+	t.tree.DescendLessOrEqual(&pivots.upper, func(found *intent) bool {
+		return bytes.Equal(found.Key, end) || bytes.Compare(found.Key, start) >= 0 && visit(found)
 	})
+}
+
+// listInSpan returns at least the newest intent in memory on each key in span, in no order.
+func (t *intentTable) listInSpan(span *storepb.Span) (intents []*intent) {
+	add := func(found *intent) bool {
+		intents = append(intents, found)
+		return true
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	t.scanTreeLocked(&pivots{}, span.Start, span.End, false, add)
+	for _, run := range t.runs {
+		run.scan(span.Start, span.End, false, add)
+	}
+	return intents
 }
 
 func getMemoryBytes(request *storepb.PrepareRequest, writeCount int) int {
 	return len(request.Writes) + writeCount*intentOverheadBytes
 }
 
-// getOrAddLocked returns the transaction of record.
-func (t *intentTable) getOrAddLocked(record *storepb.Transaction, firstIndex uint64) *Transaction {
+// getOrAdd returns the transaction of record.
+func (t *intentTable) getOrAdd(record *storepb.Transaction, firstIndex uint64) *Transaction {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	owner := t.transactions[record.Id]
 	if owner == nil {
 		owner = &Transaction{Record: record, FirstSeen: time.Now(), firstIndex: firstIndex}
@@ -149,39 +148,35 @@ func (t *intentTable) getOrAddLocked(record *storepb.Transaction, firstIndex uin
 
 // addPrepare adds writes, which are views into request, as intents.
 func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []storepb.Write, logIndex uint64) *prepare {
-	intents := make([]intent, len(writes))
-	result := &prepare{logIndex: logIndex, intents: intents}
-	size := getMemoryBytes(request, len(writes))
+	added := &prepare{logIndex: logIndex, intents: make([]intent, len(writes))}
+	owner, size := t.getOrAdd(request.Transaction, logIndex), getMemoryBytes(request, len(writes))
+	for index, write := range writes {
+		added.intents[index] = intent{Write: write, owner: owner, sequence: request.Sequence}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	owner := t.getOrAddLocked(request.Transaction, logIndex)
-	owner.prepares = append(owner.prepares, result)
+	owner.prepares = append(owner.prepares, added)
 	owner.memoryBytes += size
 	t.memoryBytes += size
-	for index, write := range writes {
-		added := &intents[index]
-		*added = intent{Write: write, owner: owner, sequence: request.Sequence}
-		replaced, _ := t.tree.ReplaceOrInsert(buildTreeItem(added))
-		if added.previous = replaced.intent; added.previous == nil {
-			t.updateFilter(write.Key, true)
+	if added.isRun() {
+		t.runs = append(t.runs, added)
+		t.runCount.Add(1)
+		return added
+	}
+	for index := range added.intents {
+		inserted := &added.intents[index]
+		if inserted.previous, _ = t.tree.ReplaceOrInsert(inserted); inserted.previous == nil {
+			t.updateFilter(inserted.Key, true)
 		}
-		t.yieldPeriodically(index)
 	}
-	return result
-}
-
-func (t *intentTable) yieldPeriodically(index int) {
-	if index%lockedKeyCount == lockedKeyCount-1 {
-		t.mutex.Unlock()
-		t.mutex.Lock() //nolint:staticcheck // Waiting readers run in between.
-	}
+	return added
 }
 
 // setSpilled sets the spill record of its transaction.
 func (t *intentTable) setSpilled(record *storepb.SpilledTransaction) {
+	owner := t.getOrAdd(record.Transaction, record.FirstIndex)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	owner := t.getOrAddLocked(record.Transaction, record.FirstIndex)
 	if owner.spilled == nil {
 		t.spilledCount.Add(1)
 	}
@@ -193,13 +188,17 @@ func (t *intentTable) setSpilled(record *storepb.SpilledTransaction) {
 func (t *intentTable) removeResolved(owner *Transaction, remaining *storepb.SpilledTransaction) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, prepare := range owner.prepares {
-		for index := range prepare.intents {
-			if removed := &prepare.intents[index]; removed.previous == nil {
-				t.tree.Delete(buildTreeItem(removed))
+	for _, resolved := range owner.prepares {
+		if resolved.isRun() {
+			t.runs = slices.DeleteFunc(t.runs, func(run *prepare) bool { return run == resolved })
+			t.runCount.Add(-1)
+			continue
+		}
+		for index := range resolved.intents {
+			if removed := &resolved.intents[index]; removed.previous == nil {
+				t.tree.Delete(removed)
 				t.updateFilter(removed.Key, false)
 			}
-			t.yieldPeriodically(index)
 		}
 	}
 	t.memoryBytes -= owner.memoryBytes

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"ordex/internal/store/disk"
 	"ordex/internal/store/storepb"
@@ -36,13 +37,9 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 
 func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64) *storepb.SpanSize {
 	// The sources are captured in the order in which a write passes through them, so none is missed.
-	var inMemory []*intent
-	g.intents.mutex.RLock()
-	g.intents.scanLocked(&pivots{}, span.Start, span.End, false, func(found *intent) bool {
-		inMemory = append(inMemory, found)
-		return true
-	})
-	g.intents.mutex.RUnlock()
+	inMemory := g.intents.listInSpan(span)
+	slices.SortFunc(inMemory, func(a, b *intent) int { return bytes.Compare(a.Key, b.Key) })
+	inMemory = slices.CompactFunc(inMemory, func(a, b *intent) bool { return bytes.Equal(a.Key, b.Key) })
 	var spilled, committed disk.Cursor
 	for _, cursor := range []*disk.Cursor{&spilled, &committed} {
 		cursor.Open(g.engine.db, disk.ReadView)

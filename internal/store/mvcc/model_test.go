@@ -132,7 +132,7 @@ func (m *model) pickKey() []byte {
 }
 
 func (m *model) pickWrites() []storepb.Write {
-	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 200}[m.random.IntN(8)])
+	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 300}[m.random.IntN(8)])
 	kinds := []storepb.WriteKind{storepb.Put, storepb.Put, storepb.Put, storepb.Insert, storepb.Delete, storepb.Lock}
 	if len(writes) > 4 {
 		kinds[3] = storepb.Put
@@ -192,6 +192,11 @@ func (m *model) listRefusals(x *modelTransaction, writes []storepb.Write) (codes
 
 func (m *model) prepare() {
 	x := m.pickTransaction()
+	if m.random.IntN(30) == 0 {
+		// Without this, a large prepare would nearly always be blocked.
+		m.resolveAll()
+		x = nil
+	}
 	if x == nil || !x.isRunning() || m.random.IntN(4) == 0 {
 		m.lastID++
 		x = &modelTransaction{record: &storepb.Transaction{Id: m.lastID, Snapshot: m.timestamp}, writes: map[string][]modelVersion{}}

@@ -113,23 +113,21 @@ func (g *Group) findOwners(spans []*storepb.Span, cursor *disk.Cursor) []*Transa
 			})
 		}
 	}
-	g.intents.mutex.RLock()
-	defer g.intents.mutex.RUnlock()
 	var owners []*Transaction
 	addOwner := func(owner *Transaction) {
 		if owner != nil && !slices.Contains(owners, owner) {
 			owners = append(owners, owner)
 		}
 	}
+	g.intents.mutex.RLock()
 	for _, id := range spilledIDs {
 		addOwner(g.intents.transactions[id])
 	}
-	var pivots pivots
+	g.intents.mutex.RUnlock()
 	for _, span := range spans {
-		g.intents.scanLocked(&pivots, span.Start, span.End, false, func(found *intent) bool {
+		for _, found := range g.intents.listInSpan(span) {
 			addOwner(found.owner)
-			return true
-		})
+		}
 	}
 	return owners
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"ordex/internal/encoding"
@@ -10,11 +11,16 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-// The intents that one item examines in memory, and on disk, are bounded by these.
+// These bound the intents that one item examines in each source: the B-tree, a run or the disk.
 const (
 	maxOverlayKeys  = 1024
 	maxOverlayBytes = 1 << 20
 )
+
+type visibleWrite struct {
+	storepb.Write
+	sequence uint32
+}
 
 // overlay holds the intents that one item sees. They take precedence over committed versions.
 type overlay struct {
@@ -23,7 +29,7 @@ type overlay struct {
 	start, end []byte
 	isClipped  bool
 	// writes has at most one visible write per key, in scan order.
-	writes []storepb.Write
+	writes []visibleWrite
 	// code is the reason to refuse the item, or Complete.
 	code readwire.Code
 
@@ -65,34 +71,57 @@ func (r *Reader) collectIntents(group *Group) readwire.Code {
 		o.pointEnd = appendSuccessor(o.pointEnd[:0], o.start)
 		o.end = o.pointEnd
 	}
-	table.mutex.RLock()
-	if table.tree.Len() > 0 {
-		r.collectFromMemory(table)
+	if table.spilledCount.Load() > 0 {
+		// A view that predates the intents in memory also predates the resolution of spilled ones.
+		r.refreshCursor(group)
 	}
+	table.mutex.RLock()
+	r.collectFromMemory(table)
 	spilledOwners := r.listSpilledOwners(table)
 	table.mutex.RUnlock()
 	if len(spilledOwners) > 0 {
 		r.useDisk(group)
 		r.collectFromDisk(group, spilledOwners)
 	}
+	// All intents on one key have one owner, and its latest write counts.
+	slices.SortFunc(o.writes, func(a, b visibleWrite) int {
+		return cmp.Or(r.compareInScanOrder(a.Key, b.Key), cmp.Compare(b.sequence, a.sequence))
+	})
+	o.writes = slices.CompactFunc(o.writes, func(a, b visibleWrite) bool { return bytes.Equal(a.Key, b.Key) })
+	if o.isClipped {
+		o.writes = slices.DeleteFunc(o.writes, func(write visibleWrite) bool {
+			return bytes.Compare(write.Key, o.start) < 0 || bytes.Compare(write.Key, o.end) >= 0
+		})
+	}
 	return o.code
+}
+
+// mayBeVisible is false if the request certainly sees no intent of owner.
+func (r *Reader) mayBeVisible(owner *Transaction) bool {
+	return owner.Record.Id == r.Header.TransactionID || r.getVisibility(owner) != invisible
 }
 
 func (r *Reader) collectFromMemory(table *intentTable) {
 	o, keyCount := &r.overlay, 0
-	table.scanLocked(&o.pivots, o.start, o.end, r.Header.Reverse, func(found *intent) bool {
+	visit := func(found *intent) bool {
 		if keyCount++; keyCount > r.getOverlayKeyLimit() {
 			o.clip(found.Key, r.Header.Reverse)
 			return false
 		}
 		for ; found != nil; found = found.previous {
 			if found.Kind != storepb.Lock && r.isVisible(found.owner, found.sequence) {
-				o.writes = append(o.writes, found.Write)
+				o.writes = append(o.writes, visibleWrite{found.Write, found.sequence})
 				break
 			}
 		}
 		return true
-	})
+	}
+	table.scanTreeLocked(&o.pivots, o.start, o.end, r.Header.Reverse, visit)
+	for _, run := range table.runs {
+		if keyCount = 0; r.mayBeVisible(run.intents[0].owner) {
+			run.scan(o.start, o.end, r.Header.Reverse, visit)
+		}
+	}
 }
 
 // listSpilledOwners returns the transactions whose spilled intents the current item may see.
@@ -102,9 +131,8 @@ func (r *Reader) listSpilledOwners(table *intentTable) []*Transaction {
 	}
 	var owners []*Transaction
 	indexID := encoding.GetIndexID(r.item.Start)
-	for id, owner := range table.transactions {
-		if slices.Contains(owner.spilled.GetIndexIds(), indexID) &&
-			(id == r.Header.TransactionID || r.getVisibility(owner) != invisible) {
+	for _, owner := range table.transactions {
+		if slices.Contains(owner.spilled.GetIndexIds(), indexID) && r.mayBeVisible(owner) {
 			owners = append(owners, owner)
 		}
 	}
@@ -113,7 +141,6 @@ func (r *Reader) listSpilledOwners(table *intentTable) []*Transaction {
 
 func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 	o, space := &r.overlay, group.getSpace(spaceSpilledIntents)
-	var writes []storepb.Write
 	keyCount, byteCount := 0, 0
 	// addWrite returns false for an intent of the reader's own that is too new.
 	addWrite := func(version disk.Version) bool {
@@ -125,7 +152,8 @@ func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 		if !r.isVisible(owners[index], uint32(version.Timestamp)) {
 			return ownerID != r.Header.TransactionID
 		}
-		writes = append(writes, storepb.Write{Kind: write.Kind, Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)})
+		write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
+		o.writes = append(o.writes, visibleWrite{write, uint32(version.Timestamp)})
 		byteCount += len(write.Key) + len(write.Value)
 		return true
 	}
@@ -149,14 +177,6 @@ func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 	if r.cursor.Err() != nil {
 		o.code = readwire.Unavailable
 	}
-
-	// The stable sort keeps a spilled write before the older one in memory, which is then dropped.
-	writes = append(writes, o.writes...)
-	slices.SortStableFunc(writes, func(a, b storepb.Write) int { return r.compareInScanOrder(a.Key, b.Key) })
-	writes = slices.CompactFunc(writes, func(a, b storepb.Write) bool { return bytes.Equal(a.Key, b.Key) })
-	o.writes = slices.DeleteFunc(writes, func(write storepb.Write) bool {
-		return bytes.Compare(write.Key, o.start) < 0 || bytes.Compare(write.Key, o.end) >= 0
-	})
 }
 
 func (r *Reader) getVisibility(owner *Transaction) visibility {

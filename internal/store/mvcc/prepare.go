@@ -90,29 +90,27 @@ func (c *command) findIntents() []heldIntent {
 		return nil
 	}
 	var held []heldIntent
+	note := func(index int, found heldIntent) {
+		if held == nil {
+			held = make([]heldIntent, len(c.writes))
+		}
+		if found.sequence > held[index].sequence {
+			held[index] = found
+		}
+	}
+	table.findAll(c.writes, func(index int, found *intent) { note(index, heldIntent{found.owner, found.sequence, found.Kind}) })
 	var indexID uint32
 	var hasSpilled bool
 	for index, write := range c.writes {
-		var found heldIntent
 		if id := encoding.GetIndexID(write.Key); index == 0 || id != indexID {
 			indexID, hasSpilled = id, table.hasSpilledIndexLocked(id)
 		}
-		if hasSpilled {
-			if version := c.getCursor().GetNewestAscending(c.group.getSpace(spaceSpilledIntents), write.Key); version.Value != nil {
-				ownerID, spilled := decodeSpilledIntent(version)
-				found = heldIntent{table.transactions[ownerID], uint32(version.Timestamp), spilled.Kind}
-			}
+		if !hasSpilled {
+			continue
 		}
-		if found.owner == nil {
-			if inMemory := table.get(write.Key); inMemory != nil {
-				found = heldIntent{inMemory.owner, inMemory.sequence, inMemory.Kind}
-			}
-		}
-		if found.owner != nil {
-			if held == nil {
-				held = make([]heldIntent, len(c.writes))
-			}
-			held[index] = found
+		if version := c.getCursor().GetNewestAscending(c.group.getSpace(spaceSpilledIntents), write.Key); version.Value != nil {
+			ownerID, spilled := decodeSpilledIntent(version)
+			note(index, heldIntent{table.transactions[ownerID], uint32(version.Timestamp), spilled.Kind})
 		}
 	}
 	return held

@@ -143,17 +143,21 @@ func (r *Reader) unlock() {
 	}
 }
 
-// useDisk gives the cursor a view at least as new as the state that the current item has seen, and
-// releases the lock. The item must not consult the group's state afterwards.
-func (r *Reader) useDisk(group *Group) {
-	if !r.isLocked {
-		return
-	}
+// refreshCursor gives the cursor a view at least as new as the published state of group.
+func (r *Reader) refreshCursor(group *Group) {
 	if !r.cursor.IsOpen() || group.changedAt > r.cursorChangeCount {
 		r.cursor.Open(r.engine.db, disk.ReadView)
 		r.cursorChangeCount = r.engine.changeCount
 	}
-	r.unlock()
+}
+
+// useDisk refreshes the cursor and releases the lock. The current item must not consult the group's
+// state afterwards.
+func (r *Reader) useDisk(group *Group) {
+	if r.isLocked {
+		r.refreshCursor(group)
+		r.unlock()
+	}
 }
 
 // checkGroup returns the group of the current item, or nil and the reason to refuse the item (I3).
@@ -222,7 +226,7 @@ func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 			return appendCode(reply, code)
 		}
 		if writes := r.overlay.writes; len(writes) > 0 {
-			return r.appendPoint(reply, writes[0].Value, hasValue(writes[0]))
+			return r.appendPoint(reply, writes[0].Value, hasValue(writes[0].Write))
 		}
 	}
 	value, exists := getLiveValue(r.getStoredVersion(group, getPointHash(key, prefixLength, prefixHash)))

@@ -24,7 +24,9 @@ func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
 		}
 		c.resolveInMemory(owner, timestamp)
 		remaining := owner.spilled
-		if remaining != nil && !hasScanned {
+		// Spilled intents wait until those in memory are gone: a reader that still saw an earlier
+		// write in memory would prefer it to the version of a later one.
+		if remaining != nil && !hasScanned && len(owner.prepares) == 0 {
 			remaining, hasScanned = c.resolveSpilled(owner.spilled, timestamp), true
 		}
 		if remaining != nil {
@@ -49,7 +51,7 @@ func (c *command) resolveInMemory(owner *Transaction, timestamp uint64) {
 		prepare.unstored = nil
 		for index := range prepare.intents {
 			if write := prepare.intents[index].Write; timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp, len(prepare.intents) <= maxSmallWrites)
+				c.putVersion(write, timestamp, !prepare.isRun())
 			}
 		}
 	}

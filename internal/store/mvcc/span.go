@@ -2,14 +2,13 @@ package mvcc
 
 import (
 	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
 )
 
 // spanWriter builds the result of one span from its committed entries and its overlay.
 type spanWriter struct {
 	reader *Reader
 	// pending is the part of the overlay that the scan has not reached.
-	pending     []storepb.Write
+	pending     []visibleWrite
 	data        []byte
 	rowCount    int
 	hasProgress bool
@@ -27,7 +26,7 @@ func (w *spanWriter) reset() {
 // merge takes the next committed key in scan order, and reports whether the scan should continue.
 func (w *spanWriter) merge(key, value []byte, exists bool) bool {
 	for len(w.pending) > 0 {
-		write := w.pending[0]
+		write := w.pending[0].Write
 		order := w.reader.compareInScanOrder(write.Key, key)
 		if order > 0 {
 			break
@@ -77,7 +76,7 @@ func (w *spanWriter) stopBefore(key []byte) bool {
 // finish appends the result, after the last committed key.
 func (w *spanWriter) finish(reply []byte) []byte {
 	for index := 0; index < len(w.pending) && !w.isStopped; index++ {
-		write := w.pending[index]
+		write := w.pending[index].Write
 		w.add(write.Key, write.Value, hasValue(write))
 	}
 	result := readwire.Result{Code: readwire.Resume, Data: w.data, ResumeKey: w.resumeKey, NeededBytes: w.neededBytes}
