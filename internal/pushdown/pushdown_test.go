@@ -48,16 +48,20 @@ func (table *testTable) drawFilter(t *rapid.T, ctx *expr.Context, depth int) exp
 	}
 	column, flag := table.columns[typestest.DrawType(t)], rapid.Bool().Draw(t, "flag")
 	operator := expr.CompareOperator(rapid.IntRange(0, 5).Draw(t, "operator"))
+	operandType := column.Type()
+	if lowerType, ok := map[types.Type]types.Type{types.Float4: types.Numeric, types.TimestampTZ: types.Date, types.Numeric: types.Int8}[operandType]; ok && flag {
+		operandType = lowerType
+	}
 	switch rapid.IntRange(0, 4+3*min(depth, 1)).Draw(t, "node") {
 	case 0:
-		return requireExpr(expr.NewComparison(operator, drawParameter(column.Type()), column))
+		return requireExpr(expr.NewComparison(operator, drawParameter(operandType), column))
 	case 1:
 		return requireExpr(expr.NewNullTest(column, flag))
 	case 2:
-		return requireExpr(expr.NewQuantified(operator.String(), flag, column, drawParameter(column.Type().Array())))
+		return requireExpr(expr.NewQuantified(operator.String(), rapid.Bool().Draw(t, "all"), column, drawParameter(operandType.Array())))
 	case 3:
 		return requireExpr(expr.NewRowComparison(operator,
-			[]expr.Expr{column, table.columns[types.Int2]}, []expr.Expr{drawParameter(column.Type()), table.columns[types.Numeric]}))
+			[]expr.Expr{column, table.columns[types.Int2]}, []expr.Expr{drawParameter(operandType), table.columns[types.Numeric]}))
 	case 4:
 		return &expr.Like{Operand: table.columns[types.Text], Pattern: expr.NewConstant(types.NewText("%A_%"), types.Text), IgnoreCase: flag}
 	case 5:
@@ -79,9 +83,11 @@ func (table *testTable) compile(t require.TestingT, filter expr.Expr, ctx *expr.
 
 func TestStoreAgreesWithGateway(t *testing.T) {
 	table := newTestTable()
+	location, err := types.LoadTimeZone("America/New_York")
+	require.NoError(t, err)
 	var evaluator Evaluator
 	rapid.Check(t, func(t *rapid.T) {
-		ctx := &expr.Context{}
+		ctx := &expr.Context{Environment: types.Environment{Location: location}}
 		filter := table.drawFilter(t, ctx, 3)
 		require.True(t, CanPush(filter, table.slots))
 		output := rapid.SampledFrom(table.slots).Draw(t, "output")

@@ -17,14 +17,17 @@ package pushdown
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex/internal/encoding"
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/types"
+	"ordex/internal/sqlerror"
 )
 
 const formatVersion = 1
 
-// A node is an opcode and two integers, followed by its operand nodes.
+// A node is an opcode and two integers, followed by its operand nodes. Comparisons come last.
 const (
 	opcodeColumn     = iota // slot, type OID
 	opcodeOperand           // operand index, type OID
@@ -57,6 +60,38 @@ type Template struct {
 type operand struct {
 	expression    expr.Expr
 	isLikePattern bool
+	// convert, unless it is nil, turns the value or its elements into the type of the column that
+	// it is compared with.
+	convert types.KeyConverter
+}
+
+func (o operand) evaluate(ctx *expr.Context) (types.Datum, error) {
+	value, err := o.expression.Eval(ctx, nil)
+	switch {
+	case err != nil || value.IsNull():
+		return value, err
+	case o.isLikePattern:
+		return value, expr.CheckLikePattern(value.Text())
+	case o.convert == nil:
+		return value, nil
+	case !o.expression.Type().IsArray:
+		return o.convertValue(ctx, value)
+	}
+	elements := types.AppendElements(nil, value)
+	for index := 0; index < len(elements) && err == nil; index++ {
+		if !elements[index].IsNull() {
+			elements[index], err = o.convertValue(ctx, elements[index])
+		}
+	}
+	return types.NewArray(elements), err
+}
+
+func (o operand) convertValue(ctx *expr.Context, value types.Datum) (types.Datum, error) {
+	converted, fit := o.convert(value, &ctx.Environment)
+	if fit != types.FitExact {
+		return types.Null, sqlerror.New(pgerrcode.NumericValueOutOfRange, "value is out of range for type double precision")
+	}
+	return converted, nil
 }
 
 // NewTemplate compiles filter, which is nil or satisfies CanPush for slots, and a projection that
@@ -102,10 +137,7 @@ func (t *Template) AppendProgram(program []byte, ctx *expr.Context) ([]byte, err
 	}
 	program = append(program, t.packed...)
 	for _, operand := range t.operands {
-		value, err := operand.expression.Eval(ctx, nil)
-		if err == nil && operand.isLikePattern {
-			err = expr.CheckLikePattern(value.Text())
-		}
+		value, err := operand.evaluate(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -135,9 +167,7 @@ func (c *compiler) compileNode(node expr.Expr, depth int) bool {
 		return false
 	}
 	if !expr.HasColumn(node) {
-		c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(node.Type().OID()))
-		c.operands = append(c.operands, operand{expression: node})
-		return !expr.IsVolatile(node)
+		return c.compileOperand(operand{expression: node}, node.Type())
 	}
 	if column, ok := node.(*expr.Column); ok {
 		return c.compileColumn(column)
@@ -148,15 +178,41 @@ func (c *compiler) compileNode(node expr.Expr, depth int) bool {
 	}
 	children := node.Operands()
 	c.nodes = appendIntegers(c.nodes, opcode, len(children), argument)
-	for _, child := range children {
-		if !c.compileNode(child, depth+1) {
+	for index, child := range children {
+		switch {
+		case opcode == opcodeLike && index == 1:
+			ok = c.compileOperand(operand{expression: child, isLikePattern: true}, child.Type())
+		case opcode >= opcodeComparison:
+			ok = c.compileComparand(child, children[(index+len(children)/2)%len(children)].Type(), depth+1)
+		default:
+			ok = c.compileNode(child, depth+1)
+		}
+		if !ok {
 			return false
 		}
 	}
-	if opcode == opcodeLike {
-		c.operands[len(c.operands)-1].isLikePattern = true
-	}
 	return true
+}
+
+// compileComparand appends one side of a comparison. Two conversions to otherType must not happen
+// at the store: that to timestamptz needs the time zone, and that of a numeric to a float can fail.
+// The gateway does them, which it can only for an operand.
+func (c *compiler) compileComparand(node expr.Expr, otherType types.Type, depth int) bool {
+	source, target := node.Type().Element(), otherType.Element().Base()
+	if source.Kind >= target.Kind || source.Kind != types.KindNumeric && target != types.TimestampTZ {
+		return c.compileNode(node, depth)
+	}
+	convert, _ := types.GetKeyConverter(source, target)
+	if node.Type().IsArray {
+		target = target.Array()
+	}
+	return c.compileOperand(operand{expression: node, convert: convert}, target)
+}
+
+func (c *compiler) compileOperand(value operand, dataType types.Type) bool {
+	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(dataType.OID()))
+	c.operands = append(c.operands, value)
+	return !expr.HasColumn(value.expression) && !expr.IsVolatile(value.expression)
 }
 
 func (c *compiler) compileColumn(column *expr.Column) bool {
@@ -185,25 +241,16 @@ func describeNode(node expr.Expr) (opcode, argument int, ok bool) {
 	case *expr.NullTest:
 		return opcodeNullTest, int(types.NewBool(node.IsNegated).Int()), true
 	case *expr.Like:
-		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), !expr.HasColumn(node.Pattern)
+		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), true
 	case *expr.Comparison:
-		return opcodeComparison, int(node.Operator), isPortable(node.Left.Type(), node.Right.Type())
+		return opcodeComparison, int(node.Operator), true
 	case *expr.RowComparison:
-		return opcodeComparison, int(node.Operator), slices.EqualFunc(node.Left, node.Right, func(left, right expr.Expr) bool {
-			return isPortable(left.Type(), right.Type())
-		})
+		return opcodeComparison, int(node.Operator), true
 	case *expr.Quantified:
-		if opcode = opcodeAny; node.IsAll {
-			opcode = opcodeAll
+		if node.IsAll {
+			return opcodeAll, int(node.Operator), true
 		}
-		return opcode, int(node.Operator), isPortable(node.Left.Type(), node.Array.Type().Element())
+		return opcodeAny, int(node.Operator), true
 	}
 	return 0, 0, false
-}
-
-// isPortable reports whether comparing the types neither depends on the time zone nor can fail, as
-// the conversion of a huge numeric to double precision does.
-func isPortable(left, right types.Type) bool {
-	lower, higher := min(left.Kind, right.Kind), max(left.Kind, right.Kind)
-	return lower == higher || higher != types.KindTimestampTZ && lower != types.KindNumeric
 }

@@ -2,7 +2,7 @@
 //
 // A Reader streams: it holds one buffer of input, bounded by the row size limit, and its values
 // point into that buffer. It accepts what PostgreSQL accepts, except for input that is probably
-// not what its author meant (reordered header columns, dates that read both ways, data after the
+// not what its author meant (reordered or misplaced headers, dates that read both ways, data after the
 // end marker). Those get an error that names the cause.
 package copyformat
 

@@ -34,6 +34,9 @@ func checkFileSignature(start []byte) error {
 // checkHeader checks the header line, whose fields have been split.
 func (r *Reader) checkHeader(line []byte) error {
 	columns := r.config.columns
+	if isSeparatorLine(line) {
+		return newFormatError("the first line is not a header").WithHint(r.getLineHint(line))
+	}
 	if r.config.matchesHeader && len(r.fields) != len(columns) {
 		return newFormatError(fmt.Sprintf("wrong number of fields in header line: expected %d", len(columns))).WithHint(r.getLineHint(line))
 	}
@@ -52,6 +55,25 @@ func (r *Reader) checkHeader(line []byte) error {
 	return nil
 }
 
+// isSeparatorLine recognizes the line with which a CSV file can tell Excel its delimiter.
+func isSeparatorLine(line []byte) bool {
+	return len(line) == len("sep=;") && bytes.HasPrefix(line, []byte("sep="))
+}
+
+// checkStrayHeader refuses a CSV row of column names near the start, which text columns would accept.
+func (r *Reader) checkStrayHeader() error {
+	const maxLineNumber = 5
+	if r.lineNumber > maxLineNumber || !r.config.isCSV() || len(r.fields) < 2 ||
+		!slices.EqualFunc(r.fields, r.config.columns, func(field field, column columnConfig) bool {
+			return normalizeName(string(field.data)) == normalizeName(column.Name)
+		}) {
+		return nil
+	}
+	return newFormatError("the line holds the column names").WithHint(headerHint)
+}
+
+const headerHint = "A header must be the first line, and needs the HEADER option."
+
 func (r *Reader) explainFieldCount(line []byte) error {
 	message := "extra data after last expected column"
 	if len(r.fields) < len(r.parsers) {
@@ -65,10 +87,10 @@ func (r *Reader) getLineHint(line []byte) string {
 	switch {
 	case len(bytes.TrimSpace(line)) == 0:
 		return "The line is empty. Remove empty lines."
+	case isSeparatorLine(line):
+		return "Remove the sep= line, and give its character in the DELIMITER option."
 	case bytes.IndexByte(line, 0) >= 0:
 		return "The line has zero bytes, as UTF-16 text does. Save the file as UTF-8."
-	case bytes.HasPrefix(line, []byte("sep=")):
-		return "Remove the sep= line, and give its character in the DELIMITER option."
 	}
 	for _, delimiter := range []struct{ character, literal string }{{";", "';'"}, {"\t", `E'\t'`}, {"|", "'|'"}, {",", "','"}} {
 		if delimiter.character[0] != r.config.delimiter && bytes.Count(line, []byte(delimiter.character)) >= max(len(r.parsers)-1, 1) {
@@ -86,10 +108,8 @@ func (r *Reader) getValueHint(code string, index int) string {
 	switch {
 	case code == pgerrcode.CharacterNotInRepertoire:
 		return "The file is not UTF-8. Save it as UTF-8, or name its encoding, as in ENCODING 'WIN1252'."
-	case normalizeName(string(data)) == normalizeName(column.Name) && r.config.hasHeader:
-		return "This line looks like a header. The header must be the first line, and appear once."
 	case normalizeName(string(data)) == normalizeName(column.Name):
-		return "This line looks like a header. Add the HEADER option."
+		return headerHint
 	case slices.Contains([]string{"", "null", "n/a", "na", "#n/a", "none", "-", `\n`}, strings.ToLower(strings.TrimSpace(string(data)))):
 		return "If this value means NULL, give it in the NULL option. For a quoted value, also use FORCE_NULL."
 	case column.Type.IsNumber() && groupedNumberPattern.Match(data):

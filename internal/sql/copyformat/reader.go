@@ -86,10 +86,13 @@ func (r *Reader) readFields() error {
 		return r.readBinaryFields()
 	}
 	line, err := r.readTextFields()
-	if err == nil && len(r.fields) != len(r.parsers) {
+	if err != nil {
+		return err
+	}
+	if len(r.fields) != len(r.parsers) {
 		return r.explainFieldCount(line)
 	}
-	return err
+	return r.checkStrayHeader()
 }
 
 // AddContext adds the table and line of the last row to err, such as a constraint violation.
