@@ -24,10 +24,17 @@ const (
 	// deferredBudgetBytes bounds the deferred requests, each charged deferredOverheadBytes beyond its size.
 	deferredBudgetBytes   = 64 << 20
 	deferredOverheadBytes = 8 << 10
+	// Bulk requests get half of the cores, up to maxBulkSlots. pageSlotCount is a disk queue depth.
+	maxBulkSlots  = 8
+	pageSlotCount = 32
 	// lagTimeout is how long a request waits for a log position, and obstacleTimeout how long for
 	// anything, before the gateway is told to try another replica.
 	lagTimeout      = 50 * time.Millisecond
 	obstacleTimeout = time.Second
+	// A burst that takes longer than minDiskBoundBurst plus diskBoundMiss per cache miss is reading
+	// the device. A miss in the operating system's cache takes about 10 µs.
+	minDiskBoundBurst = 2 * time.Millisecond
+	diskBoundMiss     = 60 * time.Microsecond
 	// bufferRetryDelay separates attempts to add a reply to a full connection buffer.
 	bufferRetryDelay = 2 * time.Millisecond
 	// retainedReplyBytes is the capacity above which a connection releases its reply buffer.
@@ -62,8 +69,8 @@ func newReadService(server *server) *readService {
 		server:    server,
 		statuses:  newStatusFetcher(server.meta),
 		deferred:  semaphore.NewWeighted(deferredBudgetBytes),
-		bulkSlots: semaphore.NewWeighted(min(max(coreCount/2, 1), 8)),
-		pageSlots: semaphore.NewWeighted(32),
+		bulkSlots: semaphore.NewWeighted(min(max(coreCount/2, 1), maxBulkSlots)),
+		pageSlots: semaphore.NewWeighted(pageSlotCount),
 	}
 }
 
@@ -103,12 +110,31 @@ func (c *readConnection) HandleMessage(request []byte) error {
 }
 
 func (c *readConnection) executeBurst() error {
-	prefetchedCount := 0
+	start, prefetchedCount := time.Now(), 0
 	for index, request := range c.burst {
+		if c.isWaitingForDisk(start) {
+			return c.deferAll(c.burst[index:])
+		}
 		if index == prefetchedCount {
 			prefetchedCount += c.reader.Prefetch(c.burst[index:])
 		}
 		if err := c.executeInline(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isWaitingForDisk reports whether the burst's cache misses are too slow to come from memory.
+func (c *readConnection) isWaitingForDisk(start time.Time) bool {
+	missCount := c.reader.Statistics.ItemCount - c.reader.Statistics.CacheHitCount
+	return missCount > 0 && time.Since(start) > minDiskBoundBurst+time.Duration(missCount)*diskBoundMiss
+}
+
+// deferAll lets the disk reads of requests overlap.
+func (c *readConnection) deferAll(requests [][]byte) error {
+	for _, request := range requests {
+		if err := c.deferRequest(request, c.service.pageSlots); err != nil {
 			return err
 		}
 	}
