@@ -21,6 +21,8 @@ const (
 	MaxRangeCount = 1_000_000
 	// candidatesPerRange is the number of candidate split keys per resulting range. More give more even ranges.
 	candidatesPerRange = 8
+	// maxPiecesPerRange keeps the candidates of one range within what a store returns. Larger counts take two passes.
+	maxPiecesPerRange  = 4096
 	maxKeysPerEdit     = 20_000
 	maxSpansPerRequest = 64
 	maxParallelCalls   = 128
@@ -34,12 +36,17 @@ func (c *Client) Split(ctx context.Context, tableName string, count int, progres
 	if count < 1 || count > MaxRangeCount {
 		return fmt.Errorf("the range count is %d, expected 1 to %d", count, MaxRangeCount)
 	}
+	if count > maxPiecesPerRange {
+		if err := c.Split(ctx, tableName, count/(maxPiecesPerRange/4), progress); err != nil {
+			return err
+		}
+	}
 	layout, err := c.GetLayout(ctx, tableName)
 	if err != nil {
 		return err
 	}
 	for i, index := range layout.Indexes {
-		stage := fmt.Sprintf("splitting index %d of %d", i+1, len(layout.Indexes))
+		stage := fmt.Sprintf("splitting index %d of %d into %d", i+1, len(layout.Indexes), count)
 		if err := c.SplitRanges(ctx, index, count, func(_ string, done, total int) { progress.report(stage, done, total) }); err != nil {
 			return err
 		}
