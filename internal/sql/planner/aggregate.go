@@ -19,13 +19,15 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
 		return nil, newError(node.Location, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	}
-	arguments, err := b.bindExpressions(s.withClause(aggregateClause), node.Args)
+	inner := *s
+	inner.buildGuard = nil
+	arguments, err := b.bindExpressions(inner.withClause(aggregateClause), node.Args)
 	if err != nil {
 		return nil, err
 	}
 	call := plan.AggregateCall{Distinct: node.AggDistinct}
 	if node.AggFilter != nil {
-		if call.Filter, err = b.bindPredicate(s.withClause("FILTER"), node.AggFilter, "FILTER"); err != nil {
+		if call.Filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER"); err != nil {
 			return nil, err
 		}
 	}

@@ -57,7 +57,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) 
 	case *pg.Node_FuncCall:
 		return b.bindFunctionCall(s, node.FuncCall)
 	case *pg.Node_CoalesceExpr:
-		return b.bindFunction(s, "coalesce", node.CoalesceExpr.Args)
+		return b.bindCoalesce(s, node.CoalesceExpr.Args)
 	case *pg.Node_MinMaxExpr:
 		return b.bindFunction(s, getMinMaxName(node.MinMaxExpr), node.MinMaxExpr.Args)
 	case *pg.Node_SqlvalueFunction:
@@ -316,35 +316,6 @@ func (b *binder) bindCollation(s *scope, node *pg.CollateClause) (expr.Expr, err
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
 	}
 	return value, err
-}
-
-func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
-	// An aggregate or subquery is evaluated whichever branch is taken, but a set would repeat the row.
-	s = s.withClause(s.clause)
-	operand, err := b.bindExpression(s, node.Arg)
-	if err != nil {
-		return nil, err
-	}
-	conditions, results := make([]expr.Expr, len(node.Args)), make([]expr.Expr, len(node.Args))
-	for i, element := range node.Args {
-		branch := element.GetCaseWhen()
-		if operand == nil {
-			conditions[i], err = b.bindPredicate(s, branch.Expr, "CASE/WHEN")
-		} else {
-			conditions[i], err = b.bindExpression(s, branch.Expr)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if results[i], err = b.bindExpression(s, branch.Result); err != nil {
-			return nil, err
-		}
-	}
-	otherwise, err := b.bindExpression(s, node.Defresult)
-	if err != nil {
-		return nil, err
-	}
-	return expr.NewCase(operand, conditions, results, otherwise)
 }
 
 func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {

@@ -46,6 +46,9 @@ type scope struct {
 	allowsSetFunctions bool
 	// keepsLiterals binds literals as constants, because the plan depends on their values.
 	keepsLiterals bool
+	// buildGuard returns the condition under which the enclosing CASE or COALESCE evaluates the
+	// expression. It is nil outside those.
+	buildGuard func() (expr.Expr, error)
 }
 
 // source is a FROM item.

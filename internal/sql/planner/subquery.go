@@ -39,6 +39,9 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 	case len(result.targets) != 1:
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
+	if result.query, err = b.guardSubquery(s, result.query); err != nil {
+		return nil, err
+	}
 	return b.addScalarSubquery(s, result)[0], nil
 }
 
@@ -64,7 +67,7 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	if condition != nil {
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
-	marker := b.slots.Define(query, "match", newBoolean(true))
+	marker := b.slots.DefineMarker(query, "match")
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Join: plan.First, Query: query})
 	return expr.NewNullTest(marker, !isNegated)
 }

@@ -39,6 +39,8 @@ type Query struct {
 type Definition struct {
 	Slot  int
 	Value expr.Expr
+	// IsMarker reports that the slot only tells whether the query has a row, in one test of its parent.
+	IsMarker bool
 }
 
 // Relation is a source of rows. Exactly one of Table, Query, Values and Generate is set.
@@ -52,6 +54,8 @@ type Relation struct {
 	Generate *plan.Generate
 	// IsUnionBranch reports that Query has rows for only one input row in each execution of its parent.
 	IsUnionBranch bool
+	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
+	IsDriver bool
 }
 
 // Table is one use of a table. Its column at position i has slot FirstSlot+i.

@@ -39,6 +39,13 @@ func (s *Slots) Define(query *Query, name string, value expr.Expr) *expr.Column 
 	return column
 }
 
+// DefineMarker allocates a slot that is TRUE in every row of query.
+func (s *Slots) DefineMarker(query *Query, name string) *expr.Column {
+	column := s.Define(query, name, expr.NewConstant(types.NewBool(true), types.Bool))
+	query.Definitions[len(query.Definitions)-1].IsMarker = true
+	return column
+}
+
 // ConvertColumn returns the slot and type of column in the form that plan steps take.
 func ConvertColumn(column *expr.Column) plan.Column {
 	return plan.Column{Slot: column.Slot, Type: column.Type()}

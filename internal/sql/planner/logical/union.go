@@ -30,7 +30,7 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 			return nil, nil, err
 		}
 		selected := &Query{Relations: []*Relation{{Query: branch.Query}}, Conditions: []expr.Expr{isSelected}}
-		markers = append(markers, s.Define(selected, "in branch "+number.String(), expr.NewConstant(types.NewBool(true), types.Bool)))
+		markers = append(markers, s.DefineMarker(selected, "in branch "+number.String()))
 		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, IsUnionBranch: true})
 	}
 	hasRow, err := expr.NewOr(markers...)

@@ -173,6 +173,7 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 	result.total = result.startup*float64(scan.SpanCount) + entryCount*(entryCost+byteCost*estimateEntryBytes(path.index.Layout))
 	if !scan.IsConstrained() {
 		result.total *= fullScanRiskFactor
+		result.isGuessed = len(scan.Residual) > 0 && !hasStatistics(path.table.Table)
 	}
 
 	passedCount := min(max(entryCount*g.estimateSelectivity(path.indexConditions, own), facts.rowCount), entryCount)

@@ -28,6 +28,8 @@ const (
 	// fullScanRiskFactor inflates the cost of reading a whole index, whose size is the estimate
 	// that is most often too low and that does the most harm then.
 	fullScanRiskFactor = 3
+	// guessRiskFactor is how far too low a guessed row count may be without failing a sort.
+	guessRiskFactor = 20
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
 	// a filter are rarely spread evenly.
 	limitRiskFactor = 2
@@ -45,6 +47,8 @@ type cost struct {
 type estimate struct {
 	cost
 	rowCount float64
+	// isGuessed reports that rowCount rests on the selectivity of a filter over a whole table.
+	isGuessed bool
 }
 
 // join returns the estimate after producing inner for each row.
@@ -55,7 +59,8 @@ func (e estimate) join(inner estimate) estimate {
 			startup: e.startup + inner.startup*min(e.rowCount, 1),
 			total:   e.total + e.rowCount*inner.total,
 		},
-		rowCount: e.rowCount * inner.rowCount,
+		rowCount:  e.rowCount * inner.rowCount,
+		isGuessed: e.isGuessed || inner.isGuessed,
 	}
 }
 
@@ -77,7 +82,11 @@ func (e estimate) block(runLength float64) estimate {
 // sort returns the estimate after sorting runs of runLength rows, of which at most demand are kept.
 func (e estimate) sort(runLength, demand float64) estimate {
 	bufferedCount := min(runLength, demand)
-	e.total += e.rowCount*(rowCost+comparisonCost*math.Log2(bufferedCount+1)) + getOverflowCost(bufferedCount)
+	e.total += e.rowCount * (rowCost + comparisonCost*math.Log2(bufferedCount+1))
+	if e.isGuessed {
+		bufferedCount = min(runLength*guessRiskFactor, demand)
+	}
+	e.total += getOverflowCost(bufferedCount)
 	return e.block(runLength)
 }
 

@@ -20,12 +20,18 @@ const (
 	// Rows per value of the first column of a secondary index, and of a composite primary key.
 	defaultIndexedRowsPerValue = 100
 	defaultKeyRowsPerValue     = 10
-	defaultDistinctCount       = 10
-	computedDistinctCount      = 100
-	defaultNullFraction        = 0.02
-	defaultArrayLength         = 10
-	defaultGeneratedRowCount   = 20
-	defaultLimit               = 50
+	// Text and smallint columns more often hold a status than an identifier.
+	defaultCategoryRowsPerValue = 500
+	// defaultDistinctCount is that of any other column, and of one that starts several indexes: a
+	// tenant or a category, whose rows the later columns tell apart.
+	defaultDistinctCount = 100
+	// minFanOut is the least number of matches of a join key whose values repeat that often.
+	minFanOut = 3
+
+	defaultNullFraction      = 0.02
+	defaultArrayLength       = 10
+	defaultGeneratedRowCount = 20
+	defaultLimit             = 50
 
 	rangeSelectivity = 0.3
 	// indexedRangeSelectivity is that of a bound on the first column of an index.
@@ -60,21 +66,25 @@ func findColumnStatistics(table *catalog.Table, position int) (catalog.ColumnSta
 func (o *optimizer) estimateDistinctCount(slot int) float64 {
 	table, position := o.findColumn(slot)
 	if table == nil {
-		return computedDistinctCount
+		return defaultDistinctCount
 	}
-	rowCount, leadingIndex := estimateRowCount(table.Table), findLeadingIndex(table.Table, position)
+	rowCount, leadingIndex := estimateRowCount(table.Table), findLeadingIndex(table.Indexes, position)
 	statistics, isMeasured := findColumnStatistics(table.Table, position)
-	switch {
+	switch columnType := table.Columns[position].Type; {
 	case table.HasUniqueKey(func(other int) bool { return other == position }, false):
 		return rowCount
 	case isMeasured:
 		return max(statistics.DistinctCount, 1)
-	case table.Columns[position].Type == types.Bool:
+	case columnType == types.Bool:
 		return 2
+	case leadingIndex >= 0 && findLeadingIndex(table.Indexes[leadingIndex+1:], position) >= 0:
+		return defaultDistinctCount
 	case leadingIndex == 0:
 		return rowCount / defaultKeyRowsPerValue
+	case leadingIndex > 0 && (columnType.IsText() || columnType == types.Int2):
+		return max(rowCount/defaultCategoryRowsPerValue, 1)
 	case leadingIndex > 0:
-		return max(rowCount/defaultIndexedRowsPerValue, defaultDistinctCount)
+		return rowCount / defaultIndexedRowsPerValue
 	}
 	return defaultDistinctCount
 }
@@ -162,19 +172,35 @@ func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, righ
 	case operator == expr.NotEqual:
 		return 1 - 1.0/defaultDistinctCount
 	case operator == expr.Equal && isColumn:
-		return 1 / o.estimateDistinctCount(slot)
+		return o.estimateEquality(slot, left, right)
 	case operator == expr.Equal:
-		return 1.0 / computedDistinctCount
+		return 1.0 / defaultDistinctCount
 	}
-	if table, position := o.findColumn(slot); isColumn && table != nil && findLeadingIndex(table.Table, position) >= 0 {
+	if table, position := o.findColumn(slot); isColumn && table != nil && findLeadingIndex(table.Indexes, position) >= 0 {
 		return indexedRangeSelectivity
 	}
 	return rangeSelectivity
 }
 
-// findLeadingIndex returns the first of the table's indexes that starts with the column at position, or -1.
-func findLeadingIndex(table *catalog.Table, position int) int {
-	return slices.IndexFunc(table.Indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position })
+// estimateEquality returns the selectivity of an equality of operands, one of which is slot. A join
+// on a column with more values than slot finds no match for most of them.
+func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
+	ownCount := o.estimateDistinctCount(slot)
+	count := ownCount
+	for _, operand := range operands {
+		if column, ok := operand.(*expr.Column); ok {
+			count = max(count, o.estimateDistinctCount(column.Slot))
+		}
+	}
+	if table, _ := o.findColumn(slot); table != nil {
+		count = min(count, max(ownCount, estimateRowCount(table.Table)/minFanOut))
+	}
+	return 1 / count
+}
+
+// findLeadingIndex returns the first of indexes that starts with the column at position, or -1.
+func findLeadingIndex(indexes []*catalog.Index, position int) int {
+	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position })
 }
 
 func (o *optimizer) estimateNullFraction(operand expr.Expr) float64 {

@@ -70,6 +70,10 @@ func rewriteRelation(query *logical.Query, index int) bool {
 			relation.Join = plan.Inner
 			return true
 		}
+		// When only rows without a match pass, the first match decides.
+		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return rejectsMatches(c, child) }) {
+			relation.Join = plan.First
+		}
 	case relation.Join == plan.First:
 		return convertToSemiJoin(query, relation)
 	}
@@ -98,7 +102,8 @@ func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
 		if !ok {
 			continue
 		}
-		if marker, ok := test.Operand.(*expr.Column); !ok || !outputs.Has(marker.Slot) {
+		marker, ok := test.Operand.(*expr.Column)
+		if !ok || !slices.ContainsFunc(relation.Query.Definitions, func(d logical.Definition) bool { return d.IsMarker && d.Slot == marker.Slot }) {
 			continue
 		}
 		others := *query
@@ -115,6 +120,24 @@ func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
 		return true
 	}
 	return false
+}
+
+// rejectsMatches reports whether condition is IS NULL on a column that no row of child has NULL in.
+func rejectsMatches(condition expr.Expr, child *logical.Query) bool {
+	test, ok := condition.(*expr.NullTest)
+	if !ok || test.IsNegated {
+		return false
+	}
+	column, ok := test.Operand.(*expr.Column)
+	return ok && slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
+		if relation.Table == nil {
+			return false
+		}
+		position, isOwn := relation.Table.GetPosition(column.Slot)
+		slots := logical.GetInputSlots(column)
+		return isOwn && (relation.Table.Columns[position].NotNull ||
+			slices.ContainsFunc(child.Conditions, func(c expr.Expr) bool { return rejectsNullRow(c, slots) }))
+	})
 }
 
 // rejectsNullRow reports whether condition cannot be true when all of slots are NULL.

@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex/internal/plan"
@@ -55,7 +56,7 @@ func (g *joinGraph) rewriteSemiJoin(node *joinNode) *logical.Query {
 		inner.DistinctKeys = append(inner.DistinctKeys, logical.ConvertColumn(pairs[index][0].(*expr.Column)))
 		outer.Conditions = append(outer.Conditions, condition)
 	}
-	relation := &logical.Relation{Query: &inner}
+	relation := &logical.Relation{Query: &inner, IsDriver: true}
 	if inputs, _ := relation.GetSlots(); len(inner.DistinctKeys) == 0 || g.getDependencies(inputs) != 0 {
 		return nil
 	}
@@ -151,10 +152,11 @@ func (g *joinGraph) rewriteDisjunction(node *joinNode, index int) *logical.Query
 	primaryKey := node.Table.ListPrimaryKey()
 	branches, names := make([]logical.Branch, len(or.Terms)), make([]string, len(primaryKey))
 	for i, term := range or.Terms {
-		if !g.isIndexed(node, slices.Concat(expr.SplitConjunction(term), shared), term) {
+		conditions := g.chooseBranchConditions(node, expr.SplitConjunction(term), shared)
+		if conditions == nil {
 			return nil
 		}
-		query, rename := g.copyTable(node.Table, slices.Concat(expr.SplitConjunction(term), shared))
+		query, rename := g.copyTable(node.Table, conditions)
 		branches[i].Query = query
 		for j, column := range primaryKey {
 			branches[i].Outputs, names[j] = append(branches[i].Outputs, rename(column)), "selected "+column.Name
@@ -167,7 +169,7 @@ func (g *joinGraph) rewriteDisjunction(node *joinNode, index int) *logical.Query
 	g.normalize(union)
 	result := *g.query
 	result.Conditions = slices.Delete(slices.Clone(result.Conditions), index, index+1)
-	result.Relations = append(slices.Clone(result.Relations), &logical.Relation{Query: union})
+	result.Relations = append(slices.Clone(result.Relations), &logical.Relation{Query: union, IsDriver: true})
 	for i, column := range columns {
 		union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(column))
 		result.Conditions = append(result.Conditions, newEquality(primaryKey[i], column))
@@ -175,9 +177,15 @@ func (g *joinGraph) rewriteDisjunction(node *joinNode, index int) *logical.Query
 	return &result
 }
 
-// isIndexed reports whether some index of node serves a part of term, which is among conditions.
-func (g *joinGraph) isIndexed(node *joinNode, conditions []expr.Expr, term expr.Expr) bool {
-	return slices.ContainsFunc(g.listAccessChoices(node, conditions), func(choice *joinChoice) bool {
-		return slices.ContainsFunc(expr.SplitConjunction(term), choice.path.spans.Uses)
+// chooseBranchConditions returns own, and those of shared that narrow the best index for some of
+// own. It returns nil if no index serves own.
+func (g *joinGraph) chooseBranchConditions(node *joinNode, own, shared []expr.Expr) []expr.Expr {
+	choices := slices.DeleteFunc(g.listAccessChoices(node, slices.Concat(own, shared)), func(choice *joinChoice) bool {
+		return !slices.ContainsFunc(own, choice.path.spans.Uses)
 	})
+	if len(choices) == 0 {
+		return nil
+	}
+	best := slices.MinFunc(choices, func(a, b *joinChoice) int { return cmp.Compare(a.total, b.total) })
+	return slices.Concat(own, slices.DeleteFunc(slices.Clone(shared), func(condition expr.Expr) bool { return !best.path.spans.Uses(condition) }))
 }

@@ -114,7 +114,7 @@ func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 	for _, state := range states {
 		inputCount := g.usage.executionCount * min(state.rowCount, limitRiskFactor*g.getDemand(state))
 		for _, node := range g.nodes {
-			if state.joined&node.bit != 0 || !state.joined.contains(node.required) {
+			if state.joined&node.bit != 0 || !state.joined.contains(node.required) || node.IsDriver && !state.ordering.isSingleRow() {
 				continue
 			}
 			choices, err := g.listChoices(node, state.joined, inputCount)

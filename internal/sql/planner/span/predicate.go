@@ -10,8 +10,8 @@ import (
 type predicateKind uint8
 
 const (
-	// opaque cannot narrow a scan.
-	opaque predicateKind = iota
+	// The zero kind cannot narrow a scan.
+	_ predicateKind = iota
 	// equality holds when the column equals one of the operands.
 	equality
 	// inequality compares the columns, as a row, with the operands.

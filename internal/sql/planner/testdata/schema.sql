@@ -16,3 +16,12 @@ CREATE UNIQUE INDEX users_by_email ON users (email);
 CREATE UNIQUE INDEX users_by_phone ON users (phone);
 CREATE INDEX users_by_team ON users (team_id, score DESC NULLS LAST) INCLUDE (email);
 CREATE TABLE teams (id int PRIMARY KEY, name text NOT NULL, region text);
+
+CREATE TABLE tickets (
+    tenant_id int, id bigint, requester_id bigint NOT NULL, group_id int, status text NOT NULL, subject text NOT NULL,
+    updated_at timestamptz NOT NULL, PRIMARY KEY (tenant_id, id));
+CREATE INDEX tickets_by_status ON tickets (status, updated_at);
+CREATE INDEX tickets_by_group ON tickets (group_id, updated_at);
+CREATE INDEX tickets_by_requester ON tickets (tenant_id, requester_id);
+CREATE INDEX tickets_by_time ON tickets (tenant_id, updated_at);
+CREATE INDEX tickets_by_global_time ON tickets (updated_at);

@@ -1,0 +1,148 @@
+package benchmark
+
+import (
+	"context"
+	"embed"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// A schema file has its setup statements and then its queries, with blank lines between these parts.
+// The first line of a query is "-- NAME: SELECT ...", whose rows are the query's parameters.
+//
+//go:embed schemas/*.sql
+var schemaFiles embed.FS
+
+const (
+	maxParameterSetCount = 5000
+	schemaCacheBytes     = 2 << 30
+)
+
+// measureSchemas runs queries unlike the shop's on both servers, and checks every answer against PostgreSQL's.
+func (s *Suite) measureSchemas(ctx context.Context) error {
+	filter, err := regexp.Compile(s.QueryFilter)
+	if err != nil {
+		return fmt.Errorf("query filter: %w", err)
+	}
+	s.stopShopServers()
+	ordex, err := s.StartOrdex(ctx, s.StoreCount, nil)
+	if err != nil {
+		return err
+	}
+	defer ordex.Stop()
+	postgres, err := s.StartPostgres(ctx, schemaCacheBytes)
+	if err != nil {
+		return err
+	}
+	defer postgres.Stop()
+	for _, name := range []string{"tracker", "telemetry", "listings"} {
+		if err := s.measureSchema(ctx, name, filter, ordex, postgres); err != nil {
+			return fmt.Errorf("schema %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.Regexp, ordex, postgres *Server) error {
+	file, err := schemaFiles.ReadFile("schemas/" + name + ".sql")
+	if err != nil {
+		return err
+	}
+	parts := strings.Split(string(file), "\n\n")
+	isLoaded := false
+	for _, part := range parts[1:] {
+		header, text, _ := strings.Cut(strings.TrimPrefix(part, "-- "), "\n")
+		queryName, parameterQuery, _ := strings.Cut(header, ": ")
+		title := name + ": " + queryName
+		if !filter.MatchString(title) {
+			continue
+		}
+		if !isLoaded {
+			if err := runScript(ctx, ordex, parts[0]+"\nANALYZE"); err != nil {
+				return err
+			}
+			if err := runScript(ctx, postgres, parts[0]+"\nVACUUM (FREEZE, ANALYZE)"); err != nil {
+				return err
+			}
+			isLoaded = true
+		}
+		query, err := newCheckedQuery(ctx, postgres, text, parameterQuery)
+		if err != nil {
+			return fmt.Errorf("%s: %w", queryName, err)
+		}
+		err = s.Compare(ctx, title, []Metric{CPUPerQuery}, s.NewQueryTrial(ordex.Name, ordex, query), s.NewQueryTrial(postgres.Name, postgres, query))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runScript runs each statement of script in a transaction of its own.
+func runScript(ctx context.Context, server *Server, script string) error {
+	connection, err := pgconn.Connect(ctx, server.DSNs[0])
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	for statement := range strings.SplitSeq(script, ";\n") {
+		if err := connection.Exec(ctx, statement).Close(); err != nil {
+			return fmt.Errorf("%s: %s: %w", server.Name, statement, err)
+		}
+	}
+	return nil
+}
+
+// newCheckedQuery samples parameters from parameterQuery, and records the answer of reference for each.
+func newCheckedQuery(ctx context.Context, reference *Server, text, parameterQuery string) (Query, error) {
+	connection, err := pgconn.Connect(ctx, reference.DSNs[0])
+	if err != nil {
+		return Query{}, err
+	}
+	defer connection.Close(ctx)
+	sampleQuery := fmt.Sprintf("SELECT * FROM (%s) s ORDER BY md5(s::text) LIMIT %d", parameterQuery, maxParameterSetCount)
+	sample := connection.ExecParams(ctx, sampleQuery, nil, nil, nil, nil).Read()
+	if sample.Err != nil {
+		return Query{}, sample.Err
+	}
+	digests := make([]uint64, len(sample.Rows))
+	for i, parameters := range sample.Rows {
+		if digests[i], err = computeDigest(connection.ExecParams(ctx, text, parameters, nil, nil, []int16{1})); err != nil {
+			return Query{}, err
+		}
+	}
+	return Query{SQL: text, Draw: func(random *rand.Rand) ([][]byte, func(*pgconn.ResultReader) error) {
+		index := random.IntN(len(digests))
+		return sample.Rows[index], func(rows *pgconn.ResultReader) error {
+			digest, err := computeDigest(rows)
+			if err == nil && digest != digests[index] {
+				err = fmt.Errorf("the answer for parameters %q differs from that of %s", sample.Rows[index], reference.Name)
+			}
+			return err
+		}
+	}}, nil
+}
+
+func computeDigest(rows *pgconn.ResultReader) (uint64, error) {
+	digest := xxhash.New()
+	var encoded []byte
+	for rows.NextRow() {
+		encoded = encoded[:0]
+		for _, value := range rows.Values() {
+			length := len(value)
+			if value == nil {
+				length = -1
+			}
+			encoded = append(binary.AppendVarint(encoded, int64(length)), value...)
+		}
+		_, _ = digest.Write(encoded) // It never fails.
+	}
+	_, err := rows.Close()
+	return digest.Sum64(), err
+}
