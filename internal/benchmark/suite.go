@@ -19,6 +19,8 @@ import (
 type Options struct {
 	// Scenarios lists the names to run. Empty means all.
 	Scenarios []string
+	// QueryFilter is a regular expression that selects queries of the schemas scenario by title.
+	QueryFilter string
 	// Binary is the ordex binary under test. The default is the running executable.
 	Binary                   string
 	OrderCount               int64
@@ -60,6 +62,7 @@ var scenarios = []scenario{
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
 	{"load", (*Suite).measureLoad},
+	{"schemas", (*Suite).measureSchemas},
 }
 
 // ListScenarios returns the names of the scenarios.
