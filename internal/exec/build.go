@@ -82,7 +82,7 @@ func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, 
 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	result := &sorter{
-		query: q, account: q.addAccount(s), isPresorted: step.PresortedCount > 0,
+		query: q, account: q.addAccount(s), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
 		rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {

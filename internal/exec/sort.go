@@ -43,10 +43,12 @@ type sorter struct {
 	rowLimit int
 	// isTruncated reports that the first rowLimit rows are sorted, and no greater row is needed.
 	isTruncated bool
+	// mayTruncate is plan.Sort.MayTruncate. isOverflowed reports that it has set rowLimit for this run.
+	mayTruncate, isOverflowed bool
 }
 
 func (s *sorter) open(output demand) demand {
-	s.rowLimit = output.exactRows
+	s.rowLimit, s.isOverflowed = output.exactRows, false
 	if !s.isPresorted || output.groupRows == 0 {
 		return demand{}
 	}
@@ -65,6 +67,9 @@ func (s *sorter) add() error {
 		return err
 	}
 	s.order = append(s.order, int32(len(s.order)))
+	if s.mayTruncate && s.rowLimit == 0 && len(s.order) > 1 && s.account.usedBytes > s.query.budget.limitBytes/4 {
+		s.rowLimit, s.isOverflowed = len(s.order)/2, true
+	}
 	if s.rowLimit > 0 && len(s.order) >= 2*s.rowLimit {
 		return s.truncate()
 	}
@@ -120,10 +125,16 @@ func (s *sorter) sortRows() {
 
 func (s *sorter) finish(bool) (int, error) {
 	s.sortRows()
+	if s.isOverflowed {
+		return s.rowLimit + 1, nil
+	}
 	return len(s.order), nil
 }
 
 func (s *sorter) emit(index int) error {
+	if s.isOverflowed && index == s.rowLimit {
+		return newBudgetError(2*s.query.budget.limitBytes, s.query.budget.limitBytes)
+	}
 	s.rows.restoreRow(int(s.order[index]), s.query.row)
 	return nil
 }
@@ -131,6 +142,9 @@ func (s *sorter) emit(index int) error {
 func (s *sorter) reset() {
 	s.rows.close()
 	s.order, s.isTruncated = resetSlice(s.order), false
+	if s.isOverflowed {
+		s.rowLimit, s.isOverflowed = 0, false
+	}
 	s.account.releaseAll()
 }
 

@@ -69,6 +69,9 @@ type Sort struct {
 	// PresortedCount is the number of leading Keys by which the input is already ordered. Only a
 	// run of rows that are equal in them is buffered.
 	PresortedCount int
+	// MayTruncate lets the sort drop its last rows when it holds a quarter of the query's budget, for
+	// a LIMIT that steps which may drop rows separate it from. Reading a dropped row is an error.
+	MayTruncate bool
 }
 
 // SortKey is one column of an ordering.

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex/internal/sql/expr"
+	"ordex/internal/sql/planner/logical"
 	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
 )
@@ -98,6 +99,9 @@ func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Exp
 	if subquery := node.GetSubLink(); isQuantifiedSubquery(subquery) {
 		return b.bindSubquery(s, subquery, false, true)
 	}
+	if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
+		return b.bindNotDistinctPredicate(s, node)
+	}
 	// Without its test, the operand of IS TRUE or IS FALSE can use an index.
 	switch test := node.GetBooleanTest(); test.GetBooltesttype() {
 	case pg.BoolTestType_IS_TRUE:
@@ -110,6 +114,25 @@ func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Exp
 		return expr.NewNot(operand)
 	}
 	return b.bindCondition(s, node, clause)
+}
+
+// bindNotDistinctPredicate turns column IS NOT DISTINCT FROM value into conditions that an index serves.
+func (b *binder) bindNotDistinctPredicate(s *scope, node *pg.Node) (expr.Expr, error) {
+	test, err := b.bindExpression(s, node)
+	not, isNot := test.(*expr.Not)
+	if !isNot || node.GetAExpr().Lexpr.GetColumnRef() == nil || logical.IsVolatile(test) {
+		return test, err
+	}
+	operands := not.Operand.Operands()
+	areEqual, err := expr.NewComparison(expr.Equal, operands[0], operands[1])
+	if err != nil {
+		return nil, err
+	}
+	areNull, err := combineTerms(2, true, func(i int) (expr.Expr, error) { return expr.NewNullTest(operands[i], false) })
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewOr(areEqual, areNull)
 }
 
 func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func(*scope, *pg.Node, string) (expr.Expr, error)) (expr.Expr, error) {

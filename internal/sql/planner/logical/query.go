@@ -33,6 +33,9 @@ type Query struct {
 	IsDistinctOn  bool
 	Order         []plan.SortKey
 	Limit, Offset expr.Expr
+
+	// UnionColumns is set if the query is a union. It has the slots of the columns.
+	UnionColumns []int
 }
 
 // Definition gives a slot the value of an expression.
@@ -52,8 +55,9 @@ type Relation struct {
 	Query    *Query
 	Values   *plan.Values
 	Generate *plan.Generate
-	// IsUnionBranch reports that Query has rows for only one input row in each execution of its parent.
-	IsUnionBranch bool
+	// UnionOutputs is set for a branch of a union, which runs once in each execution of its parent.
+	// It has the branch's value for each of the parent's UnionColumns.
+	UnionOutputs []expr.Expr
 	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
 	IsDriver bool
 }

@@ -1,6 +1,8 @@
 package logical
 
 import (
+	"slices"
+
 	"ordex/internal/plan"
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/types"
@@ -31,7 +33,7 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 		}
 		selected := &Query{Relations: []*Relation{{Query: branch.Query}}, Conditions: []expr.Expr{isSelected}}
 		markers = append(markers, s.DefineMarker(selected, "in branch "+number.String()))
-		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, IsUnionBranch: true})
+		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, UnionOutputs: branch.Outputs})
 	}
 	hasRow, err := expr.NewOr(markers...)
 	if err != nil {
@@ -50,6 +52,34 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 			return nil, nil, err
 		}
 		columns[i] = s.Define(union, name, value)
+		union.UnionColumns = append(union.UnionColumns, columns[i].Slot)
 	}
 	return union, columns, nil
+}
+
+// PushIntoBranches returns the relations of the union q with condition, which reads no slots of q but
+// its UnionColumns, applied in each branch.
+func (q *Query) PushIntoBranches(condition expr.Expr) []*Relation {
+	relations := slices.Clone(q.Relations)
+	for i, relation := range relations {
+		if relation.UnionOutputs == nil {
+			continue
+		}
+		translated := expr.Rewrite(condition, func(node expr.Expr) expr.Expr {
+			if column, ok := node.(*expr.Column); ok && slices.Contains(q.UnionColumns, column.Slot) {
+				return relation.UnionOutputs[slices.Index(q.UnionColumns, column.Slot)]
+			}
+			return nil
+		})
+		if comparison, ok := translated.(*expr.Comparison); ok {
+			// The constructor removes a widening cast, which would hide the column from an index.
+			if rebuilt, err := expr.NewComparison(comparison.Operator, comparison.Left, comparison.Right); err == nil {
+				translated = rebuilt
+			}
+		}
+		branch, query := *relation, *relation.Query
+		query.Conditions = append(slices.Clone(query.Conditions), translated)
+		branch.Query, relations[i] = &query, &branch
+	}
+	return relations
 }

@@ -22,6 +22,8 @@ type accessPath struct {
 	indexConditions, rowConditions []expr.Expr
 	// needsFetch reports that the statement reads a column that the index lacks.
 	needsFetch bool
+	// isKeyLookup reports that the only conditions are join equalities that the index serves.
+	isKeyLookup bool
 }
 
 // tableFacts is what the conditions on a table say about its rows, whichever index is read.
@@ -93,12 +95,16 @@ func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, sca
 	table := facts.node.Table
 	base := accessPath{table: table, index: index, spans: scan.Builder, needsFetch: !isCovered(table, index, g.readSlots)}
 	for _, condition := range scan.Residual {
-		if g.isAvailableInIndex(facts.node, index, logical.GetInputSlots(condition)) {
+		if isCovered(table, index, logical.GetInputSlots(condition)) {
 			base.indexConditions = append(base.indexConditions, condition)
 		} else {
 			base.rowConditions = append(base.rowConditions, condition)
 		}
 	}
+	base.isKeyLookup = len(scan.Residual) == 0 && scan.IsConstrained() && !slices.ContainsFunc(facts.predicates, func(p span.Predicate) bool {
+		_, _, isEquality := p.GetFixedColumn()
+		return !isEquality || g.getExpressionDependencies(p.Condition) == facts.node.bit
+	})
 	baseEstimate := g.estimateScan(facts, &base, scan)
 
 	var choices []*joinChoice

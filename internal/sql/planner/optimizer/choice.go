@@ -22,6 +22,8 @@ type joinChoice struct {
 	hashKeys []hashKey
 	// filters are the conditions that path or child leaves to a Filter step.
 	filters []expr.Expr
+	// matchLimit, if set, is the number of matches of each input row that can reach the result.
+	matchLimit expr.Expr
 }
 
 // hashKey is an equality between an expression over the hashed relation and one over the input row.
@@ -93,7 +95,7 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 // chooseSubqueryPlan plans the subquery of node to run for each input row.
 func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, inputCount float64) (*joinChoice, error) {
 	query, filters := node.Query, conditions
-	if node.IsUnionBranch {
+	if node.UnionOutputs != nil {
 		inputCount = g.usage.executionCount
 	}
 	if node.Join == plan.Inner {
@@ -136,10 +138,13 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot)
 			}
 		}
-		if canPush {
-			query.Conditions = append(query.Conditions, condition)
-		} else {
+		switch {
+		case !canPush:
 			remaining = append(remaining, condition)
+		case query.UnionColumns != nil:
+			query.Relations = query.PushIntoBranches(condition)
+		default:
+			query.Conditions = append(query.Conditions, condition)
 		}
 	}
 	if len(remaining) == len(conditions) {

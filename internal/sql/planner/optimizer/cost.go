@@ -64,6 +64,12 @@ func (e estimate) join(inner estimate) estimate {
 	}
 }
 
+// add returns the estimate after producing other once more.
+func (e estimate) add(other estimate) estimate {
+	e.once, e.total, e.rowCount = e.once+other.once, e.total+other.total, e.rowCount+other.rowCount
+	return e
+}
+
 // limit returns the estimate when no more than demand rows are read.
 func (e estimate) limit(demand float64) estimate {
 	if demand < e.rowCount {
@@ -79,8 +85,8 @@ func (e estimate) block(runLength float64) estimate {
 	return e
 }
 
-// sort returns the estimate after sorting runs of runLength rows, of which at most demand are kept.
-func (e estimate) sort(runLength, demand float64) estimate {
+// addSort returns the estimate after sorting runs of runLength rows, of which at most demand are kept.
+func (e estimate) addSort(runLength, demand float64) estimate {
 	bufferedCount := min(runLength, demand)
 	e.total += e.rowCount * (rowCost + comparisonCost*math.Log2(bufferedCount+1))
 	if e.isGuessed {

@@ -140,6 +140,9 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 		joined = state.joined
 		p.rowCount = executionCount * min(state.rowCount, g.getDemand(state))
 		p.addFilter(state.choice.filters)
+		if state.sort != nil {
+			p.add(state.sort)
+		}
 	}
 
 	if query.IsGrouped {
@@ -160,7 +163,7 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 
 // isTopN reports whether the plan reads all its input and keeps a few rows.
 func (p *queryPlan) isTopN() bool {
-	return p.graph.query.Limit != nil && len(p.sortKeys) > 0 && p.presortedCount == 0
+	return p.graph.query.Limit != nil && p.sort != nil && p.sort.PresortedCount == 0
 }
 
 func (p *pipeline) emitSortAndDistinct(best *queryPlan) {
@@ -168,8 +171,8 @@ func (p *pipeline) emitSortAndDistinct(best *queryPlan) {
 	if len(best.distinct.keys) > 0 {
 		steps = append(steps, &plan.Distinct{Keys: best.distinct.keys, PresortedCount: best.distinct.presortedCount})
 	}
-	if len(best.sortKeys) > 0 {
-		steps = append(steps, &plan.Sort{Keys: best.sortKeys, PresortedCount: best.presortedCount})
+	if best.sort != nil {
+		steps = append(steps, best.sort)
 	}
 	if best.graph.query.IsDistinctOn {
 		slices.Reverse(steps)
@@ -248,6 +251,11 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	switch {
 	case choice.isHashed:
 		p.emitHashJoin(choice)
+	case choice.matchLimit != nil:
+		// A delayed fetch belongs to the enclosing pipeline, so that it waits for the query's own limit.
+		start := p.emitTableRead(choice.path)
+		steps := append(slices.Clone(p.steps[start:]), &plan.Limit{Count: choice.matchLimit})
+		p.steps = append(p.steps[:start], &plan.Nested{Kind: plan.Inner, Steps: steps})
 	case choice.path != nil:
 		p.emitTableRead(choice.path)
 	case node.Values != nil:
@@ -289,8 +297,9 @@ func (p *pipeline) addKeyColumn(value expr.Expr, slots *logical.Slots) plan.Colu
 	return logical.ConvertColumn(column)
 }
 
-// emitTableRead appends the Lookup of the index, and delays the fetch of the row unless a condition needs it.
-func (p *pipeline) emitTableRead(path *accessPath) {
+// emitTableRead appends the Lookup of the index, and delays the fetch of the row unless a
+// condition needs it. It returns the index of that Lookup in the steps.
+func (p *pipeline) emitTableRead(path *accessPath) int {
 	table, primary := path.table, path.table.GetPrimaryIndex()
 	lookup := &plan.Lookup{Spans: path.spans, Reverse: path.isReverse, Merge: path.mergeDepth > 0}
 	if lookup.Merge {
@@ -323,6 +332,7 @@ func (p *pipeline) emitTableRead(path *accessPath) {
 	if len(path.rowConditions) > 0 {
 		fetch.emitOnce()
 	}
+	return slices.Index(p.steps, plan.Step(lookup))
 }
 
 // addLookup appends lookup with the conditions that the store can evaluate, and a Filter for the others.

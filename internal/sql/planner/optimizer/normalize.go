@@ -83,7 +83,7 @@ func rewriteRelation(query *logical.Query, index int) bool {
 // canFlatten keeps the ORDER BY of child in effect unless parent replaces that order, because
 // applications rely on it.
 func canFlatten(parent, child *logical.Query) bool {
-	if child.IsGrouped || child.HasLimit() || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
+	if child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
 		return false
 	}
 	for expression := range child.ListExpressions() {

@@ -95,7 +95,7 @@ func (g *joinGraph) rewriteExtremes() *logical.Query {
 	// The search does not cost delayed relations, so the subqueries are costed here.
 	for _, relation := range result.Relations[len(query.Relations)-1:] {
 		first, err := g.planQuery(relation.Query, usage{executionCount: 1})
-		if err != nil || len(first.sortKeys) > 0 || !first.joins.choice.isBounded() {
+		if err != nil || first.sort != nil || !first.joins.choice.isBounded() {
 			return nil
 		}
 	}
@@ -107,11 +107,11 @@ func (c *joinChoice) isBounded() bool {
 	return c.path != nil && (len(c.path.indexConditions)+len(c.path.rowConditions) == 0 || c.total/c.rowCount < overflowCost)
 }
 
-// readsOnlyColumns reports whether expressions depend on nothing in the query but columns of node.
+// readsOnlyColumns reports whether expressions depend on node only through its columns.
 func (g *joinGraph) readsOnlyColumns(node *joinNode, expressions ...expr.Expr) bool {
 	slots := logical.GetInputSlots(expressions...)
 	slots.RemoveAll(node.outputs)
-	return g.getDependencies(slots) == 0
+	return g.getDependencies(slots)&(node.bit|afterJoins) == 0
 }
 
 // copyTable returns a query over another use of table with conditions, and the function that
@@ -141,11 +141,15 @@ func (g *joinGraph) copyTable(table *logical.Table, conditions []expr.Expr) (*lo
 // distinct primary keys that its branches select, so that each branch can use another index.
 func (g *joinGraph) rewriteDisjunction(node *joinNode, index int) *logical.Query {
 	or, ok := g.query.Conditions[index].(*expr.Or)
-	if !ok || len(or.Terms) > maxUnionBranchCount || g.getExpressionDependencies(or) != node.bit || !g.readsOnlyColumns(node, or) {
+	if !ok || len(or.Terms) > maxUnionBranchCount || !g.readsOnlyColumns(node, or) {
+		return nil
+	}
+	dependencies := g.getExpressionDependencies(or)
+	if dependencies&(node.bit|afterJoins) != node.bit {
 		return nil
 	}
 	// The other conditions on the table may complete the key of a branch's index.
-	shared := slices.DeleteFunc(g.listConditions(node, 0), func(condition expr.Expr) bool {
+	shared := slices.DeleteFunc(g.listConditions(node, dependencies&^node.bit), func(condition expr.Expr) bool {
 		_, isDisjunction := condition.(*expr.Or)
 		return isDisjunction || logical.IsVolatile(condition) || !g.readsOnlyColumns(node, condition)
 	})
@@ -169,7 +173,7 @@ func (g *joinGraph) rewriteDisjunction(node *joinNode, index int) *logical.Query
 	g.normalize(union)
 	result := *g.query
 	result.Conditions = slices.Delete(slices.Clone(result.Conditions), index, index+1)
-	result.Relations = append(slices.Clone(result.Relations), &logical.Relation{Query: union, IsDriver: true})
+	result.Relations = append(slices.Clone(result.Relations), &logical.Relation{Query: union, IsDriver: dependencies == node.bit})
 	for i, column := range columns {
 		union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(column))
 		result.Conditions = append(result.Conditions, newEquality(primaryKey[i], column))

@@ -30,6 +30,8 @@ type joinState struct {
 	estimate
 	ordering ordering
 	score    orderScore
+	// sort is set if the rows are sorted after choice.
+	sort *plan.Sort
 	// rank is the cost by which the state is compared with others of the same score.
 	rank float64
 }
@@ -40,6 +42,8 @@ type orderScore struct {
 	isGrouped      bool
 	// canExtend reports that all keys were of use, so that the next relation may add more.
 	canExtend bool
+	// isSortedEarly reports that a sort before the remaining joins gave the order.
+	isSortedEarly bool
 }
 
 func (s orderScore) isUseful() bool { return s.presortedCount > 0 || s.isGrouped }
@@ -49,11 +53,10 @@ type queryPlan struct {
 	graph *joinGraph
 	joins *joinState
 	estimate
-	ordering       ordering
-	group          grouping
-	distinct       grouping
-	sortKeys       []plan.SortKey
-	presortedCount int
+	ordering ordering
+	group    grouping
+	distinct grouping
+	sort     *plan.Sort
 }
 
 // getRank returns the cost of all executions of the plan.
@@ -122,7 +125,17 @@ func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 				return nil, err
 			}
 			for _, choice := range choices {
-				extended = append(extended, g.applyChoice(state, choice))
+				if state.score.isSortedEarly && !choice.keepsMostRows() {
+					continue
+				}
+				next := g.applyChoice(state, choice)
+				extended = append(extended, next)
+				if limited := g.limitMatches(state, choice); limited != nil {
+					extended = append(extended, g.applyChoice(state, limited))
+				}
+				if sorted := g.sortEarly(next); sorted != nil {
+					extended = append(extended, sorted)
+				}
 			}
 		}
 	}
@@ -137,13 +150,21 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState
 		estimate: state.join(choice.estimate),
 		ordering: state.ordering.extend(choice.ordering, choice.node.bit),
 	}
+	if choice.node.UnionOutputs != nil {
+		next.estimate = state.add(choice.estimate)
+	}
 	next.rowCount = max(next.rowCount, 1)
 	if g.isFetchedBeforeLimit(choice) {
 		next.estimate = addFetchCost(next.estimate)
 	}
-	next.score = g.scoreOrdering(next.ordering)
-	next.rank = next.once + g.usage.executionCount*next.limit(g.getDemand(next)).total
+	g.rankState(next, state.score.isSortedEarly)
 	return next
+}
+
+func (g *joinGraph) rankState(state *joinState, isSortedEarly bool) {
+	state.score = g.scoreOrdering(state.ordering)
+	state.score.isSortedEarly = isSortedEarly
+	state.rank = state.once + g.usage.executionCount*state.limit(g.getDemand(state)).total
 }
 
 // isFetchedBeforeLimit reports whether choice has a delayed fetch that every joined row pays for.
@@ -269,11 +290,5 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 }
 
 func (p *queryPlan) addSort(demand float64) {
-	keys, presortedCount := p.graph.matchOrder(p.ordering, p.graph.query.Order)
-	if presortedCount == len(keys) {
-		return
-	}
-	runLength := p.rowCount / p.graph.estimateGroupCount(listSlots(keys[:presortedCount]), p.rowCount)
-	p.estimate = p.sort(runLength, demand)
-	p.sortKeys, p.presortedCount, p.ordering = keys, presortedCount, newSortedOrdering(keys)
+	p.sort, p.estimate, p.ordering = p.graph.planSort(p.estimate, p.ordering, demand)
 }
