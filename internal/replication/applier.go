@@ -12,8 +12,11 @@ import (
 const (
 	// maxApplyBytes bounds one call of StateMachine.Apply.
 	maxApplyBytes = 4 << 20
-	// maxInlineApplyBytes bounds the work that TryApply does on a reader's goroutine.
+	// maxInlineApplyBytes bounds the work that the loop and TryApply do themselves.
 	maxInlineApplyBytes = 64 << 10
+	// maxBacklogBytes is how far a group may commit ahead of its background apply.
+	// Beyond it the loop waits, which slows the leader down.
+	maxBacklogBytes = 16 << 20
 )
 
 // applier feeds the log to the state machine. It keeps its own position, apart
@@ -103,6 +106,47 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 	clear(a.claimed)
 	a.entries, a.claimed = a.entries[:0], a.claimed[:0]
 	return err == nil
+}
+
+// applyAll applies the log up to Raft's commit position. The caller holds mutex.
+func (a *applier) applyAll(committed Position) {
+	for a.applyBatch(committed, maxApplyBytes, true) {
+		a.notifyReaders()
+	}
+	if applied := a.replica.GetAppliedPosition(); applied.Index < committed.Index && !a.isStopped.Load() {
+		a.replica.host.stopOnError(fmt.Errorf("the log of group %d does not continue its applied position %v", a.replica.groupID, applied))
+	}
+}
+
+// applyCommitted leaves large batches to a goroutine, so that groups apply in
+// parallel, and a bulk load does not delay the appends that reads wait for.
+func (m *member) applyCommitted() {
+	a, committed, backlogBytes := &m.applier, m.committed, m.backlogBytes
+	isApplied := m.GetAppliedPosition().Index >= committed.Index
+	if isApplied {
+		m.backlogBytes = 0
+	}
+	if isApplied || m.isRestoring || m.isApplyingInBackground && backlogBytes < maxBacklogBytes {
+		a.notifyReaders()
+		return
+	}
+	m.backlogBytes = 0
+	a.mutex.Lock()
+	if backlogBytes <= maxInlineApplyBytes || m.isApplyingInBackground {
+		a.applyAll(committed)
+		a.unlock()
+		return
+	}
+	// The goroutine takes over the mutex, so the state cannot be wiped before it starts.
+	m.isApplyingInBackground = true
+	m.host.goroutines.Go(func() {
+		a.applyAll(committed)
+		a.unlock()
+		m.host.inbox.addTask(func() {
+			m.isApplyingInBackground = false
+			m.markDirty()
+		})
+	})
 }
 
 // applyForReader applies one batch toward a position that a reader calls committed.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
@@ -56,7 +55,10 @@ type member struct {
 	// heldAcknowledgments wait for the next fsync.
 	heldAcknowledgments []*raftpb.Message
 
-	isDirty, isStopped, isRestoring bool
+	// backlogBytes counts the committed entries that have not been handed to the applier.
+	backlogBytes int
+
+	isDirty, isStopped, isRestoring, isApplyingInBackground bool
 
 	election election
 	leading  *leadership
@@ -276,6 +278,7 @@ func (m *member) beginReady() {
 	for _, entry := range m.ready.CommittedEntries {
 		m.applyConfigurationChange(entry)
 		m.committed = getEntryPosition(entry)
+		m.backlogBytes += len(entry.GetData())
 	}
 	m.publishStatus()
 	for _, message := range m.ready.Messages {
@@ -288,31 +291,17 @@ func (m *member) beginReady() {
 	m.sendsEmptyAppends = false
 }
 
-func (m *member) applyCommitted() {
-	if m.isRestoring || m.GetAppliedPosition().Index >= m.committed.Index {
-		m.applier.notifyReaders()
-	} else {
-		m.applier.mutex.Lock()
-		for m.applier.applyBatch(m.committed, maxApplyBytes, true) {
-		}
-		m.applier.unlock()
-		if applied := m.GetAppliedPosition(); applied.Index < m.committed.Index {
-			m.host.stopOnError(fmt.Errorf("the log of group %d does not continue its applied position %v", m.groupID, applied))
-		}
-	}
-	if m.leading != nil && !m.leading.isEstablished && m.committed.Term == m.term {
-		m.establishLeadership()
-	}
-}
-
 // finishReady does the part that follows the fsync, if there is one.
 func (m *member) finishReady() {
 	if m.hasReady {
 		m.node.Advance(m.ready)
 		m.ready, m.hasReady = raft.Ready{}, false
-		if m.host.logs.GetUnsyncedBytes() == 0 {
-			m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
-		}
+	}
+	if m.host.logs.GetUnsyncedBytes() == 0 {
+		m.evictAppliedEntries()
+	}
+	if m.leading != nil && !m.leading.isEstablished && min(m.committed.Term, m.GetAppliedPosition().Term) == m.term {
+		m.establishLeadership()
 	}
 	if m.leading != nil && m.leading.needsReconciliation {
 		m.reconcileMembership()
@@ -320,6 +309,10 @@ func (m *member) finishReady() {
 	if m.node.HasReady() {
 		m.markDirty()
 	}
+}
+
+func (m *member) evictAppliedEntries() {
+	m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
 }
 
 func (m *member) sendMessage(message *raftpb.Message) {

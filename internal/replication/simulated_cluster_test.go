@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,15 +56,16 @@ type process struct {
 // cluster runs the real Hosts and Supervisors on simulated time, network and
 // disks. Only the test's goroutine starts and stops processes.
 type cluster struct {
-	t             *testing.T
-	random        *rand.Rand
-	network       *replication.SimulatedNetwork
-	counters      machineCounters
-	metas         []*machine
-	metaAddresses []string
-	initialStores int
-	lastStoreID   uint32
-	nextValue     atomic.Int64
+	t              *testing.T
+	random         *rand.Rand
+	network        *replication.SimulatedNetwork
+	counters       machineCounters
+	metas          []*machine
+	metaAddresses  []string
+	initialStores  int
+	lastStoreID    uint32
+	hasLargeWrites bool
+	nextValue      atomic.Int64
 
 	mutex  sync.Mutex
 	stores []*machine
@@ -237,12 +239,16 @@ func (c *cluster) callMeta(ctx context.Context, from string, handler func(contex
 // write logs a new value in a group and commits it in meta.
 func (c *cluster) write(groupID uint32) error {
 	commit := commitRecord{GroupID: groupID, Value: fmt.Sprint("value", c.nextValue.Add(1))}
+	var padding []byte
+	if c.hasLargeWrites && rand.N(100) == 0 {
+		padding = bytes.Repeat([]byte{' '}, 70<<10) // Large enough to be applied in the background.
+	}
 	err := c.call(c.t.Context(), "client", findLeader(c.listStores(), groupID), func(ctx context.Context, store *process) (err error) {
 		replica := store.host.GetReplica(groupID)
 		if replica == nil {
 			return errNoLeader
 		}
-		commit.Position, _, err = replica.Propose(ctx, []byte(commit.Value))
+		commit.Position, _, err = replica.Propose(ctx, append([]byte(commit.Value), padding...))
 		return err
 	})
 	if err != nil {

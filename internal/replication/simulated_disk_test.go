@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ func (m *listMachine) Apply(entries []replication.Entry) error {
 			return fmt.Errorf("entry %v does not follow %v", entry.Position, m.current.Applied)
 		}
 		if m.current.Applied = entry.Position; len(entry.Data) > 0 {
-			m.current.Commands = append(m.current.Commands, string(entry.Data))
+			m.current.Commands = append(m.current.Commands, string(bytes.TrimSpace(entry.Data)))
 			entries[i].Result = fmt.Append(nil, len(m.current.Commands))
 		}
 	}

@@ -34,6 +34,7 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, seed, 5, 3+int(seed%3))
+				c.hasLargeWrites = seed%2 == 0
 				c.startClients(seed)
 				for range episodeCount {
 					episode := newEpisode(c)

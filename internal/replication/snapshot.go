@@ -87,9 +87,9 @@ func (r *Replica) sendSnapshot(ctx context.Context, address string, header *repl
 }
 
 func (m *member) openSnapshot() (Snapshot, Position, error) {
-	m.applyCommitted()
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
+	m.applier.applyAll(m.committed)
 	snapshot, err := m.applier.stateMachine.OpenSnapshot()
 	return snapshot, m.GetAppliedPosition(), err
 }

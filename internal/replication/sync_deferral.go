@@ -70,7 +70,7 @@ func (h *Host) releaseAcknowledgments() {
 			m.sendMessage(message)
 		}
 		m.heldAcknowledgments = m.heldAcknowledgments[:0]
-		m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+		m.evictAppliedEntries()
 	}
 	clear(deferral.holders)
 	deferral.holders, deferral.isSyncRequired, deferral.deferredAppendCount = deferral.holders[:0], false, 0
