@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"runtime"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -15,7 +16,10 @@ const (
 	defaultMemoryLimit        = "2GiB"
 	defaultMaxConnectionCount = 10000
 	defaultSlowQueryThreshold = time.Second
-	defaultDrainTimeout       = 10 * time.Second
+	// A core finishes activeQueriesPerCore pages in 10 to 20 ms.
+	activeQueriesPerCore       = 128
+	minDefaultActiveQueryCount = 256
+	defaultDrainTimeout        = 10 * time.Second
 )
 
 // Config holds the settings of a gateway. ListenAddress is its SQL port. Zero values select the defaults.
@@ -28,6 +32,8 @@ type Config struct {
 	// MemoryLimit bounds the memory of the process, for example "2GiB".
 	MemoryLimit        string
 	MaxConnectionCount int
+	// MaxActiveQueryCount is the concurrency above which a lasting load is refused. A negative value refuses none.
+	MaxActiveQueryCount int
 	// SlowQueryThreshold is the duration above which a statement is logged. A negative value logs none.
 	SlowQueryThreshold time.Duration
 	// DrainTimeout is how long open transactions may continue after the context of Run has ended.
@@ -44,9 +50,16 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.PasswordFile, "password-file", c.PasswordFile, `file that holds the password of the user "ordex"`)
 	flags.StringVar(&c.MemoryLimit, "memory-limit", c.MemoryLimit, "limit on the memory of the process")
 	flags.IntVar(&c.MaxConnectionCount, "max-connections", c.MaxConnectionCount, "limit on client connections")
+	flags.IntVar(&c.MaxActiveQueryCount, "max-active-queries", c.MaxActiveQueryCount,
+		"refuse new transactions while more queries than this work towards their first row; -1 refuses none (default: 128 per core, at least 256)")
 	flags.DurationVar(&c.SlowQueryThreshold, "slow-query-threshold", c.SlowQueryThreshold,
 		"log statements that run longer than this; a negative value logs none")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after SIGTERM")
+}
+
+// getMaxActiveQueryCount is not part of applyDefaults, since the thread limit is set after the flags are registered.
+func (c *Config) getMaxActiveQueryCount() int {
+	return cmp.Or(c.MaxActiveQueryCount, max(activeQueriesPerCore*runtime.GOMAXPROCS(0), minDefaultActiveQueryCount))
 }
 
 func (c *Config) applyDefaults() {

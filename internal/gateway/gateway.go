@@ -47,7 +47,8 @@ func Run(ctx context.Context, config Config) error {
 	defer client.Close()
 
 	engine := session.NewEngine(client, session.Config{
-		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes, SlowQueryThreshold: config.SlowQueryThreshold,
+		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes,
+		MaxActiveQueryCount: config.getMaxActiveQueryCount(), SlowQueryThreshold: config.SlowQueryThreshold,
 	})
 	server, err := pgwire.NewServer(engine, serverConfig)
 	if err != nil {

@@ -157,7 +157,7 @@ func (c *connection) handleMessage() error {
 	case messageType == messageSync:
 		c.isSkippingToSync = false
 	case c.isSkippingToSync:
-		return nil
+		return c.flushErrorUnlessInputFollows(messageType)
 	}
 	if err = c.dispatchMessage(messageType); err != nil {
 		if _, isFatal := errors.AsType[*fatalError](err); isFatal {
@@ -170,9 +170,18 @@ func (c *connection) handleMessage() error {
 		return c.sendReady()
 	case err != nil:
 		c.isSkippingToSync = true
-		return c.output.flush()
+		return c.flushErrorUnlessInputFollows(messageType)
 	}
 	return c.output.flushIfFull()
+}
+
+// flushErrorUnlessInputFollows lets an error share one write with the ReadyForQuery of a Sync that has
+// arrived, which halves the cost of a refusal.
+func (c *connection) flushErrorUnlessInputFollows(messageType byte) error {
+	if messageType != messageFlush && c.input.reader.Buffered() > c.input.unreadBytes {
+		return nil
+	}
+	return c.output.flush()
 }
 
 func (c *connection) dispatchMessage(messageType byte) error {

@@ -62,7 +62,7 @@ func (s *Session) runFetch(p *portal, node *pg.FetchStmt) error {
 		return sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "cursor can only scan forward")
 	}
 	if !cursor.isStarted {
-		if err := s.startPortalWithRetries(cursor, false); err != nil {
+		if err := s.startPortal(cursor, false); err != nil {
 			return err
 		}
 	}

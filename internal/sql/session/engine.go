@@ -91,6 +91,8 @@ type Config struct {
 	// PoolBytes is the memory that all queries, transactions and COPY streams share (P4).
 	PoolBytes      int64
 	PlanCacheBytes int
+	// MaxActiveQueryCount is the concurrency above which a lasting load is refused. Zero or less refuses none.
+	MaxActiveQueryCount int
 	// SlowQueryThreshold is the duration above which a statement is logged. Zero or less logs none.
 	SlowQueryThreshold time.Duration
 }
@@ -103,6 +105,8 @@ type Engine struct {
 	plans     *plancache.Cache[*compiledPlan]
 	schemas   *ddl.Manager
 	sequences sequenceCache
+	admission admission
+	startTime time.Time
 
 	mutex         sync.Mutex
 	sessions      map[int32]*Session
@@ -133,6 +137,7 @@ func NewEngine(client *kv.Client, config Config) *Engine {
 		config: config, client: client, pool: pool,
 		plans: plancache.New(config.PlanCacheBytes, compilePlan), schemas: ddl.NewManager(client, pool),
 		sequences: sequenceCache{client: client}, sessions: map[int32]*Session{},
+		admission: admission{limit: max(config.MaxActiveQueryCount, 0)}, startTime: time.Now(),
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Session) executePortal(p *portal, maxRowCount int64, isSyncNext bool) (
 	text := p.prepared.text
 	s.beginStatement(text)
 	if err = s.checkNotFailed(p.prepared); err == nil && !p.isStarted {
-		err = s.startPortalWithRetries(p, isSyncNext && s.GetStatus() == StatusIdle)
+		err = s.startAdmittedPortal(p, isSyncNext && s.GetStatus() == StatusIdle)
 	}
 	if err == nil {
 		err = s.sendResult(p, maxRowCount)
@@ -88,9 +88,9 @@ func (s *Session) executePortal(p *portal, maxRowCount int64, isSyncNext bool) (
 	return nil
 }
 
-// startPortalWithRetries runs the statement up to its first row, which includes all of its writes.
-// isLast reports that it ends an implicit transaction.
-func (s *Session) startPortalWithRetries(p *portal, isLast bool) error {
+// startPortal runs the statement up to its first row, which includes all of its writes, and retries it after a
+// conflict if it can. isLast reports that it ends an implicit transaction.
+func (s *Session) startPortal(p *portal, isLast bool) error {
 	p.isStarted = true
 	p.context.Environment = types.Environment{Location: s.settings.current.location, TransactionTime: s.getTransactionTime()}
 	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(s.activity.startTime))
@@ -143,7 +143,15 @@ func (s *Session) startStatement(p *portal, prepared *preparedStatement, isLast 
 	if err != nil {
 		return err
 	}
-	return s.startQuery(p, plan, isLast)
+	return s.runToFirstRow(p, plan, isLast)
+}
+
+func (s *Session) runToFirstRow(p *portal, plan *cachedPlan, isLast bool) error {
+	err := s.startQuery(p, plan, isLast)
+	if err == nil && p.query != nil {
+		p.firstRow, err = s.readRow(&p.result)
+	}
+	return err
 }
 
 // getExecutablePlan returns the plan of the statement's query, and completes the portal's parameters for it.

@@ -258,7 +258,7 @@ func (s *Session) readRow(r *result) (row []types.Datum, err error) {
 func (s *Session) detachPortals(current *portal) {
 	detach := func(p *portal) {
 		if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
-			p.finalError = s.startPortalWithRetries(p, false)
+			p.finalError = s.startPortal(p, false)
 		}
 		for p != current && p.query != nil {
 			row, err := p.firstRow, error(nil)

@@ -21,9 +21,7 @@ func (s *Session) startFirstQuery(p *portal, prepared *preparedStatement, isLast
 	plan, err := s.getExecutablePlan(p, prepared)
 	hasOutcome := err != nil || !isWriting(plan)
 	if err == nil && hasOutcome {
-		if err = s.startQuery(p, plan, isLast); err == nil {
-			p.firstRow, err = s.readRow(&p.result)
-		}
+		err = s.runToFirstRow(p, plan, isLast)
 	}
 	confirmationError := s.confirmSnapshot()
 	t.confirmationError = nil
