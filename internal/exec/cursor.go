@@ -29,7 +29,7 @@ func (c *cursor) take(f *fetcher, ready *position) {
 	if ready.hasMore {
 		c.resumeKey = append(c.resumeKey[:0], ready.resumeKey...)
 		*f.getResumeBound(ready) = c.resumeKey
-		ready.state, ready.pageCount, ready.stallCount = positionUnrequested, min(ready.pageCount+1, 100), 0
+		ready.state, ready.pageCount, ready.stallCount = positionUnrequested, min(ready.pageCount+1, maxPageCount), 0
 	}
 	ready.page, ready.data, ready.resumeKey = nil, nil, nil
 }

@@ -13,12 +13,14 @@ import (
 
 const (
 	// positionOverheadBytes covers a position and its bookkeeping in a kv.Batch.
-	positionOverheadBytes = 256
+	positionOverheadBytes = 384
 	// initialReplyBytes is the reply size of one position that a new plan assumes.
 	initialReplyBytes = 256
 	// minSpanPageBytes is the least byte cap of a span that is requested alone, memory permitting.
 	minSpanPageBytes = 32 << 10
 	maxSpanPageBytes = 512 << 10
+	// maxPageCount is where position.pageCount saturates.
+	maxPageCount = 20
 	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
 	bulkThresholdBytes = 2 << 20
 )
@@ -215,7 +217,7 @@ func (f *fetcher) startPage(p *page, capBytes int) error {
 }
 
 func (f *fetcher) getRowLimit(span *position) int {
-	rowLimit := f.spanRowLimit << min(span.pageCount, 20)
+	rowLimit := f.spanRowLimit << span.pageCount
 	if maxRows := f.query.options.MaxBatchRows; maxRows > 0 && (rowLimit == 0 || rowLimit > maxRows) {
 		return maxRows
 	}

@@ -89,7 +89,7 @@ func (l *lookup) next(urgent bool) (event, error) {
 			l.cursor.take(&l.fetcher, head)
 			if head.state == positionDone {
 				l.window[0].headIndex++
-			} else if !l.hasDemand {
+			} else if !l.hasDemand && !isSparseSpan(head) {
 				_, err = l.request(l.getPositionsFromHead()[:1], 1, false)
 			}
 		case positionDone:
@@ -151,11 +151,17 @@ func (l *lookup) findHead(urgent bool) (*position, error) {
 	return &l.getPositionsFromHead()[0], nil
 }
 
-// requestHead starts a page that begins with the head, and reports whether it did. Only an urgent pull
+// requestHead starts a page that begins with the head, or divides the head, and reports whether it did.
+// Only an urgent pull
 // may take memory from other stages; otherwise two stages could discard each other's pages forever.
 func (l *lookup) requestHead(head *position, urgent bool) (bool, error) {
 	if l.isLazy && !urgent {
 		return false, nil
+	}
+	if isSparseSpan(head) {
+		if isDivided, err := l.divideHead(head); isDivided {
+			return true, err
+		}
 	}
 	if l.requiredPageCount > 0 {
 		l.pagePositions = min(2*l.pagePositions, l.getMaxPositions())
@@ -254,12 +260,19 @@ func (l *lookup) appendEvent(s *segment, e event) error {
 		s.positions = append(s.positions, position{state: positionGroupEnd, groupEnd: e, rowIndex: rowIndex})
 	}
 	byteCount := s.rows.appendRow(row) + len(s.spans.Keys) - keyBytes + (len(s.positions)-positionCount)*positionOverheadBytes
-	if err := l.account.reserve(l.query.ctx, byteCount); err != nil {
+	err := l.reserveForSegment(s, byteCount)
+	if err != nil {
 		s.positions = s.positions[:positionCount]
-		return err
 	}
-	s.reservedBytes += byteCount
-	return nil
+	return err
+}
+
+func (l *lookup) reserveForSegment(s *segment, byteCount int) error {
+	err := l.account.reserve(l.query.ctx, byteCount)
+	if err == nil {
+		s.reservedBytes += byteCount
+	}
+	return err
 }
 
 func (l *lookup) newSegment() *segment {

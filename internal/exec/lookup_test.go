@@ -180,3 +180,14 @@ func TestLeftJoinBatchesKeysAcrossRows(t *testing.T) {
 	require.Len(t, rows, 1000)
 	require.Less(t, d.storage.batchCount, 6)
 }
+
+func TestScanReadsManySmallRangesInParallel(t *testing.T) {
+	d := newDoubleRead(t, 3000, getSmallPayload)
+	d.storage.rangeEntryCount = 3
+	for _, d.scan.Reverse = range []bool{false, true} {
+		rows, err := d.run(d.compile([]plan.Step{d.scan}, d.id), Options{})
+		require.NoError(t, err)
+		require.Len(t, rows, 3000)
+		require.Less(t, d.storage.waitCount, 1000/25)
+	}
+}

@@ -202,6 +202,8 @@ func checkRandomPlan(t *testing.T, seed uint64, outcomes map[string]int) {
 			}
 			s.splitProbability = random.Float64() * float64(random.IntN(2)) / 2
 		}
+		// Range boundaries come from the attempt, so that a seed's other draws stay the same.
+		s.rangeEntryCount = attempt % 2 * (1 + int(seed)%3)
 		switch attempt {
 		case 4:
 			require.True(t, options.Pool.TryReserve(1<<29))

@@ -11,6 +11,7 @@ import (
 type storage interface {
 	newBatch() readBatch
 	Wait(ctx context.Context) error
+	FindBoundaries(start, end []byte, reverse bool, maxCount int) [][]byte
 }
 
 // readBatch is the part of kv.Batch that queries use.

@@ -20,7 +20,9 @@ type entry struct{ key, value []byte }
 type fakeStorage struct {
 	entries []entry
 	random  *rand.Rand
-	// splitProbability is the chance of a range boundary before each entry of a span.
+	// rangeEntryCount, if not 0, puts a range boundary before every entry whose index is a multiple of it.
+	rangeEntryCount int
+	// splitProbability is the chance that a span stops before an entry for another reason.
 	splitProbability float64
 	// failingBatch is the 1-based number of the batch that fails, or 0.
 	failingBatch int
@@ -58,6 +60,18 @@ func (s *fakeStorage) Wait(ctx context.Context) error {
 	}
 	s.inFlight = s.inFlight[count:]
 	return nil
+}
+
+func (s *fakeStorage) FindBoundaries(start, end []byte, reverse bool, maxCount int) (boundaries [][]byte) {
+	for i := 0; s.rangeEntryCount > 0 && i < len(s.entries); i += s.rangeEntryCount {
+		if key := s.entries[i].key; bytes.Compare(start, key) < 0 && bytes.Compare(key, end) < 0 {
+			boundaries = append(boundaries, key)
+		}
+	}
+	if reverse {
+		slices.Reverse(boundaries)
+	}
+	return boundaries[:min(len(boundaries), maxCount)]
 }
 
 func (s *fakeStorage) addOpenBytes(byteCount int) {
@@ -127,6 +141,17 @@ func (b *fakeBatch) complete() {
 
 func (b *fakeBatch) read(item fakeItem, maxBytes int) (result kv.Result) {
 	s := b.storage
+	if boundaries := s.FindBoundaries(item.start, item.end, b.options.Reverse, 1); len(boundaries) > 0 {
+		if b.options.Reverse {
+			item.start = boundaries[0]
+		} else {
+			item.end = boundaries[0]
+		}
+		if result = b.read(item, maxBytes); result.Status == kv.Complete {
+			result.Status, result.ResumeKey = kv.Resume, bytes.Clone(boundaries[0])
+		}
+		return result
+	}
 	entries := s.getEntries(item.start, item.end)
 	for i := range entries {
 		e := entries[i]

@@ -189,15 +189,7 @@ func (r *requestBuilder) findIndex(key []byte) *rangemap.Index {
 // routeSpan finds the range in which the scan begins, and the boundary at which it leaves that range.
 func (r *requestBuilder) routeSpan(added *member, index *rangemap.Index, start, end []byte) {
 	var boundary []byte
-	var first rangemap.Range
-	if r.batch.options.Reverse {
-		if first = index.FindBefore(end); bytes.Compare(first.Start, start) > 0 {
-			boundary = first.Start
-		}
-	} else if first = index.Find(start); bytes.Compare(first.End, end) < 0 && rangemap.GetIndexID(first.End) == r.indexID {
-		boundary = first.End
-	}
-	added.groupID = first.GroupID
+	added.groupID, boundary = findFirstRange(index, start, end, r.batch.options.Reverse)
 	if boundary != nil {
 		added.boundaryIndex = int32(len(r.batch.boundaries))
 		r.batch.boundaries = append(r.batch.boundaries, boundary)
