@@ -60,9 +60,9 @@ func (s *schemaSource) generateList(c column) string {
 		}
 	}
 	if isArray {
-		return fmt.Sprintf(" = ANY (%s::%s[])", s.formatUntyped("{"+strings.Join(values[s.random.IntN(2):], ",")+"}"), dataType.name)
+		return fmt.Sprintf(" %s (%s::%s[])", pick(s.source, "= ANY", "= ANY", "= ANY", "= ANY", "<> ALL", "< ANY", ">= ALL"), s.formatUntyped("{"+strings.Join(values[s.random.IntN(2):], ",")+"}"), dataType.name)
 	}
-	return " IN (" + strings.Join(values, ", ") + ")"
+	return pick(s.source, "", "", "", "", " NOT") + " IN (" + strings.Join(values, ", ") + ")"
 }
 
 func (s *schemaSource) generateRowComparison(columns, outer []column) string {
@@ -144,8 +144,11 @@ func (s *schemaSource) generateCondition(scope []column, depth int) string {
 		return "NOT (" + s.generateCondition(scope, depth-1) + ")"
 	case depth > 0 && choice < 9:
 		return s.generateSubqueryCondition(c, scope, depth-1)
-	case choice < 10:
+	case choice < 10 && s.decide(50):
 		return s.generateColumnCondition(c, nil) + " OR " + s.generateColumnCondition(c, nil)
+	case choice < 10:
+		shared, other := s.generateColumnCondition(c, scope), pick(s.source, scope...)
+		return fmt.Sprintf("(%s AND %s OR %s AND %s)", shared, s.generateColumnCondition(other, nil), shared, s.generateColumnCondition(other, nil))
 	case choice < 11:
 		return s.generateRowComparison([]column{c, pick(s.source, scope...)}, nil)
 	case choice < 13:
@@ -177,7 +180,7 @@ func (s *schemaSource) generateSubqueryCondition(c column, scope []column, depth
 // generateExpression returns a computed column. Those that hide NULLs test the padding of outer joins.
 func (s *schemaSource) generateExpression(scope []column) column {
 	c := pick(s.source, scope...)
-	switch s.random.IntN(5) {
+	switch s.random.IntN(6) {
 	case 0:
 		return column{name: fmt.Sprintf("COALESCE(%s, %s)", c.name, s.formatUntyped(s.pickValue(c.dataType, 0, 0))), dataType: c.dataType}
 	case 1:
@@ -186,6 +189,8 @@ func (s *schemaSource) generateExpression(scope []column) column {
 		return column{name: "(" + c.name + " IS NULL)", dataType: findTypes("bool")[0]}
 	case 3:
 		return column{name: s.formatTyped(s.pickValue(c.dataType, 0, 0), c.dataType), dataType: c.dataType}
+	case 4:
+		return column{name: fmt.Sprintf("CASE %s WHEN %s THEN NULL ELSE %s END", c.name, s.generateOperand(c, scope), c.name), dataType: c.dataType}
 	}
 	return column{name: "(" + s.generateColumnCondition(c, scope) + ")", dataType: findTypes("bool")[0]}
 }

@@ -26,6 +26,9 @@ func runRandomSchemas(t *testing.T, both servers) {
 	}
 }
 
+// largeSchemaFactor multiplies the row counts and batch sizes of a large schema.
+const largeSchemaFactor = 10
+
 // randomRun is the test of one random schema.
 type randomRun struct {
 	*comparer
@@ -50,7 +53,7 @@ func (r *randomRun) createSchema(seed uint64) {
 		// Indexes are created both before the rows and by a backfill.
 		for _, rowCount := range []int{pick(r.source, 0, 5, 20), pick(r.source, 1, 10, 25), pick(r.source, 0, 0, 15)} {
 			if r.isLarge {
-				rowCount *= 15
+				rowCount *= largeSchemaFactor
 			}
 			if rowCount > 0 {
 				r.startStatement()
@@ -86,8 +89,11 @@ func (r *randomRun) runStep() {
 		if r.ordex.TxStatus() == 'I' {
 			budget = pick(r.source, budget, budget, "1MB", "256kB", "128kB", "64kB")
 		}
-		r.prepareState(fmt.Sprintf("SET ordex.max_batch_rows = %d; SET ordex.query_memory_budget = '%s'",
-			pick(r.source, 1, 2, 3, 7, 64, 1024), budget), r.ordex)
+		batchRows := pick(r.source, 1, 2, 3, 7, 64, 0)
+		if r.isLarge {
+			batchRows *= largeSchemaFactor
+		}
+		r.prepareState(fmt.Sprintf("SET ordex.max_batch_rows = %d; SET ordex.query_memory_budget = '%s'", batchRows, budget), r.ordex)
 		// The same query with other constants reuses the cached plan.
 		structureSeed := r.random.Uint64()
 		for count := pick(r.source, 1, 1, 3); count > 0 && r.ordex.TxStatus() != 'E'; count-- {

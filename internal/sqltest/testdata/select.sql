@@ -84,6 +84,8 @@ SELECT id FROM people p WHERE id = 2 OR EXISTS (SELECT FROM visits WHERE person_
 SELECT id FROM people p WHERE NOT EXISTS (SELECT FROM visits WHERE person_id = p.id)
 SELECT id FROM people p WHERE EXISTS (SELECT count(*) FROM visits WHERE person_id = p.id)
 SELECT id FROM visits WHERE cost > (SELECT avg(cost) FROM visits) ORDER BY (SELECT name FROM people WHERE id = person_id), id
+SELECT id, CASE WHEN id = 2 THEN (SELECT id FROM visits WHERE person_id = people.id) END FROM people
+SELECT id, coalesce(id, (SELECT id FROM visits WHERE person_id = people.id)) FROM people
 SELECT (SELECT id FROM visits)
 SELECT (SELECT id, city FROM visits)
 SELECT 1 WHERE 1 IN (SELECT id, city FROM visits)
@@ -111,6 +113,8 @@ SELECT 1 FROM people HAVING count(*) > 9
 SELECT city, (SELECT count(*) FROM visits v WHERE v.city = p.city) FROM people p GROUP BY city
 SELECT DISTINCT city, balance FROM people ORDER BY city, balance
 SELECT DISTINCT ON (person_id) person_id, id FROM visits ORDER BY person_id, at DESC
+SELECT id, (SELECT array_agg(n) FROM generate_series(1, id) n), max('a'), bool_and('t'), count(NULL) FROM people GROUP BY id
+SELECT sum('1')
 SELECT name FROM people GROUP BY city
 SELECT id, count(*) FROM people
 SELECT id FROM people WHERE count(*) > 1
