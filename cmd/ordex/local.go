@@ -6,10 +6,12 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ordex/internal/admin"
 	"ordex/internal/cluster"
 )
 
@@ -34,6 +36,11 @@ func newLocalCommand() *cobra.Command {
 	_ = command.MarkFlagRequired("data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.Flags = getRoleFlags()
+		options.OnProcessesReady = func(c *cluster.Cluster) {
+			if err := waitUntilHealthy(command.Context(), c); err != nil {
+				command.PrintErrln("Warning: not every group has all its replicas yet:", err)
+			}
+		}
 		c, err := cluster.Start(command.Context(), options)
 		if err != nil {
 			return err
@@ -46,6 +53,17 @@ func newLocalCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func waitUntilHealthy(ctx context.Context, c *cluster.Cluster) error {
+	client, err := admin.Open(c.ClientConfig)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return client.WaitUntilHealthy(ctx)
 }
 
 // registerRoleFlags registers --meta-flag, --store-flag and --gateway-flag, and returns a getter of their values.

@@ -20,10 +20,12 @@ var flagChoices = map[cluster.Role][][]string{
 		{"--repair-delay=2s", "--repair-delay=5s"},
 		{"", "--max-range-size=128KiB", "--max-range-size=1MiB"},
 		{"", "--hot-group-load=1000"},
+		{"", "--log-segment-size=4KiB", "--log-segment-size=32KiB"},
 	},
 	cluster.RoleStore: {
 		{"--drop-unsynced-writes"},
 		{"--cache-size=1MiB", "--cache-size=4MiB", "--cache-size=64MiB"},
+		{"", "--log-segment-size=16KiB", "--log-segment-size=256KiB"},
 		{"--row-cache-percent=0", "--row-cache-percent=25", "--row-cache-percent=80", "--row-cache-percent=80"},
 	},
 	cluster.RoleGateway: {

@@ -46,6 +46,8 @@ type Options struct {
 	GetProcessFlags func(ProcessInfo) []string
 	// CommandPrefix is run in front of every command, such as {"taskset", "-c", "0-11"}.
 	CommandPrefix []string
+	// OnProcessesReady, if set, runs when all processes are ready, before cluster.json is written.
+	OnProcessesReady func(*Cluster)
 }
 
 // Cluster is a running local cluster.
@@ -139,6 +141,9 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 	}
 	if err := c.StartProcesses(ctx); err != nil {
 		return err
+	}
+	if options.OnProcessesReady != nil {
+		options.OnProcessesReady(c)
 	}
 	return c.writeManifest()
 }

@@ -1,0 +1,236 @@
+package workload
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex/internal/admin"
+	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
+	"ordex/internal/workload/shop"
+)
+
+// The full size: go test ./internal/workload -run ExportOnOrdex -v -timeout 1h -export-orders 3000000 -stalled-exports 1000
+var (
+	exportOrderCount   = flag.Int64("export-orders", 60_000, "orders of the largest seller in TestExportOnOrdex")
+	stalledExportCount = flag.Int("stalled-exports", 20, "concurrent stalled exports in TestExportOnOrdex")
+)
+
+const exportGatewayLimitBytes = 256 << 20
+
+type exportFixture struct {
+	*cluster.Cluster
+	admin *admin.Client
+}
+
+func TestExportOnOrdex(t *testing.T) {
+	t.Parallel()
+	f := exportFixture{Cluster: clustertest.Start(t, cluster.Options{StoreCount: 6, CoreCount: 8, Flags: map[cluster.Role][]string{
+		cluster.RoleMeta:    {"--disable-balancer"},
+		cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", exportGatewayLimitBytes)},
+	}})}
+	var err error
+	f.admin, err = admin.Open(f.ClientConfig)
+	require.NoError(t, err)
+	defer f.admin.Close()
+	_, err = Load(t.Context(), LoadOptions{DSNs: f.DSNs, ConnectionCount: 4, RangeCount: 200, Parameters: shop.Parameters{
+		Seed: 1, OrderCount: *exportOrderCount + 2000, LargestSellerOrderCount: *exportOrderCount,
+	}})
+	require.NoError(t, err)
+
+	t.Run("stalled client and paused store", f.testHeapStaysFlat)
+	t.Run("range changes and killed stores", f.testRangeChanges)
+	t.Run("paused group", f.testPausedGroup)
+	t.Run("many stalled clients", f.testStalledClients)
+}
+
+// export runs one export within 4 MB. It stops reading to call atStep at each tenth of the result.
+func (f exportFixture) export(t *testing.T, atStep func(step int64)) error {
+	var orderCount, nextStep int64
+	result, err := Export(t.Context(), ExportOptions{DSNs: f.DSNs, MemoryBudget: "4MB", OnProgress: func(addedCount int64) {
+		if orderCount += addedCount; nextStep < 10 && orderCount >= nextStep**exportOrderCount/10 {
+			atStep(nextStep)
+			nextStep++
+		}
+	}})
+	t.Log(result)
+	if err == nil {
+		require.Equal(t, *exportOrderCount, result.OrderCount)
+	}
+	return err
+}
+
+// getLiveHeapBytes collects twice, which also empties the gateway's pools.
+func (f exportFixture) getLiveHeapBytes(t *testing.T) float64 {
+	for range 2 {
+		_, err := f.Fetch(t.Context(), f.Gateways[0], "/debug/pprof/heap?gc=1")
+		require.NoError(t, err)
+	}
+	metrics, err := f.FetchMetrics(t.Context(), f.Gateways[0])
+	require.NoError(t, err)
+	return metrics["go_memstats_heap_alloc_bytes"]
+}
+
+func (f exportFixture) testHeapStaysFlat(t *testing.T) {
+	idleBytes := f.getLiveHeapBytes(t)
+	var growthMebibytes []float64
+	defer f.Stores[0].Resume()
+	require.NoError(t, f.export(t, func(step int64) {
+		switch step {
+		case 0:
+			time.Sleep(time.Second)
+		case 1:
+			f.Stores[0].Pause() // in the gateway's zone
+		}
+		growthMebibytes = append(growthMebibytes, (f.getLiveHeapBytes(t)-idleBytes)/(1<<20))
+	}))
+	t.Logf("live heap above the idle %.1f MiB at each tenth: %.1f MiB", idleBytes/(1<<20), growthMebibytes)
+	// Go rounds up the capacity of buffers, and each connection to a store has buffers of its own.
+	require.Less(t, slices.Max(growthMebibytes), 3*4.0)
+}
+
+func (f exportFixture) testRangeChanges(t *testing.T) {
+	var changes sync.WaitGroup
+	startChange := func(change func(ctx context.Context, table string) error) {
+		changes.Wait()
+		for _, table := range []string{"orders", "line_items"} {
+			changes.Go(func() {
+				if err := change(t.Context(), table); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	defer changes.Wait()
+	require.NoError(t, f.export(t, func(step int64) {
+		switch step {
+		case 0:
+			startChange(func(ctx context.Context, table string) error { return f.admin.Split(ctx, table, 150, nil) })
+		case 1:
+			startChange(func(ctx context.Context, table string) error { return f.admin.Scatter(ctx, table, nil) })
+		case 2:
+			f.Stores[0].Kill()
+		case 4:
+			require.NoError(t, f.Stores[0].Start())
+			startChange(func(ctx context.Context, table string) error { return f.admin.Merge(ctx, table, 20, nil) })
+		case 5:
+			f.Stores[3].Kill()
+		case 8:
+			require.NoError(t, f.Stores[3].Start())
+		}
+	}))
+}
+
+func (f exportFixture) testPausedGroup(t *testing.T) {
+	// Row i of probes is alone in range i.
+	const probeCount = 12
+	executeTestSQL(t, f.DSNs[0], "CREATE TABLE probes (id bigint PRIMARY KEY) WITH (split_points = '1,2,3,4,5,6,7,8,9,10,11')")
+	executeTestSQL(t, f.DSNs[0], "INSERT INTO probes VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9), (10), (11)")
+	require.NoError(t, f.admin.WaitUntilHealthy(t.Context()))
+	probes, err := f.admin.GetLayout(t.Context(), "probes")
+	require.NoError(t, err)
+	require.Len(t, probes.Indexes[0], probeCount)
+	orders, err := f.admin.GetLayout(t.Context(), "orders")
+	require.NoError(t, err)
+	paused := f.findReplicas(t, orders.Indexes[0][0].GroupID)
+	var unaffectedIDs []int
+	for id, probe := range probes.Indexes[0] {
+		if slices.ContainsFunc(f.findReplicas(t, probe.GroupID), func(store *cluster.Process) bool { return !slices.Contains(paused, store) }) {
+			unaffectedIDs = append(unaffectedIDs, id)
+		}
+	}
+	require.NotEmpty(t, unaffectedIDs)
+
+	exportErrors := make(chan error, 1)
+	hasPaused := make(chan struct{})
+	go func() {
+		exportErrors <- f.export(t, func(step int64) {
+			if step == 0 {
+				for _, store := range paused {
+					store.Pause()
+				}
+				close(hasPaused)
+			}
+		})
+	}()
+	select {
+	case <-hasPaused:
+	case err := <-exportErrors:
+		t.Fatal(err)
+	}
+	for _, id := range unaffectedIDs {
+		require.Len(t, executeTestSQL(t, f.DSNs[0], fmt.Sprintf("SELECT id FROM probes WHERE id = %d", id)), 1)
+	}
+	time.Sleep(2 * time.Second)
+	for _, store := range paused {
+		store.Resume()
+	}
+	if err := <-exportErrors; err != nil {
+		require.Equal(t, "58000", getSQLState(err), err)
+	}
+}
+
+func (f exportFixture) findReplicas(t *testing.T, groupID uint32) []*cluster.Process {
+	status, err := f.admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	group := status.Groups[slices.IndexFunc(status.Groups, func(group admin.GroupStatus) bool { return group.ID == groupID })]
+	return slices.DeleteFunc(slices.Clone(f.Stores), func(process *cluster.Process) bool {
+		return !slices.ContainsFunc(status.Stores, func(store admin.StoreStatus) bool {
+			return store.Address == process.Address && slices.Contains(group.StoreIDs, store.ID)
+		})
+	})
+}
+
+func (f exportFixture) testStalledClients(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var exports sync.WaitGroup
+	defer exports.Wait()
+	defer cancel()
+	s, err := OpenShop(ctx, f.DSNs[0])
+	require.NoError(t, err)
+	var stalledCount, refusedCount atomic.Int64
+	for index := range int64(*stalledExportCount) {
+		exports.Go(func() {
+			onFirstRow := sync.OnceFunc(func() { stalledCount.Add(1) })
+			_, err := runExport(ctx, s, f.DSNs[0], ExportOptions{Client: StalledClient, OnProgress: func(orderCount int64) {
+				if orderCount > 0 {
+					onFirstRow()
+				}
+			}})
+			if getSQLState(err) == "53000" {
+				refusedCount.Add(1)
+			} else if ctx.Err() == nil {
+				t.Error(err)
+				cancel()
+			}
+		})
+		for index-stalledCount.Load()-refusedCount.Load() >= 32 && sleep(ctx, time.Millisecond) {
+		}
+	}
+	// The exports go on until the socket buffers are full, which shows as an idle gateway.
+	var peakBytes int64
+	var previous cluster.Usage
+	for second := 0; second < 60 && sleep(ctx, time.Second); second++ {
+		usage, err := f.Gateways[0].GetUsage()
+		require.NoError(t, err)
+		peakBytes = max(peakBytes, usage.ResidentBytes)
+		if usage.CPUTime-previous.CPUTime < 100*time.Millisecond && stalledCount.Load()+refusedCount.Load() == int64(*stalledExportCount) {
+			break
+		}
+		previous = usage
+	}
+	pages, err := Run(ctx, RunOptions{DSNs: f.DSNs, Mix: "history", ConnectionCount: 2, Duration: time.Second})
+	require.NoError(t, err)
+	t.Logf("%d stalled, %d refused, peak gateway RSS %d MiB, live heap %.0f MiB; pages beside them: %+v",
+		stalledCount.Load(), refusedCount.Load(), peakBytes>>20, f.getLiveHeapBytes(t)/(1<<20), pages.Reads)
+	require.Less(t, peakBytes, int64(exportGatewayLimitBytes))
+	require.NoError(t, pages.GetWrongAnswerError())
+}
