@@ -26,9 +26,9 @@ type Config struct {
 	// MaxSnapshotAge is the age at which a pin no longer holds the GC watermark back.
 	MaxSnapshotAge time.Duration
 	// RepairDelay is how long a store may be silent before its replicas are replaced.
-	RepairDelay    time.Duration
-	Balancer       ranges.BalancerConfig
-	LogSegmentSize replication.SegmentSize
+	RepairDelay time.Duration
+	Balancer    ranges.BalancerConfig
+	Replication replication.Settings
 	// Ready, unless nil, is called once the member knows the cluster and its leader.
 	Ready func()
 }
@@ -42,7 +42,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.GCDelay, "gc-delay", c.GCDelay, "keep overwritten versions and dropped indexes for at least this long")
 	flags.DurationVar(&c.MaxSnapshotAge, "max-snapshot-age", c.MaxSnapshotAge, "queries and transactions older than this fail with SQLSTATE 72000")
 	flags.DurationVar(&c.RepairDelay, "repair-delay", c.RepairDelay, "replace the replicas of a store that is silent for this long")
-	c.LogSegmentSize.RegisterFlag(flags)
+	c.Replication.RegisterFlags(flags)
 	c.Balancer.RegisterFlags(flags)
 }
 

@@ -93,10 +93,10 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	}
 	s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
 	host, s.replica, err = replication.OpenMetaHost(replication.Config{
-		Directory:   filepath.Join(s.config.DataDirectory, "log"),
-		Transport:   s.node,
-		SegmentSize: s.config.LogSegmentSize,
-		Self:        replication.Node{ID: uint32(index + 1), Address: address},
+		Directory: filepath.Join(s.config.DataDirectory, "log"),
+		Transport: s.node,
+		Settings:  s.config.Replication,
+		Self:      replication.Node{ID: uint32(index + 1), Address: address},
 	}, s.config.MetaAddresses, s.machine)
 	return host, err
 }

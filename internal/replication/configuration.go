@@ -26,6 +26,8 @@ type peerHealth struct {
 	contactTick atomic.Int64
 	// hasLog is the value of Member.HasLog.
 	hasLog atomic.Bool
+	// isDisconnected is true from the loss of the connection until the next answer.
+	isDisconnected atomic.Bool
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is
@@ -102,6 +104,12 @@ func (c *configuration) buildConfState() *raftpb.ConfState {
 
 func (h *Host) isResponsive(follower *peer) bool {
 	return h.tick.Load()-follower.contactTick.Load() < followerSilenceTicks
+}
+
+// isReachable reacts to a dead process at once. A leader does not step down on
+// it, since a connection can also close by accident.
+func (h *Host) isReachable(follower *peer) bool {
+	return h.isResponsive(follower) && !follower.isDisconnected.Load()
 }
 
 func containsNode(nodes []*replicationpb.Node, nodeID uint32) bool {

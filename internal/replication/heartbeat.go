@@ -108,14 +108,3 @@ func sendNow(destination link, method transport.Method, payload []byte) {
 		destination.Flush()
 	}
 }
-
-func (r *Replica) receiveHeartbeatAck(ack heartbeat) {
-	current := r.getStatus()
-	if current.replicaID != ack.leaderID || current.term != ack.term {
-		return
-	}
-	if follower := current.configuration.getPeer(ack.followerID); follower != nil {
-		follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
-		r.reads.receiveAck(follower, ack)
-	}
-}

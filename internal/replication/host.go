@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"ordex/internal/replication/logstore"
 	"ordex/internal/replication/replicationpb"
@@ -45,9 +46,8 @@ type Config struct {
 	// Transport carries the Host's messages. The Host registers methods 10 to 29.
 	Transport *transport.Node
 	// Self is this process and its advertised address.
-	Self Node
-	// SegmentSize is the size of a log segment, or 0 for the default of the role.
-	SegmentSize SegmentSize
+	Self     Node
+	Settings Settings
 }
 
 // environment is what a Host depends on. A simulation replaces it.
@@ -59,7 +59,7 @@ type environment struct {
 }
 
 func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time.Duration) environment {
-	segmentBytes := cmp.Or(uint32(config.SegmentSize), defaultSegmentBytes)
+	segmentBytes := cmp.Or(config.Settings.SegmentBytes, defaultSegmentBytes)
 	return environment{network: transportNetwork{config.Transport}, fileSystem: vfs.Default, segmentBytes: segmentBytes, tickInterval: tickInterval}
 }
 
@@ -82,10 +82,11 @@ type Host struct {
 	// process that was paused does not conclude that its peers were silent.
 	tick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
-	loopTick     atomic.Int64
-	isDraining   atomic.Bool
-	reportNeeded chan struct{}
-	inbox        inbox
+	loopTick        atomic.Int64
+	isDraining      atomic.Bool
+	reportNeeded    chan struct{}
+	snapshotLimiter *rate.Limiter
+	inbox           inbox
 
 	loop
 }
@@ -142,9 +143,10 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	}
 	h := &Host{
 		self: config.Self, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
-		reportNeeded: make(chan struct{}, 1),
-		inbox:        inbox{wakeUp: make(chan struct{}, 1)},
-		loop:         loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
+		snapshotLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
+		reportNeeded:    make(chan struct{}, 1),
+		inbox:           inbox{wakeUp: make(chan struct{}, 1)},
+		loop:            loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.replicas.Store(&map[uint32]*Replica{})

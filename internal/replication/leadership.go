@@ -110,7 +110,7 @@ func (m *member) getMatchIndex(follower *peer) (matchIndex uint64) {
 }
 
 func (m *member) isCaughtUp(follower *peer) bool {
-	return m.host.isResponsive(follower) && m.getMatchIndex(follower) >= m.leading.caughtUpIndex
+	return m.host.isReachable(follower) && m.getMatchIndex(follower) >= m.leading.caughtUpIndex
 }
 
 // canSucceed is stricter than isCaughtUp, because a transfer to a dead follower

@@ -165,7 +165,7 @@ func (m *member) publishStatus() {
 		published.replaced = make(chan struct{})
 		m.status.Store(&published)
 		close(previous.replaced)
-		if isLeader || previous.replicaID != m.replicaID {
+		if isLeader || previous.isRaftLeader() || previous.replicaID != m.replicaID || previous.configuration.isVoter != m.configuration.isVoter {
 			signal(m.host.reportNeeded)
 		}
 	}

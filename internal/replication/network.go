@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -21,11 +20,8 @@ const (
 	methodSnapshot
 )
 
-const (
-	snapshotChunkBytes = 256 << 10
-	// snapshotIdleTimeout frees a replica whose snapshot sender has stalled.
-	snapshotIdleTimeout = 10 * time.Second
-)
+// snapshotIdleTimeout frees a replica whose snapshot sender has stalled.
+const snapshotIdleTimeout = 10 * time.Second
 
 // link sends one-way messages, which may be lost.
 type link interface {
@@ -76,11 +72,7 @@ func (n transportNetwork) sendSnapshot(ctx context.Context, address string, writ
 		return err
 	}
 	defer stream.Close()
-	writer := bufio.NewWriterSize(streamWriter{stream}, snapshotChunkBytes)
-	if err := write(writer); err != nil {
-		return err
-	}
-	if err := writer.Flush(); err != nil {
+	if err := write(streamWriter{stream}); err != nil {
 		return err
 	}
 	if err := stream.CloseSend(); err != nil {
@@ -97,13 +89,11 @@ func (n transportNetwork) sendSnapshot(ctx context.Context, address string, writ
 
 type streamWriter struct{ stream *transport.Stream }
 
-func (w streamWriter) Write(data []byte) (int, error) {
-	for written := 0; written < len(data); written += snapshotChunkBytes {
-		if err := w.stream.Send(data[written:min(written+snapshotChunkBytes, len(data))]); err != nil {
-			return written, err
-		}
+func (w streamWriter) Write(chunk []byte) (int, error) {
+	if err := w.stream.Send(chunk); err != nil {
+		return 0, err
 	}
-	return len(data), nil
+	return len(chunk), nil
 }
 
 type streamReader struct {

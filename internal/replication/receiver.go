@@ -15,8 +15,8 @@ type receiver struct {
 	source link
 
 	acks []byte
-	// leaderNodeID is the node whose heartbeats arrive here, or 0.
-	leaderNodeID uint32
+	// nodeID is the node whose heartbeats or acknowledgments arrive here, or 0.
+	nodeID uint32
 }
 
 // HandleMessage implements transport.MessageHandler.
@@ -69,7 +69,7 @@ func (r *receiver) handleHeartbeats(payload []byte) error {
 		switch replica := r.host.GetReplica(beat.groupID); {
 		case replica == nil:
 		case r.method == methodHeartbeatAcks:
-			replica.receiveHeartbeatAck(beat)
+			r.receiveHeartbeatAck(replica, beat)
 		default:
 			r.receiveHeartbeat(replica, beat)
 		}
@@ -91,13 +91,27 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
-			r.leaderNodeID = current.leader.ID
+			r.nodeID = current.leader.ID
 			if beat.committed.Index <= replica.processedIndex.Load() {
 				return
 			}
 		}
 	}
 	r.offerToMember(beat.groupID, func(m *member) { m.handleHeartbeat(r.source, beat) })
+}
+
+func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
+	current := replica.getStatus()
+	follower := current.configuration.getPeer(ack.followerID)
+	if current.replicaID != ack.leaderID || current.term != ack.term || follower == nil {
+		return
+	}
+	r.nodeID = follower.node.ID
+	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
+	if follower.isDisconnected.Swap(false) {
+		signal(r.host.reportNeeded)
+	}
+	replica.reads.receiveAck(follower, ack)
 }
 
 // EndBurst implements transport.MessageHandler.
@@ -108,12 +122,22 @@ func (r *receiver) EndBurst() {
 }
 
 // Close implements transport.MessageHandler. A closed connection usually means
-// that the leader's process has died, so its followers skip the election timeout.
-// If it is alive, the pre-vote fails.
+// that the process has died, so its followers skip the election timeout. If it is
+// alive, the pre-vote fails.
 func (r *receiver) Close() {
+	if r.nodeID == 0 {
+		return
+	}
 	for _, replica := range r.host.getReplicas() {
-		if r.leaderNodeID != 0 && replica.getStatus().leader.ID == r.leaderNodeID {
+		current := replica.getStatus()
+		if r.method == methodHeartbeats && current.leader.ID == r.nodeID {
 			replica.leaderContactTick.Store(r.host.tick.Load() - electionTimeoutTicks)
+		}
+		for _, follower := range current.configuration.peers {
+			if r.method == methodHeartbeatAcks && follower.node.ID == r.nodeID {
+				follower.isDisconnected.Store(true)
+				signal(r.host.reportNeeded)
+			}
 		}
 	}
 }

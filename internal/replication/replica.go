@@ -120,7 +120,7 @@ func (r *Replica) AppendMembers(buffer []Member) (term uint64, members []Member)
 	for _, follower := range current.configuration.peers {
 		buffer = append(buffer, Member{
 			Node: follower.node, ReplicaID: follower.replicaID, IsVoter: !follower.isLearner,
-			IsResponsive: r.host.isResponsive(follower), HasLog: follower.hasLog.Load(),
+			IsResponsive: r.host.isReachable(follower), HasLog: follower.hasLog.Load(),
 		})
 	}
 	return current.term, buffer

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"ordex/internal/replication/replicationpb"
@@ -18,6 +20,7 @@ const (
 	// maxConcurrentSnapshots applies to each direction of a process.
 	maxConcurrentSnapshots = 2
 	snapshotRetryTicks     = 5
+	snapshotChunkBytes     = 256 << 10
 )
 
 var (
@@ -78,12 +81,36 @@ func (m *member) finishSnapshot(recipient *peer, position Position, err error) {
 
 func (r *Replica) sendSnapshot(ctx context.Context, address string, header *replicationpb.SnapshotHeader, snapshot Snapshot) error {
 	err := r.host.network.sendSnapshot(ctx, address, func(writer io.Writer) error {
-		if _, err := protodelim.MarshalTo(writer, header); err != nil {
+		limited := bufio.NewWriterSize(limitedWriter{ctx, r.host.snapshotLimiter, writer}, snapshotChunkBytes)
+		if _, err := protodelim.MarshalTo(limited, header); err != nil {
 			return err
 		}
-		return snapshot.Write(writer)
+		if err := snapshot.Write(limited); err != nil {
+			return err
+		}
+		return limited.Flush()
 	})
 	return errors.Join(err, snapshot.Close())
+}
+
+// limitedWriter writes chunks of at most snapshotChunkBytes, at the limiter's rate.
+type limitedWriter struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+	writer  io.Writer
+}
+
+func (w limitedWriter) Write(data []byte) (written int, err error) {
+	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
+		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+			return written, err
+		}
+		if _, err := w.writer.Write(chunk); err != nil {
+			return written, err
+		}
+		written += len(chunk)
+	}
+	return written, nil
 }
 
 func (m *member) openSnapshot() (Snapshot, Position, error) {

@@ -91,7 +91,7 @@ func (m *member) isSpare(follower *peer) bool {
 	penalties := m.host.deferral.penalties
 	return !follower.isLearner && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
 		order := cmp.Or(cmp.Compare(penalties[other.node.ID], penalties[follower.node.ID]), cmp.Compare(other.node.ID, follower.node.ID))
-		return order < 0 && other.hasLog.Load() && m.host.isResponsive(other)
+		return order < 0 && other.hasLog.Load() && m.host.isReachable(other)
 	})
 }
 

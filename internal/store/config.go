@@ -33,7 +33,7 @@ type Config struct {
 	CacheBytes int64
 	// RowCachePercent is the share of CacheBytes for rows; the rest holds file blocks. 0 disables the row cache.
 	RowCachePercent int
-	LogSegmentSize  replication.SegmentSize
+	Replication     replication.Settings
 	// Ready, if set, is called once the store has registered with meta and accepts requests.
 	Ready func()
 }
@@ -46,7 +46,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.Config.RegisterFlags(flags)
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
 	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of --cache-size that holds rows instead of file blocks; 0 disables the row cache")
-	c.LogSegmentSize.RegisterFlag(flags)
+	c.Replication.RegisterFlags(flags)
 	flags.Func("cache-size", "memory for caches, as a `size` such as 512MiB (default: a quarter of the machine's memory, at most 2GiB)",
 		func(text string) error {
 			size, err := humanize.ParseBytes(text)

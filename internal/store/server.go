@@ -98,10 +98,10 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 		return err
 	}
 	s.host, err = replication.OpenStoreHost(replication.Config{
-		Directory:   filepath.Join(s.config.DataDirectory, logDirectory),
-		Transport:   s.node,
-		SegmentSize: s.config.LogSegmentSize,
-		Self:        replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
+		Directory: filepath.Join(s.config.DataDirectory, logDirectory),
+		Transport: s.node,
+		Settings:  s.config.Replication,
+		Self:      replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
 	if err != nil {
 		return err

@@ -167,14 +167,12 @@ func (l *layout) markLostStores(seen *observations, repairDelay time.Duration, n
 		}
 	}
 	for _, store := range l.stores {
-		if store.isLive || store.isLost {
-			continue
-		}
 		delay := repairDelay
 		if now.Sub(seen.zoneOutageTimes[store.Zone]) < repairDelay {
 			delay *= zoneOutageDelayFactor
 		}
-		store.isLost = now.Sub(seen.getSilenceStart(store.ID)) > delay
+		store.isLost = store.isLost || !store.isLive && now.Sub(seen.getSilenceStart(store.ID)) > delay
+		seen.isLost[store.ID] = store.isLost
 	}
 }
 

@@ -16,6 +16,8 @@ type observations struct {
 	groups    map[uint32]*observedGroup
 	// zoneOutageTimes holds the last time at which most stores of a zone were silent.
 	zoneOutageTimes map[string]time.Time
+	// isLost is the last round's verdict on each store.
+	isLost map[uint32]bool
 }
 
 type observedStore struct {
@@ -42,7 +44,7 @@ type observedGroup struct {
 func newObservations(now time.Time) *observations {
 	return &observations{
 		startTime: now, stores: map[uint32]*observedStore{}, groups: map[uint32]*observedGroup{},
-		zoneOutageTimes: map[string]time.Time{},
+		zoneOutageTimes: map[string]time.Time{}, isLost: map[uint32]bool{},
 	}
 }
 

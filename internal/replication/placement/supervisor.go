@@ -134,6 +134,11 @@ func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 		return GroupStatus{UnderReplicated: true, Problem: group.problem}
 	}
 	healthy := slices.Compact(slices.Sorted(slices.Values(report.GetHealthyNodeIds())))
+	// An operator may wipe a disk on seeing no under-replication, so any doubt counts.
+	healthy = slices.DeleteFunc(healthy, func(voterID uint32) bool {
+		own := group.reports[voterID]
+		return !own.GetIsVoter() || own.GetEpoch() != report.GetEpoch() || s.observations.isLost[voterID]
+	})
 	return GroupStatus{LeaderStoreID: storeID, HealthyStoreIDs: healthy, UnderReplicated: len(healthy) < ReplicaCount}
 }
 
