@@ -4,9 +4,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 )
+
+// forkMutex is held for reading from a child's fork until its exec.
+var forkMutex sync.RWMutex
 
 // Child is one execution of a program that does not outlive the calling process.
 type Child struct {
@@ -30,7 +34,9 @@ func StartChild(command *exec.Cmd, orphanSignal syscall.Signal) (*Child, error) 
 		// The parent-death signal follows the thread that forked, so that thread must stay alive.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		forkMutex.RLock()
 		err := command.Start()
+		forkMutex.RUnlock()
 		child.process = command.Process
 		started <- err
 		if err == nil {
