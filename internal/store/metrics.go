@@ -16,10 +16,19 @@ var (
 	readItems         = newCounter("read_items_total", "Points and spans that were read.")
 	rowCacheHits      = newCounter("row_cache_hits_total", "Points and spans that the row cache served.")
 	readKeys          = newCounter("read_keys_total", "Keys that reads examined.")
-	deferredReads     = newCounter("deferred_reads_total", "Read requests that were large or had to wait.")
 	refusedReads      = newCounter("refused_reads_total", "Read requests that were refused because too many were waiting.")
 	statusCalls       = newCounter("status_calls_total", "Calls to meta for the status of intents that readers met.")
 	sweptTransactions = newCounter("swept_transactions_total", "Transactions whose intents the store resolved on its own initiative.")
+)
+
+var (
+	deferredReads = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ordex_store_deferred_reads_total", Help: "Read requests that left the goroutine of their connection, by reason.",
+	}, []string{"reason"})
+	deferredBySize   = deferredReads.WithLabelValues("size")
+	deferredByLag    = deferredReads.WithLabelValues("lag")
+	deferredByIntent = deferredReads.WithLabelValues("intent")
+	deferredByDisk   = deferredReads.WithLabelValues("disk")
 )
 
 // recordReadStatistics moves statistics into the counters.

@@ -10,10 +10,15 @@ import (
 	"ordex/internal/store/mvcc"
 )
 
+// maxPrefetchedStatuses bounds the transactions that a call includes although no reader has met them.
+const maxPrefetchedStatuses = 256
+
 // statusFetcher asks meta about the owners of intents for readers (I4). One call is in flight, and
-// the readers that arrive meanwhile share the next.
+// the readers that arrive meanwhile share the next. Each call also covers the store's other
+// unresolved transactions, since the call costs far more than a status does.
 type statusFetcher struct {
-	meta *metaclient.Client
+	meta   *metaclient.Client
+	engine *mvcc.Engine
 
 	mutex     sync.Mutex
 	next      *statusBatch
@@ -26,8 +31,6 @@ type statusBatch struct {
 	done       chan struct{}
 	err        error
 }
-
-func newStatusFetcher(meta *metaclient.Client) *statusFetcher { return &statusFetcher{meta: meta} }
 
 // fetch returns once each transaction has a status for readers at timestamp.
 func (f *statusFetcher) fetch(ctx context.Context, transactions []*mvcc.Transaction, timestamp uint64) error {
@@ -71,16 +74,23 @@ func (f *statusFetcher) run() {
 
 func (f *statusFetcher) call(batch *statusBatch) error {
 	var transactions []*mvcc.Transaction
-	var references []*metapb.TransactionRef
 	var newest uint64
 	for transaction, timestamp := range batch.timestamps {
 		if !transaction.IsStatusKnown(timestamp) {
-			transactions, references = append(transactions, transaction), append(references, buildReference(transaction.Record))
-			newest = max(newest, timestamp)
+			transactions, newest = append(transactions, transaction), max(newest, timestamp)
 		}
 	}
 	if len(transactions) == 0 {
 		return nil
+	}
+	for _, transaction := range f.engine.ListUndecided(newest, maxPrefetchedStatuses) {
+		if _, isListed := batch.timestamps[transaction]; !isListed {
+			transactions = append(transactions, transaction)
+		}
+	}
+	references := make([]*metapb.TransactionRef, len(transactions))
+	for index, transaction := range transactions {
+		references[index] = buildReference(transaction.Record)
 	}
 	statusCalls.Inc()
 	ctx, cancel := context.WithTimeout(context.Background(), obstacleTimeout)

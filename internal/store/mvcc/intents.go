@@ -233,3 +233,22 @@ func (g *Group) ListTransactions() (replication.Position, []*Transaction) {
 	defer g.intents.mutex.RUnlock()
 	return g.applied, slices.Collect(maps.Values(g.intents.transactions))
 }
+
+// ListUndecided returns up to limit transactions, of any group, that may need a status at timestamp.
+func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*Transaction) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, group := range e.groups {
+		if group == nil {
+			continue
+		}
+		group.intents.mutex.RLock()
+		for _, transaction := range group.intents.transactions {
+			if len(transactions) < limit && !transaction.IsStatusKnown(timestamp) {
+				transactions = append(transactions, transaction)
+			}
+		}
+		group.intents.mutex.RUnlock()
+	}
+	return transactions
+}

@@ -3,7 +3,7 @@
 // Records lie back to back in an arena outside the Go heap, on huge pages where available. The
 // index is a table of cache-line-sized buckets, so a hit touches one bucket and the record. A clock
 // hand reclaims the arena: it slides the records that were used since its last pass, and drops the
-// others. Memory becomes resident only as it is filled.
+// others. The index grows by linear hashing, so memory becomes resident only as it is filled.
 //
 // The package takes no lock. Get, Prefetch and the methods of Record may run concurrently with each
 // other, and Prefetch with anything. The owner keeps the contents exact; see package mvcc.
@@ -12,6 +12,8 @@ package rowcache
 import (
 	"errors"
 	"fmt"
+	"math/bits"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,11 +29,14 @@ const (
 	cacheLineBytes = 64
 	hugePageBytes  = 2 << 20
 	slotsPerBucket = 8
-	// bytesPerBucket keeps buckets about 60% full with records of 150 bytes.
-	bytesPerBucket = 768
-	alignment      = 8
-	// A slot is a tag from the hash above the record's offset in units of alignment. 0 is empty.
-	offsetBits = 36
+	// The index has a power of two of buckets, one for minBytesPerBucket to twice that of the cache.
+	// Until it has them all, it grows so as to keep bucketsPerThreeRecords.
+	minBytesPerBucket      = 512
+	bucketsPerThreeRecords = 2
+	alignment              = 8
+	// A slot is the low half of the hash, which is its tag, above the record's offset in units of
+	// alignment, plus one. 0 is empty.
+	offsetBits = 32
 	offsetMask = 1<<offsetBits - 1
 	// maxRetainedPerAllocation bounds the time for which one Put moves the clock hand.
 	maxRetainedPerAllocation = 64
@@ -107,11 +112,13 @@ type bucket [slotsPerBucket]uint64
 // Cache maps keys to records.
 type Cache struct {
 	mapping []byte
-	buckets []bucket
-	arena   []byte
+	// The first bucketCount buckets are in use.
+	buckets     []bucket
+	bucketCount atomic.Uint32
+	arena       []byte
 	// The arena has records in [0, free) and [hand, end), where free <= hand <= end.
-	free, hand, end int
-	liveBytes       int
+	free, hand, end        int
+	liveBytes, recordCount int
 }
 
 // New returns a cache that uses at most sizeBytes, or 256 KiB if that is more.
@@ -129,12 +136,14 @@ func New(sizeBytes int64) (*Cache, error) {
 			return nil, errors.Join(fmt.Errorf("request huge pages for the row cache: %w", err), unix.Munmap(mapping))
 		}
 	}
-	bucketCount := size / bytesPerBucket
-	return &Cache{
+	maxBucketCount := 1 << (bits.Len(uint(size/minBytesPerBucket)) - 1)
+	cache := &Cache{
 		mapping: mapping,
-		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), bucketCount),
-		arena:   mapping[bucketCount*cacheLineBytes : size],
-	}, nil
+		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), maxBucketCount),
+		arena:   mapping[maxBucketCount*cacheLineBytes : size],
+	}
+	cache.bucketCount.Store(1)
+	return cache, nil
 }
 
 // Close releases the memory. Nothing may use the cache afterwards.
@@ -144,28 +153,45 @@ func (c *Cache) Close() error { return unix.Munmap(c.mapping) }
 func (c *Cache) GetLiveBytes() int { return c.liveBytes }
 
 // HasUnusedRoom reports whether records can be added without evicting any.
-func (c *Cache) HasUnusedRoom() bool { return c.liveBytes < len(c.arena)/4*3 }
+func (c *Cache) HasUnusedRoom() bool {
+	return c.liveBytes < len(c.arena)/4*3 && c.recordCount < len(c.buckets)*slotsPerBucket/2
+}
 
-// getBucket uses the low half of hash, and getTag the high bits.
 func (c *Cache) getBucket(hash uint64) *bucket {
-	return &c.buckets[uint64(uint32(hash))*uint64(len(c.buckets))>>32]
+	count := c.bucketCount.Load()
+	mask := uint32(1)<<bits.Len32(count-1) - 1
+	index := uint32(hash) & mask
+	if index >= count {
+		index &= mask >> 1
+	}
+	return &c.buckets[index]
 }
 
-func getTag(hash uint64) uint64 { return hash>>offsetBits | 1 }
-
-func buildSlot(hash uint64, offset int) uint64 {
-	return getTag(hash)<<offsetBits | uint64(offset/alignment)
+// addBucket splits the one bucket whose slots may belong in a new one. Tags suffice for that.
+func (c *Cache) addBucket() {
+	added := c.bucketCount.Add(1) - 1
+	splitBit := uint32(1) << (bits.Len32(added) - 1)
+	source := &c.buckets[added-splitBit]
+	for index, slot := range source {
+		if uint32(slot>>offsetBits)&splitBit != 0 {
+			c.buckets[added][index], source[index] = slot, 0
+		}
+	}
 }
 
-func getOffset(slot uint64) int { return int(slot&offsetMask) * alignment }
+func buildSlot(hash uint64, offset int) uint64 { return hash<<offsetBits | uint64(offset/alignment+1) }
+
+func hasTag(slot, hash uint64) bool { return uint32(slot>>offsetBits) == uint32(hash) && slot != 0 }
+
+func getOffset(slot uint64) int { return int(slot&offsetMask-1) * alignment }
 
 func (c *Cache) getRecord(offset int) *Record { return (*Record)(unsafe.Pointer(&c.arena[offset])) }
 
 // find returns the record of key and its slot, or nil.
 func (c *Cache) find(key *Key) (*Record, *uint64) {
-	slots, tag := c.getBucket(key.Hash), getTag(key.Hash)
+	slots := c.getBucket(key.Hash)
 	for index := range slots {
-		if slot := slots[index]; slot>>offsetBits == tag {
+		if slot := slots[index]; hasTag(slot, key.Hash) {
 			record := c.getRecord(getOffset(slot))
 			if record.namespace == key.Namespace && record.kind == key.Kind && string(record.getKey()) == string(key.Bytes) {
 				return record, &slots[index]
@@ -189,9 +215,9 @@ func (c *Cache) Prefetch(hashes []uint64) (sum uint64) {
 	}
 	lines := c.arena[:cap(c.arena)]
 	for _, hash := range hashes {
-		tag, offset := getTag(hash), 0
+		offset := 0
 		for _, slot := range c.getBucket(hash) {
-			if slot>>offsetBits == tag {
+			if hasTag(slot, hash) {
 				offset = getOffset(slot)
 			}
 		}
@@ -218,6 +244,9 @@ func (c *Cache) Put(key *Key, timestamp uint64, body []byte, spareBytes int) {
 		record = c.getRecord(offset)
 		*record = Record{namespace: key.Namespace, size: uint32(size), keyBytes: uint16(len(key.Bytes)), kind: key.Kind, isLive: true, isUsed: isUsed}
 		copy(record.getKey(), key.Bytes)
+		for c.recordCount++; int(c.bucketCount.Load()) < min(c.recordCount*bucketsPerThreeRecords/3, len(c.buckets)); {
+			c.addBucket()
+		}
 		*c.takeSlot(key.Hash) = buildSlot(key.Hash, offset)
 		c.liveBytes += size
 	}
@@ -247,13 +276,14 @@ func (c *Cache) remove(slot *uint64) {
 	record := c.getRecord(getOffset(*slot))
 	record.isLive, *slot = false, 0
 	c.liveBytes -= int(record.size)
+	c.recordCount--
 }
 
 // Invalidate removes the records with hash in all namespaces, and rarely another one.
 func (c *Cache) Invalidate(hash uint64) {
-	slots, tag := c.getBucket(hash), getTag(hash)
+	slots := c.getBucket(hash)
 	for index := range slots {
-		if slots[index]>>offsetBits == tag {
+		if hasTag(slots[index], hash) {
 			c.remove(&slots[index])
 		}
 	}

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"log/slog"
 	"runtime"
 	"sync"
 	"time"
@@ -31,10 +29,8 @@ const (
 	// anything, before the gateway is told to try another replica.
 	lagTimeout      = 50 * time.Millisecond
 	obstacleTimeout = time.Second
-	// A burst that takes longer than minDiskBoundBurst plus diskBoundMiss per cache miss is reading
-	// the device. A miss in the operating system's cache takes about 10 µs.
-	minDiskBoundBurst = 2 * time.Millisecond
-	diskBoundMiss     = 60 * time.Microsecond
+	// slowBurstDuration is the time after which a burst checks whether it is waiting for the disk.
+	slowBurstDuration = 2 * time.Millisecond
 	// bufferRetryDelay separates attempts to add a reply to a full connection buffer.
 	bufferRetryDelay = 2 * time.Millisecond
 	// retainedReplyBytes is the capacity above which a connection releases its reply buffer.
@@ -67,7 +63,7 @@ func newReadService(server *server) *readService {
 	coreCount := int64(runtime.GOMAXPROCS(0))
 	return &readService{
 		server:    server,
-		statuses:  newStatusFetcher(server.meta),
+		statuses:  &statusFetcher{meta: server.meta, engine: server.engine},
 		deferred:  semaphore.NewWeighted(deferredBudgetBytes),
 		bulkSlots: semaphore.NewWeighted(min(max(coreCount/2, 1), maxBulkSlots)),
 		pageSlots: semaphore.NewWeighted(pageSlotCount),
@@ -90,107 +86,6 @@ func (w *worker) execute(request []byte, limits mvcc.Limits) (err error) {
 func (w *worker) endBurst() {
 	w.reader.EndBurst()
 	recordReadStatistics(&w.reader.Statistics)
-}
-
-// readConnection handles the read requests of one connection.
-type readConnection struct {
-	service *readService
-	conn    *transport.Conn
-	worker
-	// burst holds the requests that EndBurst executes together.
-	burst [][]byte
-}
-
-func (c *readConnection) HandleMessage(request []byte) error {
-	if len(request) > maxInlineRequestBytes || readwire.IsBulk(request) {
-		return c.deferRequest(request, c.service.bulkSlots)
-	}
-	c.burst = append(c.burst, request)
-	return nil
-}
-
-func (c *readConnection) executeBurst() error {
-	start, prefetchedCount := time.Now(), 0
-	for index, request := range c.burst {
-		if c.isWaitingForDisk(start) {
-			return c.deferAll(c.burst[index:])
-		}
-		if index == prefetchedCount {
-			prefetchedCount += c.reader.Prefetch(c.burst[index:])
-		}
-		if err := c.executeInline(request); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isWaitingForDisk reports whether the burst's cache misses are too slow to come from memory.
-func (c *readConnection) isWaitingForDisk(start time.Time) bool {
-	missCount := c.reader.Statistics.ItemCount - c.reader.Statistics.CacheHitCount
-	return missCount > 0 && time.Since(start) > minDiskBoundBurst+time.Duration(missCount)*diskBoundMiss
-}
-
-// deferAll lets the disk reads of requests overlap.
-func (c *readConnection) deferAll(requests [][]byte) error {
-	for _, request := range requests {
-		if err := c.deferRequest(request, c.service.pageSlots); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *readConnection) executeInline(request []byte) error {
-	err := c.execute(request, inlineLimits)
-	if lagging := c.reader.Obstacles.Lagging; err == nil && len(lagging) > 0 && c.service.tryApply(lagging) {
-		err = c.execute(request, inlineLimits)
-	}
-	if err != nil {
-		return err
-	}
-	if c.reader.Obstacles.IsEmpty() && c.conn.Append(readwire.MethodReply, c.reply) == nil {
-		return nil
-	}
-	return c.deferRequest(request, c.service.pageSlots)
-}
-
-func (c *readConnection) EndBurst() {
-	if err := c.executeBurst(); err != nil {
-		slog.Warn("closing a read connection", "error", err)
-		c.conn.Close()
-	}
-	clear(c.burst)
-	c.burst = c.burst[:0]
-	c.endBurst()
-	if cap(c.reply) > retainedReplyBytes {
-		c.reply = nil
-	}
-}
-
-func (c *readConnection) Close() { c.endBurst() }
-
-// deferRequest answers request later, or refuses it now if too many wait. An error closes the
-// connection, which makes the gateway retry.
-func (c *readConnection) deferRequest(request []byte, slots *semaphore.Weighted) (err error) {
-	service, cost := c.service, int64(min(len(request)+deferredOverheadBytes, deferredBudgetBytes))
-	if !service.deferred.TryAcquire(cost) {
-		refusedReads.Inc()
-		if c.reply, err = readwire.AppendRefusal(c.reply[:0], request, readwire.Unavailable); err != nil {
-			return err
-		}
-		return c.conn.Append(readwire.MethodReply, c.reply)
-	}
-	deferredReads.Inc()
-	request = bytes.Clone(request)
-	service.server.tasks.Go(func() {
-		defer service.deferred.Release(cost)
-		ctx := c.conn.Context()
-		if err := service.executeDeferred(ctx, request, slots, func(reply []byte) error { return sendReply(c.conn, reply) }); err != nil {
-			c.conn.Close()
-		}
-	})
-	return nil
 }
 
 // sendReply waits while the connection's buffer is full, but not so long that one stalled gateway
