@@ -16,7 +16,7 @@ const (
 	defaultMemoryLimit        = "2GiB"
 	defaultMaxConnectionCount = 10000
 	defaultSlowQueryThreshold = time.Second
-	// A core finishes activeQueriesPerCore pages in 10 to 20 ms.
+	// A core finishes activeQueriesPerCore pages in about 25 ms.
 	activeQueriesPerCore       = 128
 	minDefaultActiveQueryCount = 256
 	defaultDrainTimeout        = 10 * time.Second

@@ -13,8 +13,13 @@ const (
 	// admissionWindow is the unit of measurement. An admitted query counts in its window and the next.
 	admissionWindow = 100 * time.Millisecond
 	// overloadWindowCount is how many windows in a row must exceed the limit before it is enforced, and
-	// for how many it then stays enforced after the last refusal.
+	// for how many it then stays enforced after the last window with many refusals.
 	overloadWindowCount = 5
+	// Under overload the concurrency is held at limit / enforcedLimitDivisor, to get the latency back.
+	enforcedLimitDivisor = 3
+	// Refusals prolong the enforcement only above one per refusalRatio admissions. A load that the gateway
+	// carried before the overload therefore cannot keep the lower limit in force.
+	refusalRatio = 8
 )
 
 var errOverloaded = sqlerror.New(pgerrcode.InsufficientResources, "the gateway is overloaded: --max-active-queries is reached").
@@ -34,7 +39,9 @@ type admission struct {
 	window int64
 	// activeCounts has the unfinished queries of the current and the previous window.
 	activeCounts [2]int
-	latencySum   time.Duration
+	// latencySum, admittedCount and refusedCount cover the current window.
+	latencySum                  time.Duration
+	admittedCount, refusedCount int
 	// exceededCount is the number of consecutive windows, up to the previous one, above the limit.
 	exceededCount       int
 	enforcedUntilWindow int64
@@ -44,11 +51,12 @@ type admission struct {
 func (a *admission) enter(now time.Duration) (window int64, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.advanceWindow(now); a.window < a.enforcedUntilWindow && a.activeCounts[0]+a.activeCounts[1] >= a.limit {
-		a.enforcedUntilWindow = a.window + overloadWindowCount
+	if a.advanceWindow(now); a.window < a.enforcedUntilWindow && a.activeCounts[0]+a.activeCounts[1] > a.limit/enforcedLimitDivisor {
+		a.refusedCount++
 		return 0, errOverloaded
 	}
 	a.activeCounts[0]++
+	a.admittedCount++
 	return a.window, nil
 }
 
@@ -72,13 +80,13 @@ func (a *admission) advanceWindow(now time.Duration) {
 	if a.exceededCount++; !isAdjacent || a.limit == 0 || a.latencySum <= time.Duration(a.limit)*admissionWindow {
 		a.exceededCount = 0
 	}
-	if a.exceededCount >= overloadWindowCount {
+	if a.exceededCount >= overloadWindowCount || isAdjacent && a.refusedCount*refusalRatio > a.admittedCount {
 		a.enforcedUntilWindow = window + overloadWindowCount
 	}
 	if a.activeCounts = [2]int{0, a.activeCounts[0]}; !isAdjacent {
 		a.activeCounts[1] = 0
 	}
-	a.window, a.latencySum = window, 0
+	a.window, a.latencySum, a.admittedCount, a.refusedCount = window, 0, 0, 0
 }
 
 // startAdmittedPortal is startPortal under admission control, which applies to a transaction's first query.
