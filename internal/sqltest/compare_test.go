@@ -27,7 +27,7 @@ type comparer struct {
 }
 
 func newComparer(t *testing.T, both servers) *comparer {
-	c := &comparer{t: t, ordex: connect(t, both.ordexDSN), postgres: connect(t, both.postgresDSN)}
+	c := &comparer{t: t, ordex: connect(t, both.ordex.DSNs[0]), postgres: connect(t, both.postgresDSN)}
 	t.Cleanup(c.reportDifferences)
 	return c
 }

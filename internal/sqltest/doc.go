@@ -5,7 +5,8 @@
 //
 //   - testdata/*.sql, which covers each construct of docs/sql.md;
 //   - testdata/expressions.txt, whose templates are filled with the edge values of every type;
-//   - random schemas, data, writes and queries, under random batch sizes, budgets and split points.
+//   - random schemas, data, writes and queries, under random batch sizes, budgets and split points,
+//     through two gateways and while ranges move.
 //
 // The defaults take seconds. For a long run, or to repeat a failure:
 //

@@ -21,12 +21,15 @@ var (
 	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
 )
 
-// servers holds the connection URLs of the two servers.
-type servers struct{ ordexDSN, postgresDSN string }
+// servers holds the system under test and its reference.
+type servers struct {
+	ordex       *cluster.Cluster
+	postgresDSN string
+}
 
 func TestAgainstPostgres(t *testing.T) {
 	postgresDSN := startReference(t)
-	both := servers{ordexDSN: clustertest.Start(t, cluster.Options{}).DSNs[0], postgresDSN: postgresDSN}
+	both := servers{ordex: clustertest.Start(t, cluster.Options{GatewayCount: 2}), postgresDSN: postgresDSN}
 	for name, run := range map[string]func(*testing.T, servers){
 		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy,
 	} {

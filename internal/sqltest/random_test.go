@@ -3,13 +3,17 @@ package sqltest
 import (
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"ordex/internal/cluster/clustertest"
 )
 
 func runRandomSchemas(t *testing.T, both servers) {
@@ -17,10 +21,13 @@ func runRandomSchemas(t *testing.T, both servers) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			run := &randomRun{comparer: newComparer(t, both), schemaSource: &schemaSource{source: newSource(seed, 0)}}
+			run.otherGateway = connect(t, both.ordex.DSNs[1])
 			run.createSchema(seed)
+			topologyChanged := run.startTopologyChange(both.ordex.DataDirectory)
 			for index := 0; index < *statementCountFlag && !run.hasDiverged; index++ {
 				run.runStep()
 			}
+			require.NoError(t, <-topologyChanged)
 			run.finish()
 		})
 	}
@@ -33,6 +40,8 @@ const largeSchemaFactor = 10
 type randomRun struct {
 	*comparer
 	*schemaSource
+	// otherGateway takes turns with comparer.ordex, so that each must see the other's writes.
+	otherGateway *pgconn.PgConn
 	// hasDiverged is set once a write has left the servers with different data.
 	hasDiverged bool
 	// The counts show that the comparison is not vacuous.
@@ -40,7 +49,7 @@ type randomRun struct {
 }
 
 func (r *randomRun) createSchema(seed uint64) {
-	r.prepareState("SET TIME ZONE "+quoteLiteral(pick(r.source, timeZones...)), r.ordex, r.postgres)
+	r.prepareState("SET TIME ZONE "+quoteLiteral(pick(r.source, timeZones...)), r.ordex, r.otherGateway, r.postgres)
 	families := []string{"number"}
 	for range 3 {
 		families = append(families, pick(r.source, sqlTypes...).family)
@@ -70,7 +79,27 @@ func (r *randomRun) createSchema(seed uint64) {
 	}
 }
 
+// startTopologyChange splits and moves the ranges of a table while the statements run.
+func (r *randomRun) startTopologyChange(dataDirectory string) <-chan error {
+	binary, tableName, result := clustertest.BuildBinary(r.t), pick(r.source, r.tables...).name, make(chan error, 1)
+	commands := [][]string{{"split", "--count", strconv.Itoa(2 + r.random.IntN(8))}, {"scatter"}}
+	go func() {
+		defer close(result)
+		for _, command := range commands {
+			arguments := slices.Concat([]string{"admin"}, command, []string{"--data-dir", dataDirectory, "--table", tableName})
+			if output, err := exec.CommandContext(r.t.Context(), binary, arguments...).CombinedOutput(); err != nil {
+				result <- fmt.Errorf("ordex %v: %w\n%s", arguments, err, output)
+				return
+			}
+		}
+	}()
+	return result
+}
+
 func (r *randomRun) runStep() {
+	if r.decide(30) && r.ordex.TxStatus() == 'I' {
+		r.ordex, r.otherGateway = r.otherGateway, r.ordex
+	}
 	r.startStatement()
 	r.aliasCount, r.hasGrouping = 0, false
 	switch choice := r.random.IntN(100); {
@@ -87,7 +116,7 @@ func (r *randomRun) runStep() {
 		budget := "16MB"
 		// A refusal would abort an open transaction on one server only.
 		if r.ordex.TxStatus() == 'I' {
-			budget = pick(r.source, budget, budget, "1MB", "256kB", "128kB", "64kB")
+			budget = pick(r.source, budget, budget, "1MB", "256kB", "64kB", "32kB")
 		}
 		batchRows := pick(r.source, 1, 2, 3, 7, 64, 0)
 		if r.isLarge {
