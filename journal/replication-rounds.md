@@ -22,6 +22,10 @@ CPU µs per 600-byte synced write, three runs of 1,000:
 The guess that direct writes into recycled files would be several times cheaper was wrong here. Allocating
 ahead gets most of the gain, and needs neither alignment nor a second write of every byte.
 
+About 0.18 ms of each sync is Go's scheduler, which wakes threads for a blocking system call: with 3 ms pauses, a sync cost
+407, 410 and 481 µs normally, and 222, 236 and 239 µs as a raw system call. That was rejected. A raw call holds its processor and
+blocks garbage collection, so one slow fsync would stop the store's reads.
+
 ## Each change alone
 
 12 stores, pgbench at 200 transactions a second, each inserting four random keys, before the gateway batched

@@ -28,6 +28,7 @@ type peerHealth struct {
 	hasLog atomic.Bool
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
+	hasSlowDisk    atomic.Bool
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is

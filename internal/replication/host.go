@@ -83,6 +83,7 @@ type Host struct {
 	tick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
 	loopTick        atomic.Int64
+	diskSpeed       diskSpeed
 	isDraining      atomic.Bool
 	reportNeeded    chan struct{}
 	snapshotLimiter *rate.Limiter
@@ -216,7 +217,7 @@ func (h *Host) Drain(ctx context.Context) {
 		hasSuccessor := false
 		err := h.runInLoop(ctx, func() error {
 			for _, replica := range h.getReplicas() {
-				hasSuccessor = replica.member.resign() || hasSuccessor
+				hasSuccessor = replica.member.resign(replica.member.canSucceed) || hasSuccessor
 			}
 			return nil
 		})

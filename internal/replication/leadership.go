@@ -30,8 +30,8 @@ type leadership struct {
 	needsReconciliation bool
 	// caughtUpIndex is the commit index at the previous tick. A follower that has
 	// reached it counts as caught up.
-	caughtUpIndex, nextCaughtUpIndex uint64
-	preferredLeaderTickCount         int
+	caughtUpIndex, nextCaughtUpIndex            uint64
+	preferredLeaderTickCount, slowDiskTickCount int
 
 	// snapshots cancels the transfers in progress, by recipient.
 	snapshots        map[uint64]context.CancelFunc
@@ -97,6 +97,7 @@ func (m *member) handleLeaderTick() {
 	}
 	m.node.Tick()
 	m.markDirty()
+	m.resignIfDiskIsSlow()
 	m.transferToPreferredLeader()
 }
 
@@ -120,6 +121,10 @@ func (m *member) canSucceed(follower *peer) bool {
 	return !follower.isLearner && m.host.tick.Load()-follower.contactTick.Load() <= maxSilenceTicks && m.isCaughtUp(follower)
 }
 
+func (m *member) canLeadWell(follower *peer) bool {
+	return m.canSucceed(follower) && !follower.hasSlowDisk.Load()
+}
+
 func (m *member) transferLeadership(successor *peer) {
 	m.node.TransferLeader(successor.replicaID)
 	m.sendsEmptyAppends = true
@@ -132,7 +137,7 @@ func (m *member) transferToPreferredLeader() {
 		return
 	}
 	for _, follower := range m.configuration.peers {
-		if follower.node.ID != voters[0].GetId() || !m.canSucceed(follower) {
+		if follower.node.ID != voters[0].GetId() || !m.canLeadWell(follower) {
 			continue
 		}
 		if m.leading.preferredLeaderTickCount++; m.leading.preferredLeaderTickCount >= preferredLeaderTicks+int(m.replicaID%preferredLeaderTicks) {
@@ -144,15 +149,15 @@ func (m *member) transferToPreferredLeader() {
 	m.leading.preferredLeaderTickCount = 0
 }
 
-// resign transfers the leadership to the first assigned voter that can take it,
+// resign transfers the leadership to the first assigned voter that is eligible,
 // and reports whether there is one.
-func (m *member) resign() bool {
+func (m *member) resign(isEligible func(*peer) bool) bool {
 	if m.leading == nil {
 		return false
 	}
 	for _, node := range m.assignment.Load().GetVoters() {
 		for _, follower := range m.configuration.peers {
-			if follower.node.ID == node.GetId() && m.canSucceed(follower) {
+			if follower.node.ID == node.GetId() && isEligible(follower) {
 				m.transferLeadership(follower)
 				return true
 			}

@@ -145,7 +145,9 @@ func (h *Host) syncLogs() error {
 	}
 	start := time.Now()
 	err := h.logs.Sync()
-	syncSeconds.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	h.diskSpeed.recordSync(duration)
+	syncSeconds.Observe(duration.Seconds())
 	loggedBytes.Add(float64(unsyncedBytes))
 	return err
 }

@@ -145,11 +145,12 @@ func (m *member) stop() {
 // publishStatus shows the current state to other goroutines, and starts or ends
 // a period of leadership to match.
 func (m *member) publishStatus() {
-	ended := m.leading
+	var ended *leadership
 	isLeader := m.leaderID == m.replicaID
-	if isLeader && ended != nil && ended.term == m.term {
-		ended = nil
-	} else if m.leading = nil; isLeader {
+	if m.leading != nil && (!isLeader || m.leading.term != m.term) {
+		ended, m.leading = m.leading, nil
+	}
+	if isLeader && m.leading == nil {
 		m.leading = m.newLeadership()
 	}
 	next := status{replicaID: m.replicaID, term: m.term, leaderID: m.leaderID, configuration: m.configuration, isStopped: m.isStopped}
@@ -159,17 +160,9 @@ func (m *member) publishStatus() {
 	if isLeader && m.leading.isEstablished {
 		next.leadership = m.leading.ctx
 	}
-	previous := m.getStatus()
-	if next.replaced = previous.replaced; next != *previous {
-		published := next
-		published.replaced = make(chan struct{})
-		m.status.Store(&published)
-		close(previous.replaced)
-		if isLeader || previous.isRaftLeader() || previous.replicaID != m.replicaID || previous.configuration.isVoter != m.configuration.isVoter {
-			signal(m.host.reportNeeded)
-		}
-	}
+	m.replaceStatus(next)
 	m.processedIndex.Store(m.committed.Index)
+	// The new status comes first, so that failed calls name the new leader.
 	if ended != nil {
 		m.endLeadership(ended)
 	}
@@ -204,13 +197,13 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		return
 	}
 	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if messageType == raftpb.MsgApp {
-			if m.isRestoring {
-				return
-			}
-			m.host.deferral.recordAppend(message)
+	case raftpb.MsgApp:
+		if m.isRestoring {
+			return
 		}
+		m.host.deferral.recordAppend(message)
+		fallthrough
+	case raftpb.MsgHeartbeat:
 		if message.GetTerm() >= m.term {
 			m.leaderContactTick.Store(m.host.tick.Load())
 			m.election.lastLeaderID = from

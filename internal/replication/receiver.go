@@ -89,6 +89,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	}
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
+		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.nodeID = current.leader.ID
@@ -108,6 +109,7 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	}
 	r.nodeID = follower.node.ID
 	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
+	follower.hasSlowDisk.Store(ack.hasSlowDisk)
 	if follower.isDisconnected.Swap(false) {
 		signal(r.host.reportNeeded)
 	}

@@ -59,6 +59,21 @@ func newReplica(host *Host, log *logstore.Log, stateMachine StateMachine) *Repli
 
 func (r *Replica) getStatus() *status { return r.status.Load() }
 
+// replaceStatus runs on the loop. It does nothing if next is the current status.
+func (r *Replica) replaceStatus(next status) {
+	previous := r.getStatus()
+	if next.replaced = previous.replaced; next == *previous {
+		return
+	}
+	next.replaced = make(chan struct{})
+	r.status.Store(new(next))
+	close(previous.replaced)
+	if next.isRaftLeader() || previous.isRaftLeader() || next.replicaID != previous.replicaID ||
+		next.configuration.isVoter != previous.configuration.isVoter {
+		signal(r.host.reportNeeded)
+	}
+}
+
 // stop runs on the loop. No state machine call is in progress when it returns.
 func (r *Replica) stop() {
 	r.member.stop()

@@ -198,6 +198,25 @@ func TestSlowNetworkAndDisksCauseNoElection(t *testing.T) {
 	})
 }
 
+func TestLeaderWithASlowDiskResigns(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		slow := []*machine{c.findLeaderMachine(0), c.findLeaderMachine(1)}
+		for _, m := range slow {
+			m.disk.syncDelay.Store(int64(450 * time.Millisecond))
+		}
+		c.startClients(1)
+		time.Sleep(10 * time.Second)
+		for range 30 {
+			time.Sleep(time.Second)
+			require.NotContains(t, slow, c.findLeaderMachine(0))
+			require.NotContains(t, slow, c.findLeaderMachine(1))
+		}
+		(&episode{cluster: c}).heal()
+		time.Sleep(10 * time.Second)
+		assert.Same(t, slow[1], c.findLeaderMachine(1), "the preferred leader returns")
+	})
+}
+
 func TestDrainHandsOverLeadership(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		for _, groupID := range []uint32{0, 1} {

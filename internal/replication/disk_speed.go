@@ -1,0 +1,42 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A leader syncs every entry, so a slow disk under it slows all writes of its
+// groups. The two thresholds are far apart so that leadership stays put when all
+// disks are slow together.
+const (
+	slowSyncDuration    = 50 * time.Millisecond
+	failingSyncDuration = 200 * time.Millisecond
+	failingSyncCount    = 8
+	// slowDiskTicks lets the fsync in progress finish when all disks recover together.
+	slowDiskTicks = 3
+)
+
+// diskSpeed classifies the disk of a Host by its recent fsyncs.
+type diskSpeed struct {
+	// wasLastSyncSlow makes the process a poor successor. Any goroutine may read it.
+	wasLastSyncSlow atomic.Bool
+	// failingCount counts consecutive fsyncs above failingSyncDuration.
+	failingCount int
+}
+
+func (d *diskSpeed) recordSync(duration time.Duration) {
+	d.wasLastSyncSlow.Store(duration > slowSyncDuration)
+	if d.failingCount++; duration <= failingSyncDuration {
+		d.failingCount = 0
+	}
+}
+
+func (m *member) resignIfDiskIsSlow() {
+	l := m.leading
+	if m.host.diskSpeed.failingCount < failingSyncCount || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
+		l.slowDiskTickCount = 0
+	} else if l.slowDiskTickCount++; l.slowDiskTickCount >= slowDiskTicks {
+		m.resign(m.canLeadWell)
+	}
+}
