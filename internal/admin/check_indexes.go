@@ -147,7 +147,7 @@ func (x *indexChecker) findExamples(ctx context.Context, table *catalog.Table, i
 		if len(keys) == 0 || exampleCount == maxExampleCount {
 			return nil
 		}
-		batch := x.reader.NewBatch()
+		batch := x.reader.NewBatch(len(keys))
 		defer batch.Release()
 		for _, key := range keys {
 			batch.AddPoint(key)
@@ -180,7 +180,7 @@ func (x *indexChecker) scanIndex(ctx context.Context, index *catalog.Index, visi
 	for maxBytes := scanPageBytes; ; {
 		doneCount, _ := slices.BinarySearchFunc(rangeStarts, start, bytes.Compare)
 		x.progress.report(stage, max(0, doneCount-1), len(rangeStarts))
-		batch := x.reader.NewBatch()
+		batch := x.reader.NewBatch(1)
 		batch.AddSpan(start, end, 0)
 		var result kv.Result
 		err := x.runBatch(ctx, batch, maxBytes)

@@ -201,7 +201,7 @@ func (f *fetcher) startPage(p *page, capBytes int) error {
 	if err := f.account.reserve(q.ctx, p.reservedBytes); err != nil {
 		return err
 	}
-	p.batch, p.referenceCount = q.storage.newBatch(), len(p.positions)
+	p.batch, p.referenceCount = q.storage.newBatch(len(p.positions)), len(p.positions)
 	for _, member := range p.positions {
 		member.state, member.page = positionRequested, p
 		if member.end == nil {

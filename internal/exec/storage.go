@@ -9,7 +9,7 @@ import (
 // storage is the part of kv.Reader that queries use. Tests substitute one that delays, reorders and
 // truncates replies.
 type storage interface {
-	newBatch() readBatch
+	newBatch(itemCount int) readBatch
 	Wait(ctx context.Context) error
 	FindBoundaries(start, end []byte, reverse bool, maxCount int) [][]byte
 }
@@ -27,4 +27,4 @@ type readBatch interface {
 
 type clusterStorage struct{ *kv.Reader }
 
-func (s clusterStorage) newBatch() readBatch { return s.NewBatch() }
+func (s clusterStorage) newBatch(itemCount int) readBatch { return s.NewBatch(itemCount) }

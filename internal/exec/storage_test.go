@@ -36,7 +36,7 @@ type fakeStorage struct {
 
 var errStalled = errors.New("only the stalled batch is in flight")
 
-func (s *fakeStorage) newBatch() readBatch {
+func (s *fakeStorage) newBatch(int) readBatch {
 	s.openCount++
 	s.batchCount++
 	return &fakeBatch{storage: s, number: s.batchCount}

@@ -1,12 +1,17 @@
 package kv
 
 import (
+	"math/bits"
 	"sync"
+	"unsafe"
 )
 
 const (
-	// maxPooledItemCount keeps the slices of an unusually large batch out of the pool.
-	maxPooledItemCount = 16 << 10
+	// Batches are pooled by the bit length of their item count, so that a small batch never holds the
+	// slices of a large one, which its query's budget would not count.
+	batchClassCount = 15
+	// maxPooledKeyBytes is the key capacity per item above which a batch is not pooled.
+	maxPooledKeyBytes = 256
 	// longScanKeyCount is the number of keys examined at one snapshot from which spans are bulk traffic.
 	longScanKeyCount = 4000
 )
@@ -51,20 +56,31 @@ type Stats struct {
 	KeysRead, Requests, StoresTouched, Hedges, Retries, CacheHits int
 }
 
-// item is one point or span. It holds no pointer.
+// item is one point or span with its result. It is compact, because it has left the CPU cache by the
+// time that the replies arrive.
 type item struct {
 	// prefixHash is set if one key prefix covers the item, since commits report prefixes. Otherwise it is 0.
 	prefixHash uint64
+	data       *byte
+	dataLength int32
+	// resumeNumber is 1 + the index of the item's entry in Batch.resumes, or 0 if it is complete.
+	resumeNumber int32
 	// The start key is keys[startOffset:endOffset], and a span's end key follows it up to limitOffset.
-	startOffset, endOffset, limitOffset int32
-	rowLimit                            int32
-	isSpan, isSettled                   bool
+	startOffset, endOffset, limitOffset    int32
+	rowLimit                               int32
+	isSpan, isSettled, isFound, isFiltered bool
 	// isHot admits the result to the cache.
 	isHot bool
 	// inFlightCount is the number of unanswered requests that include the item.
 	inFlightCount uint8
 	// tried holds the replicas that were asked since the last backoff.
 	tried replicaSet
+}
+
+// resumePoint is the part of a Result that only an incomplete item has.
+type resumePoint struct {
+	key         []byte
+	neededBytes int
 }
 
 type batchState uint8
@@ -98,17 +114,19 @@ type batchFields struct {
 	// ownWrites is the transaction whose finished statements the batch sees, or nil.
 	ownWrites *Transaction
 	sequence  uint32
+	// validationError is written before eventValidated is delivered.
+	validationError *error
 
 	keys    []byte
 	items   []item
-	results []Result
+	resumes []resumePoint
 	// unsettledCount items have no result yet, and the results of the others hold dataBytes.
 	unsettledCount, dataBytes int
 
 	requests   []request
 	members    []member
 	boundaries [][]byte
-	events     []event
+	eventRuns  [][]byte
 
 	// unsent lists the unsettled items that no request covers. They are sent at retryTime, if it is set.
 	unsent    []int32
@@ -119,14 +137,21 @@ type batchFields struct {
 	firstFailureTime instant
 }
 
-var batchPool = sync.Pool{New: newBatch}
+var batchPools [batchClassCount]sync.Pool
 
-//nolint:forbidigo // sync.Pool's signature requires the empty interface.
-func newBatch() any { return &Batch{} }
+func getBatchClass(itemCount int) int { return bits.Len(uint(max(itemCount, 4) - 1)) }
 
-// NewBatch returns an empty pooled batch.
-func (r *Reader) NewBatch() *Batch {
-	b := batchPool.Get().(*Batch)
+// NewBatch returns an empty batch. itemCount, the number of items that it will get, sizes its memory.
+func (r *Reader) NewBatch(itemCount int) *Batch {
+	var b *Batch
+	class := getBatchClass(itemCount)
+	if class < batchClassCount {
+		b, _ = batchPools[class].Get().(*Batch)
+		itemCount = 1 << class
+	}
+	if b == nil {
+		b = &Batch{batchFields: batchFields{items: make([]item, 0, itemCount), members: make([]member, 0, itemCount)}}
+	}
 	b.reader = r
 	return b
 }
@@ -161,7 +186,6 @@ func (b *Batch) Start(options ReadOptions) {
 	// A selective scan returns few bytes for much work. It would delay pages and look like a slow store.
 	options.Bulk = options.Bulk || b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
 	b.options, b.state, b.unsettledCount = options, batchDeferred, len(b.items)
-	b.results = append(b.results, make([]Result, len(b.items))...)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
 	if t := b.reader.transaction; t != nil && t.hasVisibleWrites(b) {
 		b.ownWrites, b.sequence = t, t.visibleSequence
@@ -199,7 +223,28 @@ func (b *Batch) Poll() (done bool, err error) {
 }
 
 // GetResult returns the result of item index once Poll has reported success.
-func (b *Batch) GetResult(index int) Result { return b.results[index] }
+func (b *Batch) GetResult(index int) Result {
+	it := &b.items[index]
+	result := Result{Found: it.isFound, Filtered: it.isFiltered, Data: unsafe.Slice(it.data, it.dataLength)}
+	if it.resumeNumber > 0 {
+		resume := &b.resumes[it.resumeNumber-1]
+		result.Status, result.ResumeKey, result.NeededBytes = Resume, resume.key, resume.neededBytes
+	}
+	return result
+}
+
+// settle gives an item its data, and marks it complete unless setResume follows.
+func (b *Batch) settle(it *item, data []byte) {
+	it.isSettled, it.data, it.dataLength = true, unsafe.SliceData(data), int32(len(data))
+	b.unsettledCount--
+	b.dataBytes += len(data)
+	b.backoffCount = 0
+}
+
+func (b *Batch) setResume(it *item, key []byte, neededBytes int) {
+	b.resumes = append(b.resumes, resumePoint{key, neededBytes})
+	it.resumeNumber = int32(len(b.resumes))
+}
 
 // Stats returns the counters of the batch.
 func (b *Batch) Stats() Stats { return b.stats }
@@ -208,19 +253,22 @@ func (b *Batch) Stats() Stats { return b.stats }
 func (b *Batch) Release() {
 	if b.state != batchBuilding && b.state != batchDone {
 		b.reader.deactivate(b)
+		b.inbox.close()
 	}
 	b.inbox.reset()
-	if len(b.items) > maxPooledItemCount {
+	class := getBatchClass(cap(b.items))
+	if class >= batchClassCount || cap(b.keys) > maxPooledKeyBytes<<class {
 		return
 	}
-	clear(b.results)
+	clear(b.items)
+	clear(b.resumes)
 	clear(b.boundaries)
 	b.batchFields = batchFields{
 		options: ReadOptions{Program: b.options.Program[:0]},
-		keys:    b.keys[:0], items: b.items[:0], results: b.results[:0], requests: b.requests[:0],
-		members: b.members[:0], boundaries: b.boundaries[:0], events: b.events[:0], unsent: b.unsent[:0],
+		keys:    b.keys[:0], items: b.items[:0], resumes: b.resumes[:0], requests: b.requests[:0],
+		members: b.members[:0], boundaries: b.boundaries[:0], eventRuns: b.eventRuns[:0], unsent: b.unsent[:0],
 	}
-	batchPool.Put(b)
+	batchPools[class].Put(b)
 }
 
 // finish ends the batch, with an error or with every item settled.

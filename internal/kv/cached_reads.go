@@ -59,7 +59,7 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 		if value := cache.Get(&key, b.timestamp); value == nil {
 			it.isHot = cache.RecordMiss(&key)
 		} else if b.dataBytes+len(value) <= b.options.MaxBytes {
-			b.settleFromCache(int32(index), b.inbox.copyReply(value))
+			b.settleFromCache(it, b.inbox.retain(value))
 		}
 	}
 	b.reader.cacheHitCount += b.stats.CacheHits
@@ -72,20 +72,19 @@ func (b *Batch) setCacheKey(key *hotcache.Key, index int) {
 	key.Variant = b.programHash + uint64(b.items[index].rowLimit)
 }
 
-func (b *Batch) settleFromCache(index int32, value []byte) {
-	result := b.settle(index)
+func (b *Batch) settleFromCache(it *item, value []byte) {
 	flags, dataOffset := value[0], cachedHeaderBytes+int(binary.LittleEndian.Uint16(value[1:]))
+	b.settle(it, value[dataOffset:])
 	if flags&cachedResume != 0 {
-		result.Status, result.ResumeKey = Resume, value[cachedHeaderBytes:dataOffset:dataOffset]
+		b.setResume(it, value[cachedHeaderBytes:dataOffset:dataOffset], 0)
 	}
-	result.Found, result.Filtered, result.Data = flags&cachedFound != 0, flags&cachedFiltered != 0, value[dataOffset:]
-	b.dataBytes += len(result.Data)
+	it.isFound, it.isFiltered = flags&cachedFound != 0, flags&cachedFiltered != 0
 	b.stats.CacheHits++
 }
 
 // fillCache stores the result of a hot item, unless this batch's byte cap shaped it.
-func (b *Batch) fillCache(index int32) {
-	result := &b.results[index]
+func (b *Batch) fillCache(index int) {
+	result := b.GetResult(index)
 	var header [cachedHeaderBytes]byte
 	if result.Status == Resume {
 		if len(result.ResumeKey) == 0 || result.NeededBytes > 0 {
@@ -101,6 +100,6 @@ func (b *Batch) fillCache(index int32) {
 	}
 	binary.LittleEndian.PutUint16(header[1:], uint16(len(result.ResumeKey)))
 	var key hotcache.Key
-	b.setCacheKey(&key, int(index))
+	b.setCacheKey(&key, index)
 	b.getCache().Put(&key, b.timestamp, header[:], result.ResumeKey, result.Data)
 }

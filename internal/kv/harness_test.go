@@ -95,7 +95,7 @@ func waitForBatch(ctx context.Context, reader *Reader, batch *Batch) error {
 
 // readValues returns the value of each key, or "" for an absent one.
 func readValues(ctx context.Context, reader *Reader, keys ...[]byte) ([]string, error) {
-	batch := reader.NewBatch()
+	batch := reader.NewBatch(len(keys))
 	defer batch.Release()
 	for _, key := range keys {
 		batch.AddPoint(key)
@@ -118,7 +118,7 @@ func readValues(ctx context.Context, reader *Reader, keys ...[]byte) ([]string, 
 func scanValues(ctx context.Context, reader *Reader, start, end []byte, rowLimit int, options ReadOptions) ([]string, error) {
 	var values []string
 	for isComplete := false; !isComplete; {
-		batch := reader.NewBatch()
+		batch := reader.NewBatch(1)
 		batch.AddSpan(start, end, rowLimit)
 		batch.Start(options)
 		if err := waitForBatch(ctx, reader, batch); err != nil {

@@ -67,7 +67,7 @@ func (l *lane) send(data []byte, requests []queuedRequest) {
 		binary.LittleEndian.PutUint64(encoded, l.nextID)
 		if err != nil || l.nextID-l.firstID >= maxFlightCount || conn.Append(readwire.MethodRequest, encoded) != nil {
 			l.avoidStoreLocked(storeUnreachable, now)
-			r.ticket.deliver(event{kind: eventFailure})
+			r.ticket.deliver(eventFailure, nil)
 			continue
 		}
 		l.addFlightLocked(flight{ticket: r.ticket, sendTime: now, isPending: true})
@@ -104,7 +104,7 @@ func (l *lane) takeFlightLocked(id uint64) (taken flight) {
 
 // failOldestLocked fails the oldest pending request.
 func (l *lane) failOldestLocked() {
-	l.takeFlightLocked(l.firstID).ticket.deliver(event{kind: eventFailure})
+	l.takeFlightLocked(l.firstID).ticket.deliver(eventFailure, nil)
 }
 
 func (l *lane) adoptLocked(conn *transport.Conn) {
@@ -176,7 +176,7 @@ func (h *replyHandler) EndBurst() {
 	}
 	l.mutex.Unlock()
 	for i, reply := range h.replies {
-		h.tickets[i].deliver(event{kind: eventReply, reply: reply})
+		h.tickets[i].deliver(eventReply, reply)
 	}
 	clear(h.replies)
 	h.replies, h.tickets = h.replies[:0], h.tickets[:0]

@@ -169,7 +169,7 @@ func (m *monitor) checkFlightsLocked(l *lane, now instant, hedgeDelay time.Durat
 		if !isExempt {
 			m.hedgeTokens--
 		}
-		current.ticket.deliver(event{kind: eventOverdue})
+		current.ticket.deliver(eventOverdue, nil)
 	}
 	return l.nextID-l.firstID > 1 || !l.getFlight(l.firstID).isProbe()
 }

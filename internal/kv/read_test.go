@@ -121,7 +121,7 @@ func (f readFixture) testResultsDoNotDependOnFaults(t *testing.T) {
 
 // startAllPoints starts a batch with every row.
 func (f readFixture) startAllPoints(reader *Reader, maxBytes int) *Batch {
-	batch := reader.NewBatch()
+	batch := reader.NewBatch(rowCount)
 	for row := range rowCount {
 		batch.AddPoint(f.index.makeKey(row))
 	}
@@ -219,7 +219,7 @@ func FuzzHandleReply(f *testing.F) {
 	routes := &routeTable{groups: []*groupRoute{{replicas: make([]replica, 1)}}}
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		b := &Batch{batchFields: batchFields{
-			options: ReadOptions{MaxBytes: 6}, unsettledCount: 2, results: make([]Result, 2),
+			options: ReadOptions{MaxBytes: 6}, unsettledCount: 2,
 			items:   []item{{inFlightCount: 2}, {inFlightCount: 2, isSpan: true}},
 			members: []member{{next: 1, boundaryIndex: -1}, {itemIndex: 1, next: -1, boundaryIndex: -1}},
 		}}
@@ -227,7 +227,7 @@ func FuzzHandleReply(f *testing.F) {
 			_ = b.handleReply(&request{routes: routes}, reply)
 		}
 		require.GreaterOrEqual(t, b.unsettledCount, 0)
-		require.LessOrEqual(t, len(b.results[0].Data)+len(b.results[1].Data), b.options.MaxBytes)
+		require.LessOrEqual(t, len(b.GetResult(0).Data)+len(b.GetResult(1).Data), b.options.MaxBytes)
 	})
 }
 
@@ -245,7 +245,7 @@ func BenchmarkPoints(b *testing.B) {
 			b.ResetTimer()
 			b.RunParallel(func(iterations *testing.PB) {
 				for reader := beginReader(b, client); iterations.Next(); {
-					batch := reader.NewBatch()
+					batch := reader.NewBatch(len(keys))
 					for _, key := range keys {
 						batch.AddPoint(key)
 					}

@@ -150,7 +150,7 @@ func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bo
 	}
 	start, end := b.GetItem(int(itemIndex))
 	if it.isSpan && bytes.Compare(start, end) >= 0 {
-		b.settle(itemIndex)
+		b.settle(it, nil)
 		return 0, true
 	}
 	index := r.findIndex(start)

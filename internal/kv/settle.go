@@ -8,31 +8,57 @@ import (
 	"ordex/internal/transport"
 )
 
-// maxReplyDataBytes keeps every reply within the frame size limit.
-const maxReplyDataBytes = transport.MaxPayloadBytes * 3 / 4
+const (
+	// maxReplyDataBytes keeps every reply within the frame size limit.
+	maxReplyDataBytes = transport.MaxPayloadBytes * 3 / 4
+	// maxPrefetchBytes fits in a CPU's first-level cache.
+	maxPrefetchBytes = 16 << 10
+)
 
 // advance handles the events that have arrived and sends the retries that are due.
 func (b *Batch) advance() {
 	if b.inbox.isReady.Load() {
-		b.events = b.inbox.takeEvents(b.events[:0])
-		for i := range b.events {
-			if b.state != batchDone {
-				b.handleEvent(&b.events[i])
-			}
-		}
-		// Hedges go last, since the reply to an overdue request may already be here.
-		for i := range b.events {
-			if b.events[i].kind == eventOverdue && b.state == batchReading {
-				b.hedge(b.events[i].requestIndex)
-			}
-		}
-		clear(b.events)
+		b.handleEvents()
 	}
 	if len(b.unsent) > 0 && b.state == batchReading && (b.retryTime == 0 || readClock() >= b.retryTime) {
 		b.retryTime = 0
 		b.sendUnsent(attemptRetry)
 	}
 	b.finishIfSettled()
+}
+
+func (b *Batch) handleEvents() {
+	b.eventRuns = b.inbox.takeEvents(b.eventRuns[:0])
+	b.prefetchItems()
+	var overdue []int32
+	for _, run := range b.eventRuns {
+		prefetchBytes(run[:min(len(run), maxPrefetchBytes)])
+		for len(run) > 0 && b.state != batchDone {
+			var e event
+			if e, run = decodeEvent(run); e.kind == eventOverdue {
+				overdue = append(overdue, e.requestIndex)
+			} else {
+				b.handleEvent(&e)
+			}
+		}
+	}
+	clear(b.eventRuns)
+	// Hedges go last, since the reply to an overdue request may already be here.
+	for _, requestIndex := range overdue {
+		if b.state == batchReading {
+			b.hedge(requestIndex)
+		}
+	}
+}
+
+// prefetchItems is prefetchBytes for the items and members, which replies visit out of order.
+//
+//go:noinline
+func (b *Batch) prefetchItems() (checksum int32) {
+	for i := range min(len(b.items), len(b.members), maxPrefetchBytes/cacheLineBytes) {
+		checksum += b.items[i].rowLimit + b.members[i].next
+	}
+	return checksum
 }
 
 func (b *Batch) finishIfSettled() {
@@ -44,14 +70,19 @@ func (b *Batch) finishIfSettled() {
 		// Another writer may have aborted the transaction and removed its intents during the read.
 		b.state, b.retryTime = batchValidating, 0
 		t, destination := b.ownWrites, ticket{inbox: &b.inbox, generation: b.inbox.generation}
-		t.client.goroutines.Go(func() { destination.deliver(event{kind: eventValidated, err: t.checkStillPending()}) })
+		validationError := new(error)
+		b.validationError = validationError
+		t.client.goroutines.Go(func() {
+			*validationError = t.checkStillPending()
+			destination.deliver(eventValidated, nil)
+		})
 	}
 }
 
 func (b *Batch) handleEvent(e *event) {
 	switch e.kind {
 	case eventValidated:
-		b.finish(b.ownWrites.fail(e.err))
+		b.finish(b.ownWrites.fail(*b.validationError))
 	case eventFailure:
 		current := &b.requests[e.requestIndex]
 		current.isAnswered = true
@@ -126,31 +157,23 @@ func (b *Batch) handleReply(current *request, reply []byte) error {
 }
 
 func (b *Batch) settleMember(m *member, received *readwire.Result) {
-	result := b.settle(m.itemIndex)
+	it := &b.items[m.itemIndex]
 	// A request and its hedge have separate caps, so their winning results could exceed MaxBytes.
 	if b.dataBytes+len(received.Data) > b.options.MaxBytes {
-		result.Status = Resume
+		b.settle(it, nil)
+		b.setResume(it, nil, 0)
 		return
 	}
-	b.dataBytes += len(received.Data)
-	result.Data = received.Data
+	b.settle(it, received.Data)
 	switch {
 	case received.Code == readwire.Resume:
-		result.Status, result.ResumeKey, result.NeededBytes = Resume, received.ResumeKey, received.NeededBytes
+		b.setResume(it, received.ResumeKey, received.NeededBytes)
 	case m.boundaryIndex >= 0:
-		result.Status, result.ResumeKey = Resume, b.boundaries[m.boundaryIndex]
-	case !b.items[m.itemIndex].isSpan:
-		result.Found, result.Filtered = received.Code != readwire.Absent, received.Code == readwire.Filtered
+		b.setResume(it, b.boundaries[m.boundaryIndex], 0)
+	case !it.isSpan:
+		it.isFound, it.isFiltered = received.Code != readwire.Absent, received.Code == readwire.Filtered
 	}
-	if b.items[m.itemIndex].isHot {
-		b.fillCache(m.itemIndex)
+	if it.isHot {
+		b.fillCache(int(m.itemIndex))
 	}
-}
-
-// settle marks an item as answered and returns its result, which is complete and empty.
-func (b *Batch) settle(itemIndex int32) *Result {
-	b.items[itemIndex].isSettled = true
-	b.unsettledCount--
-	b.backoffCount = 0
-	return &b.results[itemIndex]
 }
