@@ -21,7 +21,7 @@ import (
 
 const (
 	// metaTimeout is how long one call waits for a meta leader.
-	metaTimeout  = 20 * time.Second
+	metaTimeout  = 15 * time.Second
 	pollInterval = 50 * time.Millisecond
 )
 

@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,7 +93,7 @@ func (c *Client) callLeader(ctx context.Context, call *leaderCall) ([]byte, erro
 			return payload, err
 		}
 		if cause := c.getStopCause(ctx); errors.Is(cause, context.DeadlineExceeded) {
-			return nil, fmt.Errorf("no answer from a meta leader among %v: %w", c.leaders.listMembers(), cause)
+			return nil, c.leaders.explainTimeout(cause)
 		} else if cause != nil {
 			return nil, cause
 		}

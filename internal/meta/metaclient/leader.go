@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ type leaderTracker struct {
 	mutex sync.Mutex
 	// isProbing has every known member, and says whether a long poll is open there.
 	isProbing map[string]bool
+	// probeError is the outcome of the last probe that ended.
+	probeError error
 }
 
 func newLeaderTracker(node *transport.Node) *leaderTracker {
@@ -43,6 +46,17 @@ func (t *leaderTracker) listMembers() []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Sorted(maps.Keys(t.isProbing))
+}
+
+// explainTimeout wraps the error of a call that no leader answered in time.
+func (t *leaderTracker) explainTimeout(cause error) error {
+	err := fmt.Errorf("no answer from a meta leader among %v: %w", t.listMembers(), cause)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.probeError != nil {
+		return fmt.Errorf("%w (last error: %s)", err, t.probeError.Error())
+	}
+	return err
 }
 
 // suspect forgets failed, unless it has been replaced already.
@@ -85,7 +99,7 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isProbing[address] = false
-	if err != nil {
+	if t.probeError = err; err != nil {
 		return
 	}
 	if reply.Term > t.get().term {
