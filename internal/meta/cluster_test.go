@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"net"
 	"os"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex/internal/cluster"
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/meta/metapb"
 	"ordex/internal/replication/replicationpb"
@@ -27,11 +27,12 @@ type testCluster struct {
 }
 
 func reserveAddresses(t testing.TB, count int) (addresses []string) {
+	ports := &cluster.Ports{}
+	t.Cleanup(ports.Release)
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := ports.ReserveFreeAddress()
 		require.NoError(t, err)
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, address)
 	}
 	return addresses
 }

@@ -939,7 +939,9 @@ type Checkpoint struct {
 	CompletedMoveCount uint64            `protobuf:"varint,12,opt,name=completed_move_count,json=completedMoveCount,proto3" json:"completed_move_count,omitempty"`
 	PlacedRangeCount   uint64            `protobuf:"varint,13,opt,name=placed_range_count,json=placedRangeCount,proto3" json:"placed_range_count,omitempty"`
 	// range_floors maps an index ID to the range count below which nothing merges automatically.
-	RangeFloors   map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// last_writes maps a table ID to the timestamp of the last commit that used the table.
+	LastWrites    map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1074,13 @@ func (x *Checkpoint) GetRangeFloors() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Checkpoint) GetLastWrites() map[uint32]uint64 {
+	if x != nil {
+		return x.LastWrites
+	}
+	return nil
+}
+
 var File_internal_meta_metapb_log_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metapb_log_proto_rawDesc = "" +
@@ -1142,7 +1151,7 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\x9d\a\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xa5\b\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1161,7 +1170,9 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"lastMoveId\x120\n" +
 	"\x14completed_move_count\x18\f \x01(\x04R\x12completedMoveCount\x12,\n" +
 	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12J\n" +
-	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x1a;\n" +
+	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
+	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
+	"lastWrites\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
@@ -1169,6 +1180,9 @@ const file_internal_meta_metapb_log_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10RangeFloorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fLastWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*[\n" +
 	"\tMovePhase\x12\x1b\n" +
@@ -1189,7 +1203,7 @@ func file_internal_meta_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_meta_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_meta_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1210,29 +1224,30 @@ var file_internal_meta_metapb_log_proto_goTypes = []any{
 	nil,                               // 16: ordex.meta.Checkpoint.CountersEntry
 	nil,                               // 17: ordex.meta.Checkpoint.DroppedIndexesEntry
 	nil,                               // 18: ordex.meta.Checkpoint.RangeFloorsEntry
-	(*replicationpb.GroupRecord)(nil), // 19: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 20: ordex.meta.Store
-	(*Position)(nil),                  // 21: ordex.meta.Position
-	(*Table)(nil),                     // 22: ordex.meta.Table
-	(Membership)(0),                   // 23: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 24: ordex.store.Move
-	(Outcome)(0),                      // 25: ordex.meta.Outcome
+	nil,                               // 19: ordex.meta.Checkpoint.LastWritesEntry
+	(*replicationpb.GroupRecord)(nil), // 20: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 21: ordex.meta.Store
+	(*Position)(nil),                  // 22: ordex.meta.Position
+	(*Table)(nil),                     // 23: ordex.meta.Table
+	(Membership)(0),                   // 24: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 25: ordex.store.Move
+	(Outcome)(0),                      // 26: ordex.meta.Outcome
 }
 var file_internal_meta_metapb_log_proto_depIdxs = []int32{
-	19, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	20, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	21, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	22, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	19, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	23, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	24, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	20, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	21, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	22, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	23, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	20, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	24, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	25, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
 	0,  // 7: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	24, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	21, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	21, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	25, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	22, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	22, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
 	11, // 11: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	25, // 12: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	21, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	26, // 12: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	22, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
 	1,  // 14: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
 	16, // 15: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
 	14, // 16: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
@@ -1240,11 +1255,12 @@ var file_internal_meta_metapb_log_proto_depIdxs = []int32{
 	17, // 18: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
 	7,  // 19: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
 	18, // 20: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 21: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metapb_log_proto_init() }
@@ -1259,7 +1275,7 @@ func file_internal_meta_metapb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metapb_log_proto_rawDesc), len(file_internal_meta_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -500,9 +500,11 @@ type TableChange struct {
 	// expected_version is the current version, or 0 to create the table.
 	ExpectedVersion uint64 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// table is the new state, with a version above expected_version. It is absent to drop the table.
-	Table         *Table `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Table *Table `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// requires_no_writes refuses the change if a commit after the transaction's snapshot used the table.
+	RequiresNoWrites bool `protobuf:"varint,4,opt,name=requires_no_writes,json=requiresNoWrites,proto3" json:"requires_no_writes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
@@ -554,6 +556,13 @@ func (x *TableChange) GetTable() *Table {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *TableChange) GetRequiresNoWrites() bool {
+	if x != nil {
+		return x.RequiresNoWrites
+	}
+	return false
 }
 
 // CatalogChange is an atomic compare-and-set of tables.
@@ -971,11 +980,12 @@ const file_internal_meta_metapb_records_proto_rawDesc = "" +
 	"definition\x18\x04 \x01(\fR\n" +
 	"definition\x12+\n" +
 	"\aindexes\x18\x05 \x03(\v2\x11.ordex.meta.IndexR\aindexes\x126\n" +
-	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\"|\n" +
+	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\"\xaa\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
-	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\"\xc4\x01\n" +
+	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
+	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\"\xc4\x01\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +

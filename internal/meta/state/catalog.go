@@ -21,7 +21,7 @@ type catalogChange struct {
 	rangeStarts [][]byte
 }
 
-func (s *state) checkCatalogChange(request *metapb.CatalogChange) (*catalogChange, *refusal) {
+func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint64) (*catalogChange, *refusal) {
 	catalog := s.view.Catalog
 	if request.ExpectedCatalogVersion != 0 && request.ExpectedCatalogVersion != catalog.Version {
 		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
@@ -29,7 +29,7 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange) (*catalogChang
 	change := &catalogChange{droppedCounters: request.DroppedCounters}
 	for _, table := range request.Tables {
 		switch current := catalog.GetTable(table.TableId); {
-		case current.GetVersion() != table.ExpectedVersion:
+		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > snapshot:
 			return nil, &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, current.GetName()}
 		case table.Table == nil:
 			change.droppedTableIDs = append(change.droppedTableIDs, table.TableId)
@@ -126,6 +126,9 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	}
 	for _, indexID := range change.droppedIndexIDs {
 		s.droppedIndexes[indexID] = s.view.Timestamp
+	}
+	for _, tableID := range change.droppedTableIDs {
+		delete(s.lastWrites, tableID)
 	}
 	for _, name := range change.droppedCounters {
 		delete(s.counters, name)

@@ -76,6 +76,7 @@ func (m *Machine) capture() *snapshot {
 		Counters:           maps.Clone(s.counters),
 		DroppedIndexes:     maps.Clone(s.droppedIndexes),
 		RangeFloors:        maps.Clone(s.rangeFloors),
+		LastWrites:         maps.Clone(s.lastWrites),
 		Moves:              s.moves.list(),
 		LastMoveId:         s.moves.lastID,
 		CompletedMoveCount: s.moves.completedCount,
@@ -135,6 +136,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
 	s.log = feed.NewLog(checkpoint.Timestamp)
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
+	maps.Copy(s.lastWrites, checkpoint.LastWrites)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
 	s.transactions.addEncoded(checkpoint.Transactions)

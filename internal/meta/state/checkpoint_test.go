@@ -58,7 +58,7 @@ func runRandomCommand(d *statetest.Driver, random *rand.Rand) {
 		abort(d, d.Begin())
 		d.Run(metapb.MethodReserveCounter, &metapb.CounterRequest{Name: "id", Count: value}, nil)
 	default:
-		d.Commit(&metapb.Commit{Positions: listPositions(index, groupID)})
+		d.Commit(&metapb.Commit{Positions: listPositions(index, groupID), Tables: []*metapb.TableVersion{{TableId: 1, Version: 1}}})
 	}
 }
 

@@ -45,6 +45,8 @@ type state struct {
 	transactions  transactionTable
 	groupProgress map[uint32]*groupProgress
 
+	// lastWrites maps a table ID to the timestamp of the last commit that used the table.
+	lastWrites map[uint32]uint64
 	// droppedIndexes maps an index ID to the timestamp of its drop, until its deletion begins.
 	droppedIndexes map[uint32]uint64
 	// rangeFloors maps an index ID to the range count that a user asked for.
@@ -61,6 +63,7 @@ func newState() *state {
 		counters:       map[string]uint64{},
 		transactions:   transactionTable{decisions: map[uint64]decision{}},
 		groupProgress:  map[uint32]*groupProgress{},
+		lastWrites:     map[uint32]uint64{},
 		droppedIndexes: map[uint32]uint64{},
 		rangeFloors:    map[uint32]uint64{},
 		moves:          newMoveTable(),

@@ -87,7 +87,7 @@ func (s *state) decideCommit(commit *metapb.Commit) (decided decision, detail st
 	refused := s.checkCommit(commit)
 	var change *catalogChange
 	if refused == nil && commit.CatalogChange != nil {
-		change, refused = s.checkCatalogChange(commit.CatalogChange)
+		change, refused = s.checkCatalogChange(commit.CatalogChange, commit.Transaction.Snapshot)
 	}
 	if refused != nil {
 		decided = decision{timestamp: s.view.Timestamp, outcome: refused.outcome}
@@ -102,6 +102,9 @@ func (s *state) decideCommit(commit *metapb.Commit) (decided decision, detail st
 		groupIDs[i] = position.GroupId
 		s.view.Topology.RaiseRequired(position.GroupId, position.Term, position.Index)
 		s.groupProgress[position.GroupId].lastCommit = decided.timestamp
+	}
+	for _, used := range commit.Tables {
+		s.lastWrites[used.TableId] = decided.timestamp
 	}
 	s.transactions.add(transactionRecord{decision: decided, id: id, groupIDs: groupIDs})
 	s.log.AddCommit(decided.timestamp, commit)

@@ -108,6 +108,18 @@ func TestWritersOfOlderTableVersions(t *testing.T) {
 	}
 }
 
+func TestChangeThatRequiresNoWritesLosesToAConcurrentWriter(t *testing.T) {
+	d := newDriver(t)
+	d.CreateTable(1)
+	used := []*metapb.TableVersion{{TableId: 1, Version: 1}}
+	change := statetest.NewTableChange(1)
+	change.Tables[0].ExpectedVersion, change.Tables[0].Table.Version, change.Tables[0].RequiresNoWrites = 1, 2, true
+	overtaken := d.Begin()
+	d.Commit(&metapb.Commit{Tables: used})
+	require.Equal(t, metapb.Outcome_OUTCOME_TABLE_CHANGED, d.Commit(&metapb.Commit{Transaction: overtaken, Tables: used, CatalogChange: change}).Outcome)
+	require.Equal(t, committed, d.Commit(&metapb.Commit{Tables: used, CatalogChange: change}).Outcome)
+}
+
 func TestIndexPassesBetweenTablesWithItsRanges(t *testing.T) {
 	d := newDriver(t)
 	d.CreateTable(1, 10, 20, 30)
