@@ -4,10 +4,12 @@ import (
 	"context"
 	"embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -22,6 +24,8 @@ var schemaFiles embed.FS
 const (
 	maxParameterSetCount = 5000
 	schemaCacheBytes     = 2 << 30
+	idleCores            = 0.3
+	idleTimeout          = time.Minute
 )
 
 // measureSchemas runs queries unlike the shop's on both servers, and checks every answer against PostgreSQL's.
@@ -70,9 +74,12 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 			if err := runScript(ctx, postgres, parts[0]+"\nVACUUM (FREEZE, ANALYZE)"); err != nil {
 				return err
 			}
+			if err := waitUntilIdle(ctx, ordex); err != nil {
+				return err
+			}
 			isLoaded = true
 		}
-		query, err := newCheckedQuery(ctx, postgres, text, parameterQuery)
+		query, err := newCheckedQuery(ctx, ordex, postgres, text, parameterQuery)
 		if err != nil {
 			return fmt.Errorf("%s: %w", queryName, err)
 		}
@@ -82,6 +89,16 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 		}
 	}
 	return nil
+}
+
+// waitUntilIdle lets the splits and compactions after a load finish, as VACUUM does for PostgreSQL.
+func waitUntilIdle(ctx context.Context, server *Server) error {
+	meter := cpuMeter{server: server, busyCores: idleCores}
+	for deadline := time.Now().Add(idleTimeout); meter.busyCores >= idleCores && time.Now().Before(deadline) && ctx.Err() == nil; meter.stop() {
+		meter.start()
+		time.Sleep(2 * time.Second)
+	}
+	return errors.Join(meter.err, ctx.Err())
 }
 
 // runScript runs each statement of script in a transaction of its own.
@@ -100,21 +117,30 @@ func runScript(ctx context.Context, server *Server, script string) error {
 }
 
 // newCheckedQuery samples parameters from parameterQuery, and records the answer of reference for each.
-func newCheckedQuery(ctx context.Context, reference *Server, text, parameterQuery string) (Query, error) {
-	connection, err := pgconn.Connect(ctx, reference.DSNs[0])
-	if err != nil {
-		return Query{}, err
-	}
-	defer connection.Close(ctx)
-	sampleQuery := fmt.Sprintf("SELECT * FROM (%s) s ORDER BY md5(s::text) LIMIT %d", parameterQuery, maxParameterSetCount)
-	sample := connection.ExecParams(ctx, sampleQuery, nil, nil, nil, nil).Read()
-	if sample.Err != nil {
-		return Query{}, sample.Err
-	}
-	digests := make([]uint64, len(sample.Rows))
-	for i, parameters := range sample.Rows {
-		if digests[i], err = computeDigest(connection.ExecParams(ctx, text, parameters, nil, nil, []int16{1})); err != nil {
+// It also runs each on subject, so that both servers start with warm caches.
+func newCheckedQuery(ctx context.Context, subject, reference *Server, text, parameterQuery string) (Query, error) {
+	var sample *pgconn.Result
+	var digests []uint64
+	for _, server := range []*Server{reference, subject} {
+		connection, err := pgconn.Connect(ctx, server.DSNs[0])
+		if err != nil {
 			return Query{}, err
+		}
+		defer connection.Close(ctx)
+		if server == reference {
+			sampleQuery := fmt.Sprintf("SELECT * FROM (%s) s ORDER BY md5(s::text) LIMIT %d", parameterQuery, maxParameterSetCount)
+			if sample = connection.ExecParams(ctx, sampleQuery, nil, nil, nil, nil).Read(); sample.Err != nil {
+				return Query{}, sample.Err
+			}
+		}
+		for _, parameters := range sample.Rows {
+			digest, err := computeDigest(connection.ExecParams(ctx, text, parameters, nil, nil, []int16{1}))
+			if err != nil {
+				return Query{}, err
+			}
+			if server == reference {
+				digests = append(digests, digest)
+			}
 		}
 	}
 	return Query{SQL: text, Draw: func(random *rand.Rand) ([][]byte, func(*pgconn.ResultReader) error) {

@@ -31,8 +31,8 @@ WHERE d.site = $1 ORDER BY d.unit;
 SELECT r.site, r.unit, r.recorded_at, r.temperature, d.model FROM readings r JOIN devices d USING (site, unit)
 WHERE r.fault_code = $1 ORDER BY r.recorded_at DESC LIMIT 30;
 
--- hottest of a site: SELECT DISTINCT site FROM devices
-SELECT unit, recorded_at, temperature FROM readings WHERE site = $1 AND temperature > 49.5 ORDER BY temperature DESC, recorded_at LIMIT 10;
+-- hottest of a site: SELECT site, 49 + i / 100.0 FROM (SELECT DISTINCT site FROM devices) d, generate_series(0, 9) i
+SELECT unit, recorded_at, temperature FROM readings WHERE site = $1 AND temperature > $2 ORDER BY temperature DESC, recorded_at LIMIT 10;
 
 -- energy of a site: SELECT DISTINCT site FROM devices
 SELECT unit, count(*), sum(energy) FROM readings WHERE site = $1 GROUP BY unit ORDER BY unit;
