@@ -66,6 +66,11 @@ func (q *Query) buildLookup(input operator, s *stage, step *plan.Lookup) operato
 	}
 	result := &lookup{stageLayout: s.stageLayout, fetcher: f, input: input}
 	f.account.discardReadAhead = result.discardReadAhead
+	for _, earlier := range q.operators {
+		if host, ok := earlier.(*lookup); ok && s.host != nil && host.step == s.host.step {
+			host.allCompanions = append(host.allCompanions, result)
+		}
+	}
 	return result
 }
 

@@ -28,6 +28,8 @@ type stage struct {
 	// keptSlots lists the slots that an Aggregate or a HashJoin keeps of each row.
 	keptSlots []int
 	estimates lookupEstimates
+	// host is the earlier lookup that starts the first reads of this one, or nil.
+	host *stage
 }
 
 // Compile checks that every slot of p is written once before it is read, and works out which slots
@@ -41,6 +43,7 @@ func Compile(p *plan.Plan) (*Program, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
+	assignCompanions(stages, nil)
 	return &Program{plan: p, stages: stages}, nil
 }
 

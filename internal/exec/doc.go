@@ -4,7 +4,8 @@
 // through the chain, and the package starts no goroutine of its own. No operator blocks: one whose
 // next row depends on a reply returns eventPending, after it has started whatever reads it can, and
 // Query.Next waits for a reply in one place. Reads of all stages therefore overlap, and a query
-// stops completely when its caller stops pulling (I16).
+// stops completely when its caller stops pulling (I16). A lookup that does not need the result of the
+// one before it does not wait for it either (companion.go).
 //
 // # Rows
 //

@@ -34,6 +34,9 @@ type explainer struct {
 func (e *explainer) explainStages(stages []*stage, indent string) {
 	for _, s := range stages {
 		title, details := e.describeStep(s.step)
+		if s.host != nil {
+			details = append(details, "Starts With: "+s.host.step.(*plan.Lookup).IndexName)
+		}
 		if profile := e.profiles[s]; profile != nil {
 			title += fmt.Sprintf(" (rows=%d", profile.rowCount)
 			if profile.account != nil {

@@ -50,10 +50,14 @@ type lookup struct {
 	// inputError is reported only after the rows before it, so that it does not depend on the window size.
 	inputError   error
 	freeSegments []*segment
+	// companions is emptied by the first rows of an execution, and refilled from allCompanions.
+	companions, allCompanions []*lookup
+	early                     earlyReads
 }
 
 func (l *lookup) open(demand demand) {
 	l.fetcher.open()
+	l.companions, l.early = l.allCompanions, earlyReads{}
 	l.isLazy, l.hasDemand = demand.totalRows > 0, demand.groupRows > 0
 	l.requiredPageCount, l.hasResumedSpan, l.isInputEnded, l.inputError = 0, false, false, nil
 	percent := int(l.estimates.demandPercent.Load())
@@ -226,12 +230,19 @@ func (l *lookup) addSegment(urgent bool) bool {
 		if err == nil {
 			err = l.appendEvent(s, e)
 		}
+		if err == nil && e == eventRow {
+			for _, companion := range l.companions {
+				companion.addEarlyPositions()
+			}
+		}
 		l.inputError, l.isInputEnded = err, err != nil || e == eventQueryEnd
 	}
+	l.startCompanions()
 	if len(s.positions) == 0 {
 		l.freeSegment(s)
 		return false
 	}
+	l.adoptEarlyReads(s)
 	l.window = append(l.window, s)
 	return true
 }
@@ -240,20 +251,8 @@ func (l *lookup) appendEvent(s *segment, e event) error {
 	row, rowIndex := l.query.row, int32(s.rows.rowCount)
 	positionCount, keyBytes := len(s.positions), len(s.spans.Keys)
 	if e == eventRow {
-		spanCount := len(s.spans.List)
-		if err := l.step.Spans.AppendSpans(l.query.context, row, &s.spans); err != nil {
+		if err := l.appendPositions(s, rowIndex); err != nil || len(s.positions) == positionCount {
 			return err
-		}
-		if len(s.spans.List) == spanCount {
-			s.spans.Keys = s.spans.Keys[:keyBytes]
-			return nil
-		}
-		if l.step.Reverse {
-			slices.Reverse(s.spans.List[spanCount:])
-		}
-		for _, span := range s.spans.List[spanCount:] {
-			start, end := s.spans.GetBounds(span)
-			s.positions = append(s.positions, position{start: start, end: end, rowIndex: rowIndex})
 		}
 	} else {
 		l.clearGroupSlots(row, e)
@@ -265,6 +264,25 @@ func (l *lookup) appendEvent(s *segment, e event) error {
 		s.positions = s.positions[:positionCount]
 	}
 	return err
+}
+
+// appendPositions appends a position for each span of the shared row.
+func (l *lookup) appendPositions(s *segment, rowIndex int32) error {
+	spanCount, keyBytes := len(s.spans.List), len(s.spans.Keys)
+	if err := l.step.Spans.AppendSpans(l.query.context, l.query.row, &s.spans); err != nil {
+		return err
+	}
+	if len(s.spans.List) == spanCount {
+		s.spans.Keys = s.spans.Keys[:keyBytes]
+	}
+	if l.step.Reverse {
+		slices.Reverse(s.spans.List[spanCount:])
+	}
+	for _, span := range s.spans.List[spanCount:] {
+		start, end := s.spans.GetBounds(span)
+		s.positions = append(s.positions, position{start: start, end: end, rowIndex: rowIndex})
+	}
+	return nil
 }
 
 func (l *lookup) reserveForSegment(s *segment, byteCount int) error {
@@ -330,6 +348,7 @@ func (l *lookup) discardUntilGroupEnd(depth int) bool {
 
 // discardReadAhead releases every reply but the one in the cursor. The positions are requested again.
 func (l *lookup) discardReadAhead() {
+	l.dropEarlyReads()
 	for _, s := range l.window {
 		for i := s.headIndex; i < len(s.positions); i++ {
 			if member := &s.positions[i]; member.page != nil {
@@ -341,6 +360,7 @@ func (l *lookup) discardReadAhead() {
 }
 
 func (l *lookup) close() {
+	l.dropEarlyReads()
 	l.discardUntilGroupEnd(-1)
 	l.learnDemand()
 	l.fetcher.close()

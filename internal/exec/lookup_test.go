@@ -54,6 +54,18 @@ func TestPageReadsOnlyItsKeysInTwoRoundTrips(t *testing.T) {
 	require.Equal(t, 2, d.storage.batchCount)
 }
 
+func TestJoinOnAnIndexColumnSharesTheRoundTripOfTheFetch(t *testing.T) {
+	d := newDoubleRead(t, 1000, getSmallPayload)
+	join, columns := d.newLookup(primaryLayout, d.newOperator("/", d.id, newInt(2)), 1, rankColumn)
+	program := d.compile([]plan.Step{d.scan, &plan.Limit{Count: newInt(20)}, d.fetch, join}, d.payload, columns[0])
+	rows, err := d.run(program, Options{})
+	require.NoError(t, err)
+	require.Len(t, rows, 20)
+	require.Equal(t, 3*20, d.storage.keysRead)
+	require.Equal(t, 3, d.storage.batchCount)
+	require.Equal(t, 2, d.storage.peakInFlightCount)
+}
+
 func TestBatchesGrowWhenAFilterDropsRowsAndLaterQueriesStartLarger(t *testing.T) {
 	d := newDoubleRead(t, 20000, getSmallPayload)
 	isRare := d.newOperator("=", d.newOperator("%", d.id, newInt(20)), newInt(0))

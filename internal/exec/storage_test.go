@@ -32,6 +32,7 @@ type fakeStorage struct {
 	// openCount and openBytes describe the batches that have not been released.
 	openCount, openBytes, peakOpenBytes int
 	batchCount, waitCount, keysRead     int
+	peakInFlightCount                   int
 }
 
 var errStalled = errors.New("only the stalled batch is in flight")
@@ -47,6 +48,7 @@ func (s *fakeStorage) Wait(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	s.waitCount++
+	s.peakInFlightCount = max(s.peakInFlightCount, len(s.inFlight))
 	if len(s.inFlight) == 0 {
 		if s.stalledBatch > 0 && s.batchCount >= s.stalledBatch {
 			return errStalled
