@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -39,6 +40,9 @@ type client struct {
 	gateway    int
 	random     *rand.Rand
 	connection *pgconn.PgConn
+	// statementNames holds the connection's prepared statements by SQL text.
+	statementNames map[string]string
+	prepareCount   int
 	// isFinal marks events as final, and turns off timeouts and budgets that are meant to fail.
 	isFinal bool
 }
@@ -48,6 +52,7 @@ func (c *client) connect(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		c.connection, err = pgconn.Connect(ctx, c.dsns[c.gateway])
+		c.statementNames = map[string]string{}
 	}
 	return err
 }
@@ -126,12 +131,38 @@ func (r row) getNumber(name string) int64 {
 }
 
 // query runs a statement with integer parameters, and returns the row count of its command tag.
+// It picks one of the protocol's three ways at random, since they take snapshots at different points.
 func (c *client) query(ctx context.Context, handleRow func(row), sql string, numbers ...int64) (int64, error) {
-	parameters := make([][]byte, len(numbers))
+	var parameters [][]byte
+	var replacements []string
 	for index, number := range numbers {
-		parameters[index] = strconv.AppendInt(nil, number, 10)
+		text := strconv.FormatInt(number, 10)
+		parameters, replacements = append(parameters, []byte(text)), append(replacements, "$"+strconv.Itoa(index+1), text)
 	}
-	reader := c.connection.ExecParams(ctx, sql, parameters, nil, nil, nil)
+	switch way := c.random.IntN(4); {
+	case way == 0:
+		results := c.connection.Exec(ctx, strings.NewReplacer(replacements...).Replace(sql))
+		var rowCount int64
+		for results.NextResult() {
+			rowCount, _ = readResult(results.ResultReader(), handleRow) // Close repeats the error
+		}
+		return rowCount, results.Close()
+	case way == 1 || strings.Contains(sql, "'"): // text with inlined values does not recur
+		return readResult(c.connection.ExecParams(ctx, sql, parameters, nil, nil, nil), handleRow)
+	}
+	name, isPrepared := c.statementNames[sql]
+	if !isPrepared {
+		c.prepareCount++
+		name = "statement_" + strconv.Itoa(c.prepareCount)
+		if _, err := c.connection.Prepare(ctx, name, sql, nil); err != nil {
+			return 0, err
+		}
+		c.statementNames[sql] = name
+	}
+	return readResult(c.connection.ExecPrepared(ctx, name, parameters, nil, nil), handleRow)
+}
+
+func readResult(reader *pgconn.ResultReader, handleRow func(row)) (int64, error) {
 	for reader.NextRow() {
 		handleRow(row{reader.FieldDescriptions(), reader.Values()})
 	}

@@ -28,6 +28,7 @@ var (
 	exportAction      = action{name: "export", run: (*client).exportItems, timeout: longTimeout}
 	sortAction        = action{name: "oversized_sort", run: (*client).sortBeyondBudget, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.OutOfMemory}}
 	readBatchAction   = action{name: "read_batch", run: (*client).readBatch, timeout: longTimeout}
+	probeBatchAction  = action{name: "probe_batch", run: (*client).probeBatch, timeout: shortTimeout}
 	readClaimsAction  = action{name: "read_claims", run: (*client).readClaims, timeout: longTimeout}
 
 	advanceAction      = action{name: "advance", run: (*client).advanceStreams, timeout: shortTimeout}
@@ -48,7 +49,7 @@ type clientKind struct {
 }
 
 var clientKinds = []clientKind{
-	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction}, 20 * time.Millisecond, 2},
+	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction, probeBatchAction}, 20 * time.Millisecond, 2},
 	{"writer", []action{advanceAction}, 40 * time.Millisecond, 2},
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
@@ -71,6 +72,8 @@ type load struct {
 	history    *history.History
 	isOrdex    bool
 	claimCount atomic.Int64
+	// committedBatch is at most one behind the version of the bulk stream.
+	committedBatch atomic.Int64
 }
 
 // newRandom returns a generator that depends only on the run's seed and a name.

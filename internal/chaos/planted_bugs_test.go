@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex/internal/chaos/history"
+	"ordex/internal/cluster"
 	"ordex/internal/cluster/clustertest"
 )
 
@@ -73,6 +74,22 @@ var plantedBugs = []plantedBug{
 			} else if err := s.file.SyncData(); err != nil {`,
 		faults: []string{"kill_all"}, promise: history.Durability,
 	},
+	// These show that the load reaches the caches and shortcuts.
+	{
+		name: "keep_stale_gateway_cache", path: "internal/kv/hotcache/cache.go",
+		old: "c.indexWrites[indexID%indexClockCount].Store(timestamp)", new: "_ = indexID",
+		promise: history.Snapshot,
+	},
+	{
+		name: "keep_stale_store_cache", path: "internal/store/mvcc/cache_write.go",
+		old: "if !window.Covers(update.Key) {", new: "if true {",
+		promise: history.Snapshot,
+	},
+	{
+		name: "trust_tentative_reads", path: "internal/kv/tentative.go",
+		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
+		promise: history.Snapshot,
+	},
 }
 
 // writeOverlay writes the patched source, and returns the path of its `go build -overlay` file.
@@ -113,6 +130,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			for seed := uint64(1); seed <= maxRunCount; seed++ {
 				result, err := Run(t.Context(), RunOptions{
 					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, RecoveryTimeout: 30 * time.Second,
+					Flags: map[cluster.Role][]string{
+						cluster.RoleStore: {"--row-cache-percent=80"}, cluster.RoleGateway: {"--disable-hot-cache=false"},
+					},
 				})
 				require.NoError(t, err)
 				t.Log(result)

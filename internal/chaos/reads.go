@@ -210,6 +210,19 @@ func (c *client) readBatch(ctx context.Context, event *history.Event) error {
 	return err
 }
 
+// probeBatch reads one hot key of each of three consecutive batches, so that caches hold both rows
+// and absences when a large transaction changes them.
+func (c *client) probeBatch(ctx context.Context, event *history.Event) error {
+	batch, index := c.committedBatch.Load(), c.random.Int64N(2)
+	event.Detail = fmt.Sprintf("row %d around batch %d", index, batch)
+	rowCount, err := c.query(ctx, func(values row) { event.Observe(bulkStream, values.getNumber("batch")) },
+		`SELECT batch FROM chaos_batches WHERE id IN ($1, $2, $3)`, getBatchRowID(batch-1, index), getBatchRowID(batch, index), getBatchRowID(batch+1, index))
+	if err == nil && rowCount != 1 && c.committedBatch.Load() == batch {
+		event.AddViolation(history.Snapshot, fmt.Sprintf("%d batches have the row; expected 1", rowCount))
+	}
+	return err
+}
+
 // readClaims must run after the last claim has ended.
 func (c *client) readClaims(ctx context.Context, event *history.Event) error {
 	claims := []history.Claim{}

@@ -76,12 +76,14 @@ func (c *client) createSchema(ctx context.Context) error {
 	return nil
 }
 
+func getBatchRowID(batch, index int64) int64 { return scatter((batch+1)*batchRowCount + index) }
+
 // formatBatch returns COPY data that is large enough for a transaction to flush it in parts.
 func formatBatch(batch int64) *bytes.Buffer {
 	var data bytes.Buffer
 	payload := strings.Repeat("x", 800)
 	for index := range int64(batchRowCount) {
-		fmt.Fprintf(&data, "%d\t%d\t%s\n", scatter(batch*batchRowCount+index), batch, payload)
+		fmt.Fprintf(&data, "%d\t%d\t%s\n", getBatchRowID(batch, index), batch, payload)
 	}
 	return &data
 }

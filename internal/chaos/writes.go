@@ -133,6 +133,7 @@ func (c *client) replaceBatch(ctx context.Context, event *history.Event) error {
 	if err != nil {
 		return err
 	}
+	c.committedBatch.Store(version)
 	if err := c.copyRows(ctx, "chaos_batches", formatBatch(version+1)); err != nil {
 		return err
 	}

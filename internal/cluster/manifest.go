@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -36,11 +37,14 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 }
 
 func writeJSONFile[T Manifest | layout](path string, value T) error {
-	content, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // URLs stay usable without a JSON parser
+	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(content, '\n'), 0o600)
+	return renameio.WriteFile(path, content.Bytes(), 0o600)
 }
 
 func (c *Cluster) writeManifest() error {
