@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// A window starts with minWindowKeys or the row limit, and grows by windowGrowth when it is too short.
+	// A window starts with minWindowKeys or the row limit, and grows by windowGrowth when it is too short
+	// or the cache has unused room.
 	minWindowKeys = 64
 	windowGrowth  = 4
 	// prefetchKeys is the number of keys whose cache misses Prefetch overlaps.
@@ -35,8 +36,8 @@ type filler struct {
 	hashes     []uint64
 	prefetched uint64
 
-	// hasRoom says that the cache had unused room at the last lookup.
-	hasRoom bool
+	// readAheadThrough is the newest timestamp for which the last miss reads ahead: 0 in a full cache.
+	readAheadThrough uint64
 	// isReadAheadDue is set by a miss of the current item.
 	isReadAheadDue   bool
 	chunkCount       int
@@ -78,8 +79,11 @@ func (r *Reader) lookUp(group *Group, key *rowcache.Key) (record *rowcache.Recor
 	if r.engine.cache == nil || !r.isLocked {
 		return nil, false
 	}
-	key.Namespace, r.filler.hasRoom = group.cacheNamespace, r.engine.cache.HasUnusedRoom()
-	return r.engine.cache.Get(key), true
+	key.Namespace = group.cacheNamespace
+	if record, r.filler.readAheadThrough = r.engine.cache.Get(key), 0; record == nil && r.engine.cache.HasUnusedRoom() {
+		r.filler.readAheadThrough = group.bulkTimestamp
+	}
+	return record, true
 }
 
 func (r *Reader) recordHit(record *rowcache.Record) {
@@ -99,7 +103,7 @@ func (r *Reader) getStoredVersion(group *Group, hash uint64) []byte {
 	r.useDisk(group)
 	if isUsable && record == nil {
 		newest := r.cursor.GetVersion(space, key.Bytes, disk.MaxTimestamp)
-		r.filler.isReadAheadDue = r.filler.hasRoom && newest.Value != nil
+		r.filler.isReadAheadDue = newest.Value != nil && newest.Timestamp <= r.filler.readAheadThrough
 		if r.stage(group, &key, newest.Timestamp, newest.Value); newest.Timestamp <= r.Header.Timestamp {
 			return newest.Value
 		}
@@ -116,8 +120,12 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 		return false
 	}
 	keyLimit := max(minWindowKeys, r.item.RowLimit+1)
+	if r.filler.readAheadThrough > 0 {
+		keyLimit *= windowGrowth
+	}
 	if record != nil {
 		window := rowcache.Window(record.GetBody())
+		r.filler.prefetched = window.Prefetch(r.Header.Reverse)
 		if r.scanWindow(window) {
 			r.recordHit(record)
 			return true
@@ -136,7 +144,7 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 		return false
 	}
 	r.stage(group, &key, timestamp, window)
-	r.filler.isReadAheadDue = r.filler.hasRoom && window.Len() > 0 && window.Len() <= maxNeighborEntries
+	r.filler.isReadAheadDue = timestamp <= r.filler.readAheadThrough && window.Len() > 0 && window.Len() <= maxNeighborEntries
 	return timestamp <= r.Header.Timestamp && r.scanWindow(window)
 }
 

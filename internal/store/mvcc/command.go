@@ -164,6 +164,9 @@ func (c *command) commit() error {
 	c.publishToCache()
 	engine.mutex.Lock()
 	group.applied = c.position
+	if len(c.cache.invalidated) > 0 {
+		group.bulkTimestamp = group.recent.newest
+	}
 	if c.cache.isNamespaceStale {
 		group.dropCachedLocked()
 	}

@@ -30,6 +30,9 @@ type Group struct {
 	cacheNamespace uint32
 	// cachedIndexes includes every index that has a record in cacheNamespace.
 	cachedIndexes indexSet
+	// bulkTimestamp is the newest timestamp of the versions that were loaded or arrived in bulk. The
+	// neighbors of a newer version are probably cached, so a miss on it does not read ahead.
+	bulkTimestamp uint64
 	// state is replaced, never modified.
 	state *storepb.GroupState
 
@@ -208,6 +211,7 @@ func (g *Group) load() error {
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
 	g.applied, g.checkpointed = stored.applied, stored.applied
+	g.bulkTimestamp = stored.newestTimestamp
 	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
 	g.setStateLocked(state)
 	g.markChangedLocked()

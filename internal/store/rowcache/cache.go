@@ -207,21 +207,27 @@ func (c *Cache) Get(key *Key) *Record {
 	return record
 }
 
-// Prefetch loads the buckets and then the records of hashes into the processor's cache. The loads of
-// each pass are independent, so their misses overlap. The result only keeps them from being optimized away.
+// Prefetch loads the buckets and then the records of hashes into the processor's cache, and overwrites
+// hashes. The loops that load are short and have no dependencies, so many misses overlap. The result
+// only keeps them from being optimized away.
 func (c *Cache) Prefetch(hashes []uint64) (sum uint64) {
 	for _, hash := range hashes {
 		sum += c.getBucket(hash)[0]
 	}
-	lines := c.arena[:cap(c.arena)]
-	for _, hash := range hashes {
+	for index, hash := range hashes {
 		offset := 0
 		for _, slot := range c.getBucket(hash) {
 			if hasTag(slot, hash) {
 				offset = getOffset(slot)
+				break
 			}
 		}
-		sum += uint64(lines[offset]) + uint64(lines[offset+cacheLineBytes]) + uint64(lines[offset+2*cacheLineBytes])
+		hashes[index] = uint64(offset)
+	}
+	lines := c.arena[:cap(c.arena)]
+	for _, offset := range hashes {
+		record := lines[offset:][:prefetchedLines*cacheLineBytes]
+		sum += uint64(record[0]) + uint64(record[cacheLineBytes]) + uint64(record[2*cacheLineBytes])
 	}
 	return sum
 }

@@ -46,6 +46,22 @@ func (w Window) GetEntry(index int) (key, value []byte) {
 	return entry[2:keyEnd], entry[keyEnd:]
 }
 
+// Prefetch loads what a scan of one page from either end touches, so that those cache misses overlap.
+// The result only keeps the loads from being optimized away.
+func (w Window) Prefetch(isReversed bool) (sum uint64) {
+	const pageBytes = 24 * cacheLineBytes
+	firstEntry := min(windowHeaderBytes+2*(w.Len()+1), len(w)-1)
+	sum = uint64(w[max(firstEntry-2*cacheLineBytes, 0)]) + uint64(w[max(firstEntry-cacheLineBytes, 0)]) + uint64(w[len(w)-1])
+	page := w[firstEntry:min(firstEntry+pageBytes, len(w))]
+	if sum += uint64(page[0]); isReversed {
+		page = w[max(len(w)-pageBytes, firstEntry):]
+	}
+	for offset := 0; offset < len(page); offset += cacheLineBytes {
+		sum += uint64(page[offset])
+	}
+	return sum
+}
+
 func (w Window) isBelow(index int, key []byte) bool {
 	stored, _ := w.GetEntry(index)
 	return bytes.Compare(stored, key) < 0
