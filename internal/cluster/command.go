@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"ordex/internal/machine"
 )
 
 // createProcesses builds the command of each process of a role.
@@ -50,7 +52,7 @@ func getRoleFlags(role Role, layout layout, options Options) []string {
 	case RoleMeta:
 		return []string{"--gomaxprocs", "2", "--initial-stores", strconv.Itoa(layout.InitialStoreCount)}
 	case RoleStore:
-		cacheMebibytes := min(max(getMachineMemoryBytes()>>20/4/uint64(processCount), 16), 2048)
+		cacheMebibytes := min(max(machine.GetMemoryBytes()>>20/4/int64(processCount), 16), 2048)
 		return append(flags, "--cache-size", fmt.Sprintf("%dMiB", cacheMebibytes))
 	default:
 		return append(flags, "--password-file", filepath.Join(options.DataDirectory, passwordFileName))

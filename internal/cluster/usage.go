@@ -55,16 +55,6 @@ func convertUsage(stat procfs.ProcStat) Usage {
 	return Usage{CPUTime: time.Duration(tickCount) * clockTick, ResidentBytes: int64(stat.ResidentMemory())}
 }
 
-// getMachineMemoryBytes returns the machine's memory, or a small machine's where /proc is absent.
-func getMachineMemoryBytes() uint64 {
-	if filesystem, err := procfs.NewDefaultFS(); err == nil {
-		if info, err := filesystem.Meminfo(); err == nil && info.MemTotalBytes != nil {
-			return *info.MemTotalBytes
-		}
-	}
-	return 8 << 30
-}
-
 // SumUsage returns the resource use of those processes that are running.
 func SumUsage(processes []*Process) (Usage, error) {
 	var total Usage

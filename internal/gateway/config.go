@@ -13,7 +13,6 @@ import (
 
 const (
 	defaultListenAddress      = "127.0.0.1:5432"
-	defaultMemoryLimit        = "2GiB"
 	defaultMaxConnectionCount = 10000
 	defaultSlowQueryThreshold = time.Second
 	// A core finishes activeQueriesPerCore pages in about 25 ms.
@@ -48,7 +47,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.Config.RegisterFlags(flags)
 	c.KV.RegisterFlags(flags)
 	flags.StringVar(&c.PasswordFile, "password-file", c.PasswordFile, `file that holds the password of the user "ordex"`)
-	flags.StringVar(&c.MemoryLimit, "memory-limit", c.MemoryLimit, "limit on the memory of the process")
+	flags.StringVar(&c.MemoryLimit, "memory-limit", c.MemoryLimit, "limit on the memory of the process, such as 2GiB (default: a quarter of the machine's, at most 8GiB)")
 	flags.IntVar(&c.MaxConnectionCount, "max-connections", c.MaxConnectionCount, "limit on client connections")
 	flags.IntVar(&c.MaxActiveQueryCount, "max-active-queries", c.MaxActiveQueryCount,
 		"refuse new transactions while more queries than this work towards their first row; -1 refuses none (default: 128 per core, at least 256)")
@@ -64,7 +63,6 @@ func (c *Config) getMaxActiveQueryCount() int {
 
 func (c *Config) applyDefaults() {
 	c.ListenAddress = cmp.Or(c.ListenAddress, defaultListenAddress)
-	c.MemoryLimit = cmp.Or(c.MemoryLimit, defaultMemoryLimit)
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, defaultMaxConnectionCount)
 	c.SlowQueryThreshold = cmp.Or(c.SlowQueryThreshold, defaultSlowQueryThreshold)
 	c.DrainTimeout = cmp.Or(c.DrainTimeout, defaultDrainTimeout)

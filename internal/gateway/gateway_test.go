@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -61,6 +62,7 @@ func TestStalledClientsLeaveMemoryForPages(t *testing.T) {
 	c := sqltest.StartCluster(t, fmt.Sprint("--memory-limit=", limitBytes))
 	client := sqltest.Connect(t, c.DSNs[0])
 	client.MustRun(`CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide SELECT n, repeat('x', 2000) FROM generate_series(1, 5000) n`)
+	client.Expect("SELECT count(*) FROM (VALUES (0)"+strings.Repeat(", (1)", 200_000)+") v", "ERROR 53000")
 	stalledCount := 0
 	for ; ; stalledCount++ {
 		results := sqltest.Connect(t, c.DSNs[0]).Exec(context.Background(), "SELECT b.body FROM wide a JOIN wide b ON b.id > a.id")

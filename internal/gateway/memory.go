@@ -11,10 +11,12 @@ import (
 
 	"ordex/internal/exec"
 	"ordex/internal/kv"
+	"ordex/internal/machine"
 )
 
 const (
-	minMemoryLimitBytes = 128 << 20
+	minMemoryLimitBytes  = 128 << 20
+	maxDefaultLimitBytes = 8 << 30
 	// unmanagedBytes is set aside for what the Go runtime does not count: the binary and the C parser.
 	unmanagedBytes    = 48 << 20
 	maxPlanCacheBytes = 64 << 20
@@ -29,6 +31,9 @@ type memoryPlan struct {
 
 // planMemory also shrinks the hot cache of storage to a quarter of the limit.
 func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
+	if limit == "" {
+		limit = fmt.Sprint(min(max(machine.GetMemoryBytes()/4, minMemoryLimitBytes), maxDefaultLimitBytes))
+	}
 	limitBytes, err := humanize.ParseBytes(limit)
 	if err != nil || limitBytes < minMemoryLimitBytes || limitBytes > math.MaxInt64 {
 		return memoryPlan{}, fmt.Errorf("invalid --memory-limit %q: expected a size of at least %s", limit, humanize.IBytes(minMemoryLimitBytes))

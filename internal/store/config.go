@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"strconv"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
+	"ordex/internal/machine"
 	"ordex/internal/replication"
 	"ordex/internal/transport"
 )
@@ -21,7 +18,6 @@ const (
 	maxDefaultCacheBytes   = 2 << 30
 	defaultRowCachePercent = 80
 	maxRowCachePercent     = 95
-	cgroupMemoryLimit      = "/sys/fs/cgroup/memory.max"
 )
 
 // Config holds the settings of a store.
@@ -75,20 +71,5 @@ func (c *Config) getCacheBytes() int64 {
 	if c.CacheBytes != 0 {
 		return c.CacheBytes
 	}
-	return min(getMemoryBytes()/4, maxDefaultCacheBytes)
-}
-
-// getMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
-func getMemoryBytes() int64 {
-	memoryBytes := int64(4 * maxDefaultCacheBytes)
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) == nil {
-		memoryBytes = int64(info.Totalram) * int64(info.Unit)
-	}
-	if text, err := os.ReadFile(cgroupMemoryLimit); err == nil {
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			memoryBytes = min(memoryBytes, limit)
-		}
-	}
-	return memoryBytes
+	return min(machine.GetMemoryBytes()/4, maxDefaultCacheBytes)
 }

@@ -83,9 +83,6 @@ const (
 	IndexPublic IndexState = iota
 	// IndexBuilding marks an index whose transaction has not committed. Its name is not yet taken.
 	IndexBuilding
-	// IndexBuilt is IndexBuilding as the transaction itself sees it after the backfill, which is newer
-	// than its snapshot. It is never stored.
-	IndexBuilt
 )
 
 // Index is an ordered copy of some columns of a table. The primary index holds all of them.

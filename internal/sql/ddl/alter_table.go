@@ -18,7 +18,7 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
 	}
-	s.isAlone = s.isAlone && len(node.Cmds) == 1
+	s.isAlone = s.isAlone && len(node.Cmds) == 1 && node.Cmds[0].GetAlterTableCmd().Subtype == pg.AlterTableType_AT_AddConstraint
 	for _, command := range node.Cmds {
 		table, err := s.resolveTable(node.Relation)
 		if err != nil {
@@ -35,7 +35,7 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	next := table.Clone()
 	switch command.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
-		err = s.addColumnToRows(next, command.Def.GetColumnDef(), command.MissingOk)
+		return s.addColumnToRows(table, command.Def.GetColumnDef(), command.MissingOk)
 	case pg.AlterTableType_AT_ColumnDefault:
 		err = changeDefault(next, command.Name, command.Def)
 	case pg.AlterTableType_AT_SetIdentity:
@@ -43,7 +43,10 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	case pg.AlterTableType_AT_DropConstraint:
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_AddConstraint:
-		return s.addConstraintToRows(table, command.Def.GetConstraint())
+		constraint := command.Def.GetConstraint()
+		return s.addConstraintToRows(table, tableConstraint{constraint, listNames(constraint.Keys)})
+	case pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
+		return s.changeNotNull(table, command.Name, command.Subtype == pg.AlterTableType_AT_SetNotNull)
 	default:
 		return sqlerror.NewUnsupported("the ALTER TABLE action " + strings.TrimPrefix(command.Subtype.String(), "AT_"))
 	}
@@ -58,23 +61,28 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 	if _, isTaken := table.FindColumn(node.Colname); isTaken {
 		return s.skipOrFail(newDuplicateColumnError(table, node.Colname), isOptional)
 	}
-	constraints, err := s.addColumn(table, node)
+	next := table.Clone()
+	constraints, err := s.addColumn(next, node)
 	if err != nil {
 		return err
 	}
-	column := &table.Columns[len(table.Columns)-1]
-	if len(constraints) > 0 || column.Identity != catalog.IdentityNone {
-		return sqlerror.NewUnsupported("ADD COLUMN with a key, CHECK, identity or serial type")
+	column := &next.Columns[len(next.Columns)-1]
+	if column.Identity != catalog.IdentityNone {
+		return sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
 	}
 	if column.Default != "" {
 		if column.Missing, err = s.evaluateDefault(column); err != nil {
 			return err
 		}
 	}
-	if column.NotNull && column.Missing.IsNull() && !s.isUnstaged(table.GetPrimaryIndex()) {
-		return s.refuseNullColumn(table, column)
+	if s.replaceTable(table, next, false); column.NotNull && column.Missing.IsNull() {
+		err = s.validateRows(next)
 	}
-	return nil
+	for i := 0; i < len(constraints) && err == nil; i++ {
+		current, _ := s.schema.GetTable(table.Name)
+		err = s.addConstraintToRows(current, constraints[i])
+	}
+	return err
 }
 
 func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
@@ -90,16 +98,33 @@ func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error)
 	return value.Clone(), err
 }
 
-// refuseNullColumn returns the error for a NOT NULL column without a default. An empty table is refused
-// too, since a concurrent transaction may insert a row before the change commits.
-func (s *statement) refuseNullColumn(table *catalog.Table, column *catalog.Column) error {
-	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), nil, keySpan{}, func([]types.Datum) error {
-		return sqlerror.Newf(pgerrcode.NotNullViolation, `column "%s" of relation "%s" contains null values`, column.Name, table.Name)
-	})
+// validateRows checks the existing rows against the NOT NULL and CHECK constraints of a changed table.
+func (s *statement) validateRows(table *catalog.Table) error {
+	if mayHaveRows, err := s.dependOnRows(table); !mayHaveRows || err != nil {
+		return err
+	}
+	compiled, err := mutation.Compile(table)
 	if err != nil {
 		return err
 	}
-	return sqlerror.NewUnsupported("ADD COLUMN ... NOT NULL without a DEFAULT")
+	return s.scanRows(table, keySpan{}, func(row []types.Datum) error { return compiled.CheckRow(s.evaluation, row) })
+}
+
+func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull bool) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	next := table.Clone()
+	column := &next.Columns[positions[0]]
+	if !isNotNull && (column.Identity != catalog.IdentityNone || slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), positions[0])) {
+		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" is in a primary key or is an identity column`, name)
+	}
+	column.NotNull = isNotNull
+	if s.replaceTable(table, next, false); !isNotNull {
+		return nil
+	}
+	return s.validateRows(next)
 }
 
 func changeDefault(table *catalog.Table, name string, node *pg.Node) error {
@@ -139,19 +164,28 @@ func (s *statement) restartIdentity(table *catalog.Table, name string, options [
 	return s.restartSequence(&column.Sequence, first)
 }
 
-func (s *statement) addConstraintToRows(table *catalog.Table, node *pg.Constraint) error {
-	if err := checkConstraintClauses(node); err != nil {
+func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableConstraint) error {
+	if err := checkConstraintClauses(constraint.Constraint); err != nil {
 		return err
 	}
-	if node.Contype != pg.ConstrType_CONSTR_UNIQUE {
-		return sqlerror.NewUnsupported("adding a PRIMARY KEY or CHECK constraint to an existing table")
+	switch {
+	case constraint.Contype == pg.ConstrType_CONSTR_UNIQUE:
+		index, err := newConstraintIndex(table, constraint)
+		if err != nil {
+			return err
+		}
+		return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
+	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
+		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
+	case constraint.SkipValidation:
+		return sqlerror.NewUnsupported("NOT VALID")
 	}
-	constraint := tableConstraint{node, listNames(node.Keys)}
-	index, err := newConstraintIndex(table, constraint)
-	if err != nil {
+	next := table.Clone()
+	if err := addCheck(next, constraint.Constraint); err != nil {
 		return err
 	}
-	return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), node.Options)
+	s.replaceTable(table, next, false)
+	return s.validateRows(next)
 }
 
 func (s *statement) dropConstraint(table *catalog.Table, name string, isOptional bool) error {

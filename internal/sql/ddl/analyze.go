@@ -72,14 +72,10 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 // collectStatistics reads whole ranges in random order, and extrapolates to those that it leaves out.
 func (s *statement) collectStatistics(table *catalog.Table) (*catalog.Statistics, error) {
 	primary, sample := table.GetPrimaryIndex(), newRowSample(table)
-	positions := make([]int, len(table.Columns))
-	for position := range positions {
-		positions[position] = position
-	}
 	bounds := append(s.manager.client.ListRangeStarts(primary.ID), nil)
 	rangeCount, readRangeCount := len(bounds)-1, 0
 	for _, i := range rand.Perm(rangeCount) {
-		if err := s.scanIndex(s.host.GetReader(), table, primary, positions, keySpan{bounds[i], bounds[i+1]}, sample.addRow); err != nil {
+		if err := s.scanRows(table, keySpan{bounds[i], bounds[i+1]}, sample.addRow); err != nil {
 			return nil, err
 		}
 		if readRangeCount++; sample.seenRowCount >= analyzeRowCount {

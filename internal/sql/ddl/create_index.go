@@ -43,6 +43,9 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 	if err := checkIndexClauses(node); err != nil {
 		return err
 	}
+	if node.Concurrent && !s.isAlone {
+		return sqlerror.New(pgerrcode.ActiveSQLTransaction, "CREATE INDEX CONCURRENTLY cannot run inside a transaction block")
+	}
 	table, err := s.resolveTable(node.Relation)
 	if err != nil {
 		return err
@@ -100,7 +103,7 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 
 // addIndex adds index to a table that may have rows.
 func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) error {
-	if !s.hasPrivateRows(table) {
+	if s.isAlone {
 		splitKeys, err := s.defineIndex(table, index, defaultName, options)
 		if err != nil {
 			return err
@@ -112,10 +115,7 @@ func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, default
 		return err
 	}
 	s.replaceTable(table, next, false)
-	if s.isUnstaged(table.GetPrimaryIndex()) {
-		return nil
-	}
-	if err := s.StageIndexes(s.ctx); err != nil {
+	if mayHaveRows, err := s.dependOnRows(next); !mayHaveRows || err != nil {
 		return err
 	}
 	writes := s.host.GetWrites()

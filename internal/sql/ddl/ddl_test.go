@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -10,14 +11,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
 	"ordex/internal/sql/sqltest"
 )
 
 func TestSchemaChanges(t *testing.T) {
+	t.Parallel()
 	c := sqltest.StartCluster(t)
 	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, c.DSNs[0]) })
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
 		"unenforced constraints are refused":        testRefusals,
+		"a change and a writer cannot both commit":  testChangeRacesWithWriter,
 		"pre-split tables":                          testSplitOptions,
 		"uncommitted changes are invisible":         testIsolation,
 		"an older writer cannot miss a new index":   testOlderWriter,
@@ -26,16 +31,31 @@ func TestSchemaChanges(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])) })
 	}
-	t.Run("a dead gateway's changes block nothing", func(t *testing.T) {
-		survivor, victim := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
-		survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
-		victim.MustRun("BEGIN; CREATE INDEX kept_by_a ON kept (a); CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
-		c.Gateways[1].Kill()
-		survivor.Expect("INSERT INTO kept VALUES (2, 1)", "INSERT 0 1")
-		survivor.Expect("CREATE INDEX kept_by_a ON kept (a)", "CREATE INDEX")
-		survivor.Expect("CREATE TABLE lost (id int); SELECT count(*) FROM lost", "CREATE TABLE\n0")
-		survivor.Expect("SELECT id FROM kept WHERE a = 1 ORDER BY id", "1\n2")
-	})
+}
+
+func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
+	survivor, victim, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
+	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
+
+	// With the stores paused, the build stops after it has added the index.
+	for _, store := range c.Stores {
+		store.Pause()
+	}
+	builder.Exec(context.Background(), "CREATE UNIQUE INDEX kept_by_a ON kept (a)")
+	const buildingQuery = "SELECT sum(building_index_count) FROM ordex_tables"
+	survivor.WaitUntil(buildingQuery, "1")
+	c.Gateways[1].Kill()
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	survivor.Expect("INSERT INTO kept VALUES (2, 2)", "INSERT 0 1")
+	survivor.Expect("CREATE INDEX kept_by_a ON kept (a)", "CREATE INDEX")
+	survivor.Expect("CREATE TABLE lost (id int); SELECT count(*) FROM lost", "CREATE TABLE\n0")
+	survivor.WaitUntil(buildingQuery, "0")
+	survivor.Expect("INSERT INTO kept VALUES (3, 2); SELECT id FROM kept WHERE a = 2 ORDER BY id", "INSERT 0 1\n2\n3")
 }
 
 func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
@@ -51,17 +71,14 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		"CREATE TEMPORARY TABLE child (id int)",
 		"CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
 		"CREATE INDEX ON parent ((a + 1))",
-		"ALTER TABLE parent ADD CHECK (a > 0)",
-		"ALTER TABLE parent ADD COLUMN b int UNIQUE",
+		"ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
+		"ALTER TABLE parent ADD COLUMN b int REFERENCES parent",
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
 		"ALTER TABLE parent DROP COLUMN a",
 		"CREATE VIEW everything AS SELECT 1",
 	} {
 		client.Expect(text, "ERROR 0A000")
 	}
-	client.Expect("INSERT INTO parent VALUES (1, 1); CREATE INDEX ON parent (a)", "INSERT 0 1\nERROR 0A000")
-	client.Expect("CREATE INDEX ON parent (a); INSERT INTO parent VALUES (1, 1)", "CREATE INDEX\nERROR 0A000")
-	client.Expect("SELECT count(*) FROM pg_indexes WHERE tablename = 'parent'", "1")
 }
 
 func testSplitOptions(_ *testing.T, client, _ *sqltest.Client) {
@@ -96,6 +113,23 @@ func testOlderWriter(_ *testing.T, writer, builder *sqltest.Client) {
 	builder.MustRun("CREATE INDEX ON late (a)")
 	writer.Expect("COMMIT", "ERROR 40001")
 	writer.Expect("SELECT id FROM late WHERE a = 1", "1")
+}
+
+func testChangeRacesWithWriter(_ *testing.T, migrator, writer *sqltest.Client) {
+	migrator.MustRun("CREATE TABLE migrated (id serial PRIMARY KEY, a int)")
+	for _, change := range []string{
+		"CREATE INDEX ON migrated (a)", "ALTER TABLE migrated ADD CHECK (a > 0)",
+		"ALTER TABLE migrated ALTER a SET NOT NULL", "ALTER TABLE migrated ADD b int NOT NULL",
+	} {
+		migrator.MustRun("TRUNCATE migrated")
+		migrator.MustRun("BEGIN; " + change)
+		writer.MustRun("INSERT INTO migrated (a) VALUES (0), (NULL)")
+		migrator.Expect("COMMIT", "ERROR 40001")
+	}
+	migrator.MustRun("BEGIN; CREATE INDEX ON migrated (a)")
+	writer.MustRun("BEGIN; INSERT INTO migrated (a) VALUES (1)")
+	migrator.Expect("COMMIT", "COMMIT")
+	writer.Expect("COMMIT", "ERROR 40001")
 }
 
 // runDuring calls write repeatedly, from before change begins until it has ended.

@@ -85,7 +85,7 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
 				return err
 			}
-			index.State, index.BuilderSnapshot, s.unstagedSplitKeys[index.ID] = catalog.IndexPublic, 0, nil
+			s.unstagedSplitKeys[index.ID] = nil
 		}
 		for position := range next.Columns {
 			if column := &next.Columns[position]; node.RestartSeqs && column.Identity != catalog.IdentityNone {

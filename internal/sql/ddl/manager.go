@@ -7,7 +7,11 @@
 //
 //   - A new table needs ranges before its transaction can read or write it. They are created under a
 //     nameless staging table, from which the real table takes them over at the commit.
-//   - An index on an existing table must be maintained by every writer while it is backfilled.
+//   - CREATE INDEX as a transaction of its own is online: every writer maintains the index while it is
+//     backfilled.
+//
+// Any other change that relies on the rows, such as an index inside a larger transaction or a new
+// constraint, reads them at its snapshot, and its commit is refused if the table was written since.
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
 // once the GC watermark has passed the snapshot that their transaction had pinned.
@@ -191,6 +195,9 @@ func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv
 		var changes []*metapb.TableChange
 		var errs error
 		for _, stored := range snapshot.Catalog.Tables {
+			if !slices.ContainsFunc(stored.Indexes, func(index *metapb.Index) bool { return index.Name == "" }) {
+				continue
+			}
 			previous, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
 			if err != nil {
 				return nil, err

@@ -1,8 +1,6 @@
 package ddl
 
 import (
-	"slices"
-
 	"ordex/internal/kv"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/types"
@@ -15,18 +13,14 @@ import (
 //  2. The backfill reads the rows at a later snapshot and writes their entries at that timestamp,
 //     beneath the entries and deletions of later commits.
 //  3. A unique index is validated.
-//  4. The index is published, at once or by the commit of the enclosing transaction.
+//  4. The index is published.
 func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index, splitKeys [][]byte) error {
-	committed := s.getCommittedTable(table)
-	lastPosition := slices.Max(slices.Concat(index.ListKeyPositions(), index.IncludeColumns))
-	if lastPosition >= len(committed.Columns) || s.host.HasWritten(table.ID) {
-		return newIndexAndWriteError()
-	}
-	// editCommitted fails if the table changes in a way that the remaining steps cannot carry forward.
+	committed := table
+	// editCommitted fails if the table was truncated.
 	editCommitted := func(edit tableEdit) (err error) {
 		apply := edit.apply
 		edit.apply = func(schema *catalog.Catalog, current *catalog.Table) error {
-			if current.GetPrimaryIndex().ID != committed.GetPrimaryIndex().ID || !s.isAlone && current.Version != committed.Version {
+			if current.GetPrimaryIndex().ID != committed.GetPrimaryIndex().ID {
 				return newConcurrentChangeError(table)
 			}
 			return apply(schema, current)
@@ -56,17 +50,9 @@ func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index,
 	if err != nil {
 		return err
 	}
-	if s.isAlone {
-		return editCommitted(tableEdit{keepsWriters: true, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
-			return publishIndex(schema, current, index.ID)
-		}})
-	}
-	next, built := table.Clone(), *index
-	built.State = catalog.IndexBuilt
-	next.Indexes = append(next.Indexes, &built)
-	s.replaceTable(table, next, true)
-	s.changes[table.ID].committed = committed
-	return nil
+	return editCommitted(tableEdit{keepsWriters: true, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
+		return publishIndex(schema, current, index.ID)
+	}})
 }
 
 func publishIndex(schema *catalog.Catalog, table *catalog.Table, indexID uint32) error {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,8 +30,6 @@ type Host interface {
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.
 	GetWrites() *kv.Transaction
-	// HasWritten reports whether the transaction has written to the table.
-	HasWritten(tableID uint32) bool
 	SendNotice(notice *sqlerror.Error)
 }
 
@@ -56,6 +55,8 @@ type pendingChange struct {
 	working *catalog.Table
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
+	// requiresNoWrites reports that working was derived from the rows of the transaction's snapshot.
+	requiresNoWrites bool
 }
 
 // Begin returns an empty set of changes to schema, the catalog of the host's snapshot.
@@ -135,37 +136,30 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 	t.schema = t.manager.newPrivateCatalog(tables)
 }
 
-// getCommittedTable returns the committed version behind table, or nil if table is new.
-func (t *Transaction) getCommittedTable(table *catalog.Table) *catalog.Table {
-	if change := t.changes[table.ID]; change != nil {
-		return change.committed
-	}
-	return table
-}
-
-// hasPrivateRows reports whether this transaction created or truncated table, so that no other sees its rows.
-func (t *Transaction) hasPrivateRows(table *catalog.Table) bool {
-	committed := t.getCommittedTable(table)
-	return committed == nil || committed.GetPrimaryIndex().ID != table.GetPrimaryIndex().ID
-}
-
 func (t *Transaction) isUnstaged(index *catalog.Index) bool {
 	_, isUnstaged := t.unstagedSplitKeys[index.ID]
 	return isUnstaged
 }
 
-// CheckWrite returns an error if the transaction cannot write to table. isChanged reports that the
-// commit checks the table's version as part of the catalog change.
-func (t *Transaction) CheckWrite(table *catalog.Table) (isChanged bool, err error) {
-	if slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilt }) {
-		return false, newIndexAndWriteError()
-	}
-	return t.changes[table.ID] != nil, nil
+// HasChanged reports whether the commit checks the version of table as part of the catalog change.
+func (t *Transaction) HasChanged(table *catalog.Table) bool { return t.changes[table.ID] != nil }
+
+// RequiresNoWrites reports whether the commit fails if another transaction writes to a changed table.
+func (t *Transaction) RequiresNoWrites() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.changes)), func(change *pendingChange) bool { return change.requiresNoWrites })
 }
 
-func newIndexAndWriteError() error {
-	return sqlerror.NewUnsupported("CREATE INDEX on an existing table in a transaction that also writes to it or adds the indexed column").
-		WithHint("Run CREATE INDEX in a transaction of its own.")
+// dependOnRows precedes a scan whose result a change of table relies on. It reports whether there can be rows.
+func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err error) {
+	change := s.changes[table.ID]
+	if s.isUnstaged(table.GetPrimaryIndex()) {
+		return false, nil
+	}
+	// No other transaction sees the rows of a table that this one created or truncated.
+	if change.committed != nil && change.committed.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID {
+		change.requiresNoWrites = true
+	}
+	return true, s.StageIndexes(s.ctx)
 }
 
 // StageIndexes gives ranges to the new indexes. It must precede every read or write of the transaction.
@@ -233,29 +227,17 @@ func (t *Transaction) PrepareCommit() error {
 		}
 	}
 	for _, pending := range changes {
-		tableChange, err := newTableChange(pending.committed, publishBuiltIndexes(pending.working), pending.keepsWriters)
+		tableChange, err := newTableChange(pending.committed, pending.working, pending.keepsWriters)
 		if err != nil {
 			return err
 		}
+		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
 		change.Tables = append(change.Tables, tableChange)
 	}
 	if len(change.Tables) > 0 {
 		t.host.GetWrites().SetCatalogChange(change)
 	}
 	return nil
-}
-
-func publishBuiltIndexes(table *catalog.Table) *catalog.Table {
-	if table == nil {
-		return nil
-	}
-	table = table.Clone()
-	for _, index := range table.Indexes {
-		if index.State == catalog.IndexBuilt {
-			index.State, index.BuilderSnapshot = catalog.IndexPublic, 0
-		}
-	}
-	return table
 }
 
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown

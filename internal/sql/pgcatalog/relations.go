@@ -62,8 +62,9 @@ var relations = map[string]relation{
 	"pg_stat_activity": {`pid int4, datname text, usename text, application_name text, client_addr text, client_port int4,
 		backend_start timestamptz, query_start timestamptz, state text, query text`,
 		mapRows(func(state *State) []Session { return state.ListSessions() }, describeSession)},
-	"ordex_tables": {"name text, definition text", mapRows(listTables, func(_ *State, o object) row {
-		return row{"name": quoteText(o.getName()), "definition": quoteText(o.table.FormatDefinition())}
+	"ordex_tables": {"name text, definition text, building_index_count int4", mapRows(listTables, func(_ *State, o object) row {
+		building := slices.DeleteFunc(slices.Clone(o.table.Indexes), func(index *catalog.Index) bool { return index.State == catalog.IndexPublic })
+		return row{"name": quoteText(o.getName()), "definition": quoteText(o.table.FormatDefinition()), "building_index_count": quoteValue(len(building))}
 	})},
 	"information_schema.tables": {"table_catalog text, table_schema text public, table_name text, table_type text",
 		mapRows(listTables, func(state *State, o object) row {

@@ -117,7 +117,8 @@ func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt, isLast bool) error {
 		return err
 	}
 	s.detachPortals(p)
-	if err := cmp.Or(s.useSnapshot(), s.useTable(table), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
+	s.useTable(table)
+	if err := cmp.Or(s.useSnapshot(), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
 		return err
 	}
 	defer p.held.release(s.engine.pool)

@@ -41,7 +41,7 @@ const (
 	// NoRowCount is the row count of a command whose tag has none.
 	NoRowCount = -1
 
-	cleanupInterval = 30 * time.Second
+	cleanupInterval = 5 * time.Second
 )
 
 // Client receives the results of a session. Its methods run on the session's goroutine unless they

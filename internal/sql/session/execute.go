@@ -31,6 +31,11 @@ var queryCommands = [...]string{
 // ExecuteText runs the statements of a query string, and commits its implicit transaction.
 func (s *Session) ExecuteText(text string) error {
 	delete(s.statements, "")
+	memory, err := s.reserveForText(text)
+	if err != nil {
+		return err
+	}
+	defer memory.release(s.engine.pool)
 	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
 	if err != nil {
 		return convertPosition(err, text)
@@ -210,14 +215,12 @@ func (s *Session) beginWrites(p *portal, plan *cachedPlan) error {
 	}
 	s.detachPortals(p)
 	for _, lock := range plan.Locks {
-		if err := s.useTable(lock.Table); err != nil {
-			return err
-		}
+		s.useTable(lock.Table)
 	}
-	if plan.Mutation == nil {
-		return nil
+	if plan.Mutation != nil {
+		s.useTable(plan.Mutation.Table)
 	}
-	return s.useTable(plan.Mutation.Table)
+	return nil
 }
 
 // runWrites applies every row of p.query. Unless the commit follows, it also prepares the writes.

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex/internal/exec"
+	"ordex/internal/sql/parser"
 	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
 )
@@ -33,6 +34,20 @@ func (r *reservation) release(pool *exec.MemoryPool) {
 		pool.Release(r.reservedBytes)
 		r.reservedBytes = 0
 	}
+}
+
+// reserveForText reserves the estimated peak memory of parsing and planning a long query string. The
+// factors come from the resident size during a 3 MB INSERT of 100,000 rows.
+func (s *Session) reserveForText(text string) (memory reservation, err error) {
+	const minReservedTextBytes, bytesPerTextByte, bytesPerSyntaxByte = 16 << 10, 8, 160
+	if len(text) < minReservedTextBytes {
+		return memory, nil
+	}
+	var scanner parser.Scanner
+	if err = scanner.Scan(text); err == nil {
+		err = memory.growTo(s.activity.ctx, s.engine.pool, len(text)*bytesPerTextByte+len(scanner.Key)*bytesPerSyntaxByte)
+	}
+	return memory, convertPosition(err, text)
 }
 
 // admitClientWait precedes each point at which a query may hold its memory for as long as the client

@@ -72,6 +72,11 @@ func (s *Session) Prepare(name, text string, declaredTypes []types.Type) error {
 	if name == "" {
 		delete(s.statements, name)
 	}
+	memory, err := s.reserveForText(text)
+	if err != nil {
+		return err
+	}
+	defer memory.release(s.engine.pool)
 	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
 	defer clear(parsed)
 	prepared := &preparedStatement{}

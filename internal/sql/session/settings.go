@@ -87,6 +87,8 @@ var settingDefinitions = []settingDefinition{
 		target.statementTimeout, text, err = parseDuration(value)
 		return text, err
 	}},
+	// Every commit is synchronous, whatever the client asks for.
+	{name: "synchronous_commit", defaultValue: "on", apply: func(*settings, string) (string, error) { return "on", nil }},
 	{name: "TimeZone", defaultValue: "UTC", isReported: true, apply: func(target *settings, value string) (text string, err error) {
 		target.location, err = types.LoadTimeZone(value)
 		return target.location.String(), err

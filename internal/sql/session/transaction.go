@@ -146,19 +146,13 @@ func (s *Session) checkWritable(command string) error {
 }
 
 // useTable makes the commit depend on the version of a table that the transaction writes.
-func (s *Session) useTable(table *catalog.Table) (err error) {
+func (s *Session) useTable(table *catalog.Table) {
 	t := &s.transaction
-	writes, isChanged := s.getWrites(), false
-	if t.schemaChanges != nil {
-		isChanged, err = t.schemaChanges.CheckWrite(table)
+	if writes := s.getWrites(); !slices.Contains(t.writtenTables, table) {
+		if t.writtenTables = append(t.writtenTables, table); t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
+			writes.UseTable(table.ID, table.Version)
+		}
 	}
-	if err != nil || slices.Contains(t.writtenTables, table) {
-		return err
-	}
-	if t.writtenTables = append(t.writtenTables, table); !isChanged {
-		writes.UseTable(table.ID, table.Version)
-	}
-	return nil
 }
 
 // accountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts
@@ -199,7 +193,12 @@ func (s *Session) commitChanges() error {
 		}
 	}
 	if t.writes != nil {
-		if err := t.writes.Commit(s.activity.ctx); err != nil {
+		err := t.writes.Commit(s.activity.ctx)
+		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.schemaChanges != nil && t.schemaChanges.RequiresNoWrites() {
+			return sqlerror.Convert(err).WithHint("This schema change needs a table that nobody else writes to until the commit. " +
+				"CREATE INDEX outside a transaction block does not.")
+		}
+		if err != nil {
 			return s.convertWriteError(err)
 		}
 	}
@@ -291,10 +290,6 @@ func (h schemaHost) SendNotice(notice *sqlerror.Error) { h.session.sendNotice("N
 func (h schemaHost) GetReader() *kv.Reader             { return h.session.reader }
 func (h schemaHost) GetWrites() *kv.Transaction        { return h.session.getWrites() }
 
-func (h schemaHost) HasWritten(tableID uint32) bool {
-	return slices.ContainsFunc(h.session.transaction.writtenTables, func(table *catalog.Table) bool { return table.ID == tableID })
-}
-
 func (s *Session) runSchemaStatement(p *portal, node *pg.Node, isLast bool) error {
 	if err := s.checkWritable(p.command); err != nil {
 		return err
@@ -310,6 +305,7 @@ func (s *Session) runSchemaStatement(p *portal, node *pg.Node, isLast bool) erro
 	}
 	s.detachPortals(p)
 	err = t.schemaChanges.Execute(s.activity.ctx, node, &p.context, isAlone)
-	t.schema = t.schemaChanges.GetCatalog()
+	// A retry would scan the table again, only to meet the same writers.
+	t.schema, p.isFinal = t.schemaChanges.GetCatalog(), t.schemaChanges.RequiresNoWrites()
 	return err
 }

@@ -27,3 +27,23 @@ SELECT * FROM notes
 BEGIN; CREATE TABLE temporary_one (id int); INSERT INTO temporary_one VALUES (1); DROP TABLE temporary_one; COMMIT
 BEGIN; INSERT INTO notes VALUES ('y'); ALTER TABLE notes ADD COLUMN n int; UPDATE notes SET n = 1 WHERE name = 'x'; COMMIT
 SELECT * FROM notes ORDER BY name
+-- A migration changes, fills and constrains a table that has rows.
+BEGIN; ALTER TABLE notes ADD COLUMN code int UNIQUE CHECK (code > 0); UPDATE notes SET code = ascii(name)
+CREATE INDEX ON notes (n, code); INSERT INTO notes VALUES ('z', 1, 7); DELETE FROM notes WHERE name = 'x'
+ALTER TABLE notes ALTER COLUMN code SET NOT NULL; SELECT code FROM notes WHERE n = 1; COMMIT
+SELECT name FROM notes WHERE code > 0 ORDER BY code
+INSERT INTO notes VALUES ('a', 1, 7)
+INSERT INTO notes VALUES ('a', 1, 0)
+INSERT INTO notes VALUES ('a', 1, NULL)
+ALTER TABLE notes ALTER COLUMN n SET NOT NULL
+ALTER TABLE notes ALTER COLUMN name DROP NOT NULL
+ALTER TABLE notes ADD CHECK (code < 100)
+ALTER TABLE notes ADD COLUMN same int DEFAULT 1 UNIQUE
+ALTER TABLE notes ADD CONSTRAINT small CHECK (code < 200), ALTER COLUMN code DROP NOT NULL
+UPDATE notes SET code = 200 WHERE name = 'z'
+UPDATE notes SET code = NULL
+DELETE FROM notes
+ALTER TABLE notes ADD COLUMN required int NOT NULL
+BEGIN; CREATE INDEX CONCURRENTLY ON notes (required)
+ROLLBACK
+CREATE INDEX CONCURRENTLY ON notes (required)
