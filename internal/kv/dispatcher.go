@@ -85,16 +85,18 @@ func (d *dispatcher) flush() (writeCount int) {
 	if len(d.flushing.entries) == 0 {
 		return writeCount
 	}
-	for i := range d.flushing.entries {
-		destination := d.flushing.entries[i].lane
-		if len(destination.staged) == 0 {
-			d.activeLanes = append(d.activeLanes, destination)
+	for _, entry := range d.flushing.entries {
+		l := entry.lane
+		if len(l.stagedTickets) == 0 {
+			d.activeLanes = append(d.activeLanes, l)
 		}
-		destination.staged = append(destination.staged, d.flushing.entries[i])
+		l.stagedRequests = append(l.stagedRequests, d.flushing.data[entry.start:entry.end])
+		l.stagedTickets = append(l.stagedTickets, entry.ticket)
 	}
-	for _, destination := range d.activeLanes {
-		destination.send(d.flushing.data, destination.staged)
-		destination.staged = destination.staged[:0]
+	for _, l := range d.activeLanes {
+		l.send(l.stagedRequests, l.stagedTickets)
+		clear(l.stagedRequests)
+		l.stagedRequests, l.stagedTickets = l.stagedRequests[:0], l.stagedTickets[:0]
 	}
 	writeCount += len(d.activeLanes)
 	readRequests.Add(float64(len(d.flushing.entries)))

@@ -67,6 +67,13 @@ type ticket struct {
 	requestIndex int32
 }
 
+// prefetch starts loading the inbox into the CPU cache, so that the misses of a burst overlap.
+func (t ticket) prefetch() {
+	if t.inbox != nil {
+		t.inbox.isReady.Load()
+	}
+}
+
 // deliver adds an event, with a copy of reply.
 func (t ticket) deliver(kind eventKind, reply []byte) {
 	x := t.inbox

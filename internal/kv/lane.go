@@ -34,8 +34,9 @@ type lane struct {
 	client *Client
 	store  *storeLink
 	peer   *transport.Peer
-	// staged belongs to the dispatcher's flusher.
-	staged []queuedRequest
+	// stagedRequests and stagedTickets belong to the dispatcher's flush.
+	stagedRequests [][]byte
+	stagedTickets  []ticket
 
 	mutex sync.Mutex
 	conn  *transport.Conn
@@ -54,26 +55,30 @@ type lane struct {
 
 func (l *lane) getFlight(id uint64) *flight { return &l.flights[id&uint64(len(l.flights)-1)] }
 
-// send writes requests, which refer to data, with one system call. It sets their IDs in data.
-func (l *lane) send(data []byte, requests []queuedRequest) {
+// send writes requests with one system call, after setting their IDs. tickets is parallel to requests.
+func (l *lane) send(requests [][]byte, tickets []ticket) {
 	conn, err := l.peer.GetConn()
-	now := readClock()
+	now, sentCount := readClock(), 0
 	l.mutex.Lock()
-	if err == nil && conn != l.conn {
-		l.adoptLocked(conn)
-	}
-	for _, r := range requests {
-		encoded := data[r.start:r.end]
-		binary.LittleEndian.PutUint64(encoded, l.nextID)
-		if err != nil || l.nextID-l.firstID >= maxFlightCount || conn.Append(readwire.MethodRequest, encoded) != nil {
-			l.avoidStoreLocked(storeUnreachable, now)
-			r.ticket.deliver(eventFailure, nil)
-			continue
+	if err == nil {
+		if conn != l.conn {
+			l.adoptLocked(conn)
 		}
-		l.addFlightLocked(flight{ticket: r.ticket, sendTime: now, isPending: true})
+		requests = requests[:min(len(requests), maxFlightCount-int(l.nextID-l.firstID))]
+		for i, request := range requests {
+			binary.LittleEndian.PutUint64(request, l.nextID+uint64(i))
+		}
+		sentCount = conn.AppendAll(readwire.MethodRequest, requests)
+	}
+	for _, sent := range tickets[:sentCount] {
+		l.addFlightLocked(flight{ticket: sent, sendTime: now, isPending: true})
+	}
+	for _, failed := range tickets[sentCount:] {
+		l.avoidStoreLocked(storeUnreachable, now)
+		failed.deliver(eventFailure, nil)
 	}
 	l.mutex.Unlock()
-	if err == nil {
+	if sentCount > 0 {
 		conn.Flush()
 	}
 }
@@ -175,6 +180,9 @@ func (h *replyHandler) EndBurst() {
 		l.latency += (totalLatency/sampleCount - l.latency) / latencySmoothing
 	}
 	l.mutex.Unlock()
+	for _, destination := range h.tickets {
+		destination.prefetch()
+	}
 	for i, reply := range h.replies {
 		h.tickets[i].deliver(eventReply, reply)
 	}

@@ -220,7 +220,7 @@ func (m *monitor) sendProbe(routes *routeTable, store *storeLink) {
 			group.RequiredTerm, group.RequiredIndex = route.group.GetRequired()
 			data := readwire.AppendHeader(nil, &readwire.Header{Timestamp: timestamp, RouteVersion: timestamp})
 			data = readwire.AppendPoint(readwire.AppendGroup(data, group), rangemap.GetIndexStart(0))
-			store.pageLane.send(data, []queuedRequest{{end: len(data)}})
+			store.pageLane.send([][]byte{data}, []ticket{{}})
 			return
 		}
 	}

@@ -14,6 +14,10 @@ const (
 	maxWideInterval     = 10 * time.Millisecond
 	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep that cap.
 	quorumPercent = 85
+	// With under saturationPercent of the sessions queued, the rest are waiting for CPU or replies, and
+	// the interval adds little to their latency. The write ceiling is then lowered by saturationFactor.
+	saturationPercent = 45
+	saturationFactor  = 3
 	// concurrencyWindow is how long a peak of concurrency is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
 )
@@ -58,10 +62,12 @@ type pacer struct {
 	// mutex guards the remaining fields, and the queue.
 	mutex sync.Mutex
 	// round numbers the flushes, and sessionCount counts the sessions that wait for the next.
-	round                  uint64
-	sessionCount           int
-	isFlushing, isTimerSet bool
-	lastFlushTime          instant
+	round        uint64
+	sessionCount int
+	isFlushing   bool
+	// timerTime is when the timer fires, or 0.
+	timerTime     instant
+	lastFlushTime instant
 	// writeCount is a moving average of the writes per flush.
 	writeCount    float64
 	previousPeak  int32
@@ -73,7 +79,7 @@ func newPacer(policy pacingPolicy, queue pacedQueue) *pacer {
 	p.timer = time.AfterFunc(time.Hour, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.isTimerSet = false
+		p.timerTime = 0
 		p.flushIfDueLocked()
 	})
 	p.timer.Stop()
@@ -106,13 +112,13 @@ func (p *pacer) flushIfDueLocked() {
 	now := readClock()
 	p.forgetOldPeak(now)
 	if delay := p.getDelay(now); delay > 0 {
-		p.setTimer(delay)
+		p.setTimer(now, delay)
 		return
 	}
 	p.queue.takeQueued()
 	p.round, p.sessionCount, p.isFlushing = p.round+1, 0, true
-	if p.isTimerSet {
-		p.isTimerSet = false
+	if p.timerTime != 0 {
+		p.timerTime = 0
 		p.timer.Stop()
 	}
 	p.mutex.Unlock()
@@ -122,13 +128,16 @@ func (p *pacer) flushIfDueLocked() {
 	p.writeCount += (float64(writeCount) - p.writeCount) / 8
 	// What arrived meanwhile goes to the timer even if it is due, so that no session flushes twice in a row.
 	if p.sessionCount > 0 {
-		p.setTimer(p.getDelay(readClock()))
+		now = readClock()
+		p.setTimer(now, p.getDelay(now))
 	}
 }
 
-func (p *pacer) setTimer(delay time.Duration) {
-	if !p.isTimerSet {
-		p.isTimerSet = true
+// setTimer makes the timer fire within delay. It rarely moves a timer that is set, since that may
+// wake a thread.
+func (p *pacer) setTimer(now instant, delay time.Duration) {
+	if p.timerTime == 0 || now+delay < p.timerTime-minPacingInterval {
+		p.timerTime = now + delay
 		p.timer.Reset(delay)
 	}
 }
@@ -153,6 +162,8 @@ func (p *pacer) getInterval() time.Duration {
 		return 0
 	case 100*p.sessionCount >= quorumPercent*concurrency:
 		return min(interval, ceilingInterval)
+	case 100*p.sessionCount < saturationPercent*concurrency:
+		return min(interval, max(p.policy.maxInterval, min(saturationFactor*ceilingInterval, maxWideInterval)))
 	default:
 		return min(interval, max(p.policy.maxInterval, ceilingInterval))
 	}

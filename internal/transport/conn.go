@@ -76,6 +76,25 @@ func (c *Conn) Append(method Method, parts ...[]byte) error {
 	return c.appendFrameLocked(kindMessage, method, nil, parts...)
 }
 
+// AppendAll is Append for several messages, under one lock. It returns how many it has appended.
+func (c *Conn) AppendAll(method Method, payloads [][]byte) int {
+	totalBytes := 0
+	for _, payload := range payloads {
+		totalBytes += frameHeaderBytes + len(payload)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil && totalBytes > 0 {
+		c.pending = bytepool.Acquire(min(totalBytes, backpressureBytes))
+	}
+	for count, payload := range payloads {
+		if c.appendFrameLocked(kindMessage, method, nil, payload) != nil {
+			return count
+		}
+	}
+	return len(payloads)
+}
+
 // Send is Append followed by Flush.
 func (c *Conn) Send(method Method, parts ...[]byte) error {
 	err := c.Append(method, parts...)
@@ -117,7 +136,7 @@ func (c *Conn) appendFrameLocked(kind frameKind, method Method, prefix []byte, p
 // does not accept is left to a temporary goroutine.
 func (c *Conn) Flush() {
 	c.mutex.Lock()
-	if c.isFlushing || c.link == nil || c.pending == nil {
+	if c.isFlushing || c.link == nil || c.pending.Len() == 0 {
 		c.mutex.Unlock()
 		return
 	}
