@@ -14,10 +14,6 @@ const (
 	maxWideInterval     = 10 * time.Millisecond
 	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep that cap.
 	quorumPercent = 85
-	// With under saturationPercent of the sessions queued, the rest are waiting for CPU or replies, and
-	// the interval adds little to their latency. The write ceiling is then lowered by saturationFactor.
-	saturationPercent = 45
-	saturationFactor  = 3
 	// concurrencyWindow is how long a peak of concurrency is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
 )
@@ -162,8 +158,6 @@ func (p *pacer) getInterval() time.Duration {
 		return 0
 	case 100*p.sessionCount >= quorumPercent*concurrency:
 		return min(interval, ceilingInterval)
-	case 100*p.sessionCount < saturationPercent*concurrency:
-		return min(interval, max(p.policy.maxInterval, min(saturationFactor*ceilingInterval, maxWideInterval)))
 	default:
 		return min(interval, max(p.policy.maxInterval, ceilingInterval))
 	}
