@@ -169,18 +169,6 @@ func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bo
 	if replicaIndex < 0 {
 		return added.groupID, false
 	}
-	// Greedy cover: a healthy store that this batch already reads saves a request.
-	for i := range route.replicas {
-		if candidate := &route.replicas[i]; it.tried&(1<<i) == 0 && r.requestNumbers[candidate.store.index] != 0 && candidate.getPenalty() == 0 {
-			replicaIndex = i
-			break
-		}
-	}
-	if replicaIndex == 0 && it.tried == 0 && r.requestNumbers[route.replicas[0].store.index] == 0 {
-		if i := int(b.timestamp+uint64(itemIndex)) % len(route.replicas); route.replicas[i].getPenalty() == 0 {
-			replicaIndex = i
-		}
-	}
 	added.replicaIndex = uint8(replicaIndex)
 	it.tried |= 1 << replicaIndex
 	it.inFlightCount++
