@@ -1,12 +1,9 @@
 package chaos
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -40,6 +37,7 @@ var faultKinds = []faultKind{
 	{"reset", 2, (*testbed).resetConnections},
 	{"rollback", 2, (*testbed).rollBackDisk},
 	{"empty_disk", 1, (*testbed).emptyDisk},
+	{"corrupt_disk", 1, (*testbed).corruptDisk},
 }
 
 // drawProcess favors stores and meta's leader.
@@ -179,39 +177,4 @@ func (t *testbed) resetConnections(random *rand.Rand) (fault, error) {
 	process := t.drawProcess(random)
 	t.network.ResetConnections(process.Name)
 	return fault{detail: process.Name}, nil
-}
-
-// rollBackDisk copies the faulty disk now, and restores this copy or an earlier one when it ends.
-func (t *testbed) rollBackDisk(random *rand.Rand) (fault, error) {
-	if err := t.copyFaultyDisk(); err != nil {
-		return fault{}, err
-	}
-	source := t.diskCopies[len(t.diskCopies)-1]
-	if index := random.IntN(1 << 30); index%3 == 0 {
-		source = t.diskCopies[index/3%len(t.diskCopies)]
-	}
-	return fault{fmt.Sprintf("%s, at the end, to %s", t.faultyDisk.Name, filepath.Base(source)), func() error {
-		t.faultyDisk.Kill()
-		directory := t.faultyDisk.DataDirectory
-		return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(source)), t.faultyDisk.Start())
-	}}, nil
-}
-
-// copyFaultyDisk makes a crash-consistent copy, as a snapshot of the volume would be.
-func (t *testbed) copyFaultyDisk() error {
-	t.faultyDisk.Pause()
-	defer t.faultyDisk.Resume()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	if err := t.faultyDisk.WaitUntilPaused(ctx); err != nil {
-		return err
-	}
-	destination := filepath.Join(t.cluster.DataDirectory, fmt.Sprintf("disk-copy-%d", len(t.diskCopies)))
-	t.diskCopies = append(t.diskCopies, destination)
-	return errors.Join(os.MkdirAll(t.faultyDisk.DataDirectory, 0o700), os.CopyFS(destination, os.DirFS(t.faultyDisk.DataDirectory)))
-}
-
-func (t *testbed) emptyDisk(*rand.Rand) (fault, error) {
-	t.faultyDisk.Kill()
-	return fault{t.faultyDisk.Name, t.faultyDisk.Start}, os.RemoveAll(t.faultyDisk.DataDirectory)
 }

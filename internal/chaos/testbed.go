@@ -34,6 +34,8 @@ type testbed struct {
 	// mutex serializes the starts and ends of faults.
 	mutex      sync.Mutex
 	diskCopies []string
+	// isDiskCorrupt stays set, since a rollback can bring the damage back.
+	isDiskCorrupt bool
 	// decommissionedStores may have been removed from the cluster, which makes them exit.
 	decommissionedStores []*cluster.Process
 }
@@ -124,14 +126,15 @@ func (t *testbed) runExclusively(step func() error) error {
 	return step()
 }
 
-// handleExit adds a store whose decommissioning completed back as a new store. Any other exit that
-// the run did not cause is a violation.
+// handleExit restarts a process on an empty directory, as an operator would, if it reported a disk
+// that the run corrupted or a removal that the run asked for. Any other exit is a violation.
 func (t *testbed) handleExit(process *cluster.Process) error {
 	err := process.GetCrashError()
 	switch {
 	case err == nil:
 		return nil
-	case slices.Contains(t.decommissionedStores, process) && strings.HasSuffix(err.Error(), "to join as a new store"):
+	case slices.Contains(t.decommissionedStores, process) && strings.HasSuffix(err.Error(), "to join as a new store"),
+		t.isDiskCorrupt && process == t.faultyDisk && process.GetExitCode() == 1:
 		return errors.Join(os.RemoveAll(process.DataDirectory), process.Start())
 	default:
 		return history.Violation{Promise: history.Stability, Description: err.Error()}

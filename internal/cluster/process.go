@@ -122,6 +122,14 @@ func (p *Process) GetPID() int { return p.getChild().PID() }
 // GetUsage returns the resource use of the current execution.
 func (p *Process) GetUsage() (Usage, error) { return GetUsage(p.GetPID()) }
 
+// GetExitCode returns the exit status of the latest execution, or -1 if it is running or a signal ended it.
+func (p *Process) GetExitCode() int {
+	if child := p.getChild(); !child.IsRunning() {
+		return child.state.ExitCode()
+	}
+	return -1
+}
+
 // GetCrashError describes a panic, or an exit that nobody asked for, and is nil otherwise.
 func (p *Process) GetCrashError() error {
 	p.mutex.Lock()
