@@ -39,6 +39,12 @@ previous epoch is not enough: a log can end in a higher term and still lack a co
 - **Late step-down.** The library's quorum check, fed from our heartbeats, let a cut-off meta leader hold
   reads for 1.0 to 1.4 s (simulated). Checking at each tick made it 0.71 to 0.81 s. After a crash, which
   closes the connections, the median is about 50 ms.
+  On real processes, a new meta leader took over 0.43 to 0.59 s after SIGSTOP and 0.03 to 0.07 s after SIGKILL (six times each).
+- **Split votes.** Followers campaign a tick apart, which seemed enough. On an overloaded machine all three groups of a killed
+  store needed two terms and 1.8 s, probably because late ticks made the pre-votes cross. The lower Raft ID now wins a
+  crossing. The same experiment then took 0.16 s (one run each, under different load).
+- **A dead store looked healthy.** Just after a leader's store was killed and wiped, status showed no under-replicated
+  group, because the leader's last report was still current. A voter now counts only if its own report names that leader.
 
 ## How strong the tests are
 

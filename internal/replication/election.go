@@ -16,10 +16,10 @@ const (
 // Raft's own, because heartbeats do not pass through Raft.
 type election struct {
 	// failedCount counts the campaigns since the last contact with a leader.
-	failedCount      int64
-	nextCampaignTick int64
-	nextJoinTick     int64
-	lastLeaderID     uint64
+	failedCount                    int64
+	campaignTick, nextCampaignTick int64
+	nextJoinTick                   int64
+	lastLeaderID                   uint64
 }
 
 func (m *member) getLeaderSilenceTicks() int64 {
@@ -67,6 +67,7 @@ func (m *member) canCampaign() bool {
 func (m *member) campaign() {
 	m.postponeCampaign()
 	m.election.failedCount++
+	m.election.campaignTick = m.host.tick.Load()
 	_ = m.node.Campaign() // It has no failure of its own.
 	m.markDirty()
 }
@@ -77,13 +78,32 @@ func (m *member) postponeCampaign() {
 	m.election.nextCampaignTick = m.host.tick.Load() + interval + rand.Int64N(interval)
 }
 
-// prepareForVoteRequest lifts Raft's refusal to vote if the leader is silent.
-func (m *member) prepareForVoteRequest(request *raftpb.Message) {
+// screenVoteRequest reports whether Raft should see request. It lifts Raft's
+// refusal to vote if the leader is silent, and keeps the replica from competing.
+func (m *member) screenVoteRequest(request *raftpb.Message) bool {
 	if m.getLeaderSilenceTicks() >= leaderSilenceTicks {
 		m.forgetLeader()
 	}
-	if request.GetType() == raftpb.MsgVote {
+	candidateLast, ownLast := Position{Term: request.GetLogTerm(), Index: request.GetIndex()}, getLastPosition(m.log)
+	tick := m.host.tick.Load()
+	switch {
+	case request.GetType() == raftpb.MsgVote:
 		m.postponeCampaign()
+	case candidateLast == ownLast && request.GetFrom() > m.replicaID && m.election.failedCount > 0 && tick <= m.election.campaignTick+1:
+		// Two pre-votes have crossed. If both succeeded, the vote would be split.
+		return false
+	case !candidateLast.Less(ownLast):
+		m.election.nextCampaignTick = max(m.election.nextCampaignTick, tick+2)
+	}
+	return true
+}
+
+// handleLeaderDisconnect skips the election timeout, since a closed connection
+// usually means that the process has died. If it is alive, the pre-vote fails.
+func (m *member) handleLeaderDisconnect(nodeID uint32) {
+	if m.leading == nil && m.GetLeader().ID == nodeID {
+		m.leaderContactTick.Store(m.host.tick.Load() - electionTimeoutTicks)
+		m.forgetLeader()
 	}
 }
 

@@ -215,7 +215,9 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 			m.penalizeSlowerFollowers(follower, message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		m.prepareForVoteRequest(message)
+		if !m.screenVoteRequest(message) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !m.canCampaign() {
 			return

@@ -123,20 +123,18 @@ func (r *receiver) EndBurst() {
 	}
 }
 
-// Close implements transport.MessageHandler. A closed connection usually means
-// that the process has died, so its followers skip the election timeout. If it is
-// alive, the pre-vote fails.
+// Close implements transport.MessageHandler.
 func (r *receiver) Close() {
 	if r.nodeID == 0 {
 		return
 	}
 	for _, replica := range r.host.getReplicas() {
-		current := replica.getStatus()
-		if r.method == methodHeartbeats && current.leader.ID == r.nodeID {
-			replica.leaderContactTick.Store(r.host.tick.Load() - electionTimeoutTicks)
+		if r.method == methodHeartbeats {
+			r.offerToMember(replica.groupID, func(m *member) { m.handleLeaderDisconnect(r.nodeID) })
+			continue
 		}
-		for _, follower := range current.configuration.peers {
-			if r.method == methodHeartbeatAcks && follower.node.ID == r.nodeID {
+		for _, follower := range replica.getStatus().configuration.peers {
+			if follower.node.ID == r.nodeID {
 				follower.isDisconnected.Store(true)
 				signal(r.host.reportNeeded)
 			}

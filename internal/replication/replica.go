@@ -68,7 +68,7 @@ func (r *Replica) replaceStatus(next status) {
 	next.replaced = make(chan struct{})
 	r.status.Store(new(next))
 	close(previous.replaced)
-	if next.isRaftLeader() || previous.isRaftLeader() || next.replicaID != previous.replicaID ||
+	if next.isRaftLeader() || next.leaderID != previous.leaderID || next.replicaID != previous.replicaID ||
 		next.configuration.isVoter != previous.configuration.isVoter {
 		signal(r.host.reportNeeded)
 	}

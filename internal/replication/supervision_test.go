@@ -42,11 +42,13 @@ func TestEmptiedStoreIsRepairedWithoutDelay(t *testing.T) {
 
 func TestDeadStoreCountsAsUnderReplicationAtOnce(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
-		time.Sleep(10 * time.Second) // The groups become idle, which lengthens their timeouts.
-		c.crash(c.listFollowers(1)[0])
-		time.Sleep(10 * time.Millisecond)
-		assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(1).UnderReplicated)
-		c.start(c.listStores()...)
+		for _, victim := range c.listStores() {
+			time.Sleep(20 * time.Second) // The groups become idle, which lengthens their timeouts.
+			c.crash(victim)
+			time.Sleep(10 * time.Millisecond)
+			assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(1).UnderReplicated, victim.address)
+			c.start(victim)
+		}
 	})
 }
 

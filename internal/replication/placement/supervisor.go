@@ -137,7 +137,7 @@ func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 	// An operator may wipe a disk on seeing no under-replication, so any doubt counts.
 	healthy = slices.DeleteFunc(healthy, func(voterID uint32) bool {
 		own := group.reports[voterID]
-		return !own.GetIsVoter() || own.GetEpoch() != report.GetEpoch() || s.observations.isLost[voterID]
+		return !own.GetIsVoter() || own.GetTerm() != report.GetTerm() || own.GetLeaderNodeId() != storeID || s.observations.isLost[voterID]
 	})
 	return GroupStatus{LeaderStoreID: storeID, HealthyStoreIDs: healthy, UnderReplicated: len(healthy) < ReplicaCount}
 }
