@@ -58,13 +58,9 @@ func (d *depthEstimator) closeLevel() {
 
 const maxKeywordLength = len("intersect")
 
-// applyKeyword accounts for a word of at most maxKeywordLength bytes.
-func (d *depthEstimator) applyKeyword(word string) {
-	var lowered [maxKeywordLength]byte
-	for i := range len(word) {
-		lowered[i] = word[i] | 0x20
-	}
-	switch string(lowered[:len(word)]) {
+// applyKeyword accounts for a word in lower case.
+func (d *depthEstimator) applyKeyword(word []byte) {
+	switch string(word) {
 	case "and":
 		if !d.level.isInBetween {
 			d.endOperand()

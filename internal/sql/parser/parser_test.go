@@ -97,11 +97,24 @@ func checkLiterals(t require.TestingT, text string) {
 	if scanner.Scan(text) != nil || err != nil {
 		return
 	}
+	var literals []Literal
 	for _, literal := range scanner.Literals {
+		if literal.Kind < IntegerListLiteral {
+			literals = append(literals, literal)
+		} else {
+			literals = slices.AppendSeq(literals, literal.Elements(text))
+		}
+	}
+	for _, literal := range literals {
+		if text[literal.Start] == '-' {
+			literal.Start++
+		}
 		expected := []pg.Token{pg.Token_FCONST}
 		switch literal.Kind {
 		case StringLiteral:
 			expected = []pg.Token{pg.Token_SCONST}
+		case BooleanLiteral, NullLiteral:
+			expected = []pg.Token{pg.Token_TRUE_P, pg.Token_FALSE_P, pg.Token_NULL_P}
 		case Int4Literal:
 			expected = []pg.Token{pg.Token_ICONST}
 		}
@@ -115,6 +128,7 @@ func TestLiteralsAreTokensOfPostgreSQL(t *testing.T) {
 	fragments := rapid.SampledFrom([]string{
 		"'", "''", `"`, `\`, "E", "e", "x", "U&", "N", "$", "$a$", "$1", "--", "/*", "*/", "\n", " ", ".", "-", "+", "_",
 		"0", "7", "2147483647", "2147483649", "9223372036854775809", "'a'", "é", ",", "*", "/",
+		" IN (1,2,3,4,5,6,7,", "INSERT INTO t VALUES (1),(2),(3),(4),(5),(6),(7),(", ")", "null",
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		for range 100 {

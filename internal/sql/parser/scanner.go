@@ -19,9 +19,17 @@ const (
 	Int8Literal
 	NumericLiteral
 	StringLiteral
+	// BooleanLiteral and NullLiteral occur only as elements.
+	BooleanLiteral
+	NullLiteral
+	// IntegerListLiteral and StringListLiteral are a long list after IN, with its parentheses.
+	IntegerListLiteral
+	StringListLiteral
+	// RowsLiteral is the many rows of constants, all of one width, of an INSERT.
+	RowsLiteral
 )
 
-// Literal is an unsigned decimal number or a plain quoted string at text[Start:End].
+// Literal is an unsigned decimal number, a plain quoted string or a list of constants at text[Start:End].
 type Literal struct {
 	Start, End int32
 	Kind       LiteralKind
@@ -45,11 +53,14 @@ type Scanner struct {
 	Literals []Literal
 	// HasParameters reports that the text has $1 or the like.
 	HasParameters bool
+	TokenCount    int
 
 	text        string
 	copiedBytes int
 	isAfterDot  bool
-	depth       depthEstimator
+	// isInInsert is set from INSERT to the first VALUES or SELECT.
+	isInInsert bool
+	depth      depthEstimator
 }
 
 // Scan fills Key and Literals from text. Malformed tokens are left for the parser to report.
@@ -58,7 +69,6 @@ func (s *Scanner) Scan(text string) error {
 		return err
 	}
 	*s = Scanner{Key: s.Key[:0], Literals: s.Literals[:0], text: text, depth: s.depth.reset()}
-	tokenCount := 0
 	for offset := 0; offset < len(text); {
 		if isSpace(text[offset]) {
 			offset++
@@ -72,7 +82,7 @@ func (s *Scanner) Scan(text string) error {
 		if s.depth.getHeight() > MaxDepth {
 			return newDepthError()
 		}
-		if tokenCount++; tokenCount > MaxTokenCount {
+		if s.TokenCount++; s.TokenCount > MaxTokenCount {
 			return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "query string has more than %d tokens", MaxTokenCount)
 		}
 	}
@@ -137,15 +147,32 @@ func (s *Scanner) scanWord(start int) int {
 		return end
 	}
 	// After a dot, a keyword is an ordinary name.
-	if end-start <= maxKeywordLength && !s.isAfterDot {
-		s.depth.applyKeyword(s.text[start:end])
+	if end-start > maxKeywordLength || s.isAfterDot {
+		return end
+	}
+	var buffer [maxKeywordLength]byte
+	lowered := buffer[:end-start]
+	for i := range lowered {
+		lowered[i] = s.text[start+i] | 0x20
+	}
+	s.depth.applyKeyword(lowered)
+	switch string(lowered) {
+	case "in":
+		return s.scanInList(end)
+	case "insert", "select":
+		s.isInInsert = lowered[0] == 'i'
+	case "values":
+		if s.isInInsert {
+			s.isInInsert = false
+			return s.scanRows(end)
+		}
 	}
 	return end
 }
 
-func (s *Scanner) scanNumber(start int) int {
-	end := s.skipDigits(start)
-	kind := getIntegerKind(s.text[start:end])
+func (s *Scanner) readNumber(start int) (end int, kind LiteralKind) {
+	end = s.skipDigits(start)
+	kind = getIntegerKind(s.text[start:end])
 	if s.getByte(end) == '.' {
 		end, kind = s.skipDigits(end+1), NumericLiteral
 	}
@@ -158,6 +185,11 @@ func (s *Scanner) scanNumber(start int) int {
 			end, kind = s.skipDigits(exponent), NumericLiteral
 		}
 	}
+	return end, kind
+}
+
+func (s *Scanner) scanNumber(start int) int {
+	end, kind := s.readNumber(start)
 	touchesPrevious := start > 0 && (isWordPart[s.text[start-1]] || s.text[start-1] == '.')
 	if next := s.getByte(end); !touchesPrevious && !isWordPart[next] && next != '.' && !changesTypeWithSign(s.text[start:end]) {
 		s.addLiteral(start, end, kind)
@@ -167,6 +199,9 @@ func (s *Scanner) scanNumber(start int) int {
 
 // changesTypeWithSign reports whether the negated number fits a narrower type than the number.
 func changesTypeWithSign(digits string) bool {
+	if len(digits) < 10 {
+		return false
+	}
 	digits = strings.TrimLeft(digits, "0")
 	return digits == "2147483648" || digits == "9223372036854775808"
 }

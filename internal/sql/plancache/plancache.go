@@ -24,9 +24,9 @@ import (
 )
 
 const (
-	// A syntax tree or a plan is estimated to take baseBytes, plus bytesPerKeyByte for each byte of its key.
-	baseBytes       = 4096
-	bytesPerKeyByte = 64
+	// A syntax tree or a plan is estimated to take baseBytes, plus bytesPerToken for each token.
+	baseBytes     = 4096
+	bytesPerToken = 128
 	// maxEntryFraction keeps one huge query string from evicting all others.
 	maxEntryFraction = 4
 	// maxPooledKeyBytes keeps the pool of scanners from holding on to huge buffers.
@@ -108,7 +108,7 @@ func (c *Cache[C]) Parse(statements []Statement[C], text string) ([]Statement[C]
 	c.mutex.Unlock()
 	if !ok {
 		var err error
-		if found, err = c.addEntry(key, text, literals); err != nil {
+		if found, err = c.addEntry(key, text, literals, scanner.TokenCount); err != nil {
 			return nil, err
 		}
 	}
@@ -118,7 +118,7 @@ func (c *Cache[C]) Parse(statements []Statement[C], text string) ([]Statement[C]
 	return statements, nil
 }
 
-func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal) (*entry[C], error) {
+func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal, tokenCount int) (*entry[C], error) {
 	parseCounter.Inc()
 	parsed, err := parser.Parse(text)
 	if err != nil {
@@ -126,7 +126,7 @@ func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal) (*entry
 	}
 	added := &entry[C]{
 		cache: c, text: text, literals: literals, templates: make([]template[C], len(parsed)),
-		unitBytes: baseBytes + 2*len(text) + bytesPerKeyByte*len(key),
+		unitBytes: baseBytes + 2*len(text) + bytesPerToken*tokenCount,
 	}
 	countLiteralsBefore := func(offset int) int {
 		count, _ := slices.BinarySearchFunc(literals, offset, func(l parser.Literal, offset int) int { return int(l.Start) - offset })

@@ -52,8 +52,10 @@ func (f *fixture) bindText(text string, declaredTypes ...types.Type) (string, er
 		return "", err
 	}
 	var values []string
-	for i, literal := range plan.Literals {
-		values = append(values, types.FormatText(literal.Type, ctx.Parameters[i])+"::"+literal.Type.CatalogName())
+	for i, value := range ctx.Parameters {
+		// The rows of the tests have columns of one type.
+		valueType := plan.Literals[min(i, len(plan.Literals)-1)].Type
+		values = append(values, types.FormatText(valueType, value)+"::"+valueType.CatalogName())
 	}
 	return strings.Join(values, " "), nil
 }
@@ -84,6 +86,19 @@ func TestLiteralsShareAPlanOnlyWhenTheyAreValues(t *testing.T) {
 			{"SELECT id / 10 FROM orders WHERE customer_id = 1 GROUP BY id / 10", "1::int4"},
 			{"SELECT id / 10 FROM orders WHERE customer_id = 2 GROUP BY id / 10", "2::int4"},
 		}, 1},
+		"lists": {[]use{
+			{"SELECT id IN (1, 2, 3, 4, 5, 6, 7, 8) FROM orders", "{1,2,3,4,5,6,7,8}::int8"},
+			{"SELECT id IN (-1,2,3,4,5,6,7,8,3000000000 ) FROM orders", "{-1,2,3,4,5,6,7,8,3000000000}::int8"},
+			{"SELECT status IN ('a', 'b''b', 'c', 'd', 'e', 'f', 'g', ')') FROM orders", "{a,b'b,c,d,e,f,g,)}::text"},
+			{"SELECT 1.5::real IN (1, 2, 3, 4, 5, 6, 7, 8)", "1.5::numeric"},
+			{"SELECT 1.5::real IN (1, 2, 3, 4, 5, 6, 7, 9)", "1.5::numeric"},
+		}, 4},
+		"rows": {[]use{
+			{"INSERT INTO orders VALUES (1, 1)" + strings.Repeat(", (2, NULL)", 7), "{1,2,2,2,2,2,2,2}::int8 {1,NULL,NULL,NULL,NULL,NULL,NULL,NULL}::int8"},
+			{"INSERT INTO orders VALUES ('7', -1.5)" + strings.Repeat(",(2,3)", 8), "{7,2,2,2,2,2,2,2,2}::int8 {-2,3,3,3,3,3,3,3,3}::int8"},
+			{"INSERT INTO orders VALUES (1)" + strings.Repeat(", (2)", 7), "{1,2,2,2,2,2,2,2}::int8"},
+			{"INSERT INTO orders VALUES (1)" + strings.Repeat(", (2)", 7) + " /**/, (3)", "3::int4"},
+		}, 3},
 		"second statement": {[]use{{"SELECT 1; SELECT 2", "2::int4"}, {"SELECT 1000; SELECT 3", "3::int4"}}, 1},
 		"parameters":       {[]use{{"SELECT $1::int + 1", ""}, {"SELECT $1::int + 1", ""}, {"SELECT $1::int + 2", ""}}, 2},
 	}
@@ -105,6 +120,7 @@ func TestErrorsPointIntoTheCurrentText(t *testing.T) {
 	for _, testCase := range []struct{ first, second, expectedAt, expectedCode string }{
 		{"SELECT 'a' FROM orders WHERE id = '1'", "SELECT 'longer' FROM orders WHERE id = 'x'", "'x'", "22P02"},
 		{"SELECT 1; SELECT 1 ORDER BY 1", "SELECT 1000; SELECT 1 ORDER BY 7", "7", "42P10"},
+		{"INSERT INTO orders VALUES (1)" + strings.Repeat(", (2)", 8), "INSERT INTO orders VALUES (1)" + strings.Repeat(", (2)", 8) + ", (true)", "true", "42804"},
 		{"SELECT 'a', missing", "SELECT 'longer', missing", "missing", "42703"},
 	} {
 		_, _ = f.bindText(testCase.first) // It only fills the cache.
@@ -177,6 +193,25 @@ func BenchmarkCachedText(b *testing.B) {
 				statements, _ = f.Parse(statements[:0], text)
 				plan, err := statements[0].GetPlan(f.schema, nil)
 				if ctx.Parameters = ctx.Parameters[:0]; err != nil || statements[0].AppendLiterals(plan, ctx) != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkUncachedText measures statements that the cache is too small to keep.
+func BenchmarkUncachedText(b *testing.B) {
+	for name, text := range map[string]string{
+		"page":        "SELECT * FROM orders WHERE customer_id = 4711 ORDER BY created_at DESC LIMIT 50",
+		"insert_1000": "INSERT INTO orders VALUES (1, 2, '2026-01-01 10:00:00+00', NULL)" + strings.Repeat(", (1, -2, '2026-01-01 10:00:00+00', 'open')", 999),
+		"in_1000":     "SELECT * FROM orders WHERE id IN (1" + strings.Repeat(", 2", 999) + ")",
+	} {
+		b.Run(name, func(b *testing.B) {
+			f := newFixture(b, 0)
+			for b.Loop() {
+				statements, _ := f.Parse(nil, text)
+				if _, err := statements[0].GetPlan(f.schema, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

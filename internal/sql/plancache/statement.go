@@ -11,7 +11,6 @@ import (
 	"ordex/internal/sql/parser"
 	"ordex/internal/sql/planner"
 	"ordex/internal/sql/types"
-	"ordex/internal/sqlerror"
 )
 
 // Statement is one parsed statement. It belongs to one session, which may keep it as a prepared statement.
@@ -35,8 +34,6 @@ type Plan[C comparable] struct {
 	catalogVersion uint64
 	declaredTypes  []types.Type
 	fixedLiterals  []fixedLiteral
-	// inputs parses each of Statement.Literals.
-	inputs []types.InputFunc
 }
 
 // fixedLiteral is a literal whose value is part of a plan.
@@ -143,7 +140,6 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 	isParameter := make([]bool, t.endLiteral-t.firstLiteral)
 	for _, literal := range statement.Literals {
 		isParameter[literal.LiteralIndex-t.firstLiteral] = true
-		plan.inputs = append(plan.inputs, types.GetInputFunc(literal.Type, types.TextFormat))
 	}
 	for index := t.firstLiteral; index < t.endLiteral; index++ {
 		if !isParameter[index-t.firstLiteral] {
@@ -156,18 +152,11 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 // AppendLiterals appends the values of the statement's literals to ctx.Parameters, which holds the
 // client's len(plan.ParameterTypes) parameters. It is called before each execution.
 func (s *Statement[C]) AppendLiterals(plan *Plan[C], ctx *expr.Context) error {
-	for i, parameter := range plan.Literals {
-		literal := s.literals[parameter.LiteralIndex]
-		if parameter.IsNegated {
-			literal.Start--
+	for i := range plan.Literals {
+		parameter := &plan.Literals[i]
+		if err := parameter.AppendValues(ctx, s.queryText, s.literals[parameter.LiteralIndex]); err != nil {
+			return err
 		}
-		value, err := plan.inputs[i](types.NewText(literal.GetValue(s.queryText)).Bytes(), &ctx.Environment)
-		if err != nil {
-			located := *sqlerror.Convert(err)
-			located.Position = int(literal.Start) + 1
-			return &located
-		}
-		ctx.Parameters = append(ctx.Parameters, value)
 	}
 	return nil
 }

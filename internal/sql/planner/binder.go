@@ -1,9 +1,7 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -97,10 +95,8 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	if node.GetSval() != nil {
 		b.quotedLiterals = append(b.quotedLiterals, node)
 	}
-	if parameter, ok := b.matchLiteral(node); ok && !s.keepsLiterals {
-		b.literalParameters = append(b.literalParameters, parameter)
-		b.parameters.Types = append(b.parameters.Types, parameter.Type)
-		return b.parameters.NewParameter(len(b.parameters.Types) - 1), nil
+	if parameter := b.bindLiteral(s, node); parameter != nil {
+		return parameter, nil
 	}
 	switch value := node.Val.(type) {
 	case nil:
@@ -118,42 +114,6 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 }
 
 func newBoolean(value bool) expr.Expr { return expr.NewConstant(types.NewBool(value), types.Bool) }
-
-var literalTypes = [...]types.Type{
-	parser.Int4Literal:    types.Int4,
-	parser.Int8Literal:    types.Int8,
-	parser.NumericLiteral: types.Numeric,
-	parser.StringLiteral:  types.Unknown,
-}
-
-// matchLiteral finds the literal of the text that node stands for. The grammar also makes constants
-// of its own and folds minus signs, so the value must match as well as the location.
-func (b *binder) matchLiteral(node *pg.A_Const) (LiteralParameter, bool) {
-	literals, text := b.options.Literals, b.options.Text
-	if len(literals) == 0 || node.Location < 0 {
-		return LiteralParameter{}, false
-	}
-	start, sign := node.Location, ""
-	if text[start] == '-' {
-		start, sign = start+1, "-"
-	}
-	index, found := slices.BinarySearchFunc(literals, start, func(l parser.Literal, start int32) int { return cmp.Compare(l.Start, start) })
-	if !found {
-		return LiteralParameter{}, false
-	}
-	literal := literals[index]
-	value, isMatch := sign+literal.GetValue(text), false
-	switch constant := node.Val.(type) {
-	case *pg.A_Const_Ival:
-		number, err := strconv.ParseInt(value, 10, 32)
-		isMatch = literal.Kind == parser.Int4Literal && err == nil && number == int64(constant.Ival.Ival)
-	case *pg.A_Const_Fval:
-		isMatch = literal.Kind != parser.StringLiteral && value == constant.Fval.Fval
-	case *pg.A_Const_Sval:
-		isMatch = literal.Kind == parser.StringLiteral && value == constant.Sval.Sval
-	}
-	return LiteralParameter{LiteralIndex: index, Type: literalTypes[literal.Kind], IsNegated: sign != ""}, isMatch
-}
 
 func (b *binder) bindParameter(node *pg.ParamRef) (expr.Expr, error) {
 	if b.catalog == nil || node.Number < 1 || node.Number > parser.MaxParameterCount {

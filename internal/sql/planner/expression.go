@@ -254,6 +254,9 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 		return nil, err
 	}
 	if node.Lexpr.GetRowExpr() == nil {
+		if array := b.bindListLiteral(s, left[0], items); array != nil {
+			return expr.NewQuantified(operator, isNegated, left[0], array)
+		}
 		values, err := b.bindExpressions(s, items)
 		if err != nil {
 			return nil, err

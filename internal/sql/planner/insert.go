@@ -9,6 +9,7 @@ import (
 	"ordex/internal/plan"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/expr"
+	"ordex/internal/sql/parser"
 	"ordex/internal/sql/planner/logical"
 	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
@@ -121,6 +122,9 @@ func (i *insertBinder) bindValueLists(lists []*pg.Node) error {
 	first := lists[0].GetList().Items
 	if err := i.checkValueCount(len(first), func(index int) int32 { return getLocation(first[index]) }); err != nil {
 		return err
+	}
+	if index, kind := i.findList(first); kind == parser.RowsLiteral && i.isWholeLiteral(index, lists) {
+		return i.bindRowsLiteral(index, len(first))
 	}
 	s := i.scope.withClause("VALUES")
 	values := &plan.Values{Rows: make([][]expr.Expr, len(lists))}

@@ -41,12 +41,8 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		}
 	}
-	if len(b.literalParameters) == 0 {
+	if statement.Literals = b.listLiteralParameters(); len(statement.Literals) == 0 {
 		statement.ParameterTypes = b.parameters.Types
-	}
-	for i, literal := range b.literalParameters {
-		literal.Type = b.parameters.Types[i]
-		statement.Literals = append(statement.Literals, literal)
 	}
 	if statement.Plan, err = optimizer.Optimize(query, &b.slots, b.output); err != nil {
 		return nil, err

@@ -45,15 +45,6 @@ type ResultColumn struct {
 	ColumnIndex int
 }
 
-// LiteralParameter is a literal of the statement text that the plan reads as a parameter.
-type LiteralParameter struct {
-	// LiteralIndex is an index in Options.Literals.
-	LiteralIndex int
-	Type         types.Type
-	// IsNegated reports that the value includes a minus sign before the literal.
-	IsNegated bool
-}
-
 // NoOffset is the offset of a value that the plan does not output.
 const NoOffset = -1
 

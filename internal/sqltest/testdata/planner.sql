@@ -1,0 +1,43 @@
+-- Long lists of literals, which share one plan whatever their length and types.
+CREATE TABLE samples (id serial PRIMARY KEY, amount numeric(6, 2), label varchar(3), is_valid bool, ratio real, taken_on date, rank smallint);
+CREATE INDEX ON samples (rank, taken_on);
+INSERT INTO samples (amount, label, is_valid, ratio, taken_on, rank) VALUES (1, 'a', true, 0.1, '2026-01-01', 1), (-2.345, 5, 'no', 16777217, NULL, 1.5), ('3', 'ab  ', FALSE, '1e3', 'epoch', '2'), (NULL, NULL, null, -0.0, '2026-01-03', -1), (4, 1.5, 't', 1e-3, '2026-01-04', 1), (5, '', true, 2, '2026-01-05', 2), (6, 'i''m', true, 3, '2026-01-06', 3), (7, '),(', true, 4, '2026-01-07', NULL) RETURNING *;
+INSERT INTO samples (amount) VALUES (1), (2), (3), (4), (5), (6), (7), (true);
+INSERT INTO samples (amount) VALUES (1), (2), (3), (4), (5), (6), (7), ('x');
+INSERT INTO samples (amount) VALUES (1), (2), (3), (4), (5), (6), (7), (3000000000);
+INSERT INTO samples (label) VALUES (1), (2), (3), (4), (5), (6), (7), ('long');
+INSERT INTO samples (label) VALUES (1), (2), (3), (4), (5), (6), (7), (8, 9);
+INSERT INTO samples (id, rank) VALUES (1, 9), (2, 9), (20, 1), (21, 1), (22, 2), (23, 2), (24, 3), (25, 3) ON CONFLICT (id) DO UPDATE SET amount = excluded.rank;
+SELECT * FROM samples WHERE id IN (1, 2, 2, -3, 3000000000, 20, 21, 99) ORDER BY id;
+SELECT id FROM samples WHERE rank NOT IN (1, 2, 40000, 4, 5, 6, 7, 8, 9) ORDER BY id;
+SELECT id FROM samples WHERE amount IN (1, 2, 3, 4, 5, 6, 7, 8) ORDER BY id;
+SELECT id FROM samples WHERE ratio IN (1, 2, 3, 4, 5, 6, 7, 16777217) ORDER BY id;
+SELECT id FROM samples WHERE ratio IN ('0.1', '2', '3', '4', '5', '6', '7', '8') ORDER BY id;
+SELECT id FROM samples WHERE label IN ('a', 'too long', 'ab ', '', 'i''m', '),(', 'x', 'y') ORDER BY id;
+SELECT id FROM samples WHERE rank IN ('1', '2', '3', '4', '5', '6', '7', '40000');
+SELECT id FROM samples WHERE label IN (1, 2, 3, 4, 5, 6, 7, 8);
+
+-- Rewrites that random queries rarely reach.
+CREATE TABLE follows (follower int, followee int, PRIMARY KEY (follower, followee));
+CREATE INDEX ON follows (followee);
+CREATE TABLE posts (id int PRIMARY KEY, author int, editor int, posted_at int NOT NULL, score int);
+CREATE INDEX ON posts (author, posted_at);
+CREATE INDEX ON posts (editor);
+INSERT INTO follows SELECT i % 7, i % 11 FROM generate_series(1, 40) i;
+INSERT INTO posts SELECT i, nullif(i % 13, 0), nullif(i % 5, 0), i * 37 % 211, nullif(i % 4, 0) FROM generate_series(1, 200) i;
+SELECT p.* FROM follows f JOIN posts p ON p.author = f.followee WHERE f.follower = 3 ORDER BY p.posted_at DESC LIMIT 5;
+SELECT p.* FROM follows f JOIN posts p ON p.author = f.followee WHERE f.follower = $1 AND p.score = 1 ORDER BY p.posted_at LIMIT 3 OFFSET 2; -- parameters: 2
+SELECT p.id, s.label FROM posts p JOIN samples s ON s.id = p.editor WHERE p.author = 4 ORDER BY p.score DESC, p.id LIMIT 4;
+SELECT * FROM posts WHERE (author = 1 OR editor = 1 OR id < 3) AND score > 1 ORDER BY id;
+SELECT f.follower, p.id FROM follows f JOIN posts p ON p.author = f.followee OR p.editor = f.followee WHERE f.follower = 1 ORDER BY 1, 2;
+SELECT * FROM (SELECT id, author FROM posts UNION ALL SELECT follower, followee::bigint FROM follows) u WHERE author = 2 ORDER BY 1;
+SELECT s.id, u.x FROM samples s JOIN (SELECT author AS k, score AS x FROM posts UNION SELECT followee, count(*) FROM follows GROUP BY 1) u ON u.k = s.id WHERE s.id < 4 ORDER BY 1, 2;
+SELECT * FROM samples s LEFT JOIN posts p ON p.author = s.id WHERE p.author IS NULL ORDER BY s.id;
+SELECT s.id, p.id FROM samples s LEFT JOIN posts p ON p.author = s.id WHERE p.score IS NULL ORDER BY 1, 2;
+SELECT min(posted_at), max(posted_at), max(author) FROM posts WHERE author = 99;
+SELECT max(author) + 1, min(author) FROM posts HAVING max(author) > 3;
+SELECT id FROM posts WHERE editor IS NOT DISTINCT FROM $1 ORDER BY id; -- parameters: NULL
+SELECT count(*) FROM posts WHERE $1::int IS NULL OR author = $1; -- parameters: NULL
+SELECT id, CASE WHEN id = 99 THEN (SELECT id FROM posts WHERE author = s.id) END, coalesce(id, (SELECT id FROM posts)) FROM samples s ORDER BY id;
+SELECT CASE rank WHEN 1 THEN (SELECT count(*) FROM posts WHERE author = rank) ELSE sum((SELECT max(id) FROM posts WHERE editor = s.id)) END FROM samples s GROUP BY rank ORDER BY rank;
+DROP TABLE samples, follows, posts;
