@@ -24,6 +24,10 @@ const (
 	maxWaitingWriteBytes = 256 << 20
 	bulkWriteTimeout     = 5 * time.Second
 	overloadRetryDelay   = 5 * time.Millisecond
+	// A prepare of yieldingWriteBytes waits up to yieldTimeout for a group that is resolving.
+	yieldingWriteBytes = 2 << 10
+	yieldTimeout       = time.Second
+	yieldPollInterval  = 20 * time.Millisecond
 	// groupIDField is the field number of group_id in every request that a gateway logs.
 	groupIDField = 1
 	// maxProbeBytes is the size of a ResolveRequest without resolutions, which only finds the leader.
@@ -71,7 +75,10 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	}
 	command := mvcc.WrapCommand(kind, request)
 	size := int64(len(command))
-	if size < bulkWriteBytes {
+	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
+	group := s.engine.GetGroup(groupID)
+	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
+	if size < bulkWriteBytes && !isYielding {
 		replica.ProposeAsync(command, respond)
 		return
 	}
@@ -82,6 +89,9 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	}
 	s.tasks.Go(func() {
 		defer waitingBytes.Add(-size)
+		for start := time.Now(); isYielding && group.IsResolving() && time.Since(start) < yieldTimeout; {
+			time.Sleep(yieldPollInterval)
+		}
 		respond(s.proposeBulk(context.Background(), replica, command))
 	})
 }

@@ -68,6 +68,12 @@ func (b *Batch) DeleteVersion(space Space, key []byte, timestamp uint64, valueBy
 	_ = b.get().DeleteSized(b.key, uint32(valueBytes), nil)
 }
 
+// DeleteVersionPutOnce is DeleteRecordPutOnce for a version.
+func (b *Batch) DeleteVersionPutOnce(space Space, key []byte, timestamp uint64) {
+	b.key = space.appendVersionKey(b.key[:0], key, timestamp)
+	_ = b.get().SingleDelete(b.key, nil)
+}
+
 // DeleteVersions removes all versions of the keys in [start, end). A nil end is the end of space.
 func (b *Batch) DeleteVersions(space Space, start, end []byte) {
 	b.key, b.end = space.appendBound(b.key[:0], start), space.appendEnd(b.end[:0], end)

@@ -118,9 +118,13 @@ func (c *Cursor) GetRecord(space Space, name []byte) []byte {
 	return c.getValue()
 }
 
-// ScanRecords visits the records from the name start onwards, until visit returns false.
-func (c *Cursor) ScanRecords(space Space, start []byte, visit func(name, value []byte) bool) {
+// ScanRecords visits the records with names in [start, end), until visit returns false. A nil end
+// is the end of space.
+func (c *Cursor) ScanRecords(space Space, start, end []byte, visit func(name, value []byte) bool) {
 	c.lower, c.upper = space.appendRecordKey(c.lower[:0], start), space.appendEnd(c.upper[:0], nil)
+	if end != nil {
+		c.upper = space.appendRecordKey(c.upper[:0], end)
+	}
 	c.setBounds()
 	for isValid := c.iterator.First(); c.check(isValid); isValid = c.iterator.Next() {
 		key := c.iterator.Key()

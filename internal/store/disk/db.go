@@ -52,6 +52,7 @@ type Config struct {
 type DB struct {
 	pebble          *pebble.DB
 	options         *pebble.Options
+	pacer           pacer
 	ingestDirectory string
 	ingestFileCount atomic.Uint64
 
@@ -78,7 +79,7 @@ func Open(config Config) (*DB, error) {
 func (db *DB) buildOptions(config Config) *pebble.Options {
 	memtableBytes := min(max(config.CacheBytes/2, minMemtableBytes), maxMemtableBytes)
 	options := &pebble.Options{
-		FS:                 config.FS,
+		FS:                 &db.pacer,
 		Comparer:           comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -100,11 +101,13 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 					_ = db.Fail(err)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = db.Fail(info.Details) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.pacer.urgentCount.Add(1) },
+			WriteStallEnd:   func() { db.pacer.urgentCount.Add(-1) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = db.Fail(info.Details) },
 		},
 	}
-	if options.FS == nil {
-		options.FS = vfs.Default
+	if db.pacer.FS = config.FS; config.FS == nil {
+		db.pacer.FS = vfs.Default
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
@@ -193,6 +196,8 @@ func (db *DB) Flush() error {
 
 // WaitForCapacity blocks while compactions are behind.
 func (db *DB) WaitForCapacity(ctx context.Context) error {
+	db.pacer.urgentCount.Add(1)
+	defer db.pacer.urgentCount.Add(-1)
 	for db.pebble.Metrics().Levels[0].Sublevels >= throttleSublevels {
 		select {
 		case <-ctx.Done():

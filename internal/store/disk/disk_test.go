@@ -134,7 +134,7 @@ func listRecords(db *DB, space Space) (records []string) {
 	var cursor Cursor
 	cursor.Open(db, ReadView)
 	defer cursor.Close()
-	cursor.ScanRecords(space, nil, func(name, value []byte) bool {
+	cursor.ScanRecords(space, nil, nil, func(name, value []byte) bool {
 		records = append(records, string(name)+"="+string(value))
 		return true
 	})

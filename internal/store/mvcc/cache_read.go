@@ -40,7 +40,6 @@ type filler struct {
 	readAheadThrough uint64
 	// isReadAheadDue is set by a miss of the current item.
 	isReadAheadDue   bool
-	chunkCount       int
 	prefix, indexEnd []byte
 }
 

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+	"runtime"
+	"time"
 
 	"ordex/internal/encoding"
 	"ordex/internal/store/disk"
@@ -14,19 +16,33 @@ const (
 	meanChunkPrefixes = 128
 	// maxChunkKeys bounds each of the two scans of a chunk.
 	maxChunkKeys = 1024
-	// maxChunksPerBurst bounds the delay that read-ahead adds to a reply.
-	maxChunksPerBurst = 8
 	// maxNeighborEntries is the size of the largest window whose neighbors are read ahead.
 	maxNeighborEntries = 32
 )
+
+// getReadAheadPause returns the pause after a chunk, as a multiple of its duration. Read-ahead gets
+// a tenth of a store's only core, and half of one core if there are more.
+func getReadAheadPause() time.Duration {
+	if runtime.NumCPU() == 1 {
+		return 9
+	}
+	return 1
+}
 
 // readAhead caches the neighbors of the item that has just missed, as records of the same kind. A
 // neighbor costs a twentieth of a miss, so a cache with unused room warms up many times faster.
 func (r *Reader) readAhead(group *Group, kind rowcache.Kind) {
 	f, space, key := &r.filler, group.getSpace(spaceVersions), r.item.Start
-	if f.chunkCount++; f.chunkCount > maxChunksPerBurst {
+	start := time.Now()
+	if start.UnixNano() < r.engine.nextReadAhead.Load() {
 		return
 	}
+	defer func() {
+		// Publishing is most of the cost, since it touches fresh memory.
+		r.publishStaged()
+		elapsed := time.Since(start)
+		r.engine.nextReadAhead.Store(start.Add(elapsed + elapsed*r.engine.readAheadPause).UnixNano())
+	}()
 	isChunkStart := func(prefix []byte) bool { return rowcache.HashBytes(prefix)%meanChunkPrefixes == 0 }
 	indexStart, keyCount := key[:encoding.IndexIDLength], 0
 	f.prefix = append(f.prefix[:0], getPrefix(key)...)

@@ -186,9 +186,8 @@ func (c *command) commit() error {
 func (c *command) commitBatch(position replication.Position) error {
 	group := c.group
 	for _, prepare := range group.unstored {
-		if request := prepare.unstored; request != nil {
-			c.name = appendUint64s(c.name[:0], request.Transaction.Id, prepare.logIndex)
-			c.batch.PutRecord(group.getSpace(spacePrepares), c.name, appendMessage(nil, request))
+		if prepare.unstored != nil {
+			c.putPrepareRecord(spacePrepares, prepare.unstored, prepare.logIndex)
 			prepare.unstored = nil
 		}
 	}

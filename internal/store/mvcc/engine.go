@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"ordex/internal/store/disk"
 	"ordex/internal/store/rowcache"
@@ -16,6 +18,9 @@ type Engine struct {
 	db     *disk.DB
 	limits limits
 	load   loadSampler
+	// nextReadAhead is the Unix time in nanoseconds before which no chunk is read ahead.
+	nextReadAhead  atomic.Int64
+	readAheadPause time.Duration
 
 	mutex sync.RWMutex
 	// groups is indexed by ID. A removed replica stays as an empty group.
@@ -33,21 +38,20 @@ type limits struct {
 	// A prepare spills if it takes the intents in memory above transactionBytes for its transaction,
 	// or above groupBytes for the group. A small prepare may use twice groupBytes.
 	transactionBytes, groupBytes, smallPrepareBytes int
-	// commandBytes and commandKeys bound the work of one resolve or GC command.
-	commandBytes, commandKeys int
+	// commandKeys bounds the work of one resolve or GC command.
+	commandKeys int
 }
 
 var defaultLimits = limits{
 	transactionBytes:  16 << 20,
-	groupBytes:        24 << 20,
+	groupBytes:        64 << 20,
 	smallPrepareBytes: 16 << 10,
-	commandBytes:      4 << 20,
 	commandKeys:       16 << 10,
 }
 
 // NewEngine returns an engine without groups. cache may be nil.
 func NewEngine(db *disk.DB, cache *rowcache.Cache) *Engine {
-	return &Engine{db: db, cache: cache, limits: defaultLimits}
+	return &Engine{db: db, cache: cache, limits: defaultLimits, readAheadPause: getReadAheadPause()}
 }
 
 // GetCachedBytes returns the total size of the records in the row cache.

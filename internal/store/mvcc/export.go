@@ -38,9 +38,8 @@ func (g *Group) Export(move *storepb.Move, isRemainder bool, send func(*storepb.
 		return err == nil
 	}
 	if isRemainder {
-		cursor.ScanRecords(g.getSpace(spaceRemainder), appendUint64s(nil, move.Id), func(name, value []byte) bool {
-			return binary.BigEndian.Uint64(name) == move.Id &&
-				addVersion(disk.Version{Key: name[16:], Timestamp: binary.BigEndian.Uint64(name[8:]), Value: value})
+		cursor.ScanRecords(g.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1), func(name, value []byte) bool {
+			return addVersion(disk.Version{Key: name[16:], Timestamp: binary.BigEndian.Uint64(name[8:]), Value: value})
 		})
 	} else {
 		for index := 0; index < len(move.Spans) && err == nil; index++ {

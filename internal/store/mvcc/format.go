@@ -22,6 +22,8 @@ const (
 	spaceSpilledIntents = 'i'
 	// spacePrepares has the intents that are in memory: transaction ID, log index -> PrepareRequest.
 	spacePrepares = 'p'
+	// spaceSpilledPrepares repeats the spilled intents by owner, in the format of spacePrepares.
+	spaceSpilledPrepares = 'q'
 	// spaceState has the records appliedRecord and stateRecord.
 	spaceState = 's'
 	// spaceSpilledTransactions has transaction ID -> SpilledTransaction.
@@ -39,7 +41,7 @@ var (
 )
 
 // formatVersion starts the applied record, and covers all of a group's spaces.
-const formatVersion = 1
+const formatVersion = 2
 
 const appliedRecordBytes = 1 + 8 + 8 + 8
 
@@ -105,6 +107,15 @@ func decodeSpilledIntent(version disk.Version) (uint64, storepb.Write) {
 	stored := version.Value
 	return binary.BigEndian.Uint64(stored),
 		storepb.Write{Kind: storepb.WriteKind(stored[8]), Key: version.Key, Value: stored[spilledHeaderBytes:]}
+}
+
+func decodePrepareRecord(record []byte) (*storepb.PrepareRequest, []storepb.Write, error) {
+	request := &storepb.PrepareRequest{}
+	if err := proto.Unmarshal(record, request); err != nil {
+		return nil, nil, err
+	}
+	writes, err := decodeWrites(nil, request.Writes)
+	return request, writes, err
 }
 
 // CommandKind is the first byte of a log entry. The encoded request follows.

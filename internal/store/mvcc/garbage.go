@@ -35,7 +35,7 @@ func (c *command) collectGarbage(request *storepb.CollectGarbageRequest) *storep
 	space, keyLimit := group.getSpace(spaceGarbage), group.engine.limits.commandKeys
 	newest := map[string]uint64{}
 	oldestLeft, workCount := uint64(math.MaxUint64), 0
-	c.getCursor().ScanRecords(space, appendUint64s(nil, group.oldestGarbage.Load()), func(name, _ []byte) bool {
+	c.getCursor().ScanRecords(space, appendUint64s(nil, group.oldestGarbage.Load()), nil, func(name, _ []byte) bool {
 		timestamp, key := binary.BigEndian.Uint64(name), name[8:]
 		isEnd := timestamp > watermark || workCount >= keyLimit
 		if isEnd || findMove(group.state, key) != nil {

@@ -42,6 +42,7 @@ type Group struct {
 	engine *Engine
 	// oldestGarbage is a lower bound of the timestamps in spaceGarbage, or MaxUint64 if it is empty.
 	oldestGarbage atomic.Uint64
+	isResolving   atomic.Bool
 
 	// applyMutex lets MakeDurable write a checkpoint between entries. It guards the fields below.
 	applyMutex sync.Mutex
@@ -81,6 +82,9 @@ func (g *Group) GetGCWatermark() uint64 {
 
 // HasGarbage reports whether a GC command with this watermark would delete anything.
 func (g *Group) HasGarbage(watermark uint64) bool { return g.oldestGarbage.Load() <= watermark }
+
+// IsResolving reports whether the last resolve command left spilled intents of a decided transaction.
+func (g *Group) IsResolving() bool { return g.isResolving.Load() }
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
@@ -172,6 +176,7 @@ func (g *Group) clear() {
 	g.markChangedLocked()
 	g.dropCachedLocked()
 	g.intents.reset()
+	g.isResolving.Store(false)
 	g.oldestGarbage.Store(math.MaxUint64)
 }
 
@@ -201,7 +206,7 @@ func (g *Group) load() error {
 	if err == nil {
 		err = errors.Join(proto.Unmarshal(cursor.GetRecord(g.getSpace(spaceState), stateRecord), state), g.loadIntents(&cursor))
 	}
-	cursor.ScanRecords(g.getSpace(spaceGarbage), nil, func(name, _ []byte) bool {
+	cursor.ScanRecords(g.getSpace(spaceGarbage), nil, nil, func(name, _ []byte) bool {
 		g.oldestGarbage.Store(binary.BigEndian.Uint64(name))
 		return false
 	})
@@ -219,21 +224,18 @@ func (g *Group) load() error {
 }
 
 func (g *Group) loadIntents(cursor *disk.Cursor) (err error) {
-	cursor.ScanRecords(g.getSpace(spacePrepares), nil, func(name, value []byte) bool {
-		var request storepb.PrepareRequest
+	cursor.ScanRecords(g.getSpace(spacePrepares), nil, nil, func(name, value []byte) bool {
+		var request *storepb.PrepareRequest
 		var writes []storepb.Write
-		if err = proto.Unmarshal(value, &request); err == nil {
-			writes, err = decodeWrites(nil, request.Writes)
-		}
-		if err == nil {
-			g.intents.addPrepare(&request, writes, binary.BigEndian.Uint64(name[8:]))
+		if request, writes, err = decodePrepareRecord(value); err == nil {
+			g.intents.addPrepare(request, writes, binary.BigEndian.Uint64(name[8:]))
 		}
 		return err == nil
 	})
 	if err != nil {
 		return err
 	}
-	cursor.ScanRecords(g.getSpace(spaceSpilledTransactions), nil, func(_, value []byte) bool {
+	cursor.ScanRecords(g.getSpace(spaceSpilledTransactions), nil, nil, func(_, value []byte) bool {
 		record := &storepb.SpilledTransaction{}
 		if err = proto.Unmarshal(value, record); err == nil {
 			g.intents.setSpilled(record)

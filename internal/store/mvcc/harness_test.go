@@ -54,7 +54,7 @@ func (s *testStore) open() {
 	s.cache, err = rowcache.New(0)
 	require.NoError(s.t, err)
 	s.engine = NewEngine(s.db, s.cache)
-	s.engine.limits = s.limits
+	s.engine.limits, s.engine.readAheadPause = s.limits, 0
 	s.reader = s.engine.NewReader()
 }
 

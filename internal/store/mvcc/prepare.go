@@ -108,7 +108,8 @@ func (c *command) findIntents() []heldIntent {
 		if !hasSpilled {
 			continue
 		}
-		if version := c.getCursor().GetNewestAscending(c.group.getSpace(spaceSpilledIntents), write.Key); version.Value != nil {
+		// An ascending scan would step over the tombstones of all resolved intents.
+		if version := c.getCursor().GetVersion(c.group.getSpace(spaceSpilledIntents), write.Key, disk.MaxTimestamp); version.Value != nil {
 			ownerID, spilled := decodeSpilledIntent(version)
 			note(index, heldIntent{table.transactions[ownerID], uint32(version.Timestamp), spilled.Kind})
 		}
@@ -231,6 +232,7 @@ func (c *command) spill(owner *Transaction, request *storepb.PrepareRequest) {
 	record := &storepb.SpilledTransaction{Transaction: request.Transaction, FirstIndex: c.position.Index}
 	if owner != nil {
 		record.FirstIndex, record.IndexIds = owner.firstIndex, slices.Clone(owner.spilled.GetIndexIds())
+		record.ResolveIndex = owner.spilled.GetResolveIndex()
 	}
 	for _, write := range c.writes {
 		c.name = appendSpilledHeader(c.name[:0], request.Transaction.Id, write.Kind)
@@ -239,8 +241,14 @@ func (c *command) spill(owner *Transaction, request *storepb.PrepareRequest) {
 			record.IndexIds = append(record.IndexIds, indexID)
 		}
 	}
+	c.putPrepareRecord(spaceSpilledPrepares, request, c.position.Index)
 	c.putSpilledRecord(record)
 	c.spilled, c.hasNewData = record, true
+}
+
+func (c *command) putPrepareRecord(kind byte, request *storepb.PrepareRequest, logIndex uint64) {
+	c.name = appendUint64s(c.name[:0], request.Transaction.Id, logIndex)
+	c.batch.PutRecord(c.group.getSpace(kind), c.name, appendMessage(nil, request))
 }
 
 func (c *command) putSpilledRecord(record *storepb.SpilledTransaction) {

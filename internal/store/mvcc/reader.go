@@ -117,8 +117,8 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 // pins files and memtables.
 func (r *Reader) EndBurst() {
 	r.cursor.Close()
+	r.engine.db.NoteReads(r.Statistics.ItemCount)
 	r.publishStaged()
-	r.filler.chunkCount = 0
 }
 
 func appendCode(reply []byte, code readwire.Code) []byte {

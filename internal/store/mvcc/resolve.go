@@ -1,18 +1,22 @@
 package mvcc
 
 import (
-	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/store/disk"
 	"ordex/internal/store/storepb"
 )
 
+// bytesPerKeyOfWork is the number of bytes that cost a resolve command as much as one key.
+const bytesPerKeyOfWork = 256
+
 func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
 	var unfinished []uint64
-	hasScanned := false
+	budget := c.group.engine.limits.commandKeys
+	hasSpilled := false
 	for _, resolution := range request.Resolutions {
 		owner := c.group.intents.transactions[resolution.TransactionId]
 		if owner == nil || slices.ContainsFunc(c.resolved, func(r resolvedTransaction) bool { return r.owner == owner }) {
@@ -24,15 +28,19 @@ func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
 		}
 		c.resolveInMemory(owner, timestamp)
 		remaining := owner.spilled
+		hasSpilled = hasSpilled || remaining != nil
 		// Spilled intents wait until those in memory are gone: a reader that still saw an earlier
 		// write in memory would prefer it to the version of a later one.
-		if remaining != nil && !hasScanned && len(owner.prepares) == 0 {
-			remaining, hasScanned = c.resolveSpilled(owner.spilled, timestamp), true
+		if remaining != nil && budget > 0 && len(owner.prepares) == 0 {
+			remaining = c.resolveSpilled(owner.spilled, timestamp, &budget)
 		}
 		if remaining != nil {
 			unfinished = append(unfinished, resolution.TransactionId)
 		}
 		c.resolved = append(c.resolved, resolvedTransaction{owner, remaining})
+	}
+	if hasSpilled {
+		c.group.isResolving.Store(unfinished != nil)
 	}
 	if unfinished == nil {
 		return nil
@@ -57,45 +65,38 @@ func (c *command) resolveInMemory(owner *Transaction, timestamp uint64) {
 	}
 }
 
-// resolveSpilled resolves a bounded part of a transaction's spilled intents. It returns the record
-// with which to continue, or nil at the end.
-func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp uint64) *storepb.SpilledTransaction {
-	space, limits := c.group.getSpace(spaceSpilledIntents), &c.group.engine.limits
-	isOnlyOwner := c.group.intents.spilledCount.Load() == 1
-	var key, resumeKey []byte
-	if timestamp != 0 || !isOnlyOwner {
-		keyCount, byteCount := 0, 0
-		c.getCursor().ScanVersions(space, record.ResolveKey, nil, func(version disk.Version) bool {
-			isNewest := !bytes.Equal(key, version.Key)
-			if isNewest && (keyCount >= limits.commandKeys || byteCount >= limits.commandBytes) {
-				resumeKey = bytes.Clone(version.Key)
-				return false
-			}
-			key, keyCount = append(key[:0], version.Key...), keyCount+1
-			ownerID, write := decodeSpilledIntent(version)
-			if ownerID != record.Transaction.Id {
-				return true
-			}
-			if isNewest && timestamp != 0 && write.Kind != storepb.Lock {
+// resolveSpilled resolves a transaction's spilled prepares in log order, while keys are left in
+// budget. It returns the record with which to continue, or nil at the end. Until the last write of a
+// key is resolved, its intent hides the versions of the earlier ones.
+func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp uint64, budget *int) (remaining *storepb.SpilledTransaction) {
+	group, id := c.group, record.Transaction.Id
+	space := group.getSpace(spaceSpilledPrepares)
+	c.getCursor().ScanRecords(space, appendUint64s(nil, id, record.ResolveIndex), appendUint64s(nil, id, math.MaxUint64), func(name, value []byte) bool {
+		if *budget <= 0 {
+			remaining = proto.CloneOf(record)
+			remaining.ResolveIndex = binary.BigEndian.Uint64(name[8:])
+			return false
+		}
+		request, writes, err := decodePrepareRecord(value)
+		if err != nil {
+			_ = group.engine.db.Fail(err)
+			return false
+		}
+		for _, write := range writes {
+			if timestamp != 0 && write.Kind != storepb.Lock {
 				c.putVersion(write, timestamp, false)
-				byteCount += len(write.Key) + len(write.Value)
 			}
-			c.batch.DeleteVersion(space, version.Key, version.Timestamp, len(version.Value))
-			return true
-		})
+			c.batch.DeleteVersionPutOnce(group.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence))
+		}
+		c.batch.DeleteRecordPutOnce(space, name)
+		*budget -= len(writes) + len(value)/bytesPerKeyOfWork
+		return true
+	})
+	if c.hasNewData = true; remaining != nil {
+		c.putSpilledRecord(remaining)
+	} else {
+		c.name = appendUint64s(c.name[:0], id)
+		c.batch.DeleteRecord(group.getSpace(spaceSpilledTransactions), c.name)
 	}
-	c.hasNewData = true
-	if resumeKey != nil {
-		record = proto.CloneOf(record)
-		record.ResolveKey = resumeKey
-		c.putSpilledRecord(record)
-		return record
-	}
-	if isOnlyOwner {
-		// One range deletion also spares later scans the point tombstones.
-		c.batch.DeleteVersions(space, nil, nil)
-	}
-	c.name = appendUint64s(c.name[:0], record.Transaction.Id)
-	c.batch.DeleteRecord(c.group.getSpace(spaceSpilledTransactions), c.name)
-	return nil
+	return remaining
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 	"unsafe"
 
@@ -130,7 +131,8 @@ func New(sizeBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for the row cache: %w", size, err)
 	}
-	if size >= 8*hugePageBytes {
+	// The first touch of a huge page can take 10 ms on a virtual machine, which would stall an only core.
+	if size >= 8*hugePageBytes && runtime.NumCPU() > 1 {
 		// Kernels without transparent huge pages refuse the advice.
 		if err := unix.Madvise(mapping, unix.MADV_HUGEPAGE); err != nil && !errors.Is(err, unix.EINVAL) {
 			return nil, errors.Join(fmt.Errorf("request huge pages for the row cache: %w", err), unix.Munmap(mapping))

@@ -286,8 +286,8 @@ type SpilledTransaction struct {
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// index_ids are the indexes in which it has spilled intents.
 	IndexIds []uint32 `protobuf:"varint,3,rep,packed,name=index_ids,json=indexIds,proto3" json:"index_ids,omitempty"`
-	// resolve_key is where the next resolve command continues.
-	ResolveKey    []byte `protobuf:"bytes,4,opt,name=resolve_key,json=resolveKey,proto3" json:"resolve_key,omitempty"`
+	// resolve_index is the log index of the first of its spilled prepares that is not yet resolved.
+	ResolveIndex  uint64 `protobuf:"varint,5,opt,name=resolve_index,json=resolveIndex,proto3" json:"resolve_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,11 +343,11 @@ func (x *SpilledTransaction) GetIndexIds() []uint32 {
 	return nil
 }
 
-func (x *SpilledTransaction) GetResolveKey() []byte {
+func (x *SpilledTransaction) GetResolveIndex() uint64 {
 	if x != nil {
-		return x.ResolveKey
+		return x.ResolveIndex
 	}
-	return nil
+	return 0
 }
 
 var File_internal_store_storepb_state_proto protoreflect.FileDescriptor
@@ -372,14 +372,13 @@ const file_internal_store_storepb_state_proto_rawDesc = "" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
-	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\xaf\x01\n" +
+	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\xb9\x01\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tindex_ids\x18\x03 \x03(\rR\bindexIds\x12\x1f\n" +
-	"\vresolve_key\x18\x04 \x01(\fR\n" +
-	"resolveKeyB\x1eZ\x1cordex/internal/store/storepbb\x06proto3"
+	"\tindex_ids\x18\x03 \x03(\rR\bindexIds\x12#\n" +
+	"\rresolve_index\x18\x05 \x01(\x04R\fresolveIndexJ\x04\b\x04\x10\x05B\x1eZ\x1cordex/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_state_proto_rawDescOnce sync.Once
