@@ -75,8 +75,9 @@ type Balancer struct {
 	config  BalancerConfig
 	random  *rand.Rand
 	// measure is MeasureSpans, unless a test replaces it.
-	measure func(context.Context, *storepb.MeasureRequest) ([]*storepb.SpanSize, error)
-	indexes map[uint32]*indexStatistics
+	measure  func(context.Context, *storepb.MeasureRequest) ([]*storepb.SpanSize, error)
+	indexes  map[uint32]*indexStatistics
+	hotSince map[uint32]time.Time
 	// scrubBudget is in bytes, and is negative after a scan that exceeded it.
 	scrubBudget float64
 
@@ -87,7 +88,7 @@ type Balancer struct {
 // NewBalancer returns a balancer to which the sizes of all existing ranges are unknown.
 func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
 	config.setDefaults()
-	b := &Balancer{cluster: cluster, config: config, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	b := &Balancer{cluster: cluster, config: config, hotSince: map[uint32]time.Time{}, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, error) {
 		return MeasureSpans(ctx, cluster.Node, cluster.Machine.GetView().Topology, request)
 	}
@@ -170,7 +171,7 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		b.scrubBudget = p.scrub(x, b.scrubBudget)
 	}
 	if !isMoving {
-		p.balanceLoad(indexes)
+		p.balanceLoad(indexes, b.hotSince)
 	}
 	return b.executePlan(ctx, p)
 }

@@ -234,9 +234,26 @@ func TestHotRangeSplitsAndSpreads(t *testing.T) {
 	// A stride has no sampling noise, which would now and then push a group just below the threshold over it.
 	row := int64(0)
 	traffic := func() { s.sample(3_000_000, 0, func() int64 { row = (row + 1237) % hotRowCount; return row }) }
-	s.run(900, traffic)
+	s.run(1500, traffic)
 	require.Less(t, slices.Max(s.countRows(0, hotRowCount)), int64(hotRowCount/4))
 	s.requireCalm(200, traffic)
+}
+
+func TestBusyClusterIgnoresShiftingHotKeysAndSmallGrowth(t *testing.T) {
+	const rowCount = 120 * rowsPerMiB
+	s := newSimulation(t, 12, listEvenSplits(rowCount, 1200)...)
+	s.load(rowCount)
+	var hotFirst, second int64
+	s.run(600, func() {
+		if second++; second%30 == 1 {
+			hotFirst = s.random.Int64N(rowCount - 50)
+		}
+		s.sample(1_000_000, 0, s.pickBetween(0, rowCount))
+		s.sample(300_000, 0, s.pickBetween(hotFirst, hotFirst+50))
+		s.end += 100
+		s.sample(0, 100, s.pickBetween(s.end-100, s.end))
+	})
+	require.Zero(t, s.movedRows)
 }
 
 func TestUndividableLoadMovesNothing(t *testing.T) {

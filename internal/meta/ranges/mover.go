@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,6 @@ import (
 )
 
 const (
-	// maxMovesPerGroup bounds the moves that run in one group, so that they leave room for queries.
-	maxMovesPerGroup = 4
 	// maxTransferAttempts is the number of failed transfers after which a move is cancelled. It is low,
 	// since a failed transfer may leave the spans frozen.
 	maxTransferAttempts = 3
@@ -32,7 +31,7 @@ const (
 // RunMover runs the recorded moves until ctx ends.
 func RunMover(ctx context.Context, cluster Cluster) {
 	scheduler := moveScheduler{
-		cluster: cluster, running: map[uint64]bool{}, slotCounts: map[uint32]int{},
+		cluster: cluster, running: map[uint64]bool{}, isBusy: map[uint32]bool{},
 		ended: make(chan struct{}, 1),
 	}
 	defer scheduler.workers.Wait()
@@ -53,31 +52,43 @@ type moveScheduler struct {
 
 	mutex   sync.Mutex
 	running map[uint64]bool
-	// slotCounts has the number of undecided running moves of each group. A decided move holds no
-	// slot, so that an unavailable group cannot block the moves of the others.
-	slotCounts map[uint32]int
+	// isBusy marks the stores of the undecided running moves. A store takes part in one at a time, which
+	// leaves room for queries. A decided move occupies none, so that an unavailable group cannot
+	// block the moves of the others.
+	isBusy map[uint32]bool
 }
 
 func (s *moveScheduler) startMoves(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	records := s.cluster.Machine.ListMoves()
+	topology := s.cluster.Machine.GetView().Topology
+	hasBusyStore := func(groupID uint32) bool {
+		return slices.ContainsFunc(topology.GetGroup(groupID).StoreIds, func(storeID uint32) bool { return s.isBusy[storeID] })
+	}
 	for _, record := range records {
-		move := record.Move
-		if s.running[move.Id] || record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING &&
-			max(s.slotCounts[move.SourceGroupId], s.slotCounts[move.DestinationGroupId]) >= maxMovesPerGroup {
+		move, isUndecided := record.Move, record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING
+		if s.running[move.Id] || isUndecided && (hasBusyStore(move.SourceGroupId) || hasBusyStore(move.DestinationGroupId)) {
 			continue
 		}
+		var storeIDs []uint32
+		if isUndecided {
+			storeIDs = slices.Concat(topology.GetGroup(move.SourceGroupId).StoreIds, topology.GetGroup(move.DestinationGroupId).StoreIds)
+		}
+		setBusy := func(isBusy bool) {
+			for _, storeID := range storeIDs {
+				s.isBusy[storeID] = isBusy
+			}
+		}
 		s.running[move.Id] = true
-		s.slotCounts[move.SourceGroupId]++
-		s.slotCounts[move.DestinationGroupId]++
+		setBusy(true)
 		runner := &moveRunner{cluster: s.cluster, record: record, move: &storepb.Move{
 			Id: move.Id, MinActiveId: records[0].Move.Id, Spans: move.Spans,
 			SourceGroupId: move.SourceGroupId, DestinationGroupId: move.DestinationGroupId,
 		}}
 		s.workers.Go(func() {
 			runner.repeatStep(ctx, runner.decide)
-			s.update(func() { s.slotCounts[move.SourceGroupId]--; s.slotCounts[move.DestinationGroupId]-- })
+			s.update(func() { setBusy(false) })
 			runner.repeatStep(ctx, runner.finish)
 			s.update(func() { delete(s.running, move.Id) })
 		})

@@ -16,6 +16,10 @@ const (
 	spreadDivisor = 16
 	// dataTolerance is the gap between two groups that is left alone, as a fraction of the fair share.
 	dataTolerance = 0.4
+	// largeGapFactor gives the gap, in largest ranges, that starts balancing even if no group is an outlier.
+	largeGapFactor = 16
+	// minHotDuration is how long a group must stay hot before it is relieved.
+	minHotDuration = 2 * loadTimeConstant
 	// hotGroupFactor is the multiple of the mean load at which a group is hot.
 	hotGroupFactor = 2
 	// groupBudgetFactor bounds what one group scans, and what it moves, in a round, in largest ranges.
@@ -46,6 +50,7 @@ type plan struct {
 	budgets []float64
 	// groupLoads is indexed by group ID.
 	groupLoads []float64
+	totalLoad  float64
 
 	measurements         []measurement
 	isRequested          map[*rangeStatistics]bool
@@ -64,6 +69,7 @@ func newPlan(config BalancerConfig, now time.Time, random *rand.Rand, groupIDs [
 	for _, x := range indexes {
 		for i := range x.ranges {
 			p.groupLoads[x.ranges[i].GroupID] += x.ranges[i].load
+			p.totalLoad += x.ranges[i].load
 		}
 	}
 	return p
@@ -164,7 +170,12 @@ func (p *plan) mergeSmallRanges(x *indexStatistics, floor int) {
 // balanceData evens out the bytes of one index over the groups. Balancing each index by itself
 // spreads a new table even if it is small beside the others, and balances the total as well.
 func (p *plan) balanceData(x *indexStatistics) {
-	tolerance := max(dataTolerance*x.totalBytes/float64(len(p.groupIDs)), p.getMinSplitBytes()/2)
+	fairBytes := x.totalBytes / float64(len(p.groupIDs))
+	tolerance := max(dataTolerance*fairBytes, p.getMinSplitBytes()/2)
+	if p.totalLoad > p.config.HotLoad {
+		// A move costs the source its row cache. A busy cluster does not pay that for a few megabytes.
+		tolerance = max(tolerance, float64(p.config.MaxRangeBytes))
+	}
 	if x.totalBytes <= tolerance {
 		return
 	}
@@ -177,13 +188,16 @@ func (p *plan) balanceData(x *indexStatistics) {
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	compareSizes := func(a, b uint32) int { return cmp.Compare(sizes[a], sizes[b]) }
 	var owned [][]*rangeStatistics
-	for range maxRoundSteps {
+	for step := range maxRoundSteps {
 		if candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return p.budgets[id] <= 0 }); len(candidates) < 2 {
 			return
 		}
 		source, destination := slices.MaxFunc(candidates, compareSizes), slices.MinFunc(candidates, compareSizes)
 		gap := sizes[source] - sizes[destination]
-		if gap <= tolerance {
+		if step == 0 {
+			x.isBalancing = gap > tolerance && (x.isBalancing || p.isLargeImbalance(sizes[source], sizes[destination], fairBytes))
+		}
+		if gap <= tolerance || !x.isBalancing {
 			return
 		}
 		if owned == nil {
@@ -204,6 +218,11 @@ func (p *plan) balanceData(x *indexStatistics) {
 		}
 		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
 	}
+}
+
+// isLargeImbalance reports whether the largest and the smallest share of an index are reason to start moving it.
+func (p *plan) isLargeImbalance(largest, smallest, fairBytes float64) bool {
+	return largest > 2*fairBytes || smallest < fairBytes/4 || largest-smallest > largeGapFactor*float64(p.config.MaxRangeBytes)
 }
 
 // groupRanges returns the ranges of each group, indexed by group ID.
@@ -255,13 +274,17 @@ func (p *plan) confirmSizes(x *indexStatistics, involved []*rangeStatistics, cho
 }
 
 // balanceLoad takes one step for each hot group: it moves the group's busiest range to the least busy
-// group, or splits that range if moving it whole would only move the problem.
-func (p *plan) balanceLoad(indexes []*indexStatistics) {
-	var totalLoad float64
-	for _, load := range p.groupLoads {
-		totalLoad += load
+// group, or splits that range if moving it whole would only move the problem. hotSince has the
+// last time at which each group was not hot.
+func (p *plan) balanceLoad(indexes []*indexStatistics, hotSince map[uint32]time.Time) {
+	threshold := max(hotGroupFactor*p.totalLoad/float64(len(p.groupIDs)), p.config.HotLoad)
+	isHot := make([]bool, len(p.groupLoads))
+	for _, groupID := range p.groupIDs {
+		if _, found := hotSince[groupID]; !found || p.groupLoads[groupID] <= threshold {
+			hotSince[groupID] = p.now
+		}
+		isHot[groupID] = p.now.Sub(hotSince[groupID]) >= minHotDuration
 	}
-	threshold := max(hotGroupFactor*totalLoad/float64(len(p.groupIDs)), p.config.HotLoad)
 	type candidate struct {
 		index  *indexStatistics
 		target *rangeStatistics
@@ -270,7 +293,7 @@ func (p *plan) balanceLoad(indexes []*indexStatistics) {
 	for _, x := range indexes {
 		for i := range x.ranges {
 			r := &x.ranges[i]
-			if p.groupLoads[r.GroupID] <= threshold || x.isLoading {
+			if !isHot[r.GroupID] || x.isLoading {
 				r.hotKeys = nil
 			} else if best := busiest[r.GroupID].target; best == nil || r.load > best.load {
 				busiest[r.GroupID] = candidate{x, r}

@@ -52,6 +52,8 @@ type indexStatistics struct {
 	// isLoading is true while the index grows so fast that its final distribution is not yet visible.
 	isLoading       bool
 	quietRoundCount int
+	// isBalancing is true from a large imbalance until only a small one is left.
+	isBalancing bool
 }
 
 // getBytes returns the estimated size of a range. Overwrites and deletions make it too high.
