@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 
 	"ordex/internal/encoding"
@@ -11,6 +12,8 @@ import (
 const (
 	// A window that grows gets 1/windowSpareShare of its size as room for further writes.
 	windowSpareShare = 8
+	// maxReleasedSpans bounds Group.releasedSpans.
+	maxReleasedSpans = 4096
 	// lockedKeyCount is the number of invalidations after which readers get the lock.
 	lockedKeyCount = 256
 )
@@ -26,8 +29,7 @@ type cacheChanges struct {
 	// invalidated are the hashes of the records to remove, after the updates.
 	invalidated        []uint64
 	invalidatedIndexes indexSet
-	// isNamespaceStale is set by a range deletion.
-	isNamespaceStale bool
+	isNamespaceStale   bool
 }
 
 // cacheUpdate is a new newest version. Its slices stay valid until the command ends.
@@ -56,6 +58,25 @@ func (c *command) invalidate(key []byte) {
 		point, span := getCacheKeys(0, key)
 		c.cache.invalidated = append(c.cache.invalidated, point.Hash, span.Hash)
 		c.cache.invalidatedIndexes.add(key)
+	}
+}
+
+// noteReleased leaves the cached records of deleted spans alone, since no read is routed to them.
+func (c *command) noteReleased(spans []*storepb.Span) {
+	group := c.group
+	if group.releasedSpans = append(group.releasedSpans, spans...); len(group.releasedSpans) > maxReleasedSpans {
+		group.releasedSpans, c.cache.isNamespaceStale = nil, true
+	}
+}
+
+// noteReturned drops all of the group's cached records if reads may again be routed to stale ones.
+// spans are sorted and disjoint.
+func (c *command) noteReturned(spans []*storepb.Span) {
+	if slices.ContainsFunc(c.group.releasedSpans, func(released *storepb.Span) bool {
+		next := findSpanAtOrAfter(spans, released.Start)
+		return next != nil && bytes.Compare(next.Start, released.End) < 0
+	}) {
+		c.group.releasedSpans, c.cache.isNamespaceStale = nil, true
 	}
 }
 

@@ -335,3 +335,19 @@ func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
 	recent.releaseFilters()
 	require.True(t, recent.mayHaveNewer(getKey(keyCount), keyCount-1))
 }
+
+func TestCachedRowsSurviveAMoveOutButNotAMoveBack(t *testing.T) {
+	s := newTestStore(t, defaultLimits)
+	moved, kept := readwire.Item{Start: buildKey(1, 1)}, readwire.Item{Start: buildKey(2, 1)}
+	s.commit(1, 2, newPut(moved.Start, "deleted elsewhere"), newPut(kept.Start, "kept"))
+	s.read(1, 2, moved)
+	s.read(1, 2, kept)
+	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: &storepb.Move{Id: 1, SourceGroupId: 1, DestinationGroupId: 2, Spans: wholeIndex}, SwitchTimestamp: 3})
+	require.Equal(t, "kept", string(s.read(1, 3, kept).Data))
+	require.Equal(t, 1, s.reader.Statistics.CacheHitCount)
+
+	back := &storepb.Move{Id: 2, SourceGroupId: 2, DestinationGroupId: 1, Spans: []*storepb.Span{{Start: moved.Start, End: buildKey(1, 2)}}}
+	s.apply(1, CommandImport, &storepb.ImportRequest{Move: back})
+	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: back, SwitchTimestamp: 9})
+	require.Equal(t, readwire.Absent, s.read(1, 9, moved).Code)
+}

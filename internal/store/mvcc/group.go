@@ -52,6 +52,8 @@ type Group struct {
 	checkpointed replication.Position
 	// unstored are the prepares after checkpointed.
 	unstored []*prepare
+	// releasedSpans were deleted without invalidating their cached records.
+	releasedSpans []*storepb.Span
 }
 
 func newGroup(engine *Engine, id uint32) *Group {

@@ -10,9 +10,18 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-func containsKey(spans []*storepb.Span, key []byte) bool {
+// findSpanAtOrAfter returns the first of the sorted spans that ends after key, or nil.
+func findSpanAtOrAfter(spans []*storepb.Span, key []byte) *storepb.Span {
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(key, spans[index].End) < 0 })
-	return index < len(spans) && bytes.Compare(spans[index].Start, key) <= 0
+	if index == len(spans) {
+		return nil
+	}
+	return spans[index]
+}
+
+func containsKey(spans []*storepb.Span, key []byte) bool {
+	span := findSpanAtOrAfter(spans, key)
+	return span != nil && bytes.Compare(span.Start, key) <= 0
 }
 
 // findMove returns the unfinished move that includes key, or nil.
@@ -166,6 +175,7 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 		return refuseInvalid("the imported versions are malformed or outside the spans of the move")
 	}
 	c.beginMove(request.Move)
+	c.noteReturned(request.Move.Spans)
 	if request.GcWatermark > c.group.state.GcWatermark {
 		c.editState().GcWatermark = request.GcWatermark
 	}
@@ -205,7 +215,12 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 		func(id uint64) bool { return id < state.MinActiveMoveId })
 
 	if isSource && hasBegun {
-		c.batch.DeleteRecords(group.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1))
+		// A range tombstone slows all reads until it is compacted, so an empty remainder gets none.
+		space, start, end := group.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1)
+		c.getCursor().ScanRecords(space, start, end, func(_, _ []byte) bool {
+			c.batch.DeleteRecords(space, start, end)
+			return false
+		})
 	}
 	if isSource && isSwitched {
 		state.MinRouteVersion = max(state.MinRouteVersion, request.SwitchTimestamp)
@@ -214,7 +229,8 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 		for _, span := range move.Spans {
 			c.batch.DeleteVersions(group.getSpace(spaceVersions), span.Start, span.End)
 		}
-		c.hasNewData, c.cache.isNamespaceStale = true, true
+		c.hasNewData = true
+		c.noteReleased(move.Spans)
 	}
 	return nil
 }
