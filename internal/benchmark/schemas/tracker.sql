@@ -55,5 +55,12 @@ SELECT project, number, title FROM issues WHERE (author_id = $1 OR assignee_id =
 -- issues without comments: SELECT slug FROM projects
 SELECT i.number FROM issues i LEFT JOIN comments c ON c.issue_id = i.id WHERE i.project = $1 AND i.state = 'review' AND c.id IS NULL ORDER BY 1;
 
+-- first issues by title: SELECT slug FROM projects
+SELECT i.title, a.handle FROM issues i JOIN accounts a ON a.id = i.author_id WHERE i.project = $1 AND i.state = 'open' ORDER BY i.title LIMIT 10;
+
+-- feed of several projects: SELECT 'Project ' || i FROM generate_series(10, 49) i
+SELECT i.project, i.number, i.title FROM projects p JOIN issues i ON i.project = p.slug
+WHERE p.title LIKE $1 || '%' AND i.state = 'closed' ORDER BY i.updated_at DESC LIMIT 20;
+
 -- counts by state: SELECT slug FROM projects
 SELECT state, count(*) FROM issues WHERE project = $1 GROUP BY state ORDER BY state;

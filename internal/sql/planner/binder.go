@@ -34,8 +34,10 @@ type binder struct {
 	origins map[int]origin
 	// notNull has the slots that cannot be NULL, given the outer joins bound so far.
 	notNull logical.SlotSet
-	// locations has the place in the text of each column reference.
+	// locations has the offset in the text of each column reference.
 	locations map[*expr.Column]int32
+	// subqueryNames has the column name of each scalar subquery.
+	subqueryNames map[*pg.SubLink]string
 	// quotedLiterals lets an input error point at the literal that it quotes.
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
@@ -53,11 +55,12 @@ type origin struct {
 
 func newBinder(schema *catalog.Catalog, options Options) *binder {
 	return &binder{
-		catalog:    schema,
-		options:    options,
-		parameters: expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
-		origins:    map[int]origin{},
-		locations:  map[*expr.Column]int32{},
+		catalog:       schema,
+		options:       options,
+		parameters:    expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
+		origins:       map[int]origin{},
+		locations:     map[*expr.Column]int32{},
+		subqueryNames: map[*pg.SubLink]string{},
 	}
 }
 

@@ -261,11 +261,11 @@ func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, e
 		if len(node.Coldeflist) > 0 || parts[1].GetList() != nil {
 			return nil, newUnsupportedError(getLocation(parts[0]), "a column definition list")
 		}
-		name, _ := deriveColumnName(parts[0])
 		columns, err := b.bindTableFunction(s.withClause("functions in FROM"), parts[0], functions)
 		if err != nil {
 			return nil, err
 		}
+		name, _ := b.deriveColumnName(parts[0])
 		if item.name == "" {
 			item.name = name
 		}

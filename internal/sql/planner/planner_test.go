@@ -1,8 +1,13 @@
 package planner_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -122,6 +127,62 @@ func TestHugeStatementsArePlannedOrRefused(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+// listSampleStatements returns the statements of the plan tests.
+func listSampleStatements(t testing.TB) (texts []string) {
+	paths, err := filepath.Glob("testdata/plans/*")
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(`(?s)(plan|describe)\n(.*?)\n----`).FindAllStringSubmatch(string(data), -1) {
+			if match[1] == "plan" {
+				texts = append(texts, match[2])
+			} else {
+				texts = append(texts, strings.Split(match[2], "\n")...)
+			}
+		}
+	}
+	return texts
+}
+
+var mutationCount = flag.Int("mutations", 20_000, "number of mutated statements to plan")
+
+// TestMutatedStatementsArePlannedOrRefused splices pieces of valid statements into each other. The
+// result must be an executable plan or a client's error, never a panic or an internal error.
+func TestMutatedStatementsArePlannedOrRefused(t *testing.T) {
+	schema, random := loadCatalog(t), rand.New(rand.NewPCG(1, 2))
+	var samples [][]string
+	for _, text := range listSampleStatements(t) {
+		samples = append(samples, regexp.MustCompile(`\$?\w+|'[^']*'|[<>=:]+|\S`).FindAllString(text, -1))
+	}
+	plannedCount := 0
+	for range *mutationCount {
+		tokens := slices.Clone(samples[random.IntN(len(samples))])
+		for range 1 + random.IntN(2) {
+			donor := samples[random.IntN(len(samples))]
+			start, from := random.IntN(len(tokens)+1), random.IntN(len(donor))
+			piece := donor[from:min(len(donor), from+random.IntN(1<<random.IntN(6)+1))]
+			tokens = slices.Replace(tokens, start, min(len(tokens), start+random.IntN(3)), piece...)
+		}
+		text := strings.Join(tokens, " ")
+		statements, err := parser.Parse(text)
+		if err != nil || len(statements) == 0 {
+			continue
+		}
+		require.NotPanics(t, func() {
+			statement, err := planner.Build(schema, statements[0].Node, planner.Options{})
+			if err != nil {
+				require.NotEqual(t, "XX000", sqlerror.Convert(err).Code, "%s: %v", text, err)
+				return
+			}
+			plannedCount++
+			_, err = exec.Compile(statement.Plan)
+			require.NoError(t, err, text)
+		}, text)
+	}
+	require.Greater(t, plannedCount, *mutationCount/50)
 }
 
 func BenchmarkBuildHistory(b *testing.B) {

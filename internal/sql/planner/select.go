@@ -177,7 +177,7 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 		if err != nil {
 			return nil, err
 		}
-		targets = append(targets, target{name: getTargetName(item), value: value, location: item.Location})
+		targets = append(targets, target{name: b.getTargetName(item), value: value, location: item.Location})
 	}
 	if len(targets) > maxTargetCount {
 		return nil, newError(noLocation, pgerrcode.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)

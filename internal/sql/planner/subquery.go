@@ -39,6 +39,7 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 	case len(result.targets) != 1:
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
+	b.subqueryNames[node] = result.targets[0].name
 	if result.query, err = b.guardSubquery(s, result.query); err != nil {
 		return nil, err
 	}

@@ -140,16 +140,16 @@ func getMinMaxName(node *pg.MinMaxExpr) string {
 
 const anonymousColumnName = "?column?"
 
-// deriveColumnName returns PostgreSQL's name for a select list item without an alias. A weak name
-// gives way to the type name of an enclosing cast.
-func deriveColumnName(node *pg.Node) (name string, isStrong bool) {
+// deriveColumnName returns PostgreSQL's name for a bound select list item without an alias. A weak
+// name gives way to the type name of an enclosing cast.
+func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		return getLastString(node.ColumnRef.Fields), true
 	case *pg.Node_AIndirection:
-		return deriveColumnName(node.AIndirection.Arg)
+		return b.deriveColumnName(node.AIndirection.Arg)
 	case *pg.Node_CollateClause:
-		return deriveColumnName(node.CollateClause.Arg)
+		return b.deriveColumnName(node.CollateClause.Arg)
 	case *pg.Node_FuncCall:
 		return getLastString(node.FuncCall.Funcname), true
 	case *pg.Node_AExpr:
@@ -157,17 +157,22 @@ func deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 			return "nullif", true
 		}
 	case *pg.Node_TypeCast:
-		if name, isStrong := deriveColumnName(node.TypeCast.Arg); isStrong {
+		if name, isStrong := b.deriveColumnName(node.TypeCast.Arg); isStrong {
 			return name, true
 		}
 		return getLastString(node.TypeCast.TypeName.Names), false
 	case *pg.Node_CaseExpr:
-		if name, isStrong := deriveColumnName(node.CaseExpr.Defresult); isStrong {
+		if name, isStrong := b.deriveColumnName(node.CaseExpr.Defresult); isStrong {
 			return name, true
 		}
 		return "case", false
 	case *pg.Node_SubLink:
-		return deriveSubqueryName(node.SubLink)
+		if node.SubLink.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
+			return "exists", true
+		}
+		if name, isScalar := b.subqueryNames[node.SubLink]; isScalar {
+			return name, true
+		}
 	case *pg.Node_AArrayExpr:
 		return "array", true
 	case *pg.Node_CoalesceExpr:
@@ -180,28 +185,11 @@ func deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 	return anonymousColumnName, false
 }
 
-func deriveSubqueryName(node *pg.SubLink) (name string, isStrong bool) {
-	switch node.SubLinkType {
-	case pg.SubLinkType_EXISTS_SUBLINK:
-		return "exists", true
-	case pg.SubLinkType_EXPR_SUBLINK:
-		query := node.Subselect.GetSelectStmt()
-		for query.Larg != nil {
-			query = query.Larg
-		}
-		if len(query.TargetList) == 0 {
-			return "column1", true
-		}
-		return getTargetName(query.TargetList[0].GetResTarget()), true
-	}
-	return anonymousColumnName, false
-}
-
-func getTargetName(target *pg.ResTarget) string {
+func (b *binder) getTargetName(target *pg.ResTarget) string {
 	if target.Name != "" {
 		return target.Name
 	}
-	name, _ := deriveColumnName(target.Val)
+	name, _ := b.deriveColumnName(target.Val)
 	return name
 }
 

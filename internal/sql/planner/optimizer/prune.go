@@ -135,7 +135,7 @@ func (e *emitter) pruneSteps(steps []plan.Step, live *logical.SlotSet) ([]plan.S
 func (e *emitter) isNeeded(step plan.Step, live logical.SlotSet) bool {
 	switch step := step.(type) {
 	case *plan.Project:
-		return live.Has(step.Slots[0])
+		return live.Has(step.Slots[0]) || logical.IsVolatile(step.Expressions...)
 	case *plan.Lookup:
 		read := e.reads[step]
 		return !step.MustExist || len(read.filters) > 0 || live.Intersects(read.rowSlots)

@@ -202,7 +202,7 @@ func (g *joinGraph) scoreOrdering(provided ordering) orderScore {
 		score.canExtend = provided.isUnique && score.presortedCount >= len(provided.keys)
 	}
 	keys := g.query.GroupKeys
-	if !g.query.IsGrouped {
+	if !g.query.IsGrouped && g.needsDistinct {
 		keys = g.query.DistinctKeys
 	}
 	if len(keys) > 0 {
@@ -241,13 +241,14 @@ func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 		p.group = p.addGrouping(query.GroupKeys, true)
 		p.rowCount = max(p.rowCount*math.Pow(defaultSelectivity, float64(len(query.Having))), 1)
 	}
-	if query.IsDistinctOn {
+	sortsFirst := query.IsDistinctOn && g.needsDistinct
+	if sortsFirst {
 		p.addSort(math.Inf(1))
 	}
-	if len(query.DistinctKeys) > 0 {
+	if g.needsDistinct {
 		p.distinct = p.addGrouping(query.DistinctKeys, false)
 	}
-	if !query.IsDistinctOn {
+	if !sortsFirst {
 		p.addSort(demand)
 	}
 	if g.usage.needsOneRow {

@@ -24,7 +24,7 @@ func (g *joinGraph) planSort(input estimate, provided ordering, demand float64) 
 
 // ordersJoinedRows reports whether ORDER BY and LIMIT apply directly to the rows of the joins.
 func (g *joinGraph) ordersJoinedRows() bool {
-	return len(g.query.Order) > 0 && !g.query.IsGrouped && len(g.query.DistinctKeys) == 0
+	return len(g.query.Order) > 0 && !g.query.IsGrouped && !g.needsDistinct
 }
 
 // sortEarly returns state followed by the query's sort, or nil. Later joins keep that order, so the
