@@ -47,7 +47,10 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 		b.programHash = ^b.programHash
 	}
 	for index := range b.items {
-		cache.Prefetch(b.items[index].prefixHash)
+		cache.PrefetchBucket(b.items[index].prefixHash)
+	}
+	for index := range b.items {
+		cache.PrefetchEntry(b.items[index].prefixHash)
 	}
 	var key hotcache.Key
 	for index := range b.items {

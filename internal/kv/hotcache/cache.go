@@ -38,12 +38,15 @@ const (
 	segmentBytes = 256 << 10
 	// bytesPerBucket is the cache size per bucket: the bucket and about three typical entries.
 	bytesPerBucket = 512
-	slotCount      = 6
-	positionBits   = 48
-	positionMask   = 1<<positionBits - 1
+	slotCount      = 5
+	// positionBits hold a log position or a timestamp. Timestamps count meta's log entries, so they fit.
+	positionBits = 48
+	positionMask = 1<<positionBits - 1
 	// An entry is its timestamp, its variant, three uint16 lengths, the start key, the end key and the value.
 	entryHeaderBytes = 8 + 8 + 3*2
-	indexClockCount  = 1024
+	// minEntryBytes is the least space of an entry, which a prefetch may read without knowing its size.
+	minEntryBytes   = 64
+	indexClockCount = 1024
 )
 
 // Key identifies a read.
@@ -57,10 +60,11 @@ type Key struct {
 }
 
 type bucket struct {
-	// lastWrite is the timestamp of the last commit that wrote a prefix of this bucket.
-	lastWrite atomic.Uint64
-	misses    missCounters
-	// A slot is 0, or the high bits of a prefix hash above a log position.
+	// lastWrite is the tag of the prefix that was written last, above the timestamp of that commit.
+	// otherWrite is the latest timestamp at which any other prefix was written.
+	lastWrite, otherWrite atomic.Uint64
+	misses                missCounters
+	// A slot is 0, or a tag above a log position.
 	slots [slotCount]atomic.Uint64
 }
 
@@ -92,7 +96,7 @@ func New(sizeBytes int) *Cache {
 	}
 }
 
-// getBucket uses the low half of the hash, and a slot's tag the high bits.
+// getBucket uses the low half of the hash. The high 16 bits are the tag.
 func (c *Cache) getBucket(prefixHash uint64) *bucket {
 	index, _ := bits.Mul64(prefixHash<<32, uint64(len(c.buckets)))
 	return &c.buckets[index]
@@ -100,8 +104,35 @@ func (c *Cache) getBucket(prefixHash uint64) *bucket {
 
 func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash)>>positionBits == 0 }
 
-// Prefetch starts loading the bucket of a later Get, so that the cache misses of a batch overlap.
-func (c *Cache) Prefetch(prefixHash uint64) { c.getBucket(prefixHash).lastWrite.Load() }
+// PrefetchBucket starts loading the bucket of a later Get, so that the CPU cache misses of a batch overlap.
+func (c *Cache) PrefetchBucket(prefixHash uint64) { c.getBucket(prefixHash).lastWrite.Load() }
+
+// PrefetchEntry does the same for the entry, after PrefetchBucket. The result keeps the loads from
+// being removed.
+//
+//go:noinline
+func (c *Cache) PrefetchEntry(prefixHash uint64) byte {
+	b := c.getBucket(prefixHash)
+	for i := range b.slots {
+		if entry := c.findEntry(b.slots[i].Load(), prefixHash); entry != nil {
+			return entry[0] + entry[minEntryBytes-1]
+		}
+	}
+	return 0
+}
+
+// findEntry returns the log from the position in slot on, or nil if the tag differs or the entry was evicted.
+func (c *Cache) findEntry(slot, prefixHash uint64) []byte {
+	if !hasTag(slot, prefixHash) {
+		return nil
+	}
+	position := slot & positionMask
+	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
+	if holder.number != position/segmentBytes {
+		return nil
+	}
+	return holder.data[position%segmentBytes:]
+}
 
 // Get returns the value that a read of key at timestamp would give, or nil. timestamp belongs to a
 // snapshot that was handed out. The value must not be modified, and should be copied, since a
@@ -118,15 +149,10 @@ func (c *Cache) Get(key *Key, timestamp uint64) []byte {
 
 // readSlot returns the entry of slot if that is a valid entry for key.
 func (c *Cache) readSlot(slot uint64, key *Key) (timestamp uint64, value []byte) {
-	if !hasTag(slot, key.PrefixHash) {
+	entry := c.findEntry(slot, key.PrefixHash)
+	if entry == nil {
 		return 0, nil
 	}
-	position := slot & positionMask
-	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
-	if holder.number != position/segmentBytes {
-		return 0, nil
-	}
-	entry := holder.data[position%segmentBytes:]
 	timestamp = binary.LittleEndian.Uint64(entry)
 	startLimit := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[16:]))
 	endLimit := startLimit + int(binary.LittleEndian.Uint16(entry[18:]))
@@ -139,7 +165,12 @@ func (c *Cache) readSlot(slot uint64, key *Key) (timestamp uint64, value []byte)
 
 // IsUnchanged reports true only if no observed commit after timestamp has written the prefix.
 func (c *Cache) IsUnchanged(indexID uint32, prefixHash, timestamp uint64) bool {
-	return max(c.getBucket(prefixHash).lastWrite.Load(), c.indexWrites[indexID%indexClockCount].Load()) <= timestamp
+	b := c.getBucket(prefixHash)
+	// ObserveCommit stores these two words in the opposite order.
+	if last := b.lastWrite.Load(); hasTag(last, prefixHash) && last&positionMask > timestamp {
+		return false
+	}
+	return max(b.otherWrite.Load(), c.indexWrites[indexID%indexClockCount].Load()) <= timestamp
 }
 
 // RecordMiss counts a miss of key, and reports whether the key is hot enough for Put.
@@ -179,7 +210,7 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 			oldest = &b.slots[i]
 		}
 	}
-	position, entry := c.allocate(entryBytes)
+	position, entry := c.allocate(max(entryBytes, minEntryBytes))
 	entry = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entry, timestamp), key.Variant)
 	for _, length := range [...]int{len(key.Start), len(key.End), valueBytes} {
 		entry = binary.LittleEndian.AppendUint16(entry, uint16(length))
@@ -215,7 +246,10 @@ func (c *Cache) ObserveCommit(timestamp uint64, indexIDs []uint32, prefixHashes 
 	}
 	for _, prefixHash := range prefixHashes {
 		b := c.getBucket(prefixHash)
-		b.lastWrite.Store(timestamp)
+		if last := b.lastWrite.Load(); !hasTag(last, prefixHash) {
+			b.otherWrite.Store(last & positionMask)
+		}
+		b.lastWrite.Store(prefixHash&^positionMask | timestamp)
 		for i := range b.slots {
 			if hasTag(b.slots[i].Load(), prefixHash) {
 				b.slots[i].Store(0)

@@ -100,3 +100,16 @@ func TestOnlyHotKeysAreAdmitted(t *testing.T) {
 	require.Len(t, hotAdmissions, hotKeyCount)
 	require.Less(t, coldAdmissions, missCount/100)
 }
+
+func TestIsUnchangedSeparatesPrefixesOfOneBucket(t *testing.T) {
+	const first, second, third = 1 << positionBits, 2 << positionBits, 3 << positionBits
+	cache := New(MinSizeBytes)
+	cache.ObserveCommit(10, nil, []uint64{first})
+	require.False(t, cache.IsUnchanged(1, first, 9))
+	require.True(t, cache.IsUnchanged(1, second, 9))
+	cache.ObserveCommit(11, nil, []uint64{second})
+	cache.ObserveCommit(12, nil, []uint64{second})
+	require.False(t, cache.IsUnchanged(1, first, 9))
+	require.False(t, cache.IsUnchanged(1, second, 11))
+	require.True(t, cache.IsUnchanged(1, third, 10))
+}
