@@ -34,6 +34,8 @@ type statement struct {
 	sql        string
 	parameters []string
 	protocol   protocol
+	// copyData is the input of COPY FROM STDIN.
+	copyData string
 }
 
 func (s statement) String() string {
@@ -88,14 +90,19 @@ func execute(ctx context.Context, connection *pgconn.PgConn, s statement) (*outc
 	defer cancel()
 	result := &outcome{}
 	var err error
-	if s.protocol == simpleProtocol {
+	switch {
+	case s.copyData != "":
+		var tag pgconn.CommandTag
+		tag, err = connection.CopyFrom(ctx, strings.NewReader(s.copyData), s.sql)
+		result.tag = tag.String()
+	case s.protocol == simpleProtocol:
 		reader := connection.Exec(ctx, s.sql)
 		for reader.NextResult() {
 			// The error is reported again when reader is closed.
 			_ = result.read(reader.ResultReader())
 		}
 		err = reader.Close()
-	} else {
+	default:
 		err = result.executePrepared(ctx, connection, s)
 	}
 	if errors.As(err, &result.failure) {

@@ -88,7 +88,10 @@ func (s *schemaSource) generateAggregate(scope []column) column {
 
 // generateQuery returns a SELECT without a LIMIT clause, and the rules for its result.
 func (s *schemaSource) generateQuery() (sql string, rules expectation) {
-	joinCount, depth := pick(s.source, 0, 0, 0, 1, 1, 2), pick(s.source, 0, 1, 1, 2)
+	joinCount, depth := pick(s.source, 0, 0, 0, 0, 1, 1, 1, 2, 2, 3), pick(s.source, 0, 1, 1, 2)
+	if joinCount == 3 {
+		depth = 0
+	}
 	if s.isLarge {
 		joinCount, depth = min(joinCount, 1), min(depth, 1-min(joinCount, 1))
 	}

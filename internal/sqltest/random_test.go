@@ -48,8 +48,12 @@ type randomRun struct {
 	queryCount, nonEmptyCount, refusedCount, invalidCount int
 }
 
+func (r *randomRun) setTimeZone() {
+	r.prepareState("SET TIME ZONE "+quoteLiteral(timeZones[r.values.IntN(len(timeZones))]), r.ordex, r.otherGateway, r.postgres)
+}
+
 func (r *randomRun) createSchema(seed uint64) {
-	r.prepareState("SET TIME ZONE "+quoteLiteral(pick(r.source, timeZones...)), r.ordex, r.otherGateway, r.postgres)
+	r.setTimeZone()
 	families := []string{"number"}
 	for range 3 {
 		families = append(families, pick(r.source, sqlTypes...).family)
@@ -107,8 +111,12 @@ func (r *randomRun) runStep() {
 		r.runWrite(r.finishStatement("BEGIN"), "")
 	case choice < 15 && r.ordex.TxStatus() != 'I', r.ordex.TxStatus() == 'E':
 		r.runWrite(r.finishStatement(pick(r.source, "COMMIT", "COMMIT", "ROLLBACK")), "")
+	case choice >= 98 && r.ordex.TxStatus() == 'I':
+		r.runWrite(r.finishStatement(r.generateSchemaChange(pick(r.source, r.tables...))), "")
+	case choice == 97:
+		t := pick(r.source, r.tables...)
+		r.runWrite(statement{sql: "COPY " + t.name + " FROM STDIN (FORMAT csv)", copyData: r.generateCopyData(t, 1+r.random.IntN(8))}, "")
 	case choice < 25:
-		r.prepareState("RESET ordex.query_memory_budget", r.ordex)
 		if write := r.finishStatement(r.generateWrite()); !r.hasGrouping {
 			r.runWrite(write, "")
 		}
@@ -123,13 +131,19 @@ func (r *randomRun) runStep() {
 			batchRows *= largeSchemaFactor
 		}
 		r.prepareState(fmt.Sprintf("SET ordex.max_batch_rows = %d; SET ordex.query_memory_budget = '%s'", batchRows, budget), r.ordex)
-		// The same query with other constants reuses the cached plan.
+		// The same query with other constants, or in another time zone, reuses the cached plan.
 		structureSeed := r.random.Uint64()
 		for count := pick(r.source, 1, 1, 3); count > 0 && r.ordex.TxStatus() != 'E'; count-- {
 			r.random = rand.New(rand.NewPCG(structureSeed, 0))
 			r.startStatement()
 			r.aliasCount, r.hasGrouping = 0, false
 			r.runQuery(budget != "16MB")
+			if r.values.IntN(20) == 0 && r.ordex.TxStatus() == 'I' {
+				r.setTimeZone()
+			}
+		}
+		if budget != "16MB" {
+			r.prepareState("RESET ordex.query_memory_budget", r.ordex)
 		}
 	}
 }
@@ -140,6 +154,9 @@ func (r *randomRun) runWrite(write statement, ordexOptions string) {
 	write.sql += ordexOptions
 	actual := r.executeOn(r.ordex, write)
 	r.history = append(r.history, inlineParameters(write)+";")
+	if write.copyData != "" {
+		r.history = append(r.history, write.copyData+`\.`)
+	}
 	if problem := (expectation{}).findDifference(actual, expected); problem != "" {
 		r.addDifference(write, problem, actual, expected)
 		r.hasDiverged = true

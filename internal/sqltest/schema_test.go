@@ -122,6 +122,37 @@ func (s *schemaSource) generateIndex(t *table) string {
 	return definition
 }
 
+// generateSchemaChange returns a statement that changes t, or its rows by other means than DML.
+func (s *schemaSource) generateSchemaChange(t *table) string {
+	switch choice := s.random.IntN(10); {
+	case choice < 4:
+		added := column{name: fmt.Sprintf("c%d", len(t.columns)), dataType: pick(s.source, pick(s.source, s.tables...).columns...).dataType}
+		t.columns = append(t.columns, added)
+		return fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s", t.name, added.name, added.dataType.name, quoteLiteral(s.pickValue(added.dataType, 20, 30)))
+	case choice < 7:
+		return s.generateIndex(t)
+	case choice < 9 || t.lastID > 20:
+		return fmt.Sprintf("DROP INDEX IF EXISTS %s_i%d", t.name, 1+s.random.IntN(len(t.indexes)+1))
+	}
+	return "TRUNCATE " + t.name
+}
+
+// generateCopyData returns new rows of t in the CSV format.
+func (s *schemaSource) generateCopyData(t *table, rowCount int) string {
+	var data strings.Builder
+	for range rowCount {
+		t.lastID++
+		fmt.Fprint(&data, t.lastID)
+		for _, c := range t.columns[1:] {
+			if data.WriteByte(','); c.isNotNull || s.decide(88) {
+				data.WriteString(`"` + strings.ReplaceAll(s.pickValue(c.dataType, 20, 0), `"`, `""`) + `"`)
+			}
+		}
+		data.WriteByte('\n')
+	}
+	return data.String()
+}
+
 // generateSplitOptions returns Ordex's clause that splits the newest index of t at its usual values.
 func (s *schemaSource) generateSplitOptions(t *table) string {
 	if len(t.indexes) == 0 || s.decide(25) {
