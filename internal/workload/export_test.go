@@ -196,23 +196,24 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 	defer cancel()
 	s, err := OpenShop(ctx, f.DSNs[0])
 	require.NoError(t, err)
-	var stalledCount, refusedCount atomic.Int64
+	// A stalled client does not see an error that follows its first row, so the gateway counts them.
+	getErrorCount := func() float64 {
+		metrics, err := f.FetchMetrics(ctx, f.Gateways[0])
+		require.NoError(t, err)
+		return metrics["ordex_gateway_errors_total"]
+	}
+	earlierErrorCount := getErrorCount()
+	var answeredCount atomic.Int64
 	for index := range int64(*stalledExportCount) {
 		exports.Go(func() {
-			onFirstRow := sync.OnceFunc(func() { stalledCount.Add(1) })
-			_, err := runExport(ctx, s, f.DSNs[0], ExportOptions{Client: StalledClient, OnProgress: func(orderCount int64) {
-				if orderCount > 0 {
-					onFirstRow()
-				}
-			}})
-			if getSQLState(err) == "53000" {
-				refusedCount.Add(1)
-			} else if ctx.Err() == nil {
+			markAnswered := sync.OnceFunc(func() { answeredCount.Add(1) })
+			_, err := runExport(ctx, s, f.DSNs[0], ExportOptions{Client: StalledClient, OnProgress: func(int64) { markAnswered() }})
+			if getSQLState(err) != "53000" && ctx.Err() == nil {
 				t.Error(err)
 				cancel()
 			}
 		})
-		for index-stalledCount.Load()-refusedCount.Load() >= 32 && sleep(ctx, time.Millisecond) {
+		for index-answeredCount.Load() >= 32 && sleep(ctx, time.Millisecond) {
 		}
 	}
 	// The exports go on until the socket buffers are full, which shows as an idle gateway.
@@ -222,15 +223,16 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 		usage, err := f.Gateways[0].GetUsage()
 		require.NoError(t, err)
 		peakBytes = max(peakBytes, usage.ResidentBytes)
-		if usage.CPUTime-previous.CPUTime < 100*time.Millisecond && stalledCount.Load()+refusedCount.Load() == int64(*stalledExportCount) {
+		if usage.CPUTime-previous.CPUTime < 100*time.Millisecond && answeredCount.Load() == int64(*stalledExportCount) {
 			break
 		}
 		previous = usage
 	}
 	pages, err := Run(ctx, RunOptions{DSNs: f.DSNs, Mix: "history", ConnectionCount: 2, Duration: time.Second})
 	require.NoError(t, err)
-	t.Logf("%d stalled, %d refused, peak gateway RSS %d MiB, live heap %.0f MiB; pages beside them: %+v",
-		stalledCount.Load(), refusedCount.Load(), peakBytes>>20, f.getLiveHeapBytes(t)/(1<<20), pages.Reads)
+	t.Logf("%d exports, %.0f refused, peak gateway RSS %d MiB, live heap %.0f MiB",
+		answeredCount.Load(), getErrorCount()-earlierErrorCount, peakBytes>>20, f.getLiveHeapBytes(t)/(1<<20))
 	require.Less(t, peakBytes, int64(exportGatewayLimitBytes))
 	require.NoError(t, pages.GetWrongAnswerError())
+	require.Zero(t, pages.Reads.ErrorCount, "stalled exports must leave memory for pages")
 }

@@ -1,0 +1,64 @@
+# Checking the promises under faults
+
+**Problem.** The promises have to hold under crashes, pauses, partitions, bad disks and moves. A test for that must run
+real processes, work without root, and be able to fail. It was written separately from the database, from the promises
+alone.
+
+## What to record
+
+| Option | Verdict |
+| --- | --- |
+| Run the shop under faults | Kept for one end-to-end test. It cannot notice another client's missing write, and none of its queries shows whether two rows come from one snapshot. |
+| Record every row, and search for a serial order afterwards, as a linearizability checker does | Not built. A run returns about 400,000 rows, the search is exponential in the unknown outcomes, and it says nothing about order or duplicates in a result. |
+| **Make the rows a function of a version** | Chosen. A result is checked in full as it arrives, and then shrinks to a few version numbers. Versions are totally ordered, so every check on the history is a sort or a binary search. |
+
+## How to inject faults
+
+- **Network.** Packet filters need root. Each process dials through its own SOCKS5 proxy instead, which therefore knows
+  both ends. A blocked link holds bytes rather than dropping them, as TCP does, so stale messages arrive after a heal.
+- **Power loss.** SIGKILL keeps the page cache, so it cannot show a missing `fsync`. A FUSE file system or a device
+  mapper target needs privileges. `--drop-unsynced-writes` keeps written bytes in the process until the file is synced,
+  so every kill in every run is a power loss. It does not undo unsynced directory changes. It is off outside these runs
+  because it only costs memory.
+- **Settings from the seed.** With the defaults, a 36 s run writes too little to truncate a log, take a meta checkpoint,
+  evict from a cache or split by size. The first 66 runs exercised no truncation at all. Runs now draw log segments
+  from 4 KiB, caches from 1 MiB and a GC delay from 100 ms.
+
+## Planted bugs
+
+Each is a source patch applied with `go build -overlay`. Violations are counted over all promises in the first run that caught it.
+
+| Bug | First caught with seed | Violations |
+| --- | --- | --- |
+| Ignore the required log position | 1 | 397 |
+| Drop every eighth key of a retry | 1 | 3 |
+| Deliver a hedged span twice | 1 | 17 |
+| Swap two segments of the window | 1 | 18 |
+| Skip the budget | 1 | 38 |
+| Meta syncs one log write in 101 | 2; with seed 1 the cluster never came back | 1,807 |
+| The gateway's cache ignores large commits | 1 | 1,160 |
+| The store's cache does not update spans | 1 | 4,698 |
+| Tentative reads are not validated | **Missed in 3 runs**; seed 1 after the fix below | 76 |
+
+The miss was a gap in the load. It sent every query as an unnamed statement, and parsing one takes the snapshot before
+execution, so no query ever began with a tentative read. More than 200 clean runs had said nothing about that shortcut.
+Clients now choose between prepared, unnamed and literal statements at random. The lesson: add a planted bug with every
+new shortcut, to show that the load reaches it.
+
+## Failures found
+
+| Found by | Failure | Fix |
+| --- | --- | --- |
+| Seed 119 | After a full restart, a delayed join request admitted a dead incarnation of a meta member as a learner. It stayed for good, as a sixth member. | Silent learners are removed. |
+| 1,000 stalled exports, `--memory-limit 256MiB` | The live heap was 216 MB against 109 MB reserved, so the garbage collector ran continuously and RSS reached 245 MiB. Reused read batches kept their full capacity uncounted. The exports also took the whole pool, and every page was refused. | Batches are pooled by size, and large results are refused once the pool is seven eighths full. The live heap is then 91 MiB and RSS 202 MiB, and pages succeed. |
+| Seed 102 | Not a bug: a decommissioning finished before it was canceled, and the store exited as documented. | The run adds the store back on an empty disk. Other exits still fail it. |
+
+## Campaigns
+
+Each run has 36 s of load.
+
+| Commit | Runs | Result |
+| --- | --- | --- |
+| Shortly after `baseline` | 66 | Seeds 102 and 119, above |
+| Caches on, small log segments | 240 | 228 clean; 12 lost to a port conflict of the supervisor, with no violation |
+| `42eae54`, with all three protocol forms | 440 (4.4 hours) | Clean: 193 million rows checked, 31,088 range moves |
