@@ -20,6 +20,12 @@ func (s *Suite) measureExport(ctx context.Context) error {
 	defer server.Stop()
 	heap := Metric{"largest gateway heap MiB", func(s Sample) float64 { return s.HeapBytes / (1 << 20) }}
 	trial := Trial{Name: server.Name, Run: func(ctx context.Context) (Sample, error) { return runExport(ctx, server) }}
+	// The first export finds few of its rows in the stores' caches.
+	first, err := trial.Run(ctx)
+	if err != nil {
+		return err
+	}
+	s.Report.Add("The first export after the load", RowRate, Series{Name: server.Name, Samples: []Sample{first}})
 	if err := s.Compare(ctx, "One export", []Metric{RowRate, heap}, trial); err != nil {
 		return err
 	}

@@ -15,16 +15,19 @@ func (s *Suite) getOpenLoopOptions(mix string, rate float64) workload.RunOptions
 	return workload.RunOptions{Mix: mix, Rate: rate, ConnectionCount: openLoopConnectionFactor * s.ConnectionCount}
 }
 
-// findPeakRate raises the open-loop rate of the peak mix in steps of a tenth of the closed-loop rate, and
-// returns the highest rate at which every p99 met its limit. It ends after two misses in a row.
+// offeredPercents are the open-loop rates to try, relative to the closed-loop rate.
+var offeredPercents = []float64{10, 30, 50, 65, 80, 90, 100, 115, 130, 150}
+
+// findPeakRate raises the open-loop rate of the peak mix, and returns the highest rate at which every
+// p99 met its limit. It ends after two misses in a row.
 func (s *Suite) findPeakRate(ctx context.Context, title string, server *Server) (float64, error) {
 	saturated, err := s.runMix(ctx, server, s.getOpenLoopOptions("peak", 0))
 	if err != nil {
 		return 0, err
 	}
 	peakRate := 0.0
-	for step, missCount := 1, 0; missCount < 2; step++ {
-		rate := saturated.Rate * float64(step) / 10
+	for step, missCount := 0, 0; missCount < 2 && step < len(offeredPercents); step++ {
+		rate := saturated.Rate * offeredPercents[step] / 100
 		sample, err := s.runMix(ctx, server, s.getOpenLoopOptions("peak", rate))
 		if err != nil {
 			return 0, err

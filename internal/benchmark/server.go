@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"ordex/internal/cluster"
 	"ordex/internal/cluster/postgres"
@@ -35,6 +36,10 @@ func (s *Suite) getCommandPrefix() []string {
 
 // StartOrdex starts an empty cluster.
 func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
+	return s.startBinary(ctx, s.Binary, storeCount, extraFlags)
+}
+
+func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
 	directory, err := os.MkdirTemp("", "ordex-bench-")
 	if err != nil {
 		return nil, err
@@ -45,7 +50,7 @@ func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[c
 		flags[role] = slices.Concat(flags[role], extra)
 	}
 	c, err := cluster.Start(ctx, cluster.Options{
-		Binary: s.Binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
+		Binary: binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
 		CoreCount: s.ServerCoreCount, CommandPrefix: s.getCommandPrefix(), Flags: flags,
 	})
 	if err != nil {
@@ -82,13 +87,28 @@ func (s *Suite) loadShop(ctx context.Context, server *Server, parameters shop.Pa
 	return result, nil
 }
 
-// startShop loads the shop into the server that start returns.
+// fillCaches runs the page queries for CacheWarmup in total, so that measurements see a steady state.
+func (s *Suite) fillCaches(ctx context.Context, server *Server) error {
+	warming := Suite{Options: s.Options}
+	warming.Warmup, warming.Duration = 0, s.CacheWarmup/time.Duration(len(pageMixes))
+	for _, mix := range pageMixes {
+		if _, err := warming.runMix(ctx, server, workload.RunOptions{Mix: mix}); err != nil {
+			return fmt.Errorf("fill the caches of %s: %w", server.Name, err)
+		}
+	}
+	return nil
+}
+
+// startShop loads the shop into the server that start returns, and fills its caches.
 func (s *Suite) startShop(ctx context.Context, parameters shop.Parameters, start func() (*Server, error)) (*Server, error) {
 	server, err := start()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.loadShop(ctx, server, parameters); err != nil {
+	if _, err = s.loadShop(ctx, server, parameters); err == nil && s.CacheWarmup > 0 {
+		err = s.fillCaches(ctx, server)
+	}
+	if err != nil {
 		server.Stop()
 		return nil, err
 	}

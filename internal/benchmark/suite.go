@@ -22,7 +22,9 @@ type Options struct {
 	// QueryFilter is a regular expression that selects queries of the schemas scenario by title.
 	QueryFilter string
 	// Binary is the ordex binary under test. The default is the running executable.
-	Binary                   string
+	Binary string
+	// ReferenceBinary is another build, which the reference scenario compares with Binary.
+	ReferenceBinary          string
 	OrderCount               int64
 	ExportOrderCount         int64
 	StoreCount, GatewayCount int
@@ -30,8 +32,10 @@ type Options struct {
 	ServerCoreCount  int
 	ConnectionCount  int
 	Warmup, Duration time.Duration
-	RepeatCount      int
-	TLS              bool
+	// CacheWarmup is the time for which each server answers pages after its load, before any run.
+	CacheWarmup time.Duration
+	RepeatCount int
+	TLS         bool
 	// Flags are passed to the processes of every cluster.
 	Flags map[cluster.Role][]string
 	// Progress receives one line per trial.
@@ -58,6 +62,8 @@ var scenarios = []scenario{
 	{"literal", (*Suite).measureLiteralSQL},
 	{"peak", (*Suite).measurePeak},
 	{"overload", (*Suite).measureOverload},
+	{"hot-cache", (*Suite).measureHotCache},
+	{"reference", (*Suite).measureReferenceBinary},
 	{"uncached", (*Suite).measureUncachedPeak},
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
