@@ -34,6 +34,7 @@ var (
 	advanceAction      = action{name: "advance", run: (*client).advanceStreams, timeout: shortTimeout}
 	incrementAction    = action{name: "increment", run: (*client).incrementCounter, timeout: shortTimeout}
 	claimAction        = action{name: "claim", run: (*client).claimName, timeout: shortTimeout, expectedSQLStates: []string{pgerrcode.UniqueViolation}}
+	addColumnAction    = action{name: "add_column", run: (*client).addColumn, timeout: longTimeout}
 	replaceBatchAction = action{name: "replace_batch", run: (*client).replaceBatch, timeout: longTimeout}
 	// A DROP INDEX of an earlier, abandoned attempt may remove the index during its backfill.
 	indexAction = action{name: "rebuild_index", run: (*client).rebuildIndex, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.UndefinedObject}}
@@ -56,7 +57,7 @@ var clientKinds = []clientKind{
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
 	{"exporter", []action{exportAction}, time.Second, 0},
 	{"loader", []action{replaceBatchAction}, 4 * time.Second, 0},
-	{"indexer", []action{indexAction}, 8 * time.Second, 0},
+	{"migrator", []action{indexAction, indexAction, addColumnAction}, 8 * time.Second, 0},
 }
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.

@@ -225,10 +225,15 @@ func (c *client) probeBatch(ctx context.Context, event *history.Event) error {
 
 // readClaims must run after the last claim has ended.
 func (c *client) readClaims(ctx context.Context, event *history.Event) error {
-	claims := []history.Claim{}
+	claims, serialNumbers := []history.Claim{}, map[int64]bool{}
 	_, err := c.query(ctx, func(values row) {
+		number := values.getNumber("serial_number")
+		if serialNumbers[number] {
+			event.AddViolation(history.Durability, fmt.Sprintf("the serial number %d was handed out twice", number))
+		}
+		serialNumbers[number] = true
 		claims = append(claims, history.Claim{ID: values.getNumber("id"), Name: values.getNumber("name")})
-	}, `SELECT id, name FROM chaos_claims`)
+	}, `SELECT * FROM chaos_claims`)
 	if err == nil {
 		event.Claims = claims
 	}

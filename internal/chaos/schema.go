@@ -21,7 +21,7 @@ var relations = []relation{
 tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"", "CREATE INDEX chaos_items_by_stream ON chaos_items (stream_id, ordinal)", itemStreamCount},
 	{"chaos_details", "CREATE TABLE chaos_details (item_id bigint, line bigint, value bigint NOT NULL, PRIMARY KEY (item_id, line))", keySpace},
-	{"chaos_claims", "CREATE TABLE chaos_claims (id bigint PRIMARY KEY, name bigint NOT NULL)", keySpace},
+	{"chaos_claims", "CREATE TABLE chaos_claims (id bigint PRIMARY KEY, name bigint NOT NULL, serial_number bigserial)", keySpace},
 	{"", "CREATE UNIQUE INDEX chaos_claims_by_name ON chaos_claims (name)", keySpace},
 	{"chaos_batches", "CREATE TABLE chaos_batches (id bigint PRIMARY KEY, batch bigint NOT NULL, payload text NOT NULL)", keySpace},
 }

@@ -18,10 +18,18 @@ var errRolledBack = errors.New("the client rolled back")
 // advanceStreams raises one or two item streams by a version, in one transaction over many groups.
 // Writers choose streams independently, so they conflict, and in either order.
 func (c *client) advanceStreams(ctx context.Context, event *history.Event) error {
-	streams := c.drawStreams(1+c.random.IntN(2), itemStreamCount)
+	streams := c.drawStreams(2+c.random.IntN(2), itemStreamCount)
+	lockedStream, streams := streams[0], streams[1:]
 	event.Detail = fmt.Sprint(streams)
 	if err := c.begin(ctx); err != nil {
 		return err
+	}
+	if c.random.IntN(4) == 0 {
+		version, err := c.readVersion(ctx, event, lockedStream, " FOR UPDATE")
+		if err != nil {
+			return err
+		}
+		event.Locked = history.Versions{lockedStream: version}
 	}
 	for _, stream := range streams {
 		version, err := c.raiseVersion(ctx, event, stream)
@@ -43,11 +51,9 @@ func (c *client) advanceStreams(ctx context.Context, event *history.Event) error
 	return c.commit(ctx, event)
 }
 
-// raiseVersion reads a stream's version, writes the next, and returns the old one. The read and
-// the write are separate, so only conflict detection prevents a lost update.
-func (c *client) raiseVersion(ctx context.Context, event *history.Event, stream int64) (int64, error) {
+func (c *client) readVersion(ctx context.Context, event *history.Event, stream int64, lockingClause string) (int64, error) {
 	version := int64(-1)
-	_, err := c.query(ctx, func(values row) { version = values.getNumber("version") }, `SELECT version FROM chaos_streams WHERE id = $1`, stream)
+	_, err := c.query(ctx, func(values row) { version = values.getNumber("version") }, `SELECT version FROM chaos_streams WHERE id = $1`+lockingClause, stream)
 	if err != nil {
 		return 0, err
 	}
@@ -56,6 +62,16 @@ func (c *client) raiseVersion(ctx context.Context, event *history.Event, stream 
 		return 0, errInconsistent
 	}
 	event.Observe(stream, version)
+	return version, nil
+}
+
+// raiseVersion reads a stream's version, writes the next, and returns the old one. The read and
+// the write are separate, so only conflict detection prevents a lost update.
+func (c *client) raiseVersion(ctx context.Context, event *history.Event, stream int64) (int64, error) {
+	version, err := c.readVersion(ctx, event, stream, "")
+	if err != nil {
+		return 0, err
+	}
 	if event.Written == nil {
 		event.Written = history.Versions{}
 	}
@@ -104,8 +120,10 @@ func (c *client) readOwnWrites(ctx context.Context, event *history.Event, stream
 func (c *client) incrementCounter(ctx context.Context, event *history.Event) error {
 	event.Written, event.CommitStart = history.Versions{counterStream: history.AnyVersion}, event.Start
 	var version int64
-	rowCount, err := c.query(ctx, func(values row) { version = values.getNumber("version") },
-		`UPDATE chaos_streams SET version = version + 1 WHERE id = $1 RETURNING version`, counterStream)
+	sql := drawElement(c.random,
+		`UPDATE chaos_streams SET version = version + 1 WHERE id = $1 RETURNING version`,
+		`INSERT INTO chaos_streams VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET version = chaos_streams.version + 1 RETURNING version`)
+	rowCount, err := c.query(ctx, func(values row) { version = values.getNumber("version") }, sql, counterStream)
 	if err != nil {
 		return err
 	}
@@ -141,6 +159,13 @@ func (c *client) replaceBatch(ctx context.Context, event *history.Event) error {
 		return err
 	}
 	return c.commit(ctx, event)
+}
+
+// addColumn changes the row format of a table under readers and writers.
+func (c *client) addColumn(ctx context.Context, event *history.Event) error {
+	event.Detail = drawElement(c.random, "chaos_streams", "chaos_details")
+	_, err := c.execute(ctx, fmt.Sprintf("ALTER TABLE %s ADD COLUMN extra_%d bigint DEFAULT 7", event.Detail, event.Start))
+	return err
 }
 
 // rebuildIndex creates an index under writes, reads all items through it, and drops it.

@@ -83,6 +83,13 @@ func (f *volatileFile) Close() error    { return errors.Join(f.flush(), f.File.C
 // SyncTo promises nothing unless it reports a full sync.
 func (f *volatileFile) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
 
+func (f *volatileFile) Read(buffer []byte) (int, error) {
+	if err := f.flush(); err != nil {
+		return 0, err
+	}
+	return f.File.Read(buffer)
+}
+
 func (f *volatileFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.flush(); err != nil {
 		return 0, err

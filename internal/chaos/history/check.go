@@ -37,6 +37,7 @@ func Check(events []*Event) []Violation {
 	c.checkAtomicityAndCommitOrder()
 	c.checkSnapshotsAreOrdered()
 	c.checkNoLostUpdate()
+	c.checkLocks()
 	c.checkClaims()
 	return c.violations
 }
@@ -123,7 +124,8 @@ func countFunc(events []*Event, matches func(*Event) bool) (count int) {
 }
 
 // checkAtomicityAndCommitOrder demands that a snapshot that includes a transaction includes all
-// its writes, and every transaction that was acknowledged before its commit began.
+// its writes, every transaction that was acknowledged before its commit began, and every
+// transaction that held a lock on what it overwrote.
 func (c *checker) checkAtomicityAndCommitOrder() {
 	for _, event := range c.events {
 		var latestIncluded, earliestExcluded *Event
@@ -139,6 +141,11 @@ func (c *checker) checkAtomicityAndCommitOrder() {
 			}
 			if earliestExcluded == nil || excluded.End < earliestExcluded.End {
 				earliestExcluded = excluded
+			}
+			for otherStream, locked := range excluded.Locked {
+				if event.Read[otherStream] > locked {
+					c.report(Snapshot, event, fmt.Sprintf("the snapshot lacks [%s], but has a write over its lock on stream %d", excluded, otherStream))
+				}
 			}
 			for otherStream, written := range excluded.Written {
 				if seen, ok := event.Read[otherStream]; ok && seen >= written {
@@ -194,6 +201,17 @@ func (c *checker) checkNoLostUpdate() {
 				promise = Durability
 			}
 			c.report(promise, event, fmt.Sprintf("version %d of stream %d was already committed by [%s]", w.version, w.stream, first))
+		}
+	}
+}
+
+// checkLocks demands that no write over a lock was acknowledged before the lock's holder began to commit.
+func (c *checker) checkLocks() {
+	for _, event := range c.events {
+		for stream, version := range event.Locked {
+			if next := c.getAcknowledged(write{stream, version + 1}); event.Outcome == Succeeded && next != nil && next.End < event.CommitStart {
+				c.report(Snapshot, event, fmt.Sprintf("the lock on stream %d did not exclude [%s]", stream, next))
+			}
 		}
 	}
 }

@@ -48,6 +48,13 @@ func TestCheck(t *testing.T) {
 			newWrite(1, 9, Succeeded, first), newWrite(1, 9, Succeeded, Versions{2: 1}),
 			newRead(2, 5, Versions{1: 1, 2: 0}), newRead(2, 5, Versions{1: 0, 2: 1}),
 		}, Snapshot, "streams [1 2]"},
+		"ignored lock": {[]*Event{
+			newWrite(2, 3, Succeeded, first), {Start: 1, CommitStart: 4, End: 5, Outcome: Succeeded, Locked: Versions{1: 0}},
+		}, Snapshot, "did not exclude"},
+		"write skew": {[]*Event{
+			newWrite(1, 9, Succeeded, first), {Start: 1, End: 9, Outcome: Succeeded, Locked: Versions{1: 0}, Written: Versions{2: 1}},
+			newRead(2, 3, Versions{1: 1, 2: 0}),
+		}, Snapshot, "over its lock"},
 		"lost update": {[]*Event{newWrite(1, 3, Succeeded, first), newWrite(2, 4, Succeeded, first)}, Snapshot, "already committed"},
 		"lost commit": {[]*Event{newWrite(1, 2, Succeeded, first), newWrite(3, 4, Succeeded, first)}, Durability, "already committed"},
 		"lost at the end": {[]*Event{

@@ -78,6 +78,8 @@ type Event struct {
 	// Read holds what one snapshot showed, even if the event then failed.
 	Read    Versions `json:"read,omitempty"`
 	Written Versions `json:"written,omitempty"`
+	// Locked holds the versions that the event read with FOR UPDATE and did not write.
+	Locked Versions `json:"locked,omitempty"`
 	// Claim is the event's attempt to insert a unique key, and Claims all that a read found.
 	Claim  *Claim  `json:"claim,omitempty"`
 	Claims []Claim `json:"claims,omitempty"`
