@@ -15,10 +15,14 @@ const (
 	// overloadWindowCount is how many windows in a row must exceed the limit before it is enforced, and
 	// for how many it then stays enforced after the last window with many refusals.
 	overloadWindowCount = 5
-	// Under overload the concurrency is held at limit / enforcedLimitDivisor, to get the latency back.
-	enforcedLimitDivisor = 3
-	// Refusals prolong the enforcement only above one per refusalRatio admissions. A load that the gateway
-	// carried before the overload therefore cannot keep the lower limit in force.
+	// Under overload the concurrency starts at limit / floorDivisor, to get the latency back. It then rises
+	// while the latency stays within latencyTolerance of that at the floor, since latency that does not
+	// grow with concurrency is waiting and not queueing.
+	floorDivisor     = 4
+	latencyTolerance = 1.4
+	increaseFactor   = 1.15
+	decreaseFactor   = 0.75
+	// Refusals prolong the enforcement only above one per refusalRatio admissions.
 	refusalRatio = 8
 )
 
@@ -39,24 +43,30 @@ type admission struct {
 	window int64
 	// activeCounts has the unfinished queries of the current and the previous window.
 	activeCounts [2]int
-	// latencySum, admittedCount and refusedCount cover the current window.
-	latencySum                  time.Duration
-	admittedCount, refusedCount int
+	current      windowTotals
 	// exceededCount is the number of consecutive windows, up to the previous one, above the limit.
 	exceededCount       int
 	enforcedUntilWindow int64
+	enforcedLimit       float64
+	// floorLatency is the lowest mean latency of a window since enforcedLimit was last at its floor.
+	floorLatency float64
+}
+
+type windowTotals struct {
+	admittedCount, refusedCount, succeededCount int
+	latencySum                                  time.Duration
 }
 
 // enter admits a query. Times are offsets from any fixed instant.
 func (a *admission) enter(now time.Duration) (window int64, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.advanceWindow(now); a.window < a.enforcedUntilWindow && a.activeCounts[0]+a.activeCounts[1] > a.limit/enforcedLimitDivisor {
-		a.refusedCount++
+	if a.advanceWindow(now); a.window < a.enforcedUntilWindow && a.activeCounts[0]+a.activeCounts[1] > int(a.enforcedLimit) {
+		a.current.refusedCount++
 		return 0, errOverloaded
 	}
 	a.activeCounts[0]++
-	a.admittedCount++
+	a.current.admittedCount++
 	return a.window, nil
 }
 
@@ -68,7 +78,10 @@ func (a *admission) leave(window int64, now, latency time.Duration) {
 	if age := a.window - window; age < int64(len(a.activeCounts)) {
 		a.activeCounts[age]--
 	}
-	a.latencySum += latency
+	if latency > 0 {
+		a.current.succeededCount++
+		a.current.latencySum += latency
+	}
 }
 
 func (a *admission) advanceWindow(now time.Duration) {
@@ -76,17 +89,38 @@ func (a *admission) advanceWindow(now time.Duration) {
 	if window <= a.window {
 		return
 	}
-	isAdjacent := window == a.window+1
-	if a.exceededCount++; !isAdjacent || a.limit == 0 || a.latencySum <= time.Duration(a.limit)*admissionWindow {
+	isAdjacent, totals := window == a.window+1, a.current
+	if a.window < a.enforcedUntilWindow {
+		a.adjustEnforcedLimit()
+	} else {
+		a.enforcedLimit = float64(a.limit / floorDivisor)
+	}
+	if a.exceededCount++; !isAdjacent || a.limit == 0 || totals.latencySum <= time.Duration(a.limit)*admissionWindow {
 		a.exceededCount = 0
 	}
-	if a.exceededCount >= overloadWindowCount || isAdjacent && a.refusedCount*refusalRatio > a.admittedCount {
+	if a.exceededCount >= overloadWindowCount || isAdjacent && totals.refusedCount*refusalRatio > totals.admittedCount {
 		a.enforcedUntilWindow = window + overloadWindowCount
 	}
 	if a.activeCounts = [2]int{0, a.activeCounts[0]}; !isAdjacent {
 		a.activeCounts[1] = 0
 	}
-	a.window, a.latencySum, a.admittedCount, a.refusedCount = window, 0, 0, 0
+	a.window, a.current = window, windowTotals{}
+}
+
+func (a *admission) adjustEnforcedLimit() {
+	// Above the limit, the queue from before the enforcement is still draining.
+	if a.current.succeededCount == 0 || a.current.latencySum > time.Duration(a.limit)*admissionWindow {
+		return
+	}
+	floor, latency := float64(a.limit/floorDivisor), float64(a.current.latencySum)/float64(a.current.succeededCount)
+	if a.enforcedLimit == floor || latency < a.floorLatency {
+		a.floorLatency = latency
+	}
+	factor := increaseFactor
+	if latency > latencyTolerance*a.floorLatency {
+		factor = decreaseFactor
+	}
+	a.enforcedLimit = min(max(a.enforcedLimit*factor, floor), float64(a.limit))
 }
 
 // startAdmittedPortal is startPortal under admission control, which applies to a transaction's first query.

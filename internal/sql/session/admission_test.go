@@ -7,34 +7,70 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// simulateLoad offers one query per millisecond from start to end, and returns the number of refusals.
-// The queries for which isStuck is true never finish, and the others take serviceTime.
-func simulateLoad(a *admission, start, end, serviceTime time.Duration, isStuck func(index int) bool) (refusedCount int) {
-	tickets := map[time.Duration]int64{}
-	for now := start; now < end+serviceTime; now += time.Millisecond {
-		if ticket, isDue := tickets[now]; isDue {
-			a.leave(ticket, now, serviceTime)
+// simulatedGateway admits queries in virtual time. Each takes its turn at one server, and then waits.
+type simulatedGateway struct {
+	admission
+	now, serverFreeTime time.Duration
+	// completions maps a time to the queries that finish then.
+	completions map[time.Duration][]simulatedQuery
+}
+
+type simulatedQuery struct {
+	window    int64
+	startTime time.Duration
+}
+
+type simulatedLoad struct {
+	duration, serviceTime, waitTime time.Duration
+	// isHalfStuck makes every second query wait forever.
+	isHalfStuck bool
+}
+
+const arrivalInterval = 50 * time.Microsecond
+
+// run offers 20,000 queries a second, and returns the fraction refused and the highest latency.
+func (g *simulatedGateway) run(load simulatedLoad) (refusedFraction float64, maxLatency time.Duration) {
+	for end := g.now + load.duration; g.now < end; g.now += arrivalInterval {
+		for _, query := range g.completions[g.now] {
+			g.leave(query.window, g.now, g.now-query.startTime)
+			maxLatency = max(maxLatency, g.now-query.startTime)
 		}
-		if now >= end {
-			continue
-		}
-		if ticket, err := a.enter(now); err != nil {
-			refusedCount++
-		} else if isStuck == nil || !isStuck(int(now/time.Millisecond)) {
-			tickets[now+serviceTime] = ticket
+		delete(g.completions, g.now)
+		if window, err := g.enter(g.now); err != nil {
+			refusedFraction += float64(arrivalInterval) / float64(load.duration)
+		} else if !load.isHalfStuck || g.now/arrivalInterval%2 == 0 {
+			g.serverFreeTime = max(g.serverFreeTime, g.now) + load.serviceTime
+			endTime := g.serverFreeTime + load.waitTime
+			g.completions[endTime] = append(g.completions[endTime], simulatedQuery{window, g.now})
 		}
 	}
-	return refusedCount
+	return refusedFraction, maxLatency
+}
+
+func newSimulatedGateway(limit int) *simulatedGateway {
+	return &simulatedGateway{admission: admission{limit: limit}, completions: map[time.Duration][]simulatedQuery{}}
 }
 
 func TestAdmission(t *testing.T) {
-	const limit, slow, fast = 40, 80 * time.Millisecond, 5 * time.Millisecond
-	a := &admission{limit: limit}
-	require.Zero(t, simulateLoad(a, 0, 4*admissionWindow, slow, nil), "a burst is queued")
-	require.InDelta(t, 7750, simulateLoad(a, time.Second, 11*time.Second, slow, nil), 200, "a lasting overload is held at a third of the limit")
-	justAboveEnforced := (limit/enforcedLimitDivisor + 2) * time.Millisecond
-	require.Positive(t, simulateLoad(a, 11*time.Second, 12*time.Second, justAboveEnforced, nil))
-	require.Zero(t, simulateLoad(a, 12*time.Second, 13*time.Second, justAboveEnforced, nil), "few refusals do not prolong the overload")
-	require.Zero(t, simulateLoad(a, 14*time.Second, 24*time.Second, fast, func(index int) bool { return index%2 == 0 }), "stuck queries do not count")
-	require.Zero(t, simulateLoad(&admission{}, 0, 10*time.Second, slow, nil), "there is no limit")
+	const limit = 400
+	doubleLoad := simulatedLoad{duration: 3 * time.Second, serviceTime: 2 * arrivalInterval, waitTime: time.Millisecond}
+	requireNoRefusal := func(g *simulatedGateway, load simulatedLoad, message string) {
+		refusedFraction, _ := g.run(load)
+		require.Zero(t, refusedFraction, message)
+	}
+	requireNoRefusal(newSimulatedGateway(0), doubleLoad, "there is no limit")
+	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 4 * admissionWindow, serviceTime: 2 * arrivalInterval}, "a burst is queued")
+	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 5 * time.Second, waitTime: 5 * time.Millisecond, isHalfStuck: true},
+		"stuck queries do not count")
+
+	g := newSimulatedGateway(limit)
+	g.run(doubleLoad)
+	refusedFraction, maxLatency := g.run(doubleLoad)
+	require.InDelta(t, 0.5, refusedFraction, 0.02, "the server stays busy")
+	require.Less(t, maxLatency, 18*time.Millisecond)
+
+	// This load needs three times the floor, but does not queue.
+	waitingLoad := simulatedLoad{duration: 2 * time.Second, waitTime: 15 * time.Millisecond}
+	g.run(waitingLoad)
+	requireNoRefusal(g, waitingLoad, "the enforcement ends with the overload")
 }
