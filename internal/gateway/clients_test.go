@@ -17,6 +17,7 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 	"github.com/stretchr/testify/require"
 
+	"ordex/internal/cluster"
 	"ordex/internal/cluster/clustertest"
 	"ordex/internal/sql/sqltest"
 	"ordex/internal/workload"
@@ -80,7 +81,7 @@ type clientRun struct {
 }
 
 func TestClients(t *testing.T) {
-	dsn := sqltest.StartCluster(t).DSNs[0]
+	dsn := clustertest.Start(t, cluster.Options{MetaCount: 1, TLS: true}).DSNs[0]
 	_, err := workload.Load(t.Context(), workload.LoadOptions{DSNs: []string{dsn}, Parameters: shop.Parameters{Seed: 1, OrderCount: 2000}})
 	require.NoError(t, err)
 	client := sqltest.Connect(t, dsn)
