@@ -46,14 +46,11 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 	if b.programHash = maphash.Bytes(programHashSeed, b.options.Program); b.options.Reverse {
 		b.programHash = ^b.programHash
 	}
-	for index := range b.items {
-		cache.PrefetchBucket(b.items[index].prefixHash)
-	}
-	for index := range b.items {
-		cache.PrefetchEntry(b.items[index].prefixHash)
-	}
 	var key hotcache.Key
 	for index := range b.items {
+		if index%hotcache.PrefetchCount == 0 {
+			prefetchEntries(cache, b.items[index:min(index+hotcache.PrefetchCount, len(b.items))])
+		}
 		it := &b.items[index]
 		if it.prefixHash == 0 {
 			continue
@@ -67,6 +64,14 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 	}
 	b.reader.cacheHitCount += b.stats.CacheHits
 	b.reader.cacheMissCount += b.unsettledCount
+}
+
+func prefetchEntries(cache *hotcache.Cache, items []item) {
+	var prefixHashes [hotcache.PrefetchCount]uint64
+	for i := range items {
+		prefixHashes[i] = items[i].prefixHash
+	}
+	cache.Prefetch(prefixHashes[:len(items)])
 }
 
 func (b *Batch) setCacheKey(key *hotcache.Key, index int) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -12,6 +13,7 @@ import (
 	"ordex/internal/meta/rangemap"
 	"ordex/internal/sqlerror"
 	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
 )
 
 const (
@@ -26,10 +28,12 @@ const (
 // flush sends one buffer of a transaction to the groups that own its keys. Flushes may write the
 // same key, so each waits for its predecessor before it sends.
 type flush struct {
-	transaction *Transaction
-	buffer      writeBuffer
-	sequence    uint32
-	sizeBytes   int
+	transaction  *Transaction
+	buffer       writeBuffer
+	sequence     uint32
+	sizeBytes    int
+	prefixHashes []uint64
+	endPacedWait func()
 
 	// A background flush sets err and then closes done.
 	cancel context.CancelFunc
@@ -49,7 +53,10 @@ type writeRequest struct {
 
 func (t *Transaction) newFlush() *flush {
 	t.sequence++
-	f := &flush{transaction: t, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes()}
+	f := &flush{
+		transaction: t, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes(),
+		prefixHashes: t.footprint.getSample(), endPacedWait: func() {},
+	}
 	t.buffer = writeBuffer{}
 	return f
 }
@@ -168,19 +175,25 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 
 // sendRequests sends all requests at once, and then handles their outcomes in order.
 func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
+	client, isPaced := f.transaction.client, f.sizeBytes < bulkWriteBytes
 	calls := make([]*leaderCall, len(requests))
+	var conns []*transport.Conn
 	for i, request := range requests {
-		calls[i] = f.newCall(request)
-	}
-	dispatcher := f.transaction.client.writeRequests
-	if f.sizeBytes < bulkWriteBytes {
-		dispatcher.submit(calls...)
-		dispatcher.pacer.beginWait()
-		defer dispatcher.pacer.endWait()
-	} else {
-		for _, call := range calls {
-			call.flush()
+		if isPaced {
+			resolveConn := client.resolver.expedite(request.groupID, f.prefixHashes)
+			calls[i] = f.newCall(request)
+			conns = append(conns, resolveConn, calls[i].getConn())
+		} else {
+			calls[i] = f.newCall(request)
+			calls[i].flush()
 		}
+	}
+	if isPaced {
+		client.writeRequests.submit(conns...)
+		// A session that waits for a lock will share no flush, so a blocked write ends this early.
+		client.writeRequests.pacer.beginWait()
+		f.endPacedWait = sync.OnceFunc(client.writeRequests.pacer.endWait)
+		defer f.endPacedWait()
 	}
 	for i, request := range requests {
 		if err := f.finishRequest(ctx, request, calls[i]); err != nil {
@@ -219,6 +232,7 @@ func (f *flush) finishRequest(ctx context.Context, request *writeRequest, call *
 			request.needsRerouting = true
 			return nil
 		case storepb.Code_CODE_BLOCKED:
+			f.endPacedWait()
 			if err := t.removeBlockers(ctx, request.groupID, outcome.Blockers); err != nil {
 				return err
 			}

@@ -38,6 +38,9 @@ func (f *footprint) add(key []byte) {
 
 func (f *footprint) hasIndex(indexID uint32) bool { return slices.Contains(f.indexIDs, indexID) }
 
+// getSample returns the first few prefix hashes, which later writes do not modify.
+func (f *footprint) getSample() []uint64 { return f.prefixHashes[:min(len(f.prefixHashes), 8)] }
+
 // summarize returns the indexes that count as wholly changed, and the changed prefixes of the others.
 func (f *footprint) summarize() (indexIDs []uint32, prefixHashes []uint64) {
 	if len(f.prefixHashes) > maxFootprintHashCount {

@@ -59,10 +59,18 @@ func (l *leaderCall) appendAttempt() {
 	l.attempt, l.err = peer.AppendCall(l.method, l.request)
 }
 
+// getConn returns the connection whose buffer holds the current attempt, or nil.
+func (l *leaderCall) getConn() *transport.Conn {
+	if l.attempt == nil {
+		return nil
+	}
+	return l.attempt.Conn()
+}
+
 // flush sends the current attempt without pacing.
 func (l *leaderCall) flush() {
-	if l.attempt != nil {
-		l.attempt.Conn().Flush()
+	if conn := l.getConn(); conn != nil {
+		conn.Flush()
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	monitorInterval = 3 * time.Millisecond
 	// monitorIdleTime without a read puts the monitor to sleep.
-	monitorIdleTime = 300 * time.Millisecond
+	monitorIdleTime = 30 * time.Millisecond
 
 	// The hedge delay is hedgeLatencyFactor times the latency that tailFraction of the replies exceed.
 	hedgeLatencyFactor = 3
@@ -208,20 +208,16 @@ func (m *monitor) evaluateProbesLocked(l *lane, now instant) bool {
 // sendProbe reads an absent key from one of the store's groups at its required position, so that a
 // store whose replicas lag fails the probe as it would fail a read.
 func (m *monitor) sendProbe(routes *routeTable, store *storeLink) {
-	timestamp := m.client.mirror.GetLatestView().Timestamp
-	offset := rand.IntN(max(len(routes.groups), 1))
-	for i := range routes.groups {
-		route := routes.getGroup(uint32((offset + i) % len(routes.groups)))
-		for j := range route.replicas {
-			if route.replicas[j].store != store {
-				continue
-			}
-			group := readwire.Group{ID: route.group.Id}
-			group.RequiredTerm, group.RequiredIndex = route.group.GetRequired()
-			data := readwire.AppendHeader(nil, &readwire.Header{Timestamp: timestamp, RouteVersion: timestamp})
-			data = readwire.AppendPoint(readwire.AppendGroup(data, group), rangemap.GetIndexStart(0))
-			store.pageLane.send([][]byte{data}, []ticket{{}})
-			return
-		}
+	groups := routes.groupsByStore[store.index]
+	if len(groups) == 0 {
+		// The store was removed or has lost its replicas, so no read chooses it.
+		store.health.Store(storeHealthy)
+		return
 	}
+	chosen, timestamp := groups[rand.IntN(len(groups))], m.client.mirror.GetLatestView().Timestamp
+	group := readwire.Group{ID: chosen.Id}
+	group.RequiredTerm, group.RequiredIndex = chosen.GetRequired()
+	data := readwire.AppendHeader(nil, &readwire.Header{Timestamp: timestamp, RouteVersion: timestamp})
+	data = readwire.AppendPoint(readwire.AppendGroup(data, group), rangemap.GetIndexStart(0))
+	store.pageLane.send([][]byte{data}, []ticket{{}})
 }

@@ -9,9 +9,6 @@ import (
 	"ordex/internal/meta/metaclient"
 )
 
-// metricsBatchSize is the number of cache lookups that a reader counts before it publishes them.
-const metricsBatchSize = 1000
-
 var errNothingToWaitFor = errors.New("kv: Wait was called with no batch in progress")
 
 // Catalog is an immutable set of table descriptors.
@@ -41,7 +38,7 @@ type Reader struct {
 
 	// lastPageRound and lastBulkRound belong to the pacers.
 	lastPageRound, lastBulkRound uint64
-	// cacheHitCount and cacheMissCount are published in bulk, to keep queries off a shared cache line.
+	// cacheHitCount and cacheMissCount are published once per query.
 	cacheHitCount, cacheMissCount int
 
 	tentativeState
@@ -103,7 +100,7 @@ func (r *Reader) End() {
 	}
 	r.hasCompletion, r.isTentative, r.isInvalidated = false, false, false
 	r.examinedKeyCount = 0
-	if r.cacheHitCount+r.cacheMissCount >= metricsBatchSize {
+	if r.cacheHitCount+r.cacheMissCount > 0 {
 		cacheHits.Add(float64(r.cacheHitCount))
 		cacheMisses.Add(float64(r.cacheMissCount))
 		r.cacheHitCount, r.cacheMissCount = 0, 0

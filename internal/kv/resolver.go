@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ordex/internal/store/storepb"
+	"ordex/internal/transport"
 )
 
 const (
@@ -18,8 +19,16 @@ const (
 	resolveDelay = 25 * time.Millisecond
 	// maxQueuedResolutions bounds the queue of a group. The group's sweeper resolves what is dropped.
 	maxQueuedResolutions = 1 << 14
+	// overlapSearchCount bounds the queued resolutions that a prepare is compared with.
+	overlapSearchCount   = 64
 	resolverDrainTimeout = time.Second
 )
+
+type queuedResolution struct {
+	resolution *storepb.Resolution
+	// prefixHashes are some or all of those that the transaction wrote.
+	prefixHashes []uint64
+}
 
 // resolver turns the intents of decided transactions into versions, in the background.
 type resolver struct {
@@ -27,18 +36,18 @@ type resolver struct {
 	wake   chan struct{}
 
 	mutex  sync.Mutex
-	queues map[uint32][]*storepb.Resolution
+	queues map[uint32][]queuedResolution
 	// busyGroups have a call in flight, so that an unavailable group holds one goroutine.
 	busyGroups map[uint32]bool
 }
 
 func newResolver(client *Client) *resolver {
 	return &resolver{
-		client: client, wake: make(chan struct{}, 1), queues: map[uint32][]*storepb.Resolution{}, busyGroups: map[uint32]bool{},
+		client: client, wake: make(chan struct{}, 1), queues: map[uint32][]queuedResolution{}, busyGroups: map[uint32]bool{},
 	}
 }
 
-func (r *resolver) add(groupIDs iter.Seq[uint32], resolution *storepb.Resolution) {
+func (r *resolver) add(groupIDs iter.Seq[uint32], resolution queuedResolution) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for groupID := range groupIDs {
@@ -64,24 +73,45 @@ func (r *resolver) run() {
 }
 
 func (r *resolver) sendQueues() {
-	var started []resolveCall
-	var calls []*leaderCall
+	var conns []*transport.Conn
 	r.mutex.Lock()
-	for groupID, resolutions := range r.queues {
+	for groupID := range r.queues {
 		if !r.busyGroups[groupID] {
-			r.busyGroups[groupID] = true
-			delete(r.queues, groupID)
-			call := r.client.newResolveCall(groupID, resolutions)
-			started, calls = append(started, call), append(calls, call.leaderCall)
+			conns = append(conns, r.startCallLocked(groupID))
 		}
 	}
 	r.mutex.Unlock()
-	if len(calls) > 0 {
-		r.client.writeRequests.submit(calls...)
+	if len(conns) > 0 {
+		r.client.writeRequests.submit(conns...)
 	}
-	for _, call := range started {
-		r.client.goroutines.Go(func() { r.finishCall(call) })
+}
+
+// expedite starts the queued resolutions of a group now if one of them holds an intent on one of
+// prefixHashes. The prepare that follows on the returned connection, which may be nil, is then not blocked.
+func (r *resolver) expedite(groupID uint32, prefixHashes []uint64) *transport.Conn {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.queues[groupID]
+	for _, queued := range queue[max(len(queue)-overlapSearchCount, 0):] {
+		if !r.busyGroups[groupID] && slices.ContainsFunc(queued.prefixHashes, func(hash uint64) bool { return slices.Contains(prefixHashes, hash) }) {
+			return r.startCallLocked(groupID)
+		}
 	}
+	return nil
+}
+
+// startCallLocked returns the connection, or nil, that the caller must submit to the write dispatcher.
+func (r *resolver) startCallLocked(groupID uint32) *transport.Conn {
+	resolutions := make([]*storepb.Resolution, len(r.queues[groupID]))
+	for i, queued := range r.queues[groupID] {
+		resolutions[i] = queued.resolution
+	}
+	r.busyGroups[groupID] = true
+	delete(r.queues, groupID)
+	call := r.client.newResolveCall(groupID, resolutions)
+	conn := call.getConn()
+	r.client.goroutines.Go(func() { r.finishCall(call) })
+	return conn
 }
 
 func (r *resolver) finishCall(call resolveCall) {

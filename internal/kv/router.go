@@ -105,9 +105,10 @@ type routeTable struct {
 	topology *metaclient.Topology
 	// timestamp is that of the first view seen with this topology.
 	timestamp uint64
-	// groups is indexed by group ID, and stores by storeLink.index.
-	groups []*groupRoute
-	stores []*storeLink
+	// groups is indexed by group ID, and the others by storeLink.index.
+	groups        []*groupRoute
+	groupsByStore [][]*metaclient.Group
+	stores        []*storeLink
 }
 
 // emptyRoute stands for a group that the topology does not list.
@@ -159,6 +160,7 @@ func (r *router) buildTable(previous *routeTable, view *metaclient.View) *routeT
 			ranks[id], links[id] = r.rankStore(store), r.getStoreLink(table, store.Address)
 		}
 	}
+	table.groupsByStore = make([][]*metaclient.Group, len(table.stores))
 	for id, group := range topology.Groups {
 		if group == nil {
 			continue
@@ -169,7 +171,9 @@ func (r *router) buildTable(previous *routeTable, view *metaclient.View) *routeT
 		slices.SortFunc(storeIDs, func(a, b uint32) int { return cmp.Compare(ranks[a], ranks[b]) })
 		route := &groupRoute{group: group, replicas: make([]replica, min(len(storeIDs), maxReplicaCount))}
 		for i := range route.replicas {
-			route.replicas[i].storeID, route.replicas[i].store = storeIDs[i], links[storeIDs[i]]
+			link := links[storeIDs[i]]
+			route.replicas[i].storeID, route.replicas[i].store = storeIDs[i], link
+			table.groupsByStore[link.index] = append(table.groupsByStore[link.index], group)
 		}
 		leaderStoreID := previous.getGroup(uint32(id)).leaderStoreID.Load()
 		if route.findReplica(leaderStoreID) < 0 && len(group.StoreIds) > 0 {

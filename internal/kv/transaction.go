@@ -252,7 +252,7 @@ func (t *Transaction) decideAndResolve() {
 func (t *Transaction) resolve(commitTimestamp uint64) {
 	if !t.isBackfill {
 		resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
-		t.client.resolver.add(maps.Keys(t.positions), resolution)
+		t.client.resolver.add(maps.Keys(t.positions), queuedResolution{resolution, t.footprint.getSample()})
 	}
 }
 

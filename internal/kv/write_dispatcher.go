@@ -30,13 +30,14 @@ func newWriteDispatcher(client *Client) *writeDispatcher {
 	return d
 }
 
-// submit schedules the first attempts of calls, and every deferred commit. It counts as one session.
-func (d *writeDispatcher) submit(calls ...*leaderCall) {
+// submit schedules a flush of conns, which may include nil, and of every deferred commit.
+// It counts as one session.
+func (d *writeDispatcher) submit(conns ...*transport.Conn) {
 	d.pacer.mutex.Lock()
 	defer d.pacer.mutex.Unlock()
-	for _, call := range calls {
-		if call.attempt != nil {
-			d.queued[call.attempt.Conn()] = struct{}{}
+	for _, conn := range conns {
+		if conn != nil {
+			d.queued[conn] = struct{}{}
 		}
 	}
 	d.pacer.scheduleLocked(new(uint64))

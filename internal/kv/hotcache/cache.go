@@ -104,21 +104,31 @@ func (c *Cache) getBucket(prefixHash uint64) *bucket {
 
 func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash)>>positionBits == 0 }
 
-// PrefetchBucket starts loading the bucket of a later Get, so that the CPU cache misses of a batch overlap.
-func (c *Cache) PrefetchBucket(prefixHash uint64) { c.getBucket(prefixHash).lastWrite.Load() }
+// PrefetchCount is the number of lookups that Prefetch overlaps.
+const PrefetchCount = 32
 
-// PrefetchEntry does the same for the entry, after PrefetchBucket. The result keeps the loads from
-// being removed.
+// Prefetch loads the buckets and entries of later Gets into the CPU cache. Each pass has loads that
+// depend on no branch, so their misses overlap. The result keeps the loads from being removed.
 //
 //go:noinline
-func (c *Cache) PrefetchEntry(prefixHash uint64) byte {
-	b := c.getBucket(prefixHash)
-	for i := range b.slots {
-		if entry := c.findEntry(b.slots[i].Load(), prefixHash); entry != nil {
-			return entry[0] + entry[minEntryBytes-1]
+func (c *Cache) Prefetch(prefixHashes []uint64) (checksum byte) {
+	for _, prefixHash := range prefixHashes {
+		c.getBucket(prefixHash).lastWrite.Load()
+	}
+	entries := make([]*[minEntryBytes]byte, 0, PrefetchCount)
+	for _, prefixHash := range prefixHashes {
+		b := c.getBucket(prefixHash)
+		for i := range b.slots {
+			if entry := c.findEntry(b.slots[i].Load(), prefixHash); entry != nil {
+				entries = append(entries, (*[minEntryBytes]byte)(entry))
+				break
+			}
 		}
 	}
-	return 0
+	for _, entry := range entries {
+		checksum += entry[0] + entry[minEntryBytes-1]
+	}
+	return checksum
 }
 
 // findEntry returns the log from the position in slot on, or nil if the tag differs or the entry was evicted.
