@@ -34,11 +34,30 @@ mean size of the known ones, and measures 1 MiB a second. One round over 400,000
 After that, a 600,000-row `COPY` on six groups is spread 4 s after the first split. The pre-split shop (2,049 ranges, 12 groups)
 settled with three moves after its load, and had none during 50 s of `peak`.
 
+On 30 one-core stores with 40,000 pre-split ranges, that policy still kept 3 to 10 moves active for minutes under `peak`.
+Which rule caused them was not isolated, so all were made slower to start: moving by size needs a group with twice or a quarter
+of its share, a busy cluster ignores gaps below 64 MiB, and a group must be hot for two minutes. A simulation with shifting hot
+keys and ascending inserts now moves nothing in ten minutes.
+
+## Moves beside queries
+
+Scattering 1,013 ranges (12 stores on 8 shared cores, `peak` at 2,000 reads/s, p99 about 30 ms before). One run each:
+
+| Version | Scatter | Pages during it |
+| --- | --- | --- |
+| Four moves per group | 5.4 s | Over 1 s, and 5,705 requests dropped |
+| One move per store | 9.5 s | Over 1 s, with drops |
+| The same, resting twice as long as each move took | 22 s | Over 1 s at first, then p99 of 40 to 140 ms throughout |
+| One move per store, and the source keeps its row cache | 8.2 s | p99 of 90 to 170 ms, no drops |
+
+The guess that copying saturated the stores was wrong: resting only made the disturbance longer. Each finished move dropped its
+source's whole row cache. The last row also includes a change that makes compactions yield to reads.
+
 ## Scatter
 
 Independent random destinations made almost every range a move of its own: 100,000 empty ranges on 450 groups (150 store
 processes on one loaded machine) moved at about 870 a second. Now each source's ranges go in random bundles, 16 per group: the
-same scatter is 8,101 moves and takes 16 s, or 6,100 ranges a second. One run each.
+same scatter is 8,101 moves and takes 16 s, or 6,100 ranges a second. One run each, with four moves per group.
 
 ## The range map
 
