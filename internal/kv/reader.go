@@ -46,7 +46,8 @@ type Reader struct {
 	transaction         *Transaction
 	lastCommitTimestamp uint64
 	// retryAge is the age of the last transaction if a conflict ended it, or 0.
-	retryAge uint64
+	retryAge      uint64
+	conflictCount int
 }
 
 // NewReader returns a reader for one session.

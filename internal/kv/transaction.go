@@ -29,6 +29,8 @@ type Transaction struct {
 	reader     *Reader
 	identity   *storepb.Transaction
 	isBackfill bool
+	// conflictCount is the number of earlier attempts that conflicts have ended.
+	conflictCount int
 
 	buffer        writeBuffer
 	tables        []*metapb.TableVersion
@@ -60,8 +62,10 @@ func (r *Reader) BeginTransaction() *Transaction {
 	if identity.Age == 0 {
 		identity.Age = identity.Snapshot
 	}
-	r.retryAge = 0
-	r.transaction = &Transaction{client: r.client, reader: r, identity: identity, positions: map[uint32]*metapb.Position{}}
+	r.transaction = &Transaction{
+		client: r.client, reader: r, identity: identity, conflictCount: r.conflictCount, positions: map[uint32]*metapb.Position{},
+	}
+	r.retryAge, r.conflictCount = 0, 0
 	return r.transaction
 }
 
@@ -120,7 +124,7 @@ func (t *Transaction) fail(err error) error {
 		t.err = err
 		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
 			conflicts.Inc()
-			t.reader.retryAge = t.identity.Age
+			t.reader.retryAge, t.reader.conflictCount = t.identity.Age, t.conflictCount+1
 		}
 	}
 	return err

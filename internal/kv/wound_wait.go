@@ -3,9 +3,19 @@ package kv
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"ordex/internal/meta/metapb"
 	"ordex/internal/store/storepb"
+)
+
+const (
+	// woundDelay lets a younger blocker finish, as most do within it. Aborting it at once makes the
+	// writers of a hot row undo each other's work.
+	woundDelay = 50 * time.Millisecond
+	// maxDelayedAttemptCount is the number of conflicts after which a transaction aborts younger ones
+	// at once, so that it cannot starve.
+	maxDelayedAttemptCount = 24
 )
 
 // isOlder defines the total order of transactions that wound-wait needs.
@@ -17,16 +27,18 @@ func isOlder(a, b *storepb.Transaction) bool {
 // younger blockers, and waits for older ones to finish or be abandoned.
 func (t *Transaction) removeBlockers(ctx context.Context, groupID uint32, blockers []*storepb.Transaction) error {
 	blockedPrepares.Inc()
-	// The poll of the older blockers includes this transaction, which must stop waiting if it is aborted.
+	// The poll includes this transaction, which must stop waiting if it is aborted.
 	var younger, polled []*metapb.TransactionRef
 	for _, blocker := range blockers {
-		if isOlder(t.identity, blocker) {
+		if polled = append(polled, getReference(blocker)); isOlder(t.identity, blocker) {
 			younger = append(younger, getReference(blocker))
-		} else {
-			polled = append(polled, getReference(blocker))
 		}
 	}
 	polled = append(polled, getReference(t.identity))
+	woundTime := readClock()
+	if t.conflictCount < maxDelayedAttemptCount {
+		woundTime += woundDelay
+	}
 	for delays := (backoff{}); ; {
 		statuses, err := t.client.abortTransactions(ctx, polled, true)
 		if err != nil {
@@ -35,12 +47,12 @@ func (t *Transaction) removeBlockers(ctx context.Context, groupID uint32, blocke
 		if err := convertOwnDecision(statuses[len(polled)-1].Decision); err != nil {
 			return err
 		}
-		resolutions := appendResolutions(nil, polled, statuses)
-		if len(younger) > 0 {
+		resolutions := buildResolutions(polled, statuses)
+		if len(resolutions) == 0 && len(younger) > 0 && readClock() >= woundTime {
 			if statuses, err = t.client.abortTransactions(ctx, younger, false); err != nil {
 				return err
 			}
-			resolutions = appendResolutions(resolutions, younger, statuses)
+			resolutions = buildResolutions(younger, statuses)
 		}
 		if len(resolutions) > 0 {
 			resolving := t.client.newResolveCall(groupID, resolutions)
@@ -60,8 +72,8 @@ func (c *Client) abortTransactions(ctx context.Context, references []*metapb.Tra
 	return reply.GetStatuses(), convertMetaError(ctx, err)
 }
 
-// appendResolutions appends a resolution for each decided transaction.
-func appendResolutions(resolutions []*storepb.Resolution, references []*metapb.TransactionRef, statuses []*metapb.TransactionStatus) []*storepb.Resolution {
+// buildResolutions returns a resolution for each decided transaction.
+func buildResolutions(references []*metapb.TransactionRef, statuses []*metapb.TransactionStatus) (resolutions []*storepb.Resolution) {
 	for i, status := range statuses {
 		if status.Decision != metapb.Decision_DECISION_PENDING {
 			resolutions = append(resolutions, &storepb.Resolution{TransactionId: references[i].Id, CommitTimestamp: status.CommitTimestamp})
