@@ -95,17 +95,21 @@ func (r *Reader) readFields() error {
 	return r.checkStrayHeader()
 }
 
-// AddContext adds the table and line of the last row to err, such as a constraint violation.
-func (r *Reader) AddContext(err error) error { return r.addLine(err) }
+// GetLineNumber returns the line on which the last row starts.
+func (r *Reader) GetLineNumber() int64 { return max(r.lineNumber, 1) }
 
-func (r *Reader) addLine(err error) *sqlerror.Error {
+// AddContext adds the table and line of the last row to err, such as a constraint violation.
+func (r *Reader) AddContext(err error) error { return r.AddLineContext(err, r.GetLineNumber()) }
+
+// AddLineContext adds the table and lineNumber to err.
+func (r *Reader) AddLineContext(err error, lineNumber int64) *sqlerror.Error {
 	result := *sqlerror.Convert(err)
-	result.Where = fmt.Sprintf("COPY %s, line %d", r.config.tableName, max(r.lineNumber, 1))
+	result.Where = fmt.Sprintf("COPY %s, line %d", r.config.tableName, lineNumber)
 	return &result
 }
 
 func (r *Reader) explainValueError(err error, index int) error {
-	result := r.addLine(err)
+	result := r.AddLineContext(err, r.GetLineNumber())
 	result.Where += ", column " + r.config.columns[index].Name
 	if r.config.IsBinary() {
 		return result

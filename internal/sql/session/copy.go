@@ -30,14 +30,14 @@ func getCopyQuery(node *pg.CopyStmt) *pg.Node {
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 }
 
-func (s *Session) runCopy(p *portal, prepared *preparedStatement, node *pg.CopyStmt, isLast bool) (err error) {
+func (s *Session) runCopy(p *portal, prepared *preparedStatement, node *pg.CopyStmt) (err error) {
 	switch {
 	case node.Filename != "":
 		return sqlerror.NewUnsupported("COPY with a file or program on the server").WithHint(`Use STDIN or STDOUT, or psql's \copy.`)
 	case node.WhereClause != nil:
 		return sqlerror.NewUnsupported("COPY FROM with WHERE")
 	case node.IsFrom:
-		err = s.runCopyFrom(p, node, isLast)
+		err = s.runCopyFrom(p, node)
 	default:
 		err = s.runCopyTo(p, prepared, node)
 	}

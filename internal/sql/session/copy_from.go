@@ -3,12 +3,14 @@ package session
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"io"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex/internal/kv"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/copyformat"
 	"ordex/internal/sql/expr"
@@ -96,7 +98,7 @@ func (t *copyTarget) buildRow(ctx *expr.Context, values, row []types.Datum) (err
 	return t.table.CheckRow(ctx, row)
 }
 
-func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt, isLast bool) error {
+func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt) error {
 	if err := s.checkWritable("COPY FROM"); err != nil {
 		return err
 	}
@@ -127,18 +129,24 @@ func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt, isLast bool) error {
 	if err != nil {
 		return err
 	}
-	if err := s.insertCopyRows(p, target, copyformat.NewReader(source, config, &p.context.Environment, 2*mutation.MaxRowBytes)); err != nil {
-		return err
+	reader := copyformat.NewReader(source, config, &p.context.Environment, 2*mutation.MaxRowBytes)
+	tracker := &lineTracker{Sink: s.transaction.writes, reader: reader, seed: maphash.MakeSeed()}
+	err = s.insertCopyRows(p, target, tracker)
+	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
+		if lineNumber := tracker.findDuplicateLine(duplicate.Key); lineNumber > 0 {
+			return reader.AddLineContext(s.convertWriteError(err), lineNumber)
+		}
 	}
-	return s.endWrites(isLast)
+	return s.convertWriteError(err)
 }
 
-func (s *Session) insertCopyRows(p *portal, target *copyTarget, reader *copyformat.Reader) error {
-	writer := mutation.Writer{Sink: s.transaction.writes}
+// insertCopyRows writes and prepares every row of the tracker's reader.
+func (s *Session) insertCopyRows(p *portal, target *copyTarget, tracker *lineTracker) error {
+	ctx, reader, writer := s.activity.ctx, tracker.reader, mutation.Writer{Sink: tracker}
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {
-			return nil
+			return s.transaction.writes.EndStatement(ctx)
 		} else if err != nil {
 			return err
 		}
@@ -149,7 +157,13 @@ func (s *Session) insertCopyRows(p *portal, target *copyTarget, reader *copyform
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := cmp.Or(s.GetCancellation(), s.accountWrites(writer.TakeWrittenBytes())); err != nil {
+		if err := p.held.memory.growTo(ctx, s.engine.pool, copyInputBytes+tracker.getSizeBytes()); err != nil {
+			return err
+		}
+		if err := s.accountWrites(writer.TakeWrittenBytes()); err != nil {
+			return err
+		}
+		if err := s.GetCancellation(); err != nil {
 			return err
 		}
 	}

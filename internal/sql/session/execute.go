@@ -259,7 +259,7 @@ func (s *Session) applyRow(p *portal, execution *mutation.Execution, row []types
 			return err
 		}
 	}
-	return s.accountWrites(execution.TakeWrittenBytes())
+	return s.convertWriteError(s.accountWrites(execution.TakeWrittenBytes()))
 }
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.

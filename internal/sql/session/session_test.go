@@ -25,6 +25,7 @@ func TestSessions(t *testing.T) {
 		"identity values are unique":            testIdentity,
 		"unsupported features are refused":      testRefusals,
 		"error positions count characters":      testErrorPosition,
+		"COPY names the line of a bad row":      testCopyLine,
 		"EXPLAIN ANALYZE runs the statement":    testExplain,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])) })
@@ -156,6 +157,23 @@ func testErrorPosition(t *testing.T, client, _ *sqltest.Client) {
 	var cause *pgconn.PgError
 	require.ErrorAs(t, client.Exec(t.Context(), "SELECT 'äöü'; SELECT missing").Close(), &cause)
 	require.EqualValues(t, len([]rune("SELECT 'äöü'; SELECT "))+1, cause.Position)
+}
+
+func testCopyLine(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE copied (id int PRIMARY KEY CHECK (id >= 0)); INSERT INTO copied VALUES (0)")
+	var manyRows strings.Builder
+	for id := 1; id <= 600_000; id++ {
+		fmt.Fprintln(&manyRows, id)
+	}
+	for _, test := range []struct{ data, expected string }{
+		{"1\n-1\n", "line 2"}, {"1\nx\n", `line 2, column id: "x"`}, {"1\n0\n2\n", "line 2"}, {"1\n2\n1\n1\n", "line 3"},
+		{"0\n" + manyRows.String(), "line 1"}, {manyRows.String() + "599999\n600001\n", "line 600001"},
+	} {
+		_, err := client.CopyFrom(t.Context(), strings.NewReader(test.data), "COPY copied FROM STDIN")
+		var cause *pgconn.PgError
+		require.ErrorAs(t, err, &cause)
+		require.Equal(t, "COPY copied, "+test.expected, cause.Where, cause.Message)
+	}
 }
 
 func testExplain(t *testing.T, client, _ *sqltest.Client) {

@@ -167,7 +167,7 @@ func (s *Session) accountWrites(byteCount int) error {
 	if err := t.writeMemory.growTo(s.activity.ctx, s.engine.pool, t.writes.GetSizeBytes()); err != nil {
 		return err
 	}
-	return s.convertWriteError(t.writes.FlushIfFull(s.activity.ctx))
+	return t.writes.FlushIfFull(s.activity.ctx)
 }
 
 // convertWriteError turns a duplicate key into the violation of its index.

@@ -89,7 +89,7 @@ func (s *Session) startUtility(p *portal, prepared *preparedStatement, isLast bo
 	case *pg.Node_ExplainStmt:
 		return s.runExplain(p, prepared, node.ExplainStmt, isLast)
 	case *pg.Node_CopyStmt:
-		return s.runCopy(p, prepared, node.CopyStmt, isLast)
+		return s.runCopy(p, prepared, node.CopyStmt)
 	case *pg.Node_PrepareStmt:
 		return s.runPrepare(p, prepared.text, node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
