@@ -37,7 +37,8 @@ settled with three moves after its load, and had none during 50 s of `peak`.
 On 30 one-core stores with 40,000 pre-split ranges, that policy still kept 3 to 10 moves active for minutes under `peak`.
 Which rule caused them was not isolated, so all were made slower to start: moving by size needs a group with twice or a quarter
 of its share, a busy cluster ignores gaps below 64 MiB, and a group must be hot for two minutes. A simulation with shifting hot
-keys and ascending inserts now moves nothing in ten minutes.
+keys and ascending inserts now moves nothing in ten minutes. The first version of that rule took a table's own bulk load for a busy
+cluster, and left it on two groups; writes during a bulk load no longer count as load.
 
 ## Moves beside queries
 

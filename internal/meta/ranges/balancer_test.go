@@ -22,7 +22,7 @@ import (
 
 const (
 	tableID  = 1
-	rowBytes = 1 << 10
+	rowBytes = 128
 	// rowsPerMiB converts the default thresholds, 4 to 64 MiB, to rows.
 	rowsPerMiB = 1 << 20 / rowBytes
 )
@@ -176,8 +176,9 @@ func TestFreshTableSpreadsAndSettles(t *testing.T) {
 	for _, mebibytes := range []int64{60, 300, 5000} {
 		s := newSimulation(t, 12)
 		s.load(mebibytes * rowsPerMiB)
-		s.run(120, nil)
+		s.run(int(2*moveDelay.Seconds())+int(mebibytes/100), nil)
 		s.requireBalanced()
+		s.run(120, nil)
 		require.Less(t, s.movedRows, s.end*6/5)
 		s.requireCalm(300, nil)
 	}
@@ -250,8 +251,8 @@ func TestBusyClusterIgnoresShiftingHotKeysAndSmallGrowth(t *testing.T) {
 		}
 		s.sample(1_000_000, 0, s.pickBetween(0, rowCount))
 		s.sample(300_000, 0, s.pickBetween(hotFirst, hotFirst+50))
-		s.end += 100
-		s.sample(0, 100, s.pickBetween(s.end-100, s.end))
+		s.end += 800
+		s.sample(0, 800, s.pickBetween(s.end-800, s.end))
 	})
 	require.Zero(t, s.movedRows)
 }

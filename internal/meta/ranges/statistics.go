@@ -156,4 +156,10 @@ func (x *indexStatistics) endRound(elapsed time.Duration) {
 		x.quietRoundCount = 0
 	}
 	x.isLoading, x.recentBytes = x.quietRoundCount < 2, 0
+	if x.isLoading {
+		// A bulk load says nothing of later traffic, and would make its ranges look too hot to spread.
+		for i := range x.ranges {
+			x.ranges[i].load = 0
+		}
+	}
 }
