@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -15,6 +16,8 @@ import (
 // Query is a prepared statement that a closed loop repeats.
 type Query struct {
 	SQL string
+	// MaxConnectionCount, unless 0, lowers the connection count, so that slow executions end within the run.
+	MaxConnectionCount int
 	// Draw returns the text parameters of one execution, and a check of its rows, which are in binary format.
 	Draw func(random *rand.Rand) (parameters [][]byte, check func(rows *pgconn.ResultReader) error)
 }
@@ -34,7 +37,7 @@ func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
 			}
 		}
 		group, groupContext := errgroup.WithContext(ctx)
-		for i := range s.ConnectionCount {
+		for i := range min(s.ConnectionCount, cmp.Or(query.MaxConnectionCount, s.ConnectionCount)) {
 			group.Go(func() error { return query.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, record) })
 		}
 		meter := cpuMeter{server: server}

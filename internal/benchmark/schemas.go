@@ -24,8 +24,11 @@ var schemaFiles embed.FS
 const (
 	maxParameterSetCount = 5000
 	schemaCacheBytes     = 2 << 30
-	idleCores            = 0.3
-	idleTimeout          = time.Minute
+	// A query with few parameter sets scans a whole table.
+	maxScanParameterSetCount = 5
+	scanConnectionCount      = 2
+	idleCores                = 0.3
+	idleTimeout              = time.Minute
 )
 
 // measureSchemas runs queries unlike the shop's on both servers, and checks every answer against PostgreSQL's.
@@ -143,7 +146,11 @@ func newCheckedQuery(ctx context.Context, subject, reference *Server, text, para
 			}
 		}
 	}
-	return Query{SQL: text, Draw: func(random *rand.Rand) ([][]byte, func(*pgconn.ResultReader) error) {
+	maxConnectionCount := 0
+	if len(digests) <= maxScanParameterSetCount {
+		maxConnectionCount = scanConnectionCount
+	}
+	return Query{SQL: text, MaxConnectionCount: maxConnectionCount, Draw: func(random *rand.Rand) ([][]byte, func(*pgconn.ResultReader) error) {
 		index := random.IntN(len(digests))
 		return sample.Rows[index], func(rows *pgconn.ResultReader) error {
 			digest, err := computeDigest(rows)
