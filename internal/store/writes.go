@@ -78,7 +78,8 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
 	group := s.engine.GetGroup(groupID)
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
-	if size < bulkWriteBytes && !isYielding {
+	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
+	if !isBulk && !isYielding {
 		replica.ProposeAsync(command, respond)
 		return
 	}

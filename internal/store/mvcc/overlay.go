@@ -42,15 +42,6 @@ func (o *overlay) reset(item *readwire.Item) {
 	o.start, o.end, o.isClipped, o.writes, o.code = item.Start, item.End, false, o.writes[:0], readwire.Complete
 }
 
-// clip excludes key, and everything after it in scan order, from the bounds.
-func (o *overlay) clip(key []byte, reverse bool) {
-	if o.isClipped = true; reverse {
-		o.start = appendSuccessor(nil, key)
-	} else {
-		o.end = bytes.Clone(key)
-	}
-}
-
 // appendSuccessor appends the smallest key above key.
 func appendSuccessor(buffer, key []byte) []byte { return append(append(buffer, key...), 0) }
 
@@ -62,7 +53,19 @@ func (r *Reader) compareInScanOrder(a, b []byte) int {
 	return bytes.Compare(a, b)
 }
 
-func (r *Reader) getOverlayKeyLimit() int { return min(max(r.budget.keyCount, 1), maxOverlayKeys) }
+// continueOrClip reports whether a source may go on to key, which is its keyCount-th and follows
+// byteCount bytes. Otherwise it excludes key, and everything after it in scan order, from the bounds.
+func (r *Reader) continueOrClip(key []byte, keyCount, byteCount int) bool {
+	if keyCount <= min(max(r.budget.keyCount, 1), maxOverlayKeys) && byteCount <= maxOverlayBytes {
+		return true
+	}
+	if r.overlay.isClipped = true; r.Header.Reverse {
+		r.overlay.start = appendSuccessor(nil, key)
+	} else {
+		r.overlay.end = bytes.Clone(key)
+	}
+	return false
+}
 
 // collectIntents fills the overlay of the current item, and returns Complete or a refusal.
 func (r *Reader) collectIntents(group *Group) readwire.Code {
@@ -104,8 +107,7 @@ func (r *Reader) mayBeVisible(owner *Transaction) bool {
 func (r *Reader) collectFromMemory(table *intentTable) {
 	o, keyCount := &r.overlay, 0
 	visit := func(found *intent) bool {
-		if keyCount++; keyCount > r.getOverlayKeyLimit() {
-			o.clip(found.Key, r.Header.Reverse)
+		if keyCount++; !r.continueOrClip(found.Key, keyCount, 0) {
 			return false
 		}
 		for ; found != nil; found = found.previous {
@@ -141,7 +143,16 @@ func (r *Reader) listSpilledOwners(table *intentTable) []*Transaction {
 
 func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 	o, space := &r.overlay, group.getSpace(spaceSpilledIntents)
+	// Resolved intents leave tombstones that a scan skips without counting. Each has become a
+	// version, so a bound on the versions also bounds that work.
 	keyCount, byteCount := 0, 0
+	if r.item.End != nil {
+		r.cursor.Scan(group.getSpace(spaceVersions), o.start, o.end, disk.MaxTimestamp, r.Header.Reverse, func(version disk.Version) bool {
+			keyCount, byteCount = keyCount+1, byteCount+len(version.Value)
+			return r.continueOrClip(version.Key, keyCount, byteCount-len(version.Value))
+		})
+		keyCount, byteCount = 0, 0
+	}
 	// addWrite returns false for an intent of the reader's own that is too new.
 	addWrite := func(version disk.Version) bool {
 		ownerID, write := decodeSpilledIntent(version)
@@ -159,8 +170,7 @@ func (r *Reader) collectFromDisk(group *Group, owners []*Transaction) {
 	}
 	var revisitedKeys [][]byte
 	r.cursor.Scan(space, o.start, o.end, disk.MaxTimestamp, r.Header.Reverse, func(version disk.Version) bool {
-		if keyCount++; keyCount > r.getOverlayKeyLimit() || byteCount > maxOverlayBytes {
-			o.clip(version.Key, r.Header.Reverse)
+		if keyCount++; !r.continueOrClip(version.Key, keyCount, byteCount) {
 			return false
 		}
 		if !addWrite(version) {

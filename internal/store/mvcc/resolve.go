@@ -94,9 +94,16 @@ func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp u
 	})
 	if c.hasNewData = true; remaining != nil {
 		c.putSpilledRecord(remaining)
-	} else {
-		c.name = appendUint64s(c.name[:0], id)
-		c.batch.DeleteRecord(group.getSpace(spaceSpilledTransactions), c.name)
+		return remaining
 	}
-	return remaining
+	c.name = appendUint64s(c.name[:0], id)
+	c.batch.DeleteRecord(group.getSpace(spaceSpilledTransactions), c.name)
+	// Single deletions do not make Pebble compact, so the gigabytes of a large transaction would stay.
+	if record.ResolveIndex != 0 {
+		c.batch.DeleteRecords(space, appendUint64s(nil, id), appendUint64s(nil, id, math.MaxUint64))
+		if group.intents.spilledCount.Load() == 1 {
+			c.batch.DeleteVersions(group.getSpace(spaceSpilledIntents), nil, nil)
+		}
+	}
+	return nil
 }
