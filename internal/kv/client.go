@@ -18,7 +18,7 @@ import (
 
 const (
 	defaultHedgeDelay         = 8 * time.Millisecond
-	defaultHotCacheMebibytes  = 64
+	defaultHotCacheMebibytes  = 512
 	defaultUnavailableTimeout = 15 * time.Second
 )
 

@@ -17,8 +17,9 @@
 //
 // # Admission
 //
-// Each bucket counts the misses of its last few distinct keys. A key is admitted at its third miss
-// within that window, which spans about as many misses as the cache has entries.
+// Until the ring is full, an entry displaces nothing, so every miss is admitted. From then on, each
+// bucket counts the misses of its last few distinct keys. A key is admitted at its third miss within
+// that window, which spans about as many misses as the cache has entries.
 package hotcache
 
 import (
@@ -80,7 +81,10 @@ type Cache struct {
 	// indexWrites has the last commit that reported a whole index, by index ID modulo its length.
 	indexWrites [indexClockCount]atomic.Uint64
 
-	// mutex orders insertions and commits.
+	isFull atomic.Bool
+
+	// mutex orders insertions and commits. The padding keeps it off the lines that lookups read.
+	_            [64]byte
 	mutex        sync.Mutex
 	nextPosition uint64
 }
@@ -183,8 +187,11 @@ func (c *Cache) IsUnchanged(indexID uint32, prefixHash, timestamp uint64) bool {
 	return max(b.otherWrite.Load(), c.indexWrites[indexID%indexClockCount].Load()) <= timestamp
 }
 
-// RecordMiss counts a miss of key, and reports whether the key is hot enough for Put.
+// RecordMiss counts a miss of key, and reports whether the key should be given to Put.
 func (c *Cache) RecordMiss(key *Key) bool {
+	if !c.isFull.Load() {
+		return true
+	}
 	fingerprint := key.PrefixHash ^ key.Variant
 	// Reads of one prefix differ in their last bytes.
 	for _, value := range key.Start[max(len(key.Start)-8, 0):] {
@@ -242,6 +249,7 @@ func (c *Cache) allocate(entryBytes int) (position uint64, entry []byte) {
 	c.nextPosition += uint64(entryBytes)
 	holder := &c.segments[position/segmentBytes%uint64(len(c.segments))]
 	if position%segmentBytes == 0 {
+		c.isFull.Store(position/segmentBytes >= uint64(len(c.segments)))
 		holder.Store(&segment{number: position / segmentBytes, data: make([]byte, segmentBytes)})
 	}
 	return position, holder.Load().data[position%segmentBytes:][:0]

@@ -84,9 +84,15 @@ func TestKeysOfOnePrefixStayDistinct(t *testing.T) {
 	require.Nil(t, cache.Get(makeKey(1), 1))
 }
 
-func TestOnlyHotKeysAreAdmitted(t *testing.T) {
+func TestFullCacheAdmitsOnlyHotKeys(t *testing.T) {
 	const missCount, hotKeyCount = 100000, 50
 	cache := New(MinSizeBytes)
+	filledBytes := 0
+	for row := -1; cache.RecordMiss(makeKey(row)); row-- {
+		cache.Put(makeKey(row), 1, make([]byte, 1000))
+		filledBytes += 1000
+	}
+	require.InDelta(t, MinSizeBytes*5/8, filledBytes, MinSizeBytes/4)
 	coldAdmissions, hotAdmissions := 0, map[int]bool{}
 	for i := range missCount {
 		// The cold keys repeat too, but at a distance of several windows.
