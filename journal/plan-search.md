@@ -27,6 +27,8 @@ Server CPU in µs per query, three alternating runs, on 3 stores and 3 cores of 
 | | The same with 4 ms added to each reply | 21.1, 20.7, 22.3 | 16.3, 15.7, 16.1 |
 
 The shared round trip shows no gain in CPU or on loopback. It is kept for networks, where it removes one of the four round trips of `history`.
+Its first version, measured above, allocated a segment in every execution, because a lookup kept only one for reuse. Keeping two took the early
+reads from 6.0% to 2.2% of the gateway's profile.
 
 An early sort cannot be a top-N, because a later join may drop rows, and a full sort of the large seller would exceed the budget where the
 late top-N did not. So that sort drops its last rows when it holds a quarter of the budget, and fails only if they are needed. The planner

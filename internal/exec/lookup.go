@@ -279,8 +279,11 @@ func (l *lookup) appendPositions(s *segment, rowIndex int32) error {
 		slices.Reverse(s.spans.List[spanCount:])
 	}
 	for _, span := range s.spans.List[spanCount:] {
-		start, end := s.spans.GetBounds(span)
-		s.positions = append(s.positions, position{start: start, end: end, rowIndex: rowIndex})
+		// Filling the new element avoids building and copying a large temporary.
+		s.positions = append(s.positions, position{})
+		added := &s.positions[len(s.positions)-1]
+		added.start, added.end = s.spans.GetBounds(span)
+		added.rowIndex = rowIndex
 	}
 	return nil
 }
@@ -364,7 +367,8 @@ func (l *lookup) close() {
 	l.discardUntilGroupEnd(-1)
 	l.learnDemand()
 	l.fetcher.close()
-	l.freeSegments = l.freeSegments[:min(len(l.freeSegments), 1)]
+	// A page query needs one segment, and a second for its early reads.
+	l.freeSegments = l.freeSegments[:min(len(l.freeSegments), 2)]
 	for _, s := range l.freeSegments {
 		if cap(s.positions) > maxRetainedElements {
 			l.freeSegments = nil
