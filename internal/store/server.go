@@ -81,6 +81,7 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 		defer func() { err = errors.Join(err, cache.Close()) }()
 	}
 	s.engine = mvcc.NewEngine(s.db, cache)
+	defer s.engine.Close()
 	if s.node, err = transport.NewNode(s.config.Config); err != nil {
 		return err
 	}

@@ -53,6 +53,7 @@ func (s *benchmarkStore) openWithCaches(blockBytes, rowBytes int64) {
 	if s.engine = NewEngine(s.db, s.cache); rowBytes == 0 {
 		s.engine.cache = nil
 	}
+	s.engine.warmer.delay = time.Hour
 	s.reader = s.engine.NewReader()
 	s.getGroup(benchmarkGroupID)
 }
@@ -171,6 +172,7 @@ func benchmarkRequests(b *testing.B, reader *Reader, requests [][]byte) {
 			break
 		}
 	}
+	reader.engine.warmer.passes.Wait()
 	reader.Statistics = Statistics{}
 	b.ReportAllocs()
 	measureCPU(b, "item", func() int {

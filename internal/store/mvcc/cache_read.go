@@ -11,6 +11,8 @@ const (
 	// or the cache has unused room.
 	minWindowKeys = 64
 	windowGrowth  = 4
+	// A scan from the other end rarely replaces a window, since both directions may be in use.
+	oppositeMissesPerRefill = 257
 	// prefetchKeys is the number of keys whose cache misses Prefetch overlaps.
 	prefetchKeys = 128
 	// maxStagedBytes bounds the records that a Reader has not yet added to the cache.
@@ -29,18 +31,13 @@ type stagedRecord struct {
 
 // filler holds a Reader's cache fills, so that it takes the exclusive lock once per burst.
 type filler struct {
-	records    []stagedRecord
-	bytes      []byte
-	builder    rowcache.WindowBuilder
-	window     []byte
-	hashes     []uint64
-	prefetched uint64
-
-	// readAheadThrough is the newest timestamp for which the last miss reads ahead: 0 in a full cache.
-	readAheadThrough uint64
-	// isReadAheadDue is set by a miss of the current item.
-	isReadAheadDue   bool
-	prefix, indexEnd []byte
+	records       []stagedRecord
+	bytes         []byte
+	builder       rowcache.WindowBuilder
+	window        []byte
+	hashes        []uint64
+	prefetched    uint64
+	oppositeCount int
 }
 
 // getPointHash returns the hash of the point record of key, whose prefix has prefixHash.
@@ -79,8 +76,8 @@ func (r *Reader) lookUp(group *Group, key *rowcache.Key) (record *rowcache.Recor
 		return nil, false
 	}
 	key.Namespace = group.cacheNamespace
-	if record, r.filler.readAheadThrough = r.engine.cache.Get(key), 0; record == nil && r.engine.cache.HasUnusedRoom() {
-		r.filler.readAheadThrough = group.bulkTimestamp
+	if record = r.engine.cache.Get(key); record == nil && r.engine.cache.HasUnusedRoom() {
+		r.engine.warmer.noteMiss(group, key)
 	}
 	return record, true
 }
@@ -102,7 +99,6 @@ func (r *Reader) getStoredVersion(group *Group, hash uint64) []byte {
 	r.useDisk(group)
 	if isUsable && record == nil {
 		newest := r.cursor.GetVersion(space, key.Bytes, disk.MaxTimestamp)
-		r.filler.isReadAheadDue = newest.Value != nil && newest.Timestamp <= r.filler.readAheadThrough
 		if r.stage(group, &key, newest.Timestamp, newest.Value); newest.Timestamp <= r.Header.Timestamp {
 			return newest.Value
 		}
@@ -119,7 +115,7 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 		return false
 	}
 	keyLimit := max(minWindowKeys, r.item.RowLimit+1)
-	if r.filler.readAheadThrough > 0 {
+	if record == nil && r.engine.cache.HasUnusedRoom() {
 		keyLimit *= windowGrowth
 	}
 	if record != nil {
@@ -129,11 +125,15 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 			r.recordHit(record)
 			return true
 		}
-		if edges := window.GetEdges(); edges&rowcache.GetNearEdge(r.Header.Reverse) != 0 {
-			if edges&rowcache.IsFull != 0 {
-				record.MarkUsed()
+		switch edges := window.GetEdges(); {
+		case edges&rowcache.GetNearEdge(r.Header.Reverse) == 0:
+			if r.filler.oppositeCount++; r.filler.oppositeCount%oppositeMissesPerRefill != 0 {
 				return false
 			}
+		case edges&rowcache.IsFull != 0:
+			record.MarkUsed()
+			return false
+		default:
 			keyLimit = max(keyLimit, window.Len()*windowGrowth)
 		}
 	}
@@ -143,7 +143,6 @@ func (r *Reader) scanCached(group *Group, prefix []byte, prefixHash uint64) bool
 		return false
 	}
 	r.stage(group, &key, timestamp, window)
-	r.filler.isReadAheadDue = timestamp <= r.filler.readAheadThrough && window.Len() > 0 && window.Len() <= maxNeighborEntries
 	return timestamp <= r.Header.Timestamp && r.scanWindow(window)
 }
 
@@ -216,12 +215,18 @@ func (r *Reader) stage(group *Group, key *rowcache.Key, timestamp uint64, body [
 }
 
 // publishStaged adds the staged records whose groups have not changed since they were read. A change
-// that is committed but not yet published will find the record and update it.
-func (r *Reader) publishStaged() {
+// that is committed but not yet published will find the record and update it. It reports
+// whether all were added.
+func (r *Reader) publishStaged() (isComplete bool) {
 	f, engine := &r.filler, r.engine
 	if len(f.records) == 0 {
-		return
+		return true
 	}
+	f.hashes = f.hashes[:0]
+	for _, staged := range f.records {
+		f.hashes = append(f.hashes, staged.hash)
+	}
+	f.prefetched, isComplete = engine.cache.Prefetch(f.hashes), true
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
 	for _, staged := range f.records {
@@ -229,7 +234,10 @@ func (r *Reader) publishStaged() {
 			key := rowcache.Key{Hash: staged.hash, Namespace: staged.group.cacheNamespace, Kind: staged.kind, Bytes: f.bytes[staged.keyStart:staged.keyEnd]}
 			staged.group.cachedIndexes.add(key.Bytes)
 			engine.cache.Put(&key, staged.timestamp, f.bytes[staged.keyEnd:staged.end], 0)
+		} else {
+			isComplete = false
 		}
 	}
 	f.records, f.bytes = f.records[:0], f.bytes[:0]
+	return isComplete
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// A window that grows gets 1/windowSpareShare of its size as room for further writes.
 	windowSpareShare = 8
+	// A key can be in a point record and in a window.
+	hashesPerKey = 2
 	// maxReleasedSpans bounds Group.releasedSpans.
 	maxReleasedSpans = 4096
 	// lockedKeyCount is the number of invalidations after which readers get the lock.

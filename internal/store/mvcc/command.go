@@ -165,7 +165,7 @@ func (c *command) commit() error {
 	engine.mutex.Lock()
 	group.applied = c.position
 	if len(c.cache.invalidated) > 0 {
-		group.bulkTimestamp = group.recent.newest
+		engine.warmer.noteCold(group, uint64(len(c.cache.invalidated)/hashesPerKey))
 	}
 	if c.cache.isNamespaceStale {
 		group.dropCachedLocked()

@@ -2,9 +2,8 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"ordex/internal/store/disk"
 	"ordex/internal/store/rowcache"
@@ -18,9 +17,7 @@ type Engine struct {
 	db     *disk.DB
 	limits limits
 	load   loadSampler
-	// nextReadAhead is the Unix time in nanoseconds before which no chunk is read ahead.
-	nextReadAhead  atomic.Int64
-	readAheadPause time.Duration
+	warmer *warmer
 
 	mutex sync.RWMutex
 	// groups is indexed by ID. A removed replica stays as an empty group.
@@ -49,9 +46,11 @@ var defaultLimits = limits{
 	commandKeys:       16 << 10,
 }
 
-// NewEngine returns an engine without groups. cache may be nil.
+// NewEngine returns an engine without groups. cache may be nil. Close the engine before db and cache.
 func NewEngine(db *disk.DB, cache *rowcache.Cache) *Engine {
-	return &Engine{db: db, cache: cache, limits: defaultLimits, readAheadPause: getReadAheadPause()}
+	engine := &Engine{db: db, cache: cache, limits: defaultLimits}
+	engine.warmer = newWarmer(engine)
+	return engine
 }
 
 // GetCachedBytes returns the total size of the records in the row cache.
@@ -98,4 +97,10 @@ func (e *Engine) getGroupLocked(id uint32) *Group {
 		return nil
 	}
 	return e.groups[id]
+}
+
+func (e *Engine) listGroups() []*Group {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(e.groups), func(group *Group) bool { return group == nil })
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 	"ordex/internal/replication"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/readwire"
+	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
 
@@ -199,19 +201,38 @@ func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
 	require.Empty(t, s.engine.TakeLoadReport().Samples)
 }
 
-func TestOneMissWarmsItsNeighbors(t *testing.T) {
+func TestMissesWarmTheirIndex(t *testing.T) {
+	const prefixCount, largePrefix = 400, 100
 	s := newTestStore(t, defaultLimits)
 	var writes []storepb.Write
-	for number := range 1000 {
+	for number := range 2 * prefixCount {
 		writes = append(writes, newPut(buildKey(1, number/2, number%2), fmt.Sprint(number)))
 	}
+	writes[2*largePrefix+1].Value = make([]byte, rowcache.MaxBodyBytes)
 	s.commit(1, 2, writes...)
-	for number := range 500 {
-		prefix := number * 7 % 500
+	for prefix := prefixCount - 1; prefix >= 0; prefix-- {
 		require.Len(t, formatEntries(s.read(1, 2, buildPrefixSpan(prefix)).Data), 2)
 		require.Equal(t, fmt.Sprint(2*prefix), string(s.read(1, 2, readwire.Item{Start: buildKey(1, prefix, 0)}).Data))
+		s.engine.warmer.passes.Wait()
 	}
-	require.Greater(t, s.reader.Statistics.CacheHitCount, 950)
+	require.Greater(t, s.reader.Statistics.CacheHitCount, 2*(prefixCount-s.engine.warmer.missCount)-10)
+}
+
+func TestLoadedDataIsCachedWithoutReads(t *testing.T) {
+	s := newTestStore(t, defaultLimits)
+	var rows, entries []storepb.Write
+	for number := range 600 {
+		rows, entries = append(rows, newPut(buildKey(1, number), "row")), append(entries, newPut(buildKey(5, number/3, number), ""))
+	}
+	s.commit(1, 2, append(rows, entries...)...)
+	s.engine.warmer.mutex.Lock()
+	s.engine.warmer.timer.Reset(0)
+	s.engine.warmer.mutex.Unlock()
+	require.Eventually(t, func() bool { return s.engine.GetCachedBytes() > 0 }, time.Minute, time.Millisecond)
+	s.engine.warmer.passes.Wait()
+	require.Equal(t, "row", string(s.read(1, 2, readwire.Item{Start: buildKey(1, 599)}).Data))
+	require.Len(t, formatEntries(s.read(1, 2, readwire.Item{Start: buildKey(5, 199), End: encoding.AppendKeyEnd(buildKey(5, 199))}).Data), 3)
+	require.Equal(t, 2, s.reader.Statistics.CacheHitCount)
 }
 
 // Each commit rewrites all keys, so a reader must see its own timestamp in all of them, whatever

@@ -30,9 +30,6 @@ type Group struct {
 	cacheNamespace uint32
 	// cachedIndexes includes every index that has a record in cacheNamespace.
 	cachedIndexes indexSet
-	// bulkTimestamp is the newest timestamp of the versions that were loaded or arrived in bulk. The
-	// neighbors of a newer version are probably cached, so a miss on it does not read ahead.
-	bulkTimestamp uint64
 	// state is replaced, never modified.
 	state *storepb.GroupState
 
@@ -42,7 +39,9 @@ type Group struct {
 	engine *Engine
 	// oldestGarbage is a lower bound of the timestamps in spaceGarbage, or MaxUint64 if it is empty.
 	oldestGarbage atomic.Uint64
-	isResolving   atomic.Bool
+	// coldKeyCount is the total number of keys that changes have left uncached.
+	coldKeyCount atomic.Uint64
+	isResolving  atomic.Bool
 
 	// applyMutex lets MakeDurable write a checkpoint between entries. It guards the fields below.
 	applyMutex sync.Mutex
@@ -195,6 +194,7 @@ func (g *Group) markChangedLocked() {
 // dropCachedLocked invalidates all of the group's cached records.
 func (g *Group) dropCachedLocked() {
 	g.engine.lastCacheNamespace++
+	g.engine.warmer.noteCold(g, allKeysCold)
 	g.cacheNamespace, g.cachedIndexes = g.engine.lastCacheNamespace, 0
 }
 
@@ -218,7 +218,7 @@ func (g *Group) load() error {
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
 	g.applied, g.checkpointed = stored.applied, stored.applied
-	g.bulkTimestamp = stored.newestTimestamp
+	g.engine.warmer.noteCold(g, allKeysCold)
 	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
 	g.setStateLocked(state)
 	g.markChangedLocked()

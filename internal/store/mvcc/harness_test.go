@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -54,12 +55,14 @@ func (s *testStore) open() {
 	s.cache, err = rowcache.New(0)
 	require.NoError(s.t, err)
 	s.engine = NewEngine(s.db, s.cache)
-	s.engine.limits, s.engine.readAheadPause = s.limits, 0
+	s.engine.limits, s.engine.warmer.missCount = s.limits, 20
+	s.engine.warmer.delay = time.Hour
 	s.reader = s.engine.NewReader()
 }
 
 func (s *testStore) close() {
 	s.reader.EndBurst()
+	s.engine.Close()
 	require.NoError(s.t, s.db.Close())
 	require.NoError(s.t, s.cache.Close())
 }

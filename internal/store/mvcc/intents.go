@@ -236,12 +236,7 @@ func (g *Group) ListTransactions() (replication.Position, []*Transaction) {
 
 // ListUndecided returns up to limit transactions, of any group, that may need a status at timestamp.
 func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*Transaction) {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	for _, group := range e.groups {
-		if group == nil {
-			continue
-		}
+	for _, group := range e.listGroups() {
 		group.intents.mutex.RLock()
 		for _, transaction := range group.intents.transactions {
 			if len(transactions) < limit && !transaction.IsStatusKnown(timestamp) {

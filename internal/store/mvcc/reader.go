@@ -200,20 +200,13 @@ func (r *Reader) readItem(reply []byte) []byte {
 		r.sampleCountdown = readSampleInterval - 1
 		r.engine.load.recordRead(group.id, item.Start)
 	}
-	kind := rowcache.KindSpan
 	switch {
 	case item.End == nil:
-		reply, kind = r.readPoint(reply, group), rowcache.KindPoint
+		return r.readPoint(reply, group)
 	case bytes.Compare(item.Start, item.End) >= 0:
-		reply = readwire.AppendComplete(reply, nil)
-	default:
-		reply = r.readSpan(reply, group)
+		return readwire.AppendComplete(reply, nil)
 	}
-	if r.filler.isReadAheadDue {
-		r.filler.isReadAheadDue = false
-		r.readAhead(group, kind)
-	}
-	return reply
+	return r.readSpan(reply, group)
 }
 
 func (r *Reader) readPoint(reply []byte, group *Group) []byte {

@@ -29,6 +29,7 @@ const (
 
 	cacheLineBytes = 64
 	hugePageBytes  = 2 << 20
+	pageShift      = 12
 	slotsPerBucket = 8
 	// The index has a power of two of buckets, one for minBytesPerBucket to twice that of the cache.
 	// Until it has them all, it grows so as to keep bucketsPerThreeRecords.
@@ -41,6 +42,8 @@ const (
 	offsetMask = 1<<offsetBits - 1
 	// maxRetainedPerAllocation bounds the time for which one Put moves the clock hand.
 	maxRetainedPerAllocation = 64
+	// Populate keeps populateSteps steps of memory ahead of the records.
+	populateSteps = 4
 	// prefetchedLines is the number of cache lines of a record that Prefetch loads.
 	prefetchedLines = 3
 )
@@ -113,6 +116,8 @@ type bucket [slotsPerBucket]uint64
 // Cache maps keys to records.
 type Cache struct {
 	mapping []byte
+	// populateStep is a huge page, or 0 without huge pages.
+	populateStep int64
 	// The first bucketCount buckets are in use.
 	buckets     []bucket
 	bucketCount atomic.Uint32
@@ -120,6 +125,8 @@ type Cache struct {
 	// The arena has records in [0, free) and [hand, end), where free <= hand <= end.
 	free, hand, end        int
 	liveBytes, recordCount int
+	// usedBytes is the highest end so far, and populatedBytes how much of the arena Populate has claimed.
+	usedBytes, populatedBytes atomic.Int64
 }
 
 // New returns a cache that uses at most sizeBytes, or 256 KiB if that is more.
@@ -132,7 +139,8 @@ func New(sizeBytes int64) (*Cache, error) {
 		return nil, fmt.Errorf("map %d bytes for the row cache: %w", size, err)
 	}
 	// The first touch of a huge page can take 10 ms on a virtual machine, which would stall an only core.
-	if size >= 8*hugePageBytes && runtime.NumCPU() > 1 {
+	hasHugePages := size >= 8*hugePageBytes && runtime.NumCPU() > 1
+	if hasHugePages {
 		// Kernels without transparent huge pages refuse the advice.
 		if err := unix.Madvise(mapping, unix.MADV_HUGEPAGE); err != nil && !errors.Is(err, unix.EINVAL) {
 			return nil, errors.Join(fmt.Errorf("request huge pages for the row cache: %w", err), unix.Munmap(mapping))
@@ -144,12 +152,27 @@ func New(sizeBytes int64) (*Cache, error) {
 		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), maxBucketCount),
 		arena:   mapping[maxBucketCount*cacheLineBytes : size],
 	}
+	if hasHugePages {
+		cache.populateStep = hugePageBytes
+	}
 	cache.bucketCount.Store(1)
 	return cache, nil
 }
 
 // Close releases the memory. Nothing may use the cache afterwards.
 func (c *Cache) Close() error { return unix.Munmap(c.mapping) }
+
+// Populate makes the next huge page of the arena resident if Put will soon need it, so that Put does
+// not wait for the page fault under its owner's lock. It may run concurrently with anything but Close.
+func (c *Cache) Populate() {
+	claimed, used := c.populatedBytes.Load(), c.usedBytes.Load()
+	start := max(claimed, used) &^ (1<<pageShift - 1)
+	end := min(start+c.populateStep, int64(len(c.arena)))
+	if start < min(end, used+populateSteps*c.populateStep) && c.populatedBytes.CompareAndSwap(claimed, end) {
+		// Kernels before 5.14 refuse the advice. Put then takes the fault.
+		_ = unix.Madvise(c.arena[start:end], unix.MADV_POPULATE_WRITE)
+	}
+}
 
 // GetLiveBytes returns the total size of the records.
 func (c *Cache) GetLiveBytes() int { return c.liveBytes }
@@ -307,6 +330,9 @@ func (c *Cache) allocate(size int) int {
 			}
 		case c.free+size <= len(c.arena):
 			c.hand, c.end = c.free+size, c.free+size
+			if end := int64(c.end); end>>pageShift > c.usedBytes.Load()>>pageShift {
+				c.usedBytes.Store(end)
+			}
 		default:
 			c.free, c.hand, c.end = 0, 0, c.free
 		}
