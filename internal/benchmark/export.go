@@ -34,8 +34,8 @@ func (s *Suite) measureExport(ctx context.Context) error {
 		return err
 	}
 	return s.Compare(ctx, "`newest` in `peak` at half its peak rate", []Metric{TailLatency},
-		s.newMixTrial("beside exports", server, s.getOpenLoopOptions("export", rate/2)),
-		s.newMixTrial("alone", server, s.getOpenLoopOptions("peak", rate/2)))
+		s.newMixTrial("beside exports", server, server.getOpenLoopOptions("export", rate/2)),
+		s.newMixTrial("alone", server, server.getOpenLoopOptions("peak", rate/2)))
 }
 
 func runExport(ctx context.Context, server *Server) (Sample, error) {

@@ -2,35 +2,47 @@ package benchmark
 
 import (
 	"context"
+	"fmt"
 
 	"ordex/internal/workload"
 )
 
 var pageMixes = []string{"newest", "history"}
 
-// measurePages saturates both servers with each page query alone.
+// measurePages saturates both servers with each page query alone, and also gives Ordex only as many
+// clients as PostgreSQL.
 func (s *Suite) measurePages(ctx context.Context) error {
 	if err := s.startShopServers(ctx, true); err != nil {
 		return err
 	}
 	for _, mix := range pageMixes {
-		metrics := []Metric{CPUPerQuery, QueryRate, MedianLatency, TailLatency}
-		if err := s.compareWithPostgres(ctx, "`"+mix+"`", metrics, workload.RunOptions{Mix: mix}); err != nil {
+		title := "`" + mix + "`"
+		series, err := s.Alternate(ctx, title, s.newSaturatingTrial(s.ordex.Name, s.ordex, mix), s.newSaturatingTrial(s.postgres.Name, s.postgres, mix),
+			s.newMixTrial(s.ordex.Name, s.ordex, s.postgres.getSaturatingOptions(mix)))
+		if err != nil {
 			return err
+		}
+		for _, metric := range []Metric{CPUPerQuery, QueryRate} {
+			s.Report.Add(title+" at saturation", metric, series[0], series[1])
+		}
+		for _, metric := range []Metric{CPUPerQuery, QueryRate, MedianLatency, TailLatency} {
+			s.Report.Add(fmt.Sprintf("%s, %d clients", title, s.ConnectionCount), metric, series[2], series[1])
 		}
 	}
 	return nil
+}
+
+func (s *Suite) newSaturatingTrial(name string, server *Server, mix string) Trial {
+	return s.newMixTrial(name, server, server.getSaturatingOptions(mix))
 }
 
 func (s *Suite) measureIdleClient(ctx context.Context) error {
 	if err := s.startShopServers(ctx, true); err != nil {
 		return err
 	}
-	return s.compareWithPostgres(ctx, "`newest`, one client", []Metric{MedianLatency}, workload.RunOptions{Mix: "newest", ConnectionCount: 1})
-}
-
-func (s *Suite) compareWithPostgres(ctx context.Context, title string, metrics []Metric, options workload.RunOptions) error {
-	return s.Compare(ctx, title, metrics, s.newMixTrial(s.ordex.Name, s.ordex, options), s.newMixTrial(s.postgres.Name, s.postgres, options))
+	options := workload.RunOptions{Mix: "newest", ConnectionCount: 1}
+	return s.Compare(ctx, "`newest`, one client", []Metric{MedianLatency, CPUPerQuery},
+		s.newMixTrial(s.ordex.Name, s.ordex, options), s.newMixTrial(s.postgres.Name, s.postgres, options))
 }
 
 func (s *Suite) measureLiteralSQL(ctx context.Context) error {
@@ -38,9 +50,9 @@ func (s *Suite) measureLiteralSQL(ctx context.Context) error {
 		return err
 	}
 	for _, mix := range pageMixes {
-		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery},
-			s.newMixTrial("literal", s.ordex, workload.RunOptions{Mix: mix, Literal: true}),
-			s.newMixTrial("prepared", s.ordex, workload.RunOptions{Mix: mix}))
+		literal := s.ordex.getSaturatingOptions(mix)
+		literal.Literal = true
+		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery}, s.newMixTrial("literal", s.ordex, literal), s.newSaturatingTrial("prepared", s.ordex, mix))
 		if err != nil {
 			return err
 		}

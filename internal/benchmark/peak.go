@@ -8,27 +8,25 @@ import (
 	"ordex/internal/workload"
 )
 
-// openLoopConnectionFactor times ConnectionCount is the pool of an open loop, which must absorb bursts.
-const openLoopConnectionFactor = 4
-
-func (s *Suite) getOpenLoopOptions(mix string, rate float64) workload.RunOptions {
-	return workload.RunOptions{Mix: mix, Rate: rate, ConnectionCount: openLoopConnectionFactor * s.ConnectionCount}
+// getOpenLoopOptions gives the driver twice the connections that saturate s, to absorb bursts.
+func (s *Server) getOpenLoopOptions(mix string, rate float64) workload.RunOptions {
+	return workload.RunOptions{Mix: mix, Rate: rate, ConnectionCount: 2 * s.saturatingConnectionCount}
 }
 
 // offeredPercents are the open-loop rates to try, relative to the closed-loop rate.
-var offeredPercents = []float64{10, 30, 50, 65, 80, 90, 100, 115, 130, 150}
+var offeredPercents = []float64{10, 30, 50, 60, 70, 80, 90, 100, 115, 130}
 
 // findPeakRate raises the open-loop rate of the peak mix, and returns the highest rate at which every
 // p99 met its limit. It ends after two misses in a row.
 func (s *Suite) findPeakRate(ctx context.Context, title string, server *Server) (float64, error) {
-	saturated, err := s.runMix(ctx, server, s.getOpenLoopOptions("peak", 0))
+	saturated, err := s.runMix(ctx, server, server.getSaturatingOptions("peak"))
 	if err != nil {
 		return 0, err
 	}
 	peakRate := 0.0
 	for step, missCount := 0, 0; missCount < 2 && step < len(offeredPercents); step++ {
 		rate := saturated.Rate * offeredPercents[step] / 100
-		sample, err := s.runMix(ctx, server, s.getOpenLoopOptions("peak", rate))
+		sample, err := s.runMix(ctx, server, server.getOpenLoopOptions("peak", rate))
 		if err != nil {
 			return 0, err
 		}
@@ -61,7 +59,7 @@ func (s *Suite) comparePeak(ctx context.Context, title string, servers ...*Serve
 		if err != nil {
 			return err
 		}
-		trials = append(trials, s.newMixTrial(server.Name, server, s.getOpenLoopOptions("peak", rate)))
+		trials = append(trials, s.newMixTrial(server.Name, server, server.getOpenLoopOptions("peak", rate)))
 	}
 	return s.Compare(ctx, title, []Metric{GoodputPerCore, goodput, TailLatency}, trials...)
 }
@@ -82,10 +80,10 @@ func (s *Suite) measureOverload(ctx context.Context) error {
 		return err
 	}
 	// The excess must reach the server, and not queue for a connection in the driver.
-	overload := s.getOpenLoopOptions("peak", 2*rate)
-	overload.ConnectionCount, overload.MaxQueueDelay = 32*s.ConnectionCount, 5*time.Millisecond
+	overload := s.ordex.getOpenLoopOptions("peak", 2*rate)
+	overload.ConnectionCount, overload.MaxQueueDelay = 4*overload.ConnectionCount, 5*time.Millisecond
 	series, err := s.Alternate(ctx, "`peak`", s.newMixTrial("twice the peak rate", s.ordex, overload),
-		s.newMixTrial("peak rate", s.ordex, s.getOpenLoopOptions("peak", rate)))
+		s.newMixTrial("peak rate", s.ordex, s.ordex.getOpenLoopOptions("peak", rate)))
 	if err != nil {
 		return err
 	}

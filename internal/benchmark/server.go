@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -14,6 +15,10 @@ import (
 	"ordex/internal/workload/shop"
 )
 
+// ordexConnectionFactor is how many times more clients it takes to saturate Ordex than PostgreSQL: a
+// query waits for other processes and for pacing, and uses no core meanwhile.
+const ordexConnectionFactor = 8
+
 // Server is a running Ordex cluster or PostgreSQL.
 type Server struct {
 	Name string
@@ -23,8 +28,14 @@ type Server struct {
 	getUsage func() (cluster.Usage, error)
 	// cluster is nil for PostgreSQL.
 	cluster *cluster.Cluster
+	// saturatingConnectionCount is the number of closed-loop clients that keeps its cores busy.
+	saturatingConnectionCount int
 	// peakRate is the highest open-loop rate within the latency limits, once it is known.
 	peakRate float64
+}
+
+func (s *Server) getSaturatingOptions(mix string) workload.RunOptions {
+	return workload.RunOptions{Mix: mix, ConnectionCount: s.saturatingConnectionCount}
 }
 
 func (s *Suite) getCommandPrefix() []string {
@@ -60,7 +71,7 @@ func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, 
 		c.Kill()
 		_ = os.RemoveAll(directory)
 	}
-	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: stop, getUsage: c.GetUsage, cluster: c}, nil
+	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: stop, getUsage: c.GetUsage, cluster: c, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
 }
 
 // StartPostgres starts an empty PostgreSQL with the given shared_buffers.
@@ -72,7 +83,7 @@ func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64) (*Server, e
 	if err != nil {
 		return nil, err
 	}
-	return &Server{Name: "PostgreSQL", DSNs: []string{server.DSN}, Stop: server.Stop, getUsage: server.GetUsage}, nil
+	return &Server{Name: "PostgreSQL", DSNs: []string{server.DSN}, Stop: server.Stop, getUsage: server.GetUsage, saturatingConnectionCount: s.ConnectionCount}, nil
 }
 
 // getPostgresCacheBytes returns a shared_buffers that holds the shop, which takes about 600 bytes per order.
@@ -87,14 +98,23 @@ func (s *Suite) loadShop(ctx context.Context, server *Server, parameters shop.Pa
 	return result, nil
 }
 
-// fillCaches runs the page queries for CacheWarmup in total, so that measurements see a steady state.
+// fillCaches runs each page query until its cost has stopped falling, or for MaxCacheWarmup.
 func (s *Suite) fillCaches(ctx context.Context, server *Server) error {
+	const roundDuration, steadyRoundCount, minGain = 1500 * time.Millisecond, 2, 1.04
 	warming := Suite{Options: s.Options}
-	warming.Warmup, warming.Duration = 0, s.CacheWarmup/time.Duration(len(pageMixes))
+	warming.Warmup, warming.Duration = 0, roundDuration
 	for _, mix := range pageMixes {
-		if _, err := warming.runMix(ctx, server, workload.RunOptions{Mix: mix}); err != nil {
-			return fmt.Errorf("fill the caches of %s: %w", server.Name, err)
+		startTime, leastCost := time.Now(), math.Inf(1)
+		for count := 0; count < steadyRoundCount && time.Since(startTime) < s.MaxCacheWarmup; count++ {
+			sample, err := warming.runMix(ctx, server, server.getSaturatingOptions(mix))
+			if err != nil {
+				return fmt.Errorf("fill the caches of %s: %w", server.Name, err)
+			}
+			if cost := CPUPerQuery.Get(sample); cost*minGain < leastCost {
+				leastCost, count = cost, -1
+			}
 		}
+		fmt.Fprintf(s.Progress, "warmed %s with `%s` for %.0f s\n", server.Name, mix, time.Since(startTime).Seconds())
 	}
 	return nil
 }
@@ -105,7 +125,7 @@ func (s *Suite) startShop(ctx context.Context, parameters shop.Parameters, start
 	if err != nil {
 		return nil, err
 	}
-	if _, err = s.loadShop(ctx, server, parameters); err == nil && s.CacheWarmup > 0 {
+	if _, err = s.loadShop(ctx, server, parameters); err == nil {
 		err = s.fillCaches(ctx, server)
 	}
 	if err != nil {

@@ -32,10 +32,10 @@ type Options struct {
 	ServerCoreCount  int
 	ConnectionCount  int
 	Warmup, Duration time.Duration
-	// CacheWarmup is the time for which each server answers pages after its load, before any run.
-	CacheWarmup time.Duration
-	RepeatCount int
-	TLS         bool
+	// MaxCacheWarmup limits how long a server answers each page query after its load, before any run.
+	MaxCacheWarmup time.Duration
+	RepeatCount    int
+	TLS            bool
 	// Flags are passed to the processes of every cluster.
 	Flags map[cluster.Role][]string
 	// Progress receives one line per trial.

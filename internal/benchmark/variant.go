@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"ordex/internal/cluster"
-	"ordex/internal/workload"
 )
 
 // measureHotCache compares the default with gateways that read every row from a store.
@@ -32,8 +31,7 @@ func (s *Suite) compareVariant(ctx context.Context, name, binary string, flags m
 	}
 	defer variant.Stop()
 	for _, mix := range []string{"newest", "history", "peak"} {
-		options := workload.RunOptions{Mix: mix}
-		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery}, s.newMixTrial(s.ordex.Name, s.ordex, options), s.newMixTrial(name, variant, options))
+		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery}, s.newSaturatingTrial(s.ordex.Name, s.ordex, mix), s.newSaturatingTrial(name, variant, mix))
 		if err != nil {
 			return err
 		}

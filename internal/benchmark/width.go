@@ -34,9 +34,7 @@ func (s *Suite) measureWidth(ctx context.Context) error {
 	}
 	wide, narrow := servers[0], servers[1]
 	for _, mix := range pageMixes {
-		// Saturation takes as many requests in flight as an open loop has.
-		options := s.getOpenLoopOptions(mix, 0)
-		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery}, s.newMixTrial(wide.Name, wide, options), s.newMixTrial(narrow.Name, narrow, options))
+		err := s.Compare(ctx, "`"+mix+"`", []Metric{CPUPerQuery}, s.newSaturatingTrial(wide.Name, wide, mix), s.newSaturatingTrial(narrow.Name, narrow, mix))
 		if err != nil {
 			return err
 		}
