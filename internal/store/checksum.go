@@ -21,7 +21,7 @@ func (s *readService) handleChecksum(ctx context.Context, request *storepb.Check
 	digest, reply := xxhash.New(), &storepb.ChecksumReply{}
 	for _, span := range request.Spans {
 		for start, isComplete := span.Start, false; !isComplete; {
-			err := s.executeDeferred(ctx, readwire.AppendSpan(prefix, start, span.End, 0), s.bulkSlots, func(message []byte) error {
+			err := s.executeDeferred(ctx, [][]byte{readwire.AppendSpan(prefix, start, span.End, 0)}, s.bulkSlots, replySink{add: func(message []byte) error {
 				result, err := decodeOnlyResult(message)
 				if err != nil {
 					return fmt.Errorf("read group %d on store %d: %w", request.GroupId, s.server.identity.StoreID, err)
@@ -32,7 +32,7 @@ func (s *readService) handleChecksum(ctx context.Context, request *storepb.Check
 				}
 				start, isComplete = bytes.Clone(result.ResumeKey), result.Code == readwire.Complete
 				return nil
-			})
+			}})
 			if err != nil {
 				return nil, err
 			}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,8 @@ type readConnection struct {
 	worker
 	// burst holds the requests that EndBurst executes together.
 	burst [][]byte
+	// lagging and undecided collect the requests of the burst that wait for a log position or a status.
+	lagging, undecided [][]byte
 	// deviceReadCount is the number of blocks that the process had read at the last slow burst.
 	deviceReadCount int64
 	checkedAt       time.Time
@@ -27,7 +31,7 @@ type readConnection struct {
 
 func (c *readConnection) HandleMessage(request []byte) error {
 	if len(request) > maxInlineRequestBytes || readwire.IsBulk(request) {
-		return c.deferRequest(request, c.service.bulkSlots, deferredBySize)
+		return c.deferRequests(c.service.bulkSlots, deferredBySize, request)
 	}
 	c.burst = append(c.burst, request)
 	return nil
@@ -68,8 +72,8 @@ func (c *readConnection) isWaitingForDisk() bool {
 
 // deferAll lets the disk reads of requests overlap.
 func (c *readConnection) deferAll(requests [][]byte) error {
-	for _, request := range requests {
-		if err := c.deferRequest(request, c.service.pageSlots, deferredByDisk); err != nil {
+	for group := range slices.Chunk(requests, diskGroupSize) {
+		if err := c.deferRequests(c.service.pageSlots, deferredByDisk, group...); err != nil {
 			return err
 		}
 	}
@@ -86,22 +90,27 @@ func (c *readConnection) executeInline(request []byte) error {
 	}
 	switch {
 	case len(c.reader.Obstacles.Lagging) > 0:
-		return c.deferRequest(request, c.service.pageSlots, deferredByLag)
+		c.lagging = append(c.lagging, request)
 	case len(c.reader.Obstacles.Undecided) > 0:
-		return c.deferRequest(request, c.service.pageSlots, deferredByIntent)
+		c.undecided = append(c.undecided, request)
 	case c.conn.Append(readwire.MethodReply, c.reply) != nil:
-		return c.deferRequest(request, c.service.bulkSlots, deferredBySize)
+		return c.deferRequests(c.service.bulkSlots, deferredBySize, request)
 	}
 	return nil
 }
 
 func (c *readConnection) EndBurst() {
-	if err := c.executeBurst(); err != nil {
+	err := errors.Join(c.executeBurst(),
+		c.deferRequests(c.service.pageSlots, deferredByLag, c.lagging...),
+		c.deferRequests(c.service.pageSlots, deferredByIntent, c.undecided...))
+	if err != nil {
 		slog.Warn("closing a read connection", "error", err)
 		c.conn.Close()
 	}
-	clear(c.burst)
-	c.burst = c.burst[:0]
+	for _, requests := range []*[][]byte{&c.burst, &c.lagging, &c.undecided} {
+		clear(*requests)
+		*requests = (*requests)[:0]
+	}
 	c.endBurst()
 	if cap(c.reply) > retainedReplyBytes {
 		c.reply = nil
@@ -110,25 +119,43 @@ func (c *readConnection) EndBurst() {
 
 func (c *readConnection) Close() { c.endBurst() }
 
-// deferRequest answers request later, or refuses it now if too many wait. An error closes the
+// deferRequests answers requests later, or refuses them now if too many wait. An error closes the
 // connection, which makes the gateway retry.
-func (c *readConnection) deferRequest(request []byte, slots *semaphore.Weighted, reason prometheus.Counter) (err error) {
-	service, cost := c.service, int64(min(len(request)+deferredOverheadBytes, deferredBudgetBytes))
-	if !service.deferred.TryAcquire(cost) {
-		refusedReads.Inc()
-		if c.reply, err = readwire.AppendRefusal(c.reply[:0], request, readwire.Unavailable); err != nil {
-			return err
-		}
-		return c.conn.Append(readwire.MethodReply, c.reply)
+func (c *readConnection) deferRequests(slots *semaphore.Weighted, reason prometheus.Counter, requests ...[]byte) error {
+	if len(requests) == 0 {
+		return nil
 	}
-	reason.Inc()
-	request = bytes.Clone(request)
+	service, cost := c.service, int64(deferredOverheadBytes)
+	for _, request := range requests {
+		cost = min(cost+int64(len(request)), deferredBudgetBytes)
+	}
+	if !service.deferred.TryAcquire(cost) {
+		return c.refuseRequests(requests)
+	}
+	reason.Add(float64(len(requests)))
+	copies := make([][]byte, len(requests))
+	for index, request := range requests {
+		copies[index] = bytes.Clone(request)
+	}
 	service.server.tasks.Go(func() {
 		defer service.deferred.Release(cost)
-		ctx := c.conn.Context()
-		if err := service.executeDeferred(ctx, request, slots, func(reply []byte) error { return sendReply(c.conn, reply) }); err != nil {
+		sink := replySink{add: func(reply []byte) error { return appendReply(c.conn, reply) }, flush: c.conn.Flush}
+		if err := service.executeDeferred(c.conn.Context(), copies, slots, sink); err != nil {
 			c.conn.Close()
 		}
 	})
+	return nil
+}
+
+func (c *readConnection) refuseRequests(requests [][]byte) (err error) {
+	refusedReads.Add(float64(len(requests)))
+	for _, request := range requests {
+		if c.reply, err = readwire.AppendRefusal(c.reply[:0], request, readwire.Unavailable); err != nil {
+			return err
+		}
+		if err := c.conn.Append(readwire.MethodReply, c.reply); err != nil {
+			return err
+		}
+	}
 	return nil
 }

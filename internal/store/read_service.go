@@ -25,6 +25,8 @@ const (
 	// Bulk requests get half of the cores, up to maxBulkSlots. pageSlotCount is a disk queue depth.
 	maxBulkSlots  = 8
 	pageSlotCount = 32
+	// diskGroupSize requests that wait for the disk share a slot.
+	diskGroupSize = 8
 	// lagTimeout is how long a request waits for a log position, and obstacleTimeout how long for
 	// anything, before the gateway is told to try another replica.
 	lagTimeout      = 50 * time.Millisecond
@@ -43,7 +45,7 @@ var (
 )
 
 // readService answers most requests on the goroutine that received them, with one write per burst.
-// A request that is large or must wait is deferred to its own goroutine, so that it delays no other.
+// Requests that are large or must wait are deferred to other goroutines, so that they do not delay the rest.
 type readService struct {
 	server   *server
 	statuses *statusFetcher
@@ -88,14 +90,15 @@ func (w *worker) endBurst() {
 	recordReadStatistics(&w.reader.Statistics)
 }
 
-// sendReply waits while the connection's buffer is full, but not so long that one stalled gateway
+// appendReply waits while the connection's buffer is full, but not so long that one stalled gateway
 // could keep the slots from the others.
-func sendReply(conn *transport.Conn, reply []byte) error {
+func appendReply(conn *transport.Conn, reply []byte) error {
 	for start := time.Now(); ; time.Sleep(bufferRetryDelay) {
-		err := conn.Send(readwire.MethodReply, reply)
+		err := conn.Append(readwire.MethodReply, reply)
 		if !errors.Is(err, transport.ErrBufferFull) || time.Since(start) > obstacleTimeout {
 			return err
 		}
+		conn.Flush()
 	}
 }
 
@@ -113,46 +116,69 @@ func (s *readService) tryApply(lagging []readwire.Group) bool {
 	return true
 }
 
-// executeDeferred executes request, again after each wait that removes an obstacle, and passes the
-// last reply to deliver.
-func (s *readService) executeDeferred(ctx context.Context, request []byte, slots *semaphore.Weighted, deliver func([]byte) error) error {
+// replySink receives the replies of deferred requests.
+type replySink struct {
+	// add takes one reply, which is valid only during the call.
+	add func(reply []byte) error
+	// flush, if not nil, follows the replies that were ready together.
+	flush func()
+}
+
+// executeDeferred executes requests, and again, after each wait, those that met an obstacle. Requests
+// that wait for the same thing thereby share a cursor and a write, as those of a burst do.
+func (s *readService) executeDeferred(ctx context.Context, requests [][]byte, slots *semaphore.Weighted, sink replySink) error {
 	for deadline := time.Now().Add(obstacleTimeout); ; {
 		isLast := !time.Now().Before(deadline)
-		obstacles, timestamp, err := s.executeOnce(ctx, request, slots, isLast, deliver)
-		if err != nil || obstacles.IsEmpty() {
+		blocked, err := s.executeOnce(ctx, requests, slots, isLast, sink)
+		if requests = blocked.requests; err != nil || len(requests) == 0 {
 			return err
 		}
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
-		if s.waitForObstacles(waitContext, obstacles, timestamp) != nil {
+		if s.waitForObstacles(waitContext, blocked.obstacles, blocked.timestamp) != nil {
 			deadline = time.Time{}
 		}
 		cancel()
 	}
 }
 
-// executeOnce delivers the reply, or returns the obstacles at the request's timestamp unless isLast.
-func (s *readService) executeOnce(ctx context.Context, request []byte, slots *semaphore.Weighted, isLast bool,
-	deliver func([]byte) error) (obstacles mvcc.Obstacles, timestamp uint64, err error) {
+// blockedRequests are requests with all their obstacles, and the highest of their timestamps.
+type blockedRequests struct {
+	requests  [][]byte
+	obstacles mvcc.Obstacles
+	timestamp uint64
+}
+
+// executeOnce delivers the replies that are ready, or all of them if isLast, and returns the other requests.
+func (s *readService) executeOnce(ctx context.Context, requests [][]byte, slots *semaphore.Weighted, isLast bool,
+	sink replySink) (blocked blockedRequests, err error) {
 	if err := slots.Acquire(ctx, 1); err != nil {
-		return obstacles, 0, err
+		return blocked, err
 	}
 	defer slots.Release(1)
+	if sink.flush != nil {
+		defer sink.flush()
+	}
 	w, ok := s.workers.Get().(*worker)
 	if !ok {
 		w = &worker{reader: s.server.engine.NewReader()}
 	}
 	defer s.workers.Put(w)
-	w.reader.Prefetch([][]byte{request})
-	err = w.execute(request, deferredLimits)
-	w.endBurst()
-	if err != nil {
-		return obstacles, 0, err
+	defer w.endBurst()
+	w.reader.Prefetch(requests)
+	for _, request := range requests {
+		if err := w.execute(request, deferredLimits); err != nil {
+			return blocked, err
+		}
+		if obstacles := &w.reader.Obstacles; !isLast && !obstacles.IsEmpty() {
+			blocked.requests = append(blocked.requests, request)
+			blocked.obstacles.Lagging = append(blocked.obstacles.Lagging, obstacles.Lagging...)
+			blocked.obstacles.Undecided = append(blocked.obstacles.Undecided, obstacles.Undecided...)
+			blocked.timestamp = max(blocked.timestamp, w.reader.Header.Timestamp)
+		} else if err := sink.add(w.reply); err != nil {
+			return blocked, err
+		}
 	}
-	if isLast || w.reader.Obstacles.IsEmpty() {
-		return obstacles, 0, deliver(w.reply)
-	}
-	obstacles, w.reader.Obstacles = w.reader.Obstacles, mvcc.Obstacles{}
-	return obstacles, w.reader.Header.Timestamp, nil
+	return blocked, nil
 }
 
 func (s *readService) waitForObstacles(ctx context.Context, obstacles mvcc.Obstacles, timestamp uint64) error {
