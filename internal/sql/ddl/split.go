@@ -17,7 +17,7 @@ import (
 )
 
 // maxSplitCount limits the initial ranges of one index.
-const maxSplitCount = 1 << 18
+const maxSplitCount = 1 << 20
 
 // FormatOptionValue returns the argument of a WITH or parenthesized option as text.
 func FormatOptionValue(argument *pg.Node) string {
