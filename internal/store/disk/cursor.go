@@ -142,6 +142,13 @@ func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
 	return c.getTargetVersion(key)
 }
 
+// HasPrefix reports whether some version has prefix as its index ID and first column.
+func (c *Cursor) HasPrefix(space Space, prefix []byte) bool {
+	c.clearBounds()
+	c.target = space.appendRecordKey(c.target[:0], prefix)
+	return c.check(c.iterator.SeekPrefixGE(c.target))
+}
+
 // ScanKeyVersions visits the versions of key at or below timestamp, newest first.
 func (c *Cursor) ScanKeyVersions(space Space, key []byte, timestamp uint64, visit func(Version)) {
 	for version := c.GetVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {

@@ -14,6 +14,8 @@ const (
 	windowSpareShare = 8
 	// A key can be in a point record and in a window.
 	hashesPerKey = 2
+	// expectedChildCount is the number of entries for which the window of a new prefix has room.
+	expectedChildCount = 4
 	// maxReleasedSpans bounds Group.releasedSpans.
 	maxReleasedSpans = 4096
 	// lockedKeyCount is the number of invalidations after which readers get the lock.
@@ -27,7 +29,8 @@ func (s *indexSet) add(key []byte) { *s |= 1 << (encoding.GetIndexID(key) % 64) 
 
 // cacheChanges are the effects of one command on the row cache.
 type cacheChanges struct {
-	updates []cacheUpdate
+	updates       []cacheUpdate
+	emptyPrefixes []emptyPrefix
 	// invalidated are the hashes of the records to remove, after the updates.
 	invalidated        []uint64
 	invalidatedIndexes indexSet
@@ -38,6 +41,14 @@ type cacheChanges struct {
 type cacheUpdate struct {
 	storepb.Write
 	timestamp uint64
+}
+
+// emptyPrefix is a prefix without versions, under which a prepare inserts.
+type emptyPrefix struct {
+	kind   rowcache.Kind
+	prefix []byte
+	// spareBytes is the expected size of its record after the commit.
+	spareBytes int
 }
 
 // cacheEditor holds the buffers of updates. Engine.mutex guards it.
@@ -60,6 +71,33 @@ func (c *command) invalidate(key []byte) {
 		point, span := getCacheKeys(0, key)
 		c.cache.invalidated = append(c.cache.invalidated, point.Hash, span.Hash)
 		c.cache.invalidatedIndexes.add(key)
+	}
+}
+
+// noteEmptyPrefix makes the command cache the absence of write's prefix. The resolution then updates
+// that record, so a new row is cached before it is first read.
+func (c *command) noteEmptyPrefix(write storepb.Write) {
+	empty := emptyPrefix{rowcache.KindPoint, bytes.Clone(getPrefix(write.Key)), len(liveHeader) + len(write.Value)}
+	if len(empty.prefix) < len(write.Key) {
+		empty.kind, empty.spareBytes = rowcache.KindSpan, expectedChildCount*(len(write.Key)+len(write.Value))
+	}
+	c.cache.emptyPrefixes = append(c.cache.emptyPrefixes, empty)
+}
+
+// cacheEmptyPrefixesLocked skips the indexes of which the group has nothing cached.
+func (c *command) cacheEmptyPrefixesLocked() {
+	group, editor := c.group, &c.group.engine.cacheEditor
+	for _, empty := range c.cache.emptyPrefixes {
+		var index indexSet
+		if index.add(empty.prefix); group.cachedIndexes&index == 0 {
+			continue
+		}
+		if editor.body = editor.body[:0]; empty.kind == rowcache.KindSpan {
+			editor.builder.Reset()
+			editor.body = editor.builder.AppendWindow(editor.body, rowcache.IsWhole, false)
+		}
+		key := rowcache.BuildKey(group.cacheNamespace, empty.kind, empty.prefix)
+		group.engine.cache.Put(&key, 0, editor.body, empty.spareBytes)
 	}
 }
 

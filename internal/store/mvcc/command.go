@@ -31,6 +31,9 @@ type command struct {
 
 	writes []storepb.Write
 	name   []byte
+	// checkedPrefix is the last prefix that the command has looked up.
+	checkedPrefix        []byte
+	isCheckedPrefixEmpty bool
 	effects
 }
 
@@ -164,6 +167,7 @@ func (c *command) commit() error {
 	c.publishToCache()
 	engine.mutex.Lock()
 	group.applied = c.position
+	c.cacheEmptyPrefixesLocked()
 	if len(c.cache.invalidated) > 0 {
 		engine.warmer.noteCold(group, uint64(len(c.cache.invalidated)/hashesPerKey))
 	}

@@ -233,6 +233,18 @@ func TestLoadedDataIsCachedWithoutReads(t *testing.T) {
 	require.Equal(t, "row", string(s.read(1, 2, readwire.Item{Start: buildKey(1, 599)}).Data))
 	require.Len(t, formatEntries(s.read(1, 2, readwire.Item{Start: buildKey(5, 199), End: encoding.AppendKeyEnd(buildKey(5, 199))}).Data), 3)
 	require.Equal(t, 2, s.reader.Statistics.CacheHitCount)
+
+	newInsert := func(key []byte) storepb.Write {
+		return storepb.Write{Kind: storepb.Insert, Key: key, Value: []byte("new")}
+	}
+	s.commit(1, 3, newInsert(buildKey(1, 700)), newInsert(buildKey(5, 199, 700)), newInsert(buildKey(5, 700, 1)), newInsert(buildKey(5, 700, 2)))
+	require.Equal(t, "new", string(s.read(1, 3, readwire.Item{Start: buildKey(1, 700)}).Data))
+	for prefix, entryCount := range map[int]int{199: 4, 700: 2} {
+		item := readwire.Item{Start: buildKey(5, prefix), End: encoding.AppendKeyEnd(buildKey(5, prefix))}
+		require.Len(t, formatEntries(s.read(1, 3, item).Data), entryCount)
+	}
+	require.Equal(t, 5, s.reader.Statistics.CacheHitCount, "new rows are cached too")
+	requireCode(t, storepb.Code_CODE_DUPLICATE_KEY, s.prepare(1, 9, 3, newInsert(buildKey(5, 700, 2))))
 }
 
 // Each commit rewrites all keys, so a reader must see its own timestamp in all of them, whatever

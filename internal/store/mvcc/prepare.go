@@ -76,6 +76,21 @@ func (c *command) getNewestVersion(key []byte) disk.Version {
 	return c.getCursor().GetVersion(c.group.getSpace(spaceVersions), key, disk.MaxTimestamp)
 }
 
+// isPrefixEmpty reports whether a small insert is known to be the first under its prefix, as the
+// children of a new parent are. Then one seek serves them all, and the row cache learns of them.
+func (c *command) isPrefixEmpty(write storepb.Write) bool {
+	if write.Kind != storepb.Insert || len(c.writes) >= ascendingLookupCount {
+		return false
+	}
+	if prefix := getPrefix(write.Key); !bytes.Equal(prefix, c.checkedPrefix) {
+		c.checkedPrefix = append(c.checkedPrefix[:0], prefix...)
+		if c.isCheckedPrefixEmpty = !c.getCursor().HasPrefix(c.group.getSpace(spaceVersions), prefix); c.isCheckedPrefixEmpty {
+			c.noteEmptyPrefix(write)
+		}
+	}
+	return c.isCheckedPrefixEmpty
+}
+
 // heldIntent summarizes the newest intent on a key. owner is nil if there is none.
 type heldIntent struct {
 	owner    *Transaction
@@ -151,6 +166,7 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 // key, since the blocker may delete that key.
 func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb.Outcome) {
 	held := c.findIntents()
+	c.checkedPrefix = c.checkedPrefix[:0]
 	// No write grows, so the result can overwrite the writes that were checked.
 	accepted := request.Writes[:0]
 	var blocked, duplicate *storepb.Outcome
@@ -170,7 +186,10 @@ func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb
 		exists := holder.kind != storepb.Delete
 		if (!isOwn || holder.kind == storepb.Lock) &&
 			(write.Kind == storepb.Insert || c.group.recent.mayHaveNewer(write.Key, request.Transaction.Snapshot)) {
-			version := c.getNewestVersion(write.Key)
+			var version disk.Version
+			if !c.isPrefixEmpty(write) {
+				version = c.getNewestVersion(write.Key)
+			}
 			if version.Timestamp > request.Transaction.Snapshot {
 				return nil, refuse(storepb.Code_CODE_CONFLICT, write.Key)
 			}

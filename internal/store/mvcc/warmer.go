@@ -182,7 +182,8 @@ func (r *Reader) stageIndex(target warmTarget, start []byte) (next []byte) {
 	}
 	f, keyCount := &r.filler, 0
 	stage := func(key []byte, timestamp uint64, body []byte) {
-		r.stage(target.group, &rowcache.Key{Hash: rowcache.GetHash(target.kind, rowcache.HashBytes(key)), Kind: target.kind, Bytes: key}, timestamp, body)
+		name := rowcache.BuildKey(0, target.kind, key)
+		r.stage(target.group, &name, timestamp, body)
 	}
 	var prefix []byte
 	var timestamp uint64

@@ -67,6 +67,11 @@ type Key struct {
 	Bytes     []byte
 }
 
+// BuildKey returns the key of a record, with its hash.
+func BuildKey(namespace uint32, kind Kind, name []byte) Key {
+	return Key{Hash: GetHash(kind, HashBytes(name)), Namespace: namespace, Kind: kind, Bytes: name}
+}
+
 // HashBytes hashes a key or a prefix.
 func HashBytes(key []byte) uint64 { return xxhash.Sum64(key) }
 

@@ -19,8 +19,8 @@ func newTestCache(t *testing.T) *Cache {
 }
 
 func buildKey(namespace uint32, kind Kind, number int) *Key {
-	name := fmt.Append(nil, "key", number)
-	return &Key{Hash: GetHash(kind, HashBytes(name)), Namespace: namespace, Kind: kind, Bytes: name}
+	key := BuildKey(namespace, kind, fmt.Append(nil, "key", number))
+	return &key
 }
 
 func TestCacheReturnsLastBodyOrNothing(t *testing.T) {
