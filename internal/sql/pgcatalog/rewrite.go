@@ -19,6 +19,7 @@ import (
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/parser"
 	"ordex/internal/sql/syntaxtree"
+	"ordex/internal/sqlerror"
 )
 
 // State is what the system relations describe.
@@ -45,7 +46,7 @@ func IsReferenced(query *pg.Node) (isReferenced bool) {
 		_, isRelation := relations[getRelationName(node.GetRangeVar())]
 		_, isFunction := functions[getLastName(node.GetFuncCall().GetFuncname())]
 		_, isCast := objectCasts[getLastName(node.GetTypeCast().GetTypeName().GetNames())]
-		isReferenced = isReferenced || isRelation || isFunction || isCast || isAbsentRelation(node)
+		isReferenced = isReferenced || isRelation || isFunction || isCast || isAbsentRelation(node) || isSystemSchema(node.GetRangeVar().GetSchemaname())
 		return !isReferenced
 	})
 	return isReferenced
@@ -86,13 +87,14 @@ func (r *rewriter) rewriteNode(node *pg.Node) bool {
 			return false
 		}
 	case *pg.Node_ResTarget:
-		if kind.ResTarget.Name == "" {
-			kind.ResTarget.Name = getLastName(kind.ResTarget.Val.GetFuncCall().GetFuncname())
-		}
+		prepareTarget(kind.ResTarget)
 	case *pg.Node_RangeVar:
 		if relation, found := relations[getRelationName(kind.RangeVar)]; found {
 			r.replaceRelation(node, relation)
 			return false
+		}
+		if isSystemSchema(kind.RangeVar.Schemaname) {
+			r.fail(sqlerror.NewUnsupported("the system relation " + kind.RangeVar.Schemaname + "." + kind.RangeVar.Relname))
 		}
 	case *pg.Node_CollateClause:
 		node.Node = kind.CollateClause.Arg.Node
@@ -107,6 +109,22 @@ func (r *rewriter) rewriteNode(node *pg.Node) bool {
 	}
 	return true
 }
+
+// prepareTarget keeps the name of a result column, and makes 'name'::regclass print as a name.
+func prepareTarget(target *pg.ResTarget) {
+	target.Name = cmp.Or(target.Name, getLastName(target.Val.GetFuncCall().GetFuncname()))
+	cast := target.Val.GetTypeCast()
+	typeName := getLastName(cast.GetTypeName().GetNames())
+	if _, isObjectCast := objectCasts[typeName]; !isObjectCast {
+		return
+	}
+	target.Name = cmp.Or(target.Name, getLastName(cast.Arg.GetColumnRef().GetFields()), typeName)
+	if cast.Arg.GetAConst().GetSval() != nil {
+		target.Val = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: target.Val, TypeName: cast.TypeName}}}
+	}
+}
+
+func isSystemSchema(name string) bool { return name == "pg_catalog" || name == "information_schema" }
 
 func getLastName(names []*pg.Node) string {
 	if len(names) == 0 {

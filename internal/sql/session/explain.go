@@ -35,7 +35,7 @@ func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
 			if value != "text" {
 				return false, sqlerror.NewUnsupported("EXPLAIN (FORMAT " + value + ")")
 			}
-		case "verbose", "costs", "timing", "summary", "buffers", "settings":
+		case "verbose", "costs", "timing", "summary", "buffers", "settings", "generic_plan":
 			// The output has one level of detail.
 		default:
 			return false, sqlerror.Newf(pgerrcode.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname)
@@ -49,7 +49,18 @@ func (s *Session) runExplain(p *portal, prepared *preparedStatement, node *pg.Ex
 	if err != nil {
 		return err
 	}
-	plan, err := s.getExecutablePlan(p, prepared)
+	if execution := node.Query.GetExecuteStmt(); execution != nil {
+		if prepared, err = s.bindArguments(p, execution); err != nil {
+			return err
+		}
+	}
+	// A plan does not depend on the values of its parameters, so only ANALYZE needs them.
+	var plan *cachedPlan
+	if isAnalyzed {
+		plan, err = s.getExecutablePlan(p, prepared)
+	} else {
+		plan, err = s.getPlan(prepared)
+	}
 	if err != nil {
 		return err
 	}

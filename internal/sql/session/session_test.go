@@ -180,6 +180,8 @@ func testExplain(t *testing.T, client, _ *sqltest.Client) {
 	client.MustRun("CREATE TABLE explained (id int PRIMARY KEY); INSERT INTO explained VALUES (1)")
 	require.Contains(t, client.MustRun("EXPLAIN DELETE FROM explained"), "Delete on explained")
 	require.Contains(t, client.MustRun("EXPLAIN ANALYZE SELECT * FROM explained"), "rows=1")
+	require.Contains(t, client.MustRun("EXPLAIN SELECT * FROM explained WHERE id = $1"), "$1")
+	require.Contains(t, client.MustRun("PREPARE one AS SELECT * FROM explained WHERE id = $1; EXPLAIN ANALYZE EXECUTE one(1)"), "rows=1")
 	require.Contains(t, client.MustRun("EXPLAIN (ANALYZE true) DELETE FROM explained"), "Execution Time")
 	client.Expect("SELECT count(*) FROM explained", "0")
 }

@@ -20,7 +20,7 @@ var statementNames = map[string]string{
 	"ViewStmt": "CREATE VIEW", "CreateSeqStmt": "CREATE SEQUENCE", "AlterSeqStmt": "ALTER SEQUENCE", "CreateTrigStmt": "CREATE TRIGGER",
 	"RenameStmt": "ALTER ... RENAME", "RuleStmt": "CREATE RULE", "CreateEnumStmt": "CREATE TYPE", "CompositeTypeStmt": "CREATE TYPE",
 	"CreatedbStmt": "CREATE DATABASE", "DropdbStmt": "DROP DATABASE", "ConstraintsSetStmt": "SET CONSTRAINTS",
-	"ExecuteStmt": "EXECUTE inside another statement", "DeclareCursorStmt": "DECLARE inside another statement",
+	"DeclareCursorStmt": "DECLARE inside another statement",
 }
 
 // newUnsupportedStatementError names the statement after its node, such as CREATE SCHEMA for CreateSchemaStmt.
@@ -38,7 +38,9 @@ func newUnsupportedStatementError(node *pg.Node) error {
 func getInnerQuery(node *pg.Node) *pg.Node {
 	switch node := node.Node.(type) {
 	case *pg.Node_ExplainStmt:
-		return node.ExplainStmt.Query
+		if node.ExplainStmt.Query.GetExecuteStmt() == nil {
+			return node.ExplainStmt.Query
+		}
 	case *pg.Node_DeclareCursorStmt:
 		return node.DeclareCursorStmt.Query
 	case *pg.Node_CopyStmt:
@@ -124,29 +126,37 @@ func (s *Session) runPrepare(p *portal, text string, node *pg.PrepareStmt) error
 	return s.addStatement(node.Name, prepared)
 }
 
-// runExecute replaces the portal's parameters by the arguments, and starts the named statement in it.
 func (s *Session) runExecute(p *portal, node *pg.ExecuteStmt, isLast bool) error {
+	target, err := s.bindArguments(p, node)
+	if err != nil {
+		return err
+	}
+	return s.startStatement(p, target, isLast)
+}
+
+// bindArguments replaces the portal's parameters by the arguments of EXECUTE, and returns its statement.
+func (s *Session) bindArguments(p *portal, node *pg.ExecuteStmt) (*preparedStatement, error) {
 	target, err := s.findStatement([]byte(node.Name))
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case !target.isQuery:
-		return sqlerror.NewUnsupported("EXECUTE of a utility statement")
+		return nil, sqlerror.NewUnsupported("EXECUTE of a utility statement")
 	case len(node.Params) != len(target.parameterTypes):
-		return sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
+		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
 	}
 	arguments := make([]types.Datum, len(node.Params))
 	for i, argument := range node.Params {
 		expression, err := planner.BindDefault(argument, node.Name, target.parameterTypes[i])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if arguments[i], err = expression.Eval(&p.context, nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	p.context.Parameters, p.parameterCount = arguments, len(arguments)
-	return s.startStatement(p, target, isLast)
+	return target, nil
 }
 
 func (s *Session) runDeallocate(p *portal, node *pg.DeallocateStmt) error {
