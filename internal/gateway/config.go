@@ -37,6 +37,10 @@ type Config struct {
 	SlowQueryThreshold time.Duration
 	// DrainTimeout is how long open transactions may continue after the context of Run has ended.
 	DrainTimeout time.Duration
+	// HasFixedThreadCount keeps every thread of GOMAXPROCS in use, which lowers the tail latency a little. It is
+	// off because spare threads cost CPU; turn it on where the gateway has its cores to itself and latency
+	// matters more. See journal/client-socket.md.
+	HasFixedThreadCount bool
 	// Ready, if set, is called once the gateway accepts connections.
 	Ready func()
 }
@@ -53,6 +57,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"refuse new transactions while more queries than this work towards their first row; -1 refuses none (default: 128 per core, at least 256)")
 	flags.DurationVar(&c.SlowQueryThreshold, "slow-query-threshold", c.SlowQueryThreshold,
 		"log statements that run longer than this; a negative value logs none")
+	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", c.HasFixedThreadCount, "always use --gomaxprocs threads, and not only as many as the load needs")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after SIGTERM")
 }
 

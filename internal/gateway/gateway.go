@@ -55,9 +55,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer memory.apply(engine.GetMemoryPool())()
-	var cleanup sync.WaitGroup
-	defer cleanup.Wait()
-	cleanup.Go(func() { engine.RunCleanup(ctx) })
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { engine.RunCleanup(ctx) })
+	if !config.HasFixedThreadCount {
+		background.Go(func() { adjustThreadCount(ctx) })
+	}
 	slog.Info("gateway accepts clients", "address", listener.Addr().String(), "tls", serverConfig.TLS != nil)
 	if config.Ready != nil {
 		config.Ready()
