@@ -51,5 +51,15 @@ against 539,000 to 799,000), and the memory doubles. The default stays; `GOGC` i
 | 4 | 131 to 154 | 14 to 16, once 46 |
 | 3 | 116 to 148 | 15 to 65 |
 
-Idle threads cost about a fifth of the gateway's CPU. `--gomaxprocs` at twice the cores that a gateway keeps busy recovers
-that. A controller that does so by itself was not built.
+Idle threads cost about a fifth of the gateway's CPU: each burst of replies wakes one thread per idle processor. The gateway
+therefore adapts `GOMAXPROCS` every 100 ms (`internal/gateway/threads.go`). It watches the scheduling delay besides the CPU time,
+since a machine that withholds cores would otherwise look like a low load. On a shared machine, limit 12, alternated runs:
+
+| Load | Threads chosen | Gateway µs per read, adaptive | With `--fixed-threads` | Cost |
+| --- | --: | --- | --- | --- |
+| `newest`, 64 clients, all hot-cache hits | 5 | 86, 78, 87 | 98, 108, 108 | None: 36,000 to 39,000 reads/s either way |
+| The same, 256 clients, one run | 7 | 76 | 82 | 63,000 against 73,000 reads/s |
+| `peak` at 12,000 reads/s | 4 | 198, 198 | 272, 272 | None: `newest` p99 of 12 ms either way |
+
+Huge pages for the Go heap (`MADV_HUGEPAGE` and `MADV_COLLAPSE` once a second) were tried for the same cache misses. The gateway took 49, 64, 74
+and 70 µs against 60, 73, 66 and 72, which is within the noise, so they are not used.

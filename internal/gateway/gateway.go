@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	defer background.Wait()
 	background.Go(func() { engine.RunCleanup(ctx) })
 	if !config.HasFixedThreadCount {
-		background.Go(func() { adjustThreadCount(ctx) })
+		background.Go(func() { adaptProcessorCount(ctx) })
 	}
 	slog.Info("gateway accepts clients", "address", listener.Addr().String(), "tls", serverConfig.TLS != nil)
 	if config.Ready != nil {

@@ -4,68 +4,96 @@ import (
 	"context"
 	"math"
 	"runtime"
-	"slices"
+	"runtime/metrics"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	threadSampleInterval = 100 * time.Millisecond
-	// The thread count falls only to what the busiest of threadSampleCount samples needs.
-	threadSampleCount = 8
-	minThreadCount    = 2
-	// Threads are kept busy for targetUtilization of the time, and doubled above saturatedUtilization.
-	targetUtilization    = 0.65
-	saturatedUtilization = 0.85
+	processorSampleInterval = 100 * time.Millisecond
+	minProcessorCount       = 3
+	// The count grows by half as soon as either of these is exceeded.
+	maxProcessorUtilization = 0.85
+	maxSchedulingDelay      = 2 * time.Millisecond
+	// It shrinks after shrinkSampleCount samples in a row that fewer processors would have served
+	// within these.
+	targetProcessorUtilization = 0.72
+	targetSchedulingDelay      = maxSchedulingDelay / 2
+	shrinkSampleCount          = 3
 )
 
-// threadController fits GOMAXPROCS to the load. Replies arrive in bursts, for each of which the scheduler
-// wakes every idle thread, on cores with cold caches; spare threads therefore cost CPU. See
-// journal/client-socket.md.
-type threadController struct {
-	threadCount, maxThreadCount int
-	// samples has the busy cores of the latest intervals, oldest first.
-	samples []float64
+// processorController chooses GOMAXPROCS from the load.
+//
+// Replies wake queries in bursts, and the Go scheduler answers each burst by waking a thread for every
+// idle processor. Those wake-ups, and the migration of sessions between CPU caches, cost a quarter of
+// the CPU of a gateway with many more processors than it needs. See journal/client-socket.md.
+type processorController struct {
+	count, maxCount int
+	// lowSampleCount is the number of consecutive samples that need fewer processors, and neededCount
+	// the most that any of them needs.
+	lowSampleCount, neededCount int
 }
 
-// addSample returns the thread count for the next interval.
-func (c *threadController) addSample(busyCoreCount float64) int {
-	c.samples = append(c.samples[max(len(c.samples)-threadSampleCount+1, 0):], busyCoreCount)
-	if busyCoreCount > saturatedUtilization*float64(c.threadCount) {
-		c.threadCount *= 2
-		c.samples = nil
-	} else if len(c.samples) == threadSampleCount {
-		c.threadCount = int(math.Ceil(slices.Max(c.samples) / targetUtilization))
+// update takes the cores that were busy during a sample and the mean time that a runnable goroutine
+// waited, which also shows saturation when other processes take the cores. It returns the new count.
+func (c *processorController) update(busyCoreCount float64, schedulingDelay time.Duration) int {
+	neededCount := max(int(math.Ceil(busyCoreCount/targetProcessorUtilization)), minProcessorCount)
+	switch {
+	case busyCoreCount > maxProcessorUtilization*float64(c.count) || schedulingDelay > maxSchedulingDelay:
+		c.count = min(c.count+(c.count+1)/2, c.maxCount)
+	case neededCount < c.count && schedulingDelay < targetSchedulingDelay:
+		if c.lowSampleCount, c.neededCount = c.lowSampleCount+1, max(c.neededCount, neededCount); c.lowSampleCount < shrinkSampleCount {
+			return c.count
+		}
+		c.count = c.neededCount
 	}
-	c.threadCount = min(max(c.threadCount, minThreadCount), c.maxThreadCount)
-	return c.threadCount
+	c.lowSampleCount, c.neededCount = 0, 0
+	return c.count
 }
 
-// adjustThreadCount runs a threadController, below the current GOMAXPROCS, until ctx ends.
-func adjustThreadCount(ctx context.Context) {
-	maxThreadCount := runtime.GOMAXPROCS(0)
-	if maxThreadCount <= minThreadCount {
+// loadSample holds cumulative counters.
+type loadSample struct {
+	time         time.Time
+	cpuTime      time.Duration
+	delaySeconds float64
+	delayCount   uint64
+}
+
+func takeLoadSample(latencies []metrics.Sample) loadSample {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	sample := loadSample{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	metrics.Read(latencies)
+	histogram := latencies[0].Value.Float64Histogram()
+	for i, count := range histogram.Counts {
+		sample.delaySeconds += float64(count) * max(histogram.Buckets[i], 0)
+		sample.delayCount += count
+	}
+	return sample
+}
+
+// adaptProcessorCount varies GOMAXPROCS up to its initial value until ctx ends, and then restores it.
+func adaptProcessorCount(ctx context.Context) {
+	maxCount := runtime.GOMAXPROCS(0)
+	if maxCount <= minProcessorCount {
 		return
 	}
-	defer runtime.GOMAXPROCS(maxThreadCount)
-	controller := threadController{threadCount: maxThreadCount, maxThreadCount: maxThreadCount}
-	ticker := time.NewTicker(threadSampleInterval)
+	defer runtime.GOMAXPROCS(maxCount)
+	controller := processorController{count: maxCount, maxCount: maxCount}
+	latencies := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	ticker := time.NewTicker(processorSampleInterval)
 	defer ticker.Stop()
-	for previousTime, previousCPUTime := time.Now(), getCPUTime(); ; {
+	for previous := takeLoadSample(latencies); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now, cpuTime := time.Now(), getCPUTime()
-		runtime.GOMAXPROCS(controller.addSample(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))))
-		previousTime, previousCPUTime = now, cpuTime
+		current := takeLoadSample(latencies)
+		busyCoreCount := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time))
+		meanDelaySeconds := (current.delaySeconds - previous.delaySeconds) / float64(max(current.delayCount-previous.delayCount, 1))
+		// An unchanged value does not stop the world.
+		runtime.GOMAXPROCS(controller.update(busyCoreCount, time.Duration(meanDelaySeconds*float64(time.Second))))
+		previous = current
 	}
-}
-
-func getCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -2,21 +2,28 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestThreadController(t *testing.T) {
-	controller := threadController{threadCount: 12, maxThreadCount: 12}
-	run := func(demandCoreCount float64, sampleCount int) int {
+func TestProcessorCountFollowsDemand(t *testing.T) {
+	controller := processorController{count: 32, maxCount: 32}
+	// runSamples offers demand cores of work, of which the process gets at most share per processor.
+	runSamples := func(sampleCount int, demand, share float64) int {
 		for range sampleCount {
-			controller.addSample(min(demandCoreCount, float64(controller.threadCount)))
+			busyCoreCount, delay := min(demand, share*float64(controller.count)), time.Duration(0)
+			if busyCoreCount < demand {
+				delay = 10 * time.Millisecond
+			}
+			controller.update(busyCoreCount, delay)
 		}
-		return controller.threadCount
+		return controller.count
 	}
-	require.Equal(t, 12, run(2.5, threadSampleCount-1), "it shrinks only after a full window")
-	require.Equal(t, 4, run(2.5, 1))
-	require.Equal(t, 4, run(0, threadSampleCount-1), "a pause keeps the threads")
-	require.Equal(t, minThreadCount, run(0, 1))
-	require.Equal(t, 12, run(20, 3), "a surge gets every thread within three samples")
+	require.Equal(t, 32, runSamples(shrinkSampleCount-1, 0, 1))
+	require.Equal(t, minProcessorCount, runSamples(1, 0, 1))
+	require.Equal(t, 32, runSamples(6, 100, 1))
+	require.Equal(t, 7, runSamples(20, 5, 1))
+	runSamples(20, 0, 1)
+	require.GreaterOrEqual(t, runSamples(4, 5, 0.5), 10, "a machine that withholds cores must not look idle")
 }
