@@ -175,7 +175,7 @@ func (e *Engine) updateCacheLocked(namespace uint32, update cacheUpdate) {
 	if window.GetEdges()&rowcache.IsWhole == rowcache.IsWhole {
 		maxBytes = rowcache.MaxBodyBytes
 	}
-	editor.body = editor.builder.AppendChanged(editor.body[:0], window, update.Key, update.Value, hasValue(update.Write), maxBytes)
+	editor.body = window.AppendChanged(editor.body[:0], update.Key, update.Value, hasValue(update.Write), maxBytes)
 	if len(editor.body) == 0 {
 		e.cache.Invalidate(span.Hash)
 		return

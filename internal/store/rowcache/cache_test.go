@@ -112,7 +112,7 @@ func TestWindowFollowsChanges(t *testing.T) {
 				continue
 			}
 			maxBytes := 200 + 10*int(seed)
-			if window = builder.AppendChanged(nil, window, []byte(key), []byte(value), exists, maxBytes); len(window) == 0 {
+			if window = window.AppendChanged(nil, []byte(key), []byte(value), exists, maxBytes); len(window) == 0 {
 				break
 			}
 			require.LessOrEqual(t, len(window), maxBytes)

@@ -107,7 +107,7 @@ func (b *WindowBuilder) Add(key, value []byte, maxBytes int) bool {
 	if b.getSize()+entryOverheadBytes+len(key)+len(value) > min(maxBytes, MaxBodyBytes) {
 		return false
 	}
-	b.entries = append(append(binary.LittleEndian.AppendUint16(b.entries, uint16(len(key))), key...), value...)
+	b.entries = appendEntry(b.entries, key, value)
 	b.ends = append(b.ends, len(b.entries))
 	return true
 }
@@ -145,41 +145,61 @@ func (w Window) Covers(key []byte) bool {
 	return edges&HasEnd != 0 || !w.isBelow(w.Len()-1, key)
 }
 
+// getOffset returns where the entry at index starts, or for Len where the last one ends.
+func (w Window) getOffset(index int) int {
+	return int(binary.LittleEndian.Uint16(w[windowHeaderBytes+2*index:]))
+}
+
 // AppendChanged appends a copy of w in which key, which w covers, has value or is absent. Above
-// maxBytes the copy loses the entries farthest from its edge. If no valid window is left, it appends nothing.
-func (b *WindowBuilder) AppendChanged(buffer []byte, w Window, key, value []byte, exists bool, maxBytes int) []byte {
+// maxBytes the copy loses the entries farthest from its edge. If that includes key, or no valid
+// window is left, it appends nothing.
+func (w Window) AppendChanged(buffer, key, value []byte, exists bool, maxBytes int) []byte {
+	// The copy has the old entries in [low, position) and in [next, high), and the new one between.
 	edges, position := w.GetEdges(), w.Search(key)
-	// next is the first old entry after key.
-	next := position
-	if position < w.Len() {
+	low, next, high := 0, position, w.Len()
+	if position < high {
 		if stored, _ := w.GetEntry(position); bytes.Equal(stored, key) {
 			next++
 		}
 	}
-	isReversed, count := edges&HasEnd != 0, position+1+w.Len()-next
-	b.Reset()
-	for step := range count {
-		index, entryKey, entryValue := step, key, value
-		if isReversed {
-			index = count - 1 - step
-		}
-		switch {
-		case index < position:
-			entryKey, entryValue = w.GetEntry(index)
-		case index > position:
-			entryKey, entryValue = w.GetEntry(index - position - 1 + next)
-		case !exists:
-			continue
-		}
-		if !b.Add(entryKey, entryValue, maxBytes) {
-			edges = edges&IsFull | GetNearEdge(isReversed)
-			break
+	newCount, newBytes := 0, 0
+	if exists {
+		newCount, newBytes = 1, 2+len(key)+len(value)
+	}
+	getCount := func() int { return position - low + newCount + high - next }
+	getHeadBytes := func() int { return windowHeaderBytes + 2*(getCount()+1) }
+	isTail := edges&HasEnd != 0
+	for getHeadBytes()+w.getOffset(position)-w.getOffset(low)+newBytes+w.getOffset(high)-w.getOffset(next) > min(maxBytes, MaxBodyBytes) {
+		switch edges = edges&IsFull | GetNearEdge(isTail); {
+		case isTail && low < position:
+			low++
+		case !isTail && high > next:
+			high--
+		default:
+			return buffer
 		}
 	}
-	if b.Len() == 0 && edges&IsWhole != IsWhole {
+	if getCount() == 0 && edges&IsWhole != IsWhole {
 		return buffer
 	}
-	return b.AppendWindow(buffer, edges, isReversed)
+
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(edges)), uint16(getCount()))
+	shift := getHeadBytes() - w.getOffset(low)
+	for index := low; index < position+newCount; index++ {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(w.getOffset(index)+shift))
+	}
+	shift += w.getOffset(position) + newBytes - w.getOffset(next)
+	for index := next; index <= high; index++ {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(w.getOffset(index)+shift))
+	}
+	if buffer = append(buffer, w[w.getOffset(low):w.getOffset(position)]...); exists {
+		buffer = appendEntry(buffer, key, value)
+	}
+	return append(buffer, w[w.getOffset(next):w.getOffset(high)]...)
+}
+
+func appendEntry(buffer, key, value []byte) []byte {
+	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), key...), value...)
 }
 
 // GetNearEdge returns the edge at which a scan in one direction begins.
