@@ -36,7 +36,10 @@ const (
 	maxMemtableBytes = 64 << 20
 	// throttleSublevels is the L0 depth at which bulk writes wait for compactions.
 	throttleSublevels = 12
-	throttleInterval  = 20 * time.Millisecond
+	// rangeDeletionFlushDelay bounds how long deleted ranges keep their disk space. A flush leads to a
+	// compaction of most of the store, so the moves of one minute share it.
+	rangeDeletionFlushDelay = time.Minute
+	throttleInterval        = 20 * time.Millisecond
 )
 
 // Config configures a DB.
@@ -91,7 +94,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		// A stall would stop the applying of all groups. WaitForCapacity slows bulk writers instead.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              8 * memtableBytes,
-		FlushDelayDeleteRange:      10 * time.Second,
+		FlushDelayDeleteRange:      rangeDeletionFlushDelay,
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 		Logger:                     logger{},
