@@ -25,6 +25,7 @@ package hotcache
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ const (
 	entryHeaderBytes = 8 + 8 + 3*2
 	// minEntryBytes is the least space of an entry, which a prefetch may read without knowing its size.
 	minEntryBytes   = 64
+	stripeCount     = 256
+	cacheLineBytes  = 64
 	indexClockCount = 1024
 )
 
@@ -82,28 +85,41 @@ type Cache struct {
 	indexWrites [indexClockCount]atomic.Uint64
 
 	isFull atomic.Bool
+	// segmentMutex orders the replacement of segments.
+	segmentMutex sync.Mutex
+	// stripes order the insertions and the commits of a bucket.
+	stripes [stripeCount]stripe
+	// nextPosition follows the padding of the last stripe.
+	nextPosition atomic.Uint64
+}
 
-	// mutex orders insertions and commits. The padding keeps it off the lines that lookups read.
-	_            [64]byte
-	mutex        sync.Mutex
-	nextPosition uint64
+type stripe struct {
+	sync.Mutex
+	_ [cacheLineBytes - 8]byte
 }
 
 // New returns a cache that takes at most sizeBytes, which is at least MinSizeBytes.
 func New(sizeBytes int) *Cache {
 	bucketCount := sizeBytes / bytesPerBucket
-	return &Cache{
+	c := &Cache{
 		buckets:  make([]bucket, bucketCount),
-		segments: make([]atomic.Pointer[segment], (sizeBytes-64*bucketCount)/segmentBytes),
-		// Position 0 would look like an empty slot.
-		nextPosition: segmentBytes,
+		segments: make([]atomic.Pointer[segment], (sizeBytes-cacheLineBytes*bucketCount)/segmentBytes),
 	}
+	// Position 0 would look like an empty slot.
+	c.nextPosition.Store(segmentBytes)
+	return c
 }
 
-// getBucket uses the low half of the hash. The high 16 bits are the tag.
-func (c *Cache) getBucket(prefixHash uint64) *bucket {
+// getBucketIndex uses the low half of the hash. The high 16 bits are the tag.
+func (c *Cache) getBucketIndex(prefixHash uint64) uint64 {
 	index, _ := bits.Mul64(prefixHash<<32, uint64(len(c.buckets)))
-	return &c.buckets[index]
+	return index
+}
+
+func (c *Cache) getBucket(prefixHash uint64) *bucket { return &c.buckets[c.getBucketIndex(prefixHash)] }
+
+func (c *Cache) getStripe(prefixHash uint64) *stripe {
+	return &c.stripes[c.getBucketIndex(prefixHash)%stripeCount]
 }
 
 func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash)>>positionBits == 0 }
@@ -211,21 +227,8 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 	if entryBytes > MaxEntryBytes {
 		return
 	}
-	b := c.getBucket(key.PrefixHash)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
+	if c.Get(key, math.MaxUint64) != nil || !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
 		return
-	}
-	oldest := &b.slots[0]
-	for i := range b.slots {
-		slot := b.slots[i].Load()
-		if _, value := c.readSlot(slot, key); value != nil {
-			return
-		}
-		if slot&positionMask < oldest.Load()&positionMask {
-			oldest = &b.slots[i]
-		}
 	}
 	position, entry := c.allocate(max(entryBytes, minEntryBytes))
 	entry = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entry, timestamp), key.Variant)
@@ -236,34 +239,64 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 	for _, part := range valueParts {
 		entry = append(entry, part...)
 	}
+	c.publish(key, timestamp, position)
+}
+
+// publish points the oldest slot of the key's bucket at position, unless a commit has intervened.
+func (c *Cache) publish(key *Key, timestamp, position uint64) {
+	b, lock := c.getBucket(key.PrefixHash), c.getStripe(key.PrefixHash)
+	lock.Lock()
+	defer lock.Unlock()
+	if !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
+		return
+	}
+	oldest := &b.slots[0]
+	for i := range b.slots {
+		if b.slots[i].Load()&positionMask < oldest.Load()&positionMask {
+			oldest = &b.slots[i]
+		}
+	}
 	oldest.Store(key.PrefixHash&^positionMask | position)
 }
 
-// allocate returns the position of a new entry and an empty slice with room for it. A segment is
-// replaced instead of reused, because a lookup may still be reading it.
+// allocate returns the position of a new entry and an empty slice with room for it.
 func (c *Cache) allocate(entryBytes int) (position uint64, entry []byte) {
-	if offset := c.nextPosition % segmentBytes; offset+uint64(entryBytes) > segmentBytes {
-		c.nextPosition += segmentBytes - offset
+	for {
+		position = c.nextPosition.Add(uint64(entryBytes)) - uint64(entryBytes)
+		if offset := position % segmentBytes; offset+uint64(entryBytes) <= segmentBytes {
+			if holder := c.openSegment(position / segmentBytes); holder.number == position/segmentBytes {
+				return position, holder.data[offset:offset]
+			}
+		}
 	}
-	position = c.nextPosition
-	c.nextPosition += uint64(entryBytes)
-	holder := &c.segments[position/segmentBytes%uint64(len(c.segments))]
-	if position%segmentBytes == 0 {
-		c.isFull.Store(position/segmentBytes >= uint64(len(c.segments)))
-		holder.Store(&segment{number: position / segmentBytes, data: make([]byte, segmentBytes)})
+}
+
+// openSegment returns the segment with the given number, or the later one that has replaced it.
+// A segment is replaced instead of reused, because a lookup may still be reading it.
+func (c *Cache) openSegment(number uint64) *segment {
+	holder := &c.segments[number%uint64(len(c.segments))]
+	if current := holder.Load(); current != nil && current.number >= number {
+		return current
 	}
-	return position, holder.Load().data[position%segmentBytes:][:0]
+	c.segmentMutex.Lock()
+	defer c.segmentMutex.Unlock()
+	if current := holder.Load(); current == nil || current.number < number {
+		holder.Store(&segment{number: number, data: make([]byte, segmentBytes)})
+		if number >= uint64(len(c.segments)) {
+			c.isFull.Store(true)
+		}
+	}
+	return holder.Load()
 }
 
 // ObserveCommit invalidates what a commit wrote: whole indexes, and single prefixes.
 func (c *Cache) ObserveCommit(timestamp uint64, indexIDs []uint32, prefixHashes []uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	for _, indexID := range indexIDs {
 		c.indexWrites[indexID%indexClockCount].Store(timestamp)
 	}
 	for _, prefixHash := range prefixHashes {
-		b := c.getBucket(prefixHash)
+		b, lock := c.getBucket(prefixHash), c.getStripe(prefixHash)
+		lock.Lock()
 		if last := b.lastWrite.Load(); !hasTag(last, prefixHash) {
 			b.otherWrite.Store(last & positionMask)
 		}
@@ -273,13 +306,12 @@ func (c *Cache) ObserveCommit(timestamp uint64, indexIDs []uint32, prefixHashes 
 				b.slots[i].Store(0)
 			}
 		}
+		lock.Unlock()
 	}
 }
 
 // ObserveGap invalidates everything that was read before timestamp.
 func (c *Cache) ObserveGap(timestamp uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	for i := range c.indexWrites {
 		c.indexWrites[i].Store(timestamp)
 	}

@@ -65,7 +65,7 @@ func TestHitsMatchHistory(t *testing.T) {
 	}
 	readers.Wait()
 	require.Greater(t, hitCount.Load(), uint64(commitCount/2))
-	require.Greater(t, cache.nextPosition, uint64(2*MinSizeBytes), "segments were evicted")
+	require.Greater(t, cache.nextPosition.Load(), uint64(2*MinSizeBytes), "segments were evicted")
 }
 
 func TestKeysOfOnePrefixStayDistinct(t *testing.T) {
