@@ -1,0 +1,68 @@
+# The row cache
+
+## Problem
+
+`newest` reads an index page and 50 scattered rows, and should cost about 40 µs over all processes. Pebble alone took 3.2 µs
+for a row from its block cache, 9 µs from the operating system's, and 22 µs for the page: 180 µs before any network.
+
+## Tuning Pebble does not get there
+
+One run each, in parallel on a loaded machine, so differences under 30% are noise. CPU µs:
+
+| Blocks | Point, block cache | Point, OS cache | Page | Load, per entry | Bytes per row |
+| --- | --: | --: | --: | --: | --: |
+| 4 KiB, Snappy, columnar (kept) | 4.4 | 8.6 | 24 | 10.1 | 105 |
+| 2 KiB | 5.1 | 8.4 | 22 | 11.4 | 110 |
+| MinLZ | 4.6 | 9.5 | 22 | 9.9 | 101 |
+| Uncompressed | 4.3 | 7.9 | 29 | 9.5 | 152 |
+| Uncompressed, 2 KiB | 2.8 | 6.9 | 16 | 10.4 | 156 |
+| Uncompressed, row-oriented | 4.7 | 7.8 | 18 | 7.7 | 165 |
+
+The best saves a fifth of a miss for half as much disk again, which would cause more reads from the device.
+
+## Design
+
+The first idea was one record per prefix for everything. A point under a large prefix, as with a key of tenant and ID, would
+then never hit, so points have their own records and a write probes two. A window of a large prefix keeps only the end that
+is read, which is what the pages of a seller with 500,000 orders need.
+
+A record holds only newest versions. Snapshots are milliseconds old, so keeping history would almost never pay.
+
+| Change | Point, ns | Page of 50, ns |
+| --- | --- | --- |
+| First version, machine at load 15 | 138 | 2,008 |
+| The same at load 60 | 321 to 345 | 2,353 to 2,701 |
+| Bucket search moved out of the loop that loads records, at load 60 | 252 to 272 | |
+| Loading a window's page before searching it, at load 55 | | 1,585 to 2,111, against 2,447 to 2,613 |
+
+On 12 stores and 32 idle cores, `newest` with 256 connections cost the stores 446, 449 and 485 µs a query without the cache,
+and 93, 99 and 129 µs with it, 2 to 5 s after a load. Fully warm, with the gateway's cache in front, one run gave 5.6 µs.
+So nearly all of the remaining cost was warming up.
+
+## Warming up
+
+These virtual machines take 4.7 ms to touch a fresh megabyte, which shaped more than the cache's steady state did.
+
+- **Reading ahead at each miss failed.** A miss costs 9 µs and a neighbor 0.3 µs more, so each miss cached a chunk of about
+  128 prefixes. That put the scan and its page faults on the connection's goroutine, and on one-core stores it took a third
+  of the CPU while queries timed out. Limited to a share of the time, it left the cache far from full after 15 s. Each new
+  order also caused its chunk to be read again.
+- **Background scans replaced it**, starting when bulk writes stop. Three alternating runs, 4 s after a load of 2 million
+  orders, together with caching new rows as they commit:
+
+  | Store CPU per query, µs | Reading ahead | Background scans |
+  | --- | --- | --- |
+  | `newest` | 151, 124, 112 | 46, 40, 41 |
+  | `history` | 164, 130, 171 | 21, 81, 70 |
+  | `peak` | 136, 101, 104 | 89, 103, 83 |
+
+  The scans cost about 15 core-seconds on 12 stores, since every replica is cached whether or not it will be read.
+- What remained in those runs looked like compaction. A separate run showed why: the balancer's first moves forced a flush
+  10 s later, which compacted most of each store. That delay is now a minute.
+- The index first had its full size, 136 MB, and random probes touched all of it at once, under the exclusive lock. The
+  first 2 s of `history` after a restart ran at 100 to 354 queries a second in four of five runs. With an index that grows
+  by linear hashing they ran at 1,499 and 4,914, and a store's RSS fell from 305 to 185 MB.
+- Moving a slow burst to goroutines was first triggered by time alone, which preemption also causes: it accounted for 5,300
+  of 6,100 deferred requests. It now also requires that the process has read from the device.
+- A scan from the other end of a large prefix replaced its window, so a query for a minimum and a maximum rebuilt two windows
+  every time. Now one such miss in 257 does.
