@@ -49,7 +49,7 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 	var key hotcache.Key
 	for index := range b.items {
 		if index%hotcache.PrefetchCount == 0 {
-			prefetchEntries(cache, b.items[index:min(index+hotcache.PrefetchCount, len(b.items))])
+			b.prefetchEntries(cache, b.items[index:min(index+hotcache.PrefetchCount, len(b.items))])
 		}
 		it := &b.items[index]
 		if it.prefixHash == 0 {
@@ -66,18 +66,21 @@ func (b *Batch) readCache(cache *hotcache.Cache) {
 	b.reader.cacheMissCount += b.unsettledCount
 }
 
-func prefetchEntries(cache *hotcache.Cache, items []item) {
-	var prefixHashes [hotcache.PrefetchCount]uint64
+func (b *Batch) prefetchEntries(cache *hotcache.Cache, items []item) {
+	var hashes [hotcache.PrefetchCount]hotcache.Hash
 	for i := range items {
-		prefixHashes[i] = items[i].prefixHash
+		hashes[i] = b.getCacheHash(&items[i])
 	}
-	cache.Prefetch(prefixHashes[:len(items)])
+	cache.Prefetch(hashes[:len(items)])
+}
+
+func (b *Batch) getCacheHash(it *item) hotcache.Hash {
+	return hotcache.Hash{PrefixHash: it.prefixHash, Variant: b.programHash + uint64(it.rowLimit)}
 }
 
 func (b *Batch) setCacheKey(key *hotcache.Key, index int) {
 	key.Start, key.End = b.GetItem(index)
-	key.PrefixHash, key.IndexID = b.items[index].prefixHash, rangemap.GetIndexID(key.Start)
-	key.Variant = b.programHash + uint64(b.items[index].rowLimit)
+	key.Hash, key.IndexID = b.getCacheHash(&b.items[index]), rangemap.GetIndexID(key.Start)
 }
 
 func (b *Batch) settleFromCache(it *item, value []byte) {

@@ -15,7 +15,7 @@ type missCounters struct{ word atomic.Uint64 }
 
 // add counts a miss, and reports whether the fingerprint has reached admissionMissCount.
 func (m *missCounters) add(fingerprint uint64) bool {
-	tag := (fingerprint * 0x9e3779b97f4a7c15) >> (64 - counterBits) &^ countMask
+	tag := (fingerprint * hashMultiplier) >> (64 - counterBits) &^ countMask
 	word := m.word.Load()
 	for shift := 0; shift < 64; shift += counterBits {
 		counter := word >> shift & (1<<counterBits - 1)

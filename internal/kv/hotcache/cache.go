@@ -47,18 +47,30 @@ const (
 	// An entry is its timestamp, its variant, three uint16 lengths, the start key, the end key and the value.
 	entryHeaderBytes = 8 + 8 + 3*2
 	// minEntryBytes is the least space of an entry, which a prefetch may read without knowing its size.
-	minEntryBytes   = 64
-	stripeCount     = 256
-	cacheLineBytes  = 64
+	minEntryBytes  = 64
+	stripeCount    = 256
+	cacheLineBytes = 64
+	// Entries are aligned, which frees the low bits of a position.
+	alignmentBits   = 4
+	alignmentMask   = 1<<alignmentBits - 1
+	hashMultiplier  = 0x9e3779b97f4a7c15
 	indexClockCount = 1024
 )
 
-// Key identifies a read.
-type Key struct {
+// Hash is the part of a Key that locates its entry.
+type Hash struct {
 	// PrefixHash is the hash under which commits report writes to any key that the read covers.
 	PrefixHash uint64
 	// Variant distinguishes reads of the same bounds, such as by their filters.
-	Variant    uint64
+	Variant uint64
+}
+
+// getVariantBits returns what a slot holds of the variant, so that a lookup rarely loads another variant.
+func (h Hash) getVariantBits() uint64 { return h.Variant * hashMultiplier >> (64 - alignmentBits) }
+
+// Key identifies a read.
+type Key struct {
+	Hash
 	IndexID    uint32
 	Start, End []byte
 }
@@ -68,7 +80,7 @@ type bucket struct {
 	// otherWrite is the latest timestamp at which any other prefix was written.
 	lastWrite, otherWrite atomic.Uint64
 	misses                missCounters
-	// A slot is 0, or a tag above a log position.
+	// A slot is 0, or a tag above a log position whose low bits come from the variant.
 	slots [slotCount]atomic.Uint64
 }
 
@@ -131,15 +143,15 @@ const PrefetchCount = 32
 // depend on no branch, so their misses overlap. The result keeps the loads from being removed.
 //
 //go:noinline
-func (c *Cache) Prefetch(prefixHashes []uint64) (checksum byte) {
-	for _, prefixHash := range prefixHashes {
-		c.getBucket(prefixHash).lastWrite.Load()
+func (c *Cache) Prefetch(hashes []Hash) (checksum byte) {
+	for _, hash := range hashes {
+		c.getBucket(hash.PrefixHash).lastWrite.Load()
 	}
 	entries := make([]*[minEntryBytes]byte, 0, PrefetchCount)
-	for _, prefixHash := range prefixHashes {
-		b := c.getBucket(prefixHash)
+	for _, hash := range hashes {
+		b := c.getBucket(hash.PrefixHash)
 		for i := range b.slots {
-			if entry := c.findEntry(b.slots[i].Load(), prefixHash); entry != nil {
+			if entry := c.findEntry(b.slots[i].Load(), hash); entry != nil {
 				entries = append(entries, (*[minEntryBytes]byte)(entry))
 				break
 			}
@@ -151,12 +163,12 @@ func (c *Cache) Prefetch(prefixHashes []uint64) (checksum byte) {
 	return checksum
 }
 
-// findEntry returns the log from the position in slot on, or nil if the tag differs or the entry was evicted.
-func (c *Cache) findEntry(slot, prefixHash uint64) []byte {
-	if !hasTag(slot, prefixHash) {
+// findEntry returns the log from the position in slot on, or nil if the slot is of another hash or the entry was evicted.
+func (c *Cache) findEntry(slot uint64, hash Hash) []byte {
+	if !hasTag(slot, hash.PrefixHash) || slot&alignmentMask != hash.getVariantBits() {
 		return nil
 	}
-	position := slot & positionMask
+	position := slot & positionMask &^ alignmentMask
 	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
 	if holder.number != position/segmentBytes {
 		return nil
@@ -179,7 +191,7 @@ func (c *Cache) Get(key *Key, timestamp uint64) []byte {
 
 // readSlot returns the entry of slot if that is a valid entry for key.
 func (c *Cache) readSlot(slot uint64, key *Key) (timestamp uint64, value []byte) {
-	entry := c.findEntry(slot, key.PrefixHash)
+	entry := c.findEntry(slot, key.Hash)
 	if entry == nil {
 		return 0, nil
 	}
@@ -230,7 +242,7 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 	if c.Get(key, math.MaxUint64) != nil || !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
 		return
 	}
-	position, entry := c.allocate(max(entryBytes, minEntryBytes))
+	position, entry := c.allocate((max(entryBytes, minEntryBytes) + alignmentMask) &^ alignmentMask)
 	entry = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entry, timestamp), key.Variant)
 	for _, length := range [...]int{len(key.Start), len(key.End), valueBytes} {
 		entry = binary.LittleEndian.AppendUint16(entry, uint16(length))
@@ -256,7 +268,7 @@ func (c *Cache) publish(key *Key, timestamp, position uint64) {
 			oldest = &b.slots[i]
 		}
 	}
-	oldest.Store(key.PrefixHash&^positionMask | position)
+	oldest.Store(key.PrefixHash&^positionMask | position | key.getVariantBits())
 }
 
 // allocate returns the position of a new entry and an empty slice with room for it.

@@ -16,7 +16,7 @@ import (
 
 func makeKey(row int) *Key {
 	start := binary.BigEndian.AppendUint64(nil, uint64(row))
-	return &Key{PrefixHash: xxhash.Sum64(start), IndexID: uint32(row % 3), Start: start}
+	return &Key{Hash: Hash{PrefixHash: xxhash.Sum64(start)}, IndexID: uint32(row % 3), Start: start}
 }
 
 // TestHitsMatchHistory fills and reads at arbitrary past timestamps while commits arrive.
@@ -71,7 +71,7 @@ func TestHitsMatchHistory(t *testing.T) {
 func TestKeysOfOnePrefixStayDistinct(t *testing.T) {
 	cache := New(MinSizeBytes)
 	keys := []*Key{
-		{Start: []byte("ab")}, {Start: []byte("a"), End: []byte("b")}, {Start: []byte("ab"), Variant: 1}, {Start: []byte("ac")},
+		{Start: []byte("ab")}, {Start: []byte("a"), End: []byte("b")}, {Start: []byte("ab"), Hash: Hash{Variant: 1}}, {Start: []byte("ac")},
 	}
 	for i, key := range keys {
 		require.Nil(t, cache.Get(key, 1))
