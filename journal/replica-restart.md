@@ -45,6 +45,12 @@ previous epoch is not enough: a log can end in a higher term and still lack a co
   crossing. The same experiment then took 0.16 s (one run each, under different load).
 - **A dead store looked healthy.** Just after a leader's store was killed and wiped, status showed no under-replicated
   group, because the leader's last report was still current. A voter now counts only if its own report names that leader.
+- **A leader that nobody instructed.** In 1 of 440 `ordex chaos` runs (seed 24412), a group accepted no write for over 30 s
+  after all faults had ended. Overlapping repairs had dropped a store from the group's record, and the group was then re-formed
+  from that store's replica, the most up-to-date one. Assignments went only to the stores of the record, so this leader never
+  learned what to do, new replicas did not know its address, and gateways did not route to it. Now every store that reports a
+  replica gets its assignment, a leader outside the routed stores hands over, and followers forward join requests to it. The
+  simulation had missed it because its repair delay was longer than most of its faults; it now varies from 1 to 7 s.
 
 ## How strong the tests are
 

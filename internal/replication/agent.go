@@ -38,12 +38,19 @@ func (h *Host) ReportNeeded() <-chan struct{} { return h.reportNeeded }
 func (h *Host) FollowInstructions(instructions *replicationpb.StoreInstructions) {
 	for _, assignment := range instructions.GetAssignments() {
 		h.inbox.offerTask(func() {
+			if !isNamed(assignment, h.self.ID) && h.GetReplica(assignment.GetGroupId()) == nil {
+				return
+			}
 			replica, err := h.getOrAddReplica(assignment.GetGroupId())
 			if h.stopOnError(err); err == nil {
 				replica.member.followAssignment(assignment)
 			}
 		})
 	}
+}
+
+func isNamed(assignment *replicationpb.Assignment, nodeID uint32) bool {
+	return containsNode(assignment.GetVoters(), nodeID) || containsNode(assignment.GetLeaving(), nodeID)
 }
 
 func (m *member) followAssignment(assignment *replicationpb.Assignment) {

@@ -217,7 +217,7 @@ func (h *Host) Drain(ctx context.Context) {
 		hasSuccessor := false
 		err := h.runInLoop(ctx, func() error {
 			for _, replica := range h.getReplicas() {
-				hasSuccessor = replica.member.resign(replica.member.canSucceed) || hasSuccessor
+				hasSuccessor = replica.member.resignToAnyVoter() || hasSuccessor
 			}
 			return nil
 		})

@@ -63,6 +63,10 @@ func (m *member) broadcastJoin() {
 }
 
 func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
+	// A new replica knows only the nodes of its assignment.
+	if leader := m.configuration.getPeer(m.leaderID); leader != nil && !isNamed(m.assignment.Load(), leader.node.ID) {
+		sendProto(leader.controlLink, methodJoin, request)
+	}
 	if m.leading == nil || request.GetMinEpoch() > m.configuration.getEpoch() {
 		return
 	}

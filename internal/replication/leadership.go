@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,6 +98,9 @@ func (m *member) handleLeaderTick() {
 	}
 	m.node.Tick()
 	m.markDirty()
+	if !m.isRouted(m.host.self.ID) {
+		m.resign(m.canServe)
+	}
 	m.resignIfDiskIsSlow()
 	m.transferToPreferredLeader()
 }
@@ -121,8 +125,18 @@ func (m *member) canSucceed(follower *peer) bool {
 	return !follower.isLearner && m.host.tick.Load()-follower.contactTick.Load() <= maxSilenceTicks && m.isCaughtUp(follower)
 }
 
+// isRouted reports whether gateways would find a leader on a node.
+func (m *member) isRouted(nodeID uint32) bool {
+	routed := m.assignment.Load().GetRoutedNodeIds()
+	return len(routed) == 0 || slices.Contains(routed, nodeID)
+}
+
+func (m *member) canServe(follower *peer) bool {
+	return m.isRouted(follower.node.ID) && m.canSucceed(follower)
+}
+
 func (m *member) canLeadWell(follower *peer) bool {
-	return m.canSucceed(follower) && !follower.hasSlowDisk.Load()
+	return m.canServe(follower) && !follower.hasSlowDisk.Load()
 }
 
 func (m *member) transferLeadership(successor *peer) {
@@ -148,6 +162,8 @@ func (m *member) transferToPreferredLeader() {
 	}
 	m.leading.preferredLeaderTickCount = 0
 }
+
+func (m *member) resignToAnyVoter() bool { return m.resign(m.canServe) || m.resign(m.canSucceed) }
 
 // resign transfers the leadership to the first assigned voter that is eligible,
 // and reports whether there is one.

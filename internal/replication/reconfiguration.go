@@ -88,7 +88,7 @@ func findSurplusVoter(membership *replicationpb.Membership, assigned []*replicat
 
 func (m *member) removeVoter(obsolete *replicationpb.Member) {
 	if obsolete.GetReplicaId() == m.replicaID {
-		m.resign(m.canSucceed)
+		m.resignToAnyVoter()
 	} else if m.configuration.hasQuorum(obsolete.GetReplicaId(), m.isCaughtUp) {
 		m.proposeChange(raftpb.ConfChangeRemoveNode, obsolete)
 	}

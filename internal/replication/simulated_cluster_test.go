@@ -63,6 +63,7 @@ type cluster struct {
 	metas          []*machine
 	metaAddresses  []string
 	initialStores  int
+	repairDelay    time.Duration
 	lastStoreID    uint32
 	hasLargeWrites bool
 	nextValue      atomic.Int64
@@ -75,9 +76,13 @@ type cluster struct {
 
 // newCluster must be called in a synctest bubble.
 func newCluster(t *testing.T, seed uint64, metaCount, storeCount int) *cluster {
+	return newClusterWithRepairDelay(t, seed, metaCount, storeCount, simulatedRepairDelay)
+}
+
+func newClusterWithRepairDelay(t *testing.T, seed uint64, metaCount, storeCount int, repairDelay time.Duration) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: replication.NewSimulatedNetwork(seed),
-		initialStores: storeCount, acknowledged: map[uint32][]string{},
+		initialStores: storeCount, repairDelay: repairDelay, acknowledged: map[uint32][]string{},
 	}
 	t.Cleanup(func() {
 		c.crash(c.listMachines()...)
@@ -135,7 +140,7 @@ func (c *cluster) startMeta(m *machine, p *process) {
 	require.NoError(c.t, err)
 	p.host, p.directory = host, newMetaDirectory(m.disk.getMachine(0), replica)
 	p.supervisor = placement.NewSupervisor(placement.Config{
-		Directory: p.directory, Coordinator: endpoint.NewCoordinator(), InitialStoreCount: c.initialStores, RepairDelay: simulatedRepairDelay,
+		Directory: p.directory, Coordinator: endpoint.NewCoordinator(), InitialStoreCount: c.initialStores, RepairDelay: c.repairDelay,
 	})
 	p.goroutines.Go(func() {
 		for leadership, err := replica.WaitForLeadership(p.ctx); err == nil; leadership, err = replica.WaitForLeadership(p.ctx) {
@@ -397,7 +402,7 @@ func (c *cluster) checkHealthy() error {
 	}
 	for _, record := range records {
 		status := meta.supervisor.GetGroupStatus(record.GetId())
-		if status.UnderReplicated || len(record.GetTargetStoreIds()) > 0 || slices.ContainsFunc(record.GetStoreIds(), func(id uint32) bool { return c.findStore(id) == nil }) {
+		if status.UnderReplicated || !slices.Contains(record.GetStoreIds(), status.LeaderStoreID) || len(record.GetTargetStoreIds()) > 0 || slices.ContainsFunc(record.GetStoreIds(), func(id uint32) bool { return c.findStore(id) == nil }) {
 			return fmt.Errorf("group %v has status %+v", record, status)
 		}
 	}

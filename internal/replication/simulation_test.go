@@ -33,7 +33,8 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				c := newCluster(t, seed, 5, 3+int(seed%3))
+				// A short repair delay makes moves overlap with faults.
+				c := newClusterWithRepairDelay(t, seed, 5, 3+int(seed%5), time.Duration(1+seed%7)*time.Second)
 				c.hasLargeWrites = seed%2 == 0
 				c.startClients(seed)
 				for range episodeCount {

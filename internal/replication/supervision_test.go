@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/replication/placement"
+	"ordex/internal/replication/replicationpb"
 )
 
 func TestLostStoreIsReplacedInItsZone(t *testing.T) {
@@ -49,6 +51,25 @@ func TestDeadStoreCountsAsUnderReplicationAtOnce(t *testing.T) {
 			assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(1).UnderReplicated, victim.address)
 			c.start(victim)
 		}
+	})
+}
+
+// A record can stop naming a voter, when a move changes its target or a group is
+// re-formed from a replica that was about to be removed.
+func TestLeaderThatTheRecordDoesNotNameHandsOver(t *testing.T) {
+	runScenario(t, 6, func(t *testing.T, c *cluster) {
+		record := proto.CloneOf(c.listGroups()[0])
+		leaderID := c.findLeaderMachine(1).disk.storeID
+		outsider := c.listStores()[slices.IndexFunc(c.listStores(), func(m *machine) bool { return getReplica(m, 1) == nil })]
+		record.Version++
+		record.StoreIds[slices.Index(record.GetStoreIds(), leaderID)] = outsider.disk.storeID
+		require.NoError(t, findLeader(c.metas, 0).directory.PutGroups(t.Context(), []*replicationpb.GroupRecord{record}))
+		c.waitUntil(func() error {
+			if getReplica(outsider, 1) == nil || getReplica(outsider, 1).GetLeader().ID == 0 {
+				return errors.New("the new replica has not been admitted")
+			}
+			return nil
+		})
 	})
 }
 

@@ -190,29 +190,3 @@ func (l *layout) listLeaving(group *groupState) []*storeState {
 		return slices.Contains(group.assigned, store)
 	})
 }
-
-func encodeNodes(stores []*storeState) []*replicationpb.Node {
-	nodes := make([]*replicationpb.Node, len(stores))
-	for i, store := range stores {
-		nodes[i] = &replicationpb.Node{Id: store.ID, Address: store.Address}
-	}
-	return nodes
-}
-
-func (l *layout) buildInstructions() map[uint32]*replicationpb.StoreInstructions {
-	instructions := make(map[uint32]*replicationpb.StoreInstructions, len(l.stores))
-	for _, group := range l.groups {
-		leaving := l.listLeaving(group)
-		assignment := &replicationpb.Assignment{
-			GroupId: group.record.GetId(), RecordVersion: group.record.GetVersion(), Epoch: group.record.GetEpoch(),
-			Voters: encodeNodes(group.assigned), Leaving: encodeNodes(leaving),
-		}
-		for _, store := range slices.Concat(group.assigned, leaving) {
-			if instructions[store.ID] == nil {
-				instructions[store.ID] = &replicationpb.StoreInstructions{}
-			}
-			instructions[store.ID].Assignments = append(instructions[store.ID].Assignments, assignment)
-		}
-	}
-	return instructions
-}

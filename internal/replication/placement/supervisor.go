@@ -91,8 +91,8 @@ type Supervisor struct {
 
 	mutex        sync.Mutex
 	observations *observations
-	// instructions holds the reply for each store, as of the last round.
-	instructions map[uint32]*replicationpb.StoreInstructions
+	// assignments is as of the last round.
+	assignments assignments
 }
 
 // NewSupervisor returns an inactive Supervisor.
@@ -121,7 +121,7 @@ func (s *Supervisor) HandleReport(storeID uint32, report *replicationpb.StoreRep
 	if s.observations.addReport(storeID, report, time.Now()) {
 		s.requestRound()
 	}
-	return s.instructions[storeID]
+	return s.assignments.buildInstructions(storeID, report)
 }
 
 // GetGroupStatus returns the last reported state of a group.
@@ -148,7 +148,7 @@ type run struct {
 	tasks sync.WaitGroup
 	// taskCount is guarded by the Supervisor's mutex.
 	taskCount int
-	// stores and records are the directory's content that instructions was built from.
+	// stores and records are the directory's content that assignments was built from.
 	stores  []Store
 	records []*replicationpb.GroupRecord
 }
@@ -187,7 +187,7 @@ func (r *run) runRound(ctx context.Context) []*replicationpb.GroupRecord {
 	now := time.Now()
 	current := newLayout(stores, records, r.observations, r.config.RepairDelay, now)
 	if !slices.Equal(stores, r.stores) || !slices.Equal(records, r.records) {
-		r.stores, r.records, r.instructions = stores, records, current.buildInstructions()
+		r.stores, r.records, r.assignments = stores, records, current.buildAssignments()
 	}
 	for _, group := range current.groups {
 		if observed := group.observed; group.leader != nil && !observed.isBusy && !observed.leaderlessSince.IsZero() {

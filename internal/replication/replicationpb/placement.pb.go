@@ -312,7 +312,7 @@ func (x *StoreReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
-// Assignment tells a store to hold a replica of a group.
+// Assignment tells a store which nodes should hold a group. Those that it names create a replica.
 type Assignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -320,8 +320,10 @@ type Assignment struct {
 	// The nodes that should be the voters. The first is the preferred leader.
 	Voters []*Node `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The nodes that hold a replica until the voters have taken over.
-	Leaving       []*Node `protobuf:"bytes,4,rep,name=leaving,proto3" json:"leaving,omitempty"`
-	Epoch         uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Leaving []*Node `protobuf:"bytes,4,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	Epoch   uint32  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The nodes that gateways send requests to. Empty for meta.
+	RoutedNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=routed_node_ids,json=routedNodeIds,proto3" json:"routed_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *Assignment) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Assignment) GetRoutedNodeIds() []uint32 {
+	if x != nil {
+		return x.RoutedNodeIds
+	}
+	return nil
 }
 
 // StoreInstructions is part of meta's reply to a heartbeat.
@@ -462,14 +471,15 @@ const file_internal_replication_replicationpb_placement_proto_rawDesc = "" +
 	"\x0evoter_node_ids\x18\b \x03(\rR\fvoterNodeIds\x12(\n" +
 	"\x10healthy_node_ids\x18\t \x03(\rR\x0ehealthyNodeIds\"K\n" +
 	"\vStoreReport\x12<\n" +
-	"\breplicas\x18\x01 \x03(\v2 .ordex.replication.ReplicaReportR\breplicas\"\xc8\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2 .ordex.replication.ReplicaReportR\breplicas\"\xf0\x01\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x0erecord_version\x18\x02 \x01(\x04R\rrecordVersion\x12/\n" +
 	"\x06voters\x18\x03 \x03(\v2\x17.ordex.replication.NodeR\x06voters\x121\n" +
 	"\aleaving\x18\x04 \x03(\v2\x17.ordex.replication.NodeR\aleaving\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"T\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12&\n" +
+	"\x0frouted_node_ids\x18\x06 \x03(\rR\rroutedNodeIds\"T\n" +
 	"\x11StoreInstructions\x12?\n" +
 	"\vassignments\x18\x01 \x03(\v2\x1d.ordex.replication.AssignmentR\vassignmentsB*Z(ordex/internal/replication/replicationpbb\x06proto3"
 
