@@ -384,3 +384,14 @@ func TestCachedRowsSurviveAMoveOutButNotAMoveBack(t *testing.T) {
 	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: back, SwitchTimestamp: 9})
 	require.Equal(t, readwire.Absent, s.read(1, 9, moved).Code)
 }
+
+func TestRowsCachedWhileAGroupIsReplacedAreDropped(t *testing.T) {
+	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
+	s.commit(1, 2, newPut(point.Start, "old"))
+	group := s.getGroup(1)
+	require.NoError(t, group.replaceState(func() error {
+		s.engine.warmer.runPass(warmTarget{group, 1, rowcache.KindPoint})
+		return s.db.DeleteGroup(1)
+	}))
+	require.Equal(t, readwire.Absent, s.read(1, 2, point).Code)
+}

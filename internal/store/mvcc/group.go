@@ -218,7 +218,8 @@ func (g *Group) load() error {
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
 	g.applied, g.checkpointed = stored.applied, stored.applied
-	g.engine.warmer.noteCold(g, allKeysCold)
+	// The warmer may have cached the previous contents since clear.
+	g.dropCachedLocked()
 	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
 	g.setStateLocked(state)
 	g.markChangedLocked()
