@@ -60,6 +60,12 @@ client, who must not wait, from load. The gateway releases writes on one tick in
 Likewise, asking only a quorum in a ReadIndex round was dropped once the gateway collected that quorum itself
 (`snapshot-confirmation.md`).
 
+## Replies
+
+On a fleet of one-core stores, the replicas of the group that took 2,000 checkouts a second made up to 3,000 socket writes a
+second, and its leader wrote each reply separately. The replies of one applied batch now share one write per gateway. The CPU
+gain was not measured.
+
 ## Bulk loads
 
 With 3 stores, the loop was busy for 2.6 s of a 4.1 s load, applying one group at a time. Batches above 64 KiB now

@@ -101,6 +101,7 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 			p := &a.claimed[i]
 			p.finish(p.position, a.entries[p.position.Index-applied.Index-1].Result, nil)
 		}
+		flushOutputs(a.claimed)
 	}
 	clear(a.entries)
 	clear(a.claimed)

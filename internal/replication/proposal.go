@@ -22,6 +22,8 @@ type proposal struct {
 	replica *Replica
 	data    []byte
 	done    func(position Position, result []byte, err error)
+	// output is nil, or must be flushed after done.
+	output Flusher
 	// position is set once the proposal is in the log.
 	position Position
 }
@@ -33,10 +35,20 @@ func (p *proposal) finish(position Position, result []byte, err error) {
 	p.done(position, result, err)
 }
 
+// flushOutputs follows finish. Flushing an output that is already empty costs no write.
+func flushOutputs(proposals []proposal) {
+	for i := range proposals {
+		if output := proposals[i].output; output != nil {
+			output.Flush()
+		}
+	}
+}
+
 func failProposals(proposals []proposal, err error) {
 	for i := range proposals {
 		proposals[i].finish(Position{}, nil, err)
 	}
+	flushOutputs(proposals)
 }
 
 // proposalQueue holds the logged proposals of a replica until they are applied.
@@ -87,7 +99,16 @@ func (q *proposalQueue) failAll(err error) {
 // command of valid size, the error is a *NotLeaderError, ErrOverloaded,
 // ErrOutcomeUnknown or ErrStopped (after which the outcome is unknown too).
 func (r *Replica) ProposeAsync(data []byte, done func(position Position, result []byte, err error)) {
-	p := proposal{replica: r, data: data, done: done}
+	r.ProposeBuffered(data, done, nil)
+}
+
+// Flusher is a buffer of replies.
+type Flusher interface{ Flush() }
+
+// ProposeBuffered is ProposeAsync for a done that writes its reply to output. The
+// output is flushed after all proposals of a batch are done, so they share a write.
+func (r *Replica) ProposeBuffered(data []byte, done func(position Position, result []byte, err error), output Flusher) {
+	p := proposal{replica: r, data: data, done: done, output: output}
 	var err error
 	switch unappliedBytes := r.proposals.unappliedBytes.Add(p.getCost()); {
 	case len(data) == 0 || len(data) > MaxProposalBytes:
@@ -100,7 +121,7 @@ func (r *Replica) ProposeAsync(data []byte, done func(position Position, result 
 		err = ErrStopped
 	}
 	if err != nil {
-		p.finish(Position{}, nil, err)
+		failProposals([]proposal{p}, err)
 	}
 }
 
@@ -128,7 +149,7 @@ func waitForOutcome(ctx context.Context, outcomes <-chan outcome) (Position, []b
 
 func (m *member) queueProposal(p proposal) {
 	if m.isStopped {
-		p.finish(Position{}, nil, ErrStopped)
+		failProposals([]proposal{p}, ErrStopped)
 		return
 	}
 	m.queuedProposals = append(m.queuedProposals, p)

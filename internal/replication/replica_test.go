@@ -119,6 +119,38 @@ func TestIdleGroupKeepsItsLeaderAndStillFailsOver(t *testing.T) {
 	})
 }
 
+// replyBuffer records how many replies each non-empty flush carried.
+type replyBuffer struct {
+	bufferedCount int
+	writes        chan int
+}
+
+func (b *replyBuffer) Flush() {
+	if b.bufferedCount > 0 {
+		b.writes <- b.bufferedCount
+		b.bufferedCount = 0
+	}
+}
+
+func TestRepliesOfABatchShareAWrite(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const batchSize = 10
+		output := &replyBuffer{writes: make(chan int, batchSize)}
+		appendReply := func(replication.Position, []byte, error) { output.bufferedCount++ }
+		getReplica(c.listFollowers(1)[0], 1).ProposeBuffered([]byte("refused"), appendReply, output)
+		require.Equal(t, 1, <-output.writes)
+
+		// The proposals arrive while the loop is in an fsync.
+		leader := getReplica(c.findLeaderMachine(1), 1)
+		leader.ProposeAsync([]byte("command"), func(replication.Position, []byte, error) {})
+		synctest.Wait()
+		for range batchSize {
+			leader.ProposeBuffered([]byte("command"), appendReply, output)
+		}
+		assert.Equal(t, batchSize, <-output.writes)
+	})
+}
+
 func TestUnappliedProposalsAreBounded(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		machine := c.findLeaderMachine(1)

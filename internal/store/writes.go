@@ -50,11 +50,15 @@ func (s *server) registerWriteHandlers() {
 
 // handleWrite logs request as it is. Only the state machine decodes and checks it.
 func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder transport.Responder, waitingBytes *atomic.Int64) {
-	respond := func(_ replication.Position, result []byte, err error) {
+	appendReply := func(_ replication.Position, result []byte, err error) {
 		if err != nil {
 			result, _ = proto.Marshal(buildRedirection(err))
 		}
-		responder.Reply(result)
+		responder.AppendReply(result)
+	}
+	respond := func(position replication.Position, result []byte, err error) {
+		appendReply(position, result, err)
+		responder.Conn().Flush()
 	}
 	groupID, err := findGroupID(request)
 	if err == nil && len(request) >= replication.MaxProposalBytes {
@@ -80,7 +84,7 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
 	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
 	if !isBulk && !isYielding {
-		replica.ProposeAsync(command, respond)
+		replica.ProposeBuffered(command, appendReply, responder.Conn())
 		return
 	}
 	if waitingBytes.Add(size) > maxWaitingWriteBytes {

@@ -224,22 +224,38 @@ type Responder struct {
 
 // Reply sends a copy of payload as the reply.
 func (r Responder) Reply(payload []byte) {
-	if len(payload) > MaxPayloadBytes {
-		r.Fail(ErrPayloadTooLarge)
-		return
-	}
-	r.send(kindReply, payload)
+	r.AppendReply(payload)
+	r.flush()
 }
 
-// Fail sends err as the outcome.
-func (r Responder) Fail(err error) { r.send(kindError, encodeError(err)) }
+// AppendReply buffers the reply until Conn is flushed, so that several replies share a write.
+func (r Responder) AppendReply(payload []byte) {
+	if len(payload) > MaxPayloadBytes {
+		r.appendFrame(kindError, encodeError(ErrPayloadTooLarge))
+		return
+	}
+	r.appendFrame(kindReply, payload)
+}
 
-func (r Responder) send(kind frameKind, payload []byte) {
+// Conn returns the connection of the call.
+func (r Responder) Conn() *Conn { return r.conn }
+
+// Fail sends err as the outcome.
+func (r Responder) Fail(err error) {
+	r.appendFrame(kindError, encodeError(err))
+	r.flush()
+}
+
+func (r Responder) appendFrame(kind frameKind, payload []byte) {
 	prefix := encodeCallID(r.id)
 	if err := r.conn.appendFrame(kind, prefix[:], payload); err != nil {
 		// The caller must learn that no reply will come.
 		r.conn.cancel(err)
-	} else if !r.conn.isHoldingReplies.Load() {
+	}
+}
+
+func (r Responder) flush() {
+	if !r.conn.isHoldingReplies.Load() {
 		r.conn.Flush()
 	}
 }
