@@ -35,7 +35,7 @@ type Config struct {
 	// HotCacheMebibytes is the size of the cache of hot rows and short spans.
 	HotCacheMebibytes int
 	// DisableHotCache saves the cache's memory and its cost per miss. It is off because skewed traffic
-	// gains more than that; set it for uniform traffic over large data (journal/gateway-cache.md).
+	// gains more than that; set it for uniform traffic over much more data than it holds (journal/gateway-cache.md).
 	DisableHotCache bool
 	// DisableTentativeReads saves the restarts of queries that a commit overtakes. It is off because each
 	// query would pay a round trip; set it if most reads are of rows written within the last few

@@ -12,6 +12,10 @@
 // last one has arrived. The query's goroutine makes every decision about its items, so each item is
 // settled exactly once (I12) and only by an explicit result (I13), without a lock per item.
 //
+// Three shortcuts reduce the messages and round trips of a query: a pacer holds requests back while
+// others are likely to join them, package hotcache answers hot items, and tentative reads start before
+// the snapshot has arrived. None of them changes a result.
+//
 // There is no timer per request. One monitor goroutine finds overdue requests, spends the hedge
 // budget on them, and steers new requests away from slow stores until they answer probes in time.
 //
