@@ -45,5 +45,5 @@ uses it only before joins without filters.
   stop at the first match. It must now drive the join.
 - **A union branch runs for every input row.** Unions are emulated by left joins to a list of branch numbers. Costed as such, the branches
   were materialized in memory.
-- **Aggregates need pushdown to compete on scans.** A profile of `count(*)` over 500,000 entries had about a quarter of the time in the gateway and the
+- **Aggregates need pushdown to compete on scans.** A profile of `count(*)` over 500,000 entries had about a quarter of the scan in the gateway and the
   rest in the stores' iterators, so pushdown could not close the gap to PostgreSQL. It was not built.
