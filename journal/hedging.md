@@ -29,7 +29,7 @@ store that falls silent would empty any budget at once, so its requests are exem
 
 `peak` on 12 stores without the hot cache, with one store paused, delayed by 100 ms, cut off in either direction, and killed, for 4 s each.
 Four runs with a per-second record, at 2,000 or 3,000 reads/s, had no error and no wrong answer. Degraded seconds could not be judged on the shared machine,
-which had some between the faults too. In the quietest run they were 3, 3, 1, 1 and 0 in that order. Writes to the store's groups waited up to 1.3 s for elections.
+which had some between the faults too. In the run at 2,000 reads/s they were 3, 3, 1, 1 and 0 in that order. Writes to the store's groups waited up to 1.3 s for elections.
 
 ## Limit
 
