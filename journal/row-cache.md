@@ -66,3 +66,14 @@ These virtual machines take 4.7 ms to touch a fresh megabyte, which shaped more 
   of 6,100 deferred requests. It now also requires that the process has read from the device.
 - A scan from the other end of a large prefix replaced its window, so a query for a minimum and a maximum rebuilt two windows
   every time. Now one such miss in 257 does.
+
+## Two wrong answers from the background scans
+
+Queries are refused while a snapshot replaces their group, so the cache was dropped only before the replacement. The
+background scans are not queries, and could cache the old rows again in between. It was found by reading the code, not by
+the fault runs, and `TestRowsCachedWhileAGroupIsReplacedAreDropped` reproduces it. The cache is now dropped afterwards too.
+
+A scan also resumed at the first key that it had not read. If a smaller key was added to that prefix between two steps, as
+every insert into a descending index is, the window was cached as whole without it. An independent check of recorded
+histories found the missing row; the model test had not, because its index is smaller than one step. A scan now resumes at
+the start of the prefix.

@@ -35,6 +35,7 @@ type cacheChanges struct {
 	invalidated        []uint64
 	invalidatedIndexes indexSet
 	isNamespaceStale   bool
+	droppedIndexIDs    []uint32
 }
 
 // cacheUpdate is a new newest version. Its slices stay valid until the command ends.
@@ -106,6 +107,15 @@ func (c *command) noteReleased(spans []*storepb.Span) {
 	group := c.group
 	if group.releasedSpans = append(group.releasedSpans, spans...); len(group.releasedSpans) > maxReleasedSpans {
 		group.releasedSpans, c.cache.isNamespaceStale = nil, true
+	}
+}
+
+// noteDropped lets the warmer purge the records of dropped indexes.
+func (c *command) noteDropped(spans []*storepb.Span) {
+	for _, span := range spans {
+		if c.group.engine.cache != nil && len(span.Start) >= encoding.IndexIDLength {
+			c.cache.droppedIndexIDs = append(c.cache.droppedIndexIDs, encoding.GetIndexID(span.Start))
+		}
 	}
 }
 

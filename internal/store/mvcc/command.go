@@ -168,7 +168,8 @@ func (c *command) commit() error {
 	engine.mutex.Lock()
 	group.applied = c.position
 	c.cacheEmptyPrefixesLocked()
-	if len(c.cache.invalidated) > 0 {
+	engine.droppedIndexIDs = append(engine.droppedIndexIDs, c.cache.droppedIndexIDs...)
+	if len(c.cache.invalidated)+len(c.cache.droppedIndexIDs) > 0 {
 		engine.warmer.noteCold(group, uint64(len(c.cache.invalidated)/hashesPerKey))
 	}
 	if c.cache.isNamespaceStale {

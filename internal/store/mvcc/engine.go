@@ -28,6 +28,8 @@ type Engine struct {
 	cache              *rowcache.Cache
 	cacheEditor        cacheEditor
 	lastCacheNamespace uint32
+	// staleNamespaces and droppedIndexIDs name the records that only take room, until the warmer purges them.
+	staleNamespaces, droppedIndexIDs []uint32
 }
 
 // limits are part of the replicated state machine: all replicas must use the same values.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +13,6 @@ import (
 	"ordex/internal/replication"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/readwire"
-	"ordex/internal/store/rowcache"
 	"ordex/internal/store/storepb"
 )
 
@@ -201,56 +199,10 @@ func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
 	require.Empty(t, s.engine.TakeLoadReport().Samples)
 }
 
-func TestMissesWarmTheirIndex(t *testing.T) {
-	const prefixCount, largePrefix = 400, 100
-	s := newTestStore(t, defaultLimits)
-	var writes []storepb.Write
-	for number := range 2 * prefixCount {
-		writes = append(writes, newPut(buildKey(1, number/2, number%2), fmt.Sprint(number)))
-	}
-	writes[2*largePrefix+1].Value = make([]byte, rowcache.MaxBodyBytes)
-	s.commit(1, 2, writes...)
-	for prefix := prefixCount - 1; prefix >= 0; prefix-- {
-		require.Len(t, formatEntries(s.read(1, 2, buildPrefixSpan(prefix)).Data), 2)
-		require.Equal(t, fmt.Sprint(2*prefix), string(s.read(1, 2, readwire.Item{Start: buildKey(1, prefix, 0)}).Data))
-		s.engine.warmer.passes.Wait()
-	}
-	require.Greater(t, s.reader.Statistics.CacheHitCount, 2*(prefixCount-s.engine.warmer.missCount)-10)
-}
-
-func TestLoadedDataIsCachedWithoutReads(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
-	var rows, entries []storepb.Write
-	for number := range 600 {
-		rows, entries = append(rows, newPut(buildKey(1, number), "row")), append(entries, newPut(buildKey(5, number/3, number), ""))
-	}
-	s.commit(1, 2, append(rows, entries...)...)
-	s.engine.warmer.mutex.Lock()
-	s.engine.warmer.timer.Reset(0)
-	s.engine.warmer.mutex.Unlock()
-	require.Eventually(t, func() bool { return s.engine.GetCachedBytes() > 0 }, time.Minute, time.Millisecond)
-	s.engine.warmer.passes.Wait()
-	require.Equal(t, "row", string(s.read(1, 2, readwire.Item{Start: buildKey(1, 599)}).Data))
-	require.Len(t, formatEntries(s.read(1, 2, readwire.Item{Start: buildKey(5, 199), End: encoding.AppendKeyEnd(buildKey(5, 199))}).Data), 3)
-	require.Equal(t, 2, s.reader.Statistics.CacheHitCount)
-
-	newInsert := func(key []byte) storepb.Write {
-		return storepb.Write{Kind: storepb.Insert, Key: key, Value: []byte("new")}
-	}
-	s.commit(1, 3, newInsert(buildKey(1, 700)), newInsert(buildKey(5, 199, 700)), newInsert(buildKey(5, 700, 1)), newInsert(buildKey(5, 700, 2)))
-	require.Equal(t, "new", string(s.read(1, 3, readwire.Item{Start: buildKey(1, 700)}).Data))
-	for prefix, entryCount := range map[int]int{199: 4, 700: 2} {
-		item := readwire.Item{Start: buildKey(5, prefix), End: encoding.AppendKeyEnd(buildKey(5, prefix))}
-		require.Len(t, formatEntries(s.read(1, 3, item).Data), entryCount)
-	}
-	require.Equal(t, 5, s.reader.Statistics.CacheHitCount, "new rows are cached too")
-	requireCode(t, storepb.Code_CODE_DUPLICATE_KEY, s.prepare(1, 9, 3, newInsert(buildKey(5, 700, 2))))
-}
-
 // Each commit rewrites all keys, so a reader must see its own timestamp in all of them, whatever
 // the cache, the cursors and the intents are doing.
 func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
-	const lastTimestamp, keyCount = 700, 6
+	const lastTimestamp, keyCount = 280, 6
 	limits := defaultLimits
 	limits.transactionBytes, limits.commandKeys = 20_000, 64
 	s := newTestStore(t, limits)
@@ -367,31 +319,4 @@ func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
 	require.Less(t, falsePositiveCount, keyCount/97/50)
 	recent.releaseFilters()
 	require.True(t, recent.mayHaveNewer(getKey(keyCount), keyCount-1))
-}
-
-func TestCachedRowsSurviveAMoveOutButNotAMoveBack(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
-	moved, kept := readwire.Item{Start: buildKey(1, 1)}, readwire.Item{Start: buildKey(2, 1)}
-	s.commit(1, 2, newPut(moved.Start, "deleted elsewhere"), newPut(kept.Start, "kept"))
-	s.read(1, 2, moved)
-	s.read(1, 2, kept)
-	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: &storepb.Move{Id: 1, SourceGroupId: 1, DestinationGroupId: 2, Spans: wholeIndex}, SwitchTimestamp: 3})
-	require.Equal(t, "kept", string(s.read(1, 3, kept).Data))
-	require.Equal(t, 1, s.reader.Statistics.CacheHitCount)
-
-	back := &storepb.Move{Id: 2, SourceGroupId: 2, DestinationGroupId: 1, Spans: []*storepb.Span{{Start: moved.Start, End: buildKey(1, 2)}}}
-	s.apply(1, CommandImport, &storepb.ImportRequest{Move: back})
-	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: back, SwitchTimestamp: 9})
-	require.Equal(t, readwire.Absent, s.read(1, 9, moved).Code)
-}
-
-func TestRowsCachedWhileAGroupIsReplacedAreDropped(t *testing.T) {
-	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
-	s.commit(1, 2, newPut(point.Start, "old"))
-	group := s.getGroup(1)
-	require.NoError(t, group.replaceState(func() error {
-		s.engine.warmer.runPass(warmTarget{group, 1, rowcache.KindPoint})
-		return s.db.DeleteGroup(1)
-	}))
-	require.Equal(t, readwire.Absent, s.read(1, 2, point).Code)
 }

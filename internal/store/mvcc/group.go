@@ -193,6 +193,9 @@ func (g *Group) markChangedLocked() {
 
 // dropCachedLocked invalidates all of the group's cached records.
 func (g *Group) dropCachedLocked() {
+	if g.cachedIndexes != 0 {
+		g.engine.staleNamespaces = append(g.engine.staleNamespaces, g.cacheNamespace)
+	}
 	g.engine.lastCacheNamespace++
 	g.engine.warmer.noteCold(g, allKeysCold)
 	g.cacheNamespace, g.cachedIndexes = g.engine.lastCacheNamespace, 0

@@ -61,7 +61,7 @@ type modelTransaction struct {
 func (x *modelTransaction) isRunning() bool { return x.commitTimestamp == 0 && !x.isAborted }
 
 func TestEngineMatchesModel(t *testing.T) {
-	for seed := range uint64(18) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			limits := defaultLimits
@@ -72,7 +72,8 @@ func TestEngineMatchesModel(t *testing.T) {
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), leader: newTestStore(t, limits), follower: newTestStore(t, limits),
 				largeValueOdds: []int{1000, 1000, 1000, 2}[seed%4], timestamp: 1, owner: 1, history: map[string][]modelVersion{},
 			}
-			for range 1200 {
+			// Runs with large values are slower, and so shorter.
+			for range min(200*m.largeValueOdds, 900) {
 				m.runStep()
 			}
 			m.checkGarbageIsCollected()

@@ -230,7 +230,9 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 			c.batch.DeleteVersions(group.getSpace(spaceVersions), span.Start, span.End)
 		}
 		c.hasNewData = true
-		c.noteReleased(move.Spans)
+		if c.noteReleased(move.Spans); move.DestinationGroupId == 0 {
+			c.noteDropped(move.Spans)
+		}
 	}
 	return nil
 }

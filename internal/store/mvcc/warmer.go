@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,9 +94,34 @@ func (w *warmer) noteCold(group *Group, keyCount uint64) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.ctx.Err() == nil {
-			w.passes.Go(w.considerAllIndexes)
+			w.passes.Go(func() {
+				w.purgeStale()
+				w.considerAllIndexes()
+			})
 		}
 	})
+}
+
+// purgeStale removes unreachable records, which would otherwise hide the cache's unused room.
+func (w *warmer) purgeStale() {
+	engine := w.engine
+	engine.mutex.Lock()
+	namespaces, indexIDs := engine.staleNamespaces, engine.droppedIndexIDs
+	engine.staleNamespaces, engine.droppedIndexIDs = nil, nil
+	engine.mutex.Unlock()
+	slices.Sort(indexIDs)
+	indexIDs = slices.Compact(indexIDs)
+	isStale := func(namespace uint32, key []byte) bool {
+		_, isDropped := slices.BinarySearch(indexIDs, encoding.GetIndexID(key))
+		return isDropped || slices.Contains(namespaces, namespace)
+	}
+	for next, isDone := 0, len(namespaces)+len(indexIDs) == 0; !isDone; isDone = next == 0 || w.ctx.Err() != nil {
+		began := time.Now()
+		engine.mutex.Lock()
+		next = engine.cache.Purge(next, isStale)
+		engine.mutex.Unlock()
+		time.Sleep(time.Since(began) * w.pause)
+	}
 }
 
 // considerAllIndexes guesses from the first key of each index how queries will read it: by whole
@@ -200,7 +226,10 @@ func (r *Reader) stageIndex(target warmTarget, start []byte) (next []byte) {
 		keyCount++
 		if target.kind == rowcache.KindPoint || !bytes.Equal(getPrefix(version.Key), prefix) {
 			if finishWindow(); keyCount > warmStepKeys {
-				next = bytes.Clone(version.Key)
+				// A window must be read from the start of its prefix: a smaller key may be added meanwhile.
+				if next = bytes.Clone(version.Key); target.kind == rowcache.KindSpan {
+					next = getPrefix(next)
+				}
 				return false
 			}
 			prefix, timestamp = append(prefix[:0], getPrefix(version.Key)...), 0

@@ -44,6 +44,8 @@ const (
 	maxRetainedPerAllocation = 64
 	// Populate keeps populateSteps steps of memory ahead of the records.
 	populateSteps = 4
+	// purgedBuckets bounds the time of one Purge.
+	purgedBuckets = 256
 	// prefetchedLines is the number of cache lines of a record that Prefetch loads.
 	prefetchedLines = 3
 )
@@ -323,6 +325,24 @@ func (c *Cache) Invalidate(hash uint64) {
 			c.remove(&slots[index])
 		}
 	}
+}
+
+// Purge removes the records for which isStale is true from some buckets, beginning at start. It
+// returns the start of the next call, or 0 at the end.
+func (c *Cache) Purge(start int, isStale func(namespace uint32, key []byte) bool) (next int) {
+	count := int(c.bucketCount.Load())
+	next = min(start+purgedBuckets, count)
+	for index := start; index < next; index++ {
+		for position, slot := range c.buckets[index] {
+			if slot == 0 {
+				continue
+			}
+			if record := c.getRecord(getOffset(slot)); isStale(record.namespace, record.getKey()) {
+				c.remove(&c.buckets[index][position])
+			}
+		}
+	}
+	return next % count
 }
 
 // allocate returns the offset of size free bytes.
