@@ -76,4 +76,4 @@ the fault runs, and `TestRowsCachedWhileAGroupIsReplacedAreDropped` reproduces i
 A scan also resumed at the first key that it had not read. If a smaller key was added to that prefix between two steps, as
 every insert into a descending index is, the window was cached as whole without it. An independent check of recorded
 histories found the missing row; the model test had not, because its index is smaller than one step. A scan now resumes at
-the start of the prefix.
+the start of the prefix, and the model test interleaves small steps of it with writes.

@@ -102,11 +102,21 @@ func TestWarmerSeesAnInsertAtTheStartOfItsNextPrefix(t *testing.T) {
 	}
 	s.commit(1, 2, writes...)
 	target := warmTarget{s.getGroup(1), 1, rowcache.KindSpan}
-	next := s.reader.stageIndex(target, buildKey(1))
+	next := s.reader.stageIndex(target, buildKey(1), warmStepKeys)
 	s.reader.EndBurst()
 	s.commit(1, 3, newPut(buildKey(1, warmStepKeys, 4), "new"))
-	require.Nil(t, s.reader.stageIndex(target, next))
+	require.Nil(t, s.reader.stageIndex(target, next, warmStepKeys))
 	s.reader.EndBurst()
 	require.Len(t, formatEntries(s.read(1, 3, buildPrefixSpan(warmStepKeys)).Data), 2)
 	require.Equal(t, 1, s.reader.Statistics.CacheHitCount)
+}
+
+// runWarmerStep interleaves a pass of tiny steps with the model's writes, moves and reads. A later
+// read publishes what the step has staged.
+func (m *model) runWarmerStep() {
+	if m.warmStart == nil {
+		m.warmTarget = warmTarget{m.leader.getGroup(1 + m.random.Uint32N(2)), modelIndexID, rowcache.Kind(m.random.IntN(2))}
+		m.warmStart = buildKey(modelIndexID)
+	}
+	m.warmStart = m.leader.reader.stageIndex(m.warmTarget, m.warmStart, 1+m.random.IntN(20))
 }

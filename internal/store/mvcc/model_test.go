@@ -40,6 +40,9 @@ type model struct {
 	lastID               uint64
 	history              map[string][]modelVersion
 	transactions         []*modelTransaction
+
+	warmTarget warmTarget
+	warmStart  []byte
 }
 
 type modelVersion struct {
@@ -108,6 +111,8 @@ func (m *model) runStep() {
 		}
 	case choice < 107:
 		m.follower.copyGroup(m.leader, 1+m.random.Uint32N(2))
+	case choice < 122:
+		m.runWarmerStep()
 	default:
 		m.checkRead()
 	}

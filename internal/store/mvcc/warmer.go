@@ -188,7 +188,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	for attempt := 1; start != nil && w.ctx.Err() == nil; attempt++ {
 		began := time.Now()
 		w.engine.cache.Populate()
-		next := reader.stageIndex(target, start)
+		next := reader.stageIndex(target, start, warmStepKeys)
 		reader.cursor.Close()
 		if reader.publishStaged() || attempt == maxWarmAttempts {
 			start, attempt = next, 0
@@ -198,9 +198,9 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	return uint64(reader.Statistics.KeyCount)
 }
 
-// stageIndex stages about warmStepKeys of target from start, which is not inside a window. It returns
+// stageIndex stages about keyLimit keys of target from start, which is not inside a window. It returns
 // the next start, or nil at the end of the index or of the unused room.
-func (r *Reader) stageIndex(target warmTarget, start []byte) (next []byte) {
+func (r *Reader) stageIndex(target warmTarget, start []byte, keyLimit int) (next []byte) {
 	r.lock()
 	hasRoom := r.engine.cache.HasUnusedRoom()
 	if r.useDisk(target.group); !hasRoom {
@@ -225,7 +225,7 @@ func (r *Reader) stageIndex(target warmTarget, start []byte) (next []byte) {
 	r.cursor.Scan(target.group.getSpace(spaceVersions), start, end, disk.MaxTimestamp, false, func(version disk.Version) bool {
 		keyCount++
 		if target.kind == rowcache.KindPoint || !bytes.Equal(getPrefix(version.Key), prefix) {
-			if finishWindow(); keyCount > warmStepKeys {
+			if finishWindow(); keyCount > keyLimit {
 				// A window must be read from the start of its prefix: a smaller key may be added meanwhile.
 				if next = bytes.Clone(version.Key); target.kind == rowcache.KindSpan {
 					next = getPrefix(next)
