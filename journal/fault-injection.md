@@ -45,12 +45,17 @@ execution, so no query ever began with a tentative read. More than 200 clean run
 Clients now choose between prepared, unnamed and literal statements at random. The lesson: add a planted bug with every
 new shortcut, to show that the load reaches it.
 
+Two patches later stopped compiling unnoticed, so the ordinary tests now compile them all. The first `fsync` patch
+skipped the sync inside the log, and once the log could detect its own missing frames it only made meta refuse to
+start. It now makes meta's event loop go on without syncing for 90% of the time, which is caught with seed 1.
+
 ## Failures found
 
 | Found by | Failure | Fix |
 | --- | --- | --- |
 | Seed 119 | After a full restart, a delayed join request admitted a dead incarnation of a meta member as a learner. It stayed for good, as a sixth member. | Silent learners are removed. |
 | 1,000 stalled exports, `--memory-limit 256MiB` | The live heap was 216 MB against 109 MB reserved, so the garbage collector ran continuously and RSS reached 245 MiB. Reused read batches kept their full capacity uncounted. The exports also took the whole pool, and every page was refused. | Batches are pooled by size, and large results are refused once the pool is seven eighths full. The live heap is then 91 MiB and RSS 202 MiB, and pages succeed. |
+| Seed 24412, with only disk, partition, pause, restart and decommission faults | Overlapping repairs left a group's leader on a store that meta's record no longer named. Gateways did not route to it, so the group accepted no writes. It failed in 3 of 6 repeats. | Such a leader gets its assignment and hands over ([replica restart](replica-restart.md)). 12 of 12 repeats are then clean. |
 | Seed 102 | Not a bug: a decommissioning finished before it was canceled, and the store exited as documented. | The run adds the store back on an empty disk. Other exits still fail it. |
 
 ## Campaigns
@@ -61,4 +66,9 @@ Each run has 36 s of load.
 | --- | --- | --- |
 | Shortly after `baseline` | 66 | Seeds 102 and 119, above |
 | Caches on, small log segments | 240 | 228 clean; 12 lost to a port conflict of the supervisor, with no violation |
-| `42eae54`, with all three protocol forms | 440 (4.4 hours) | Clean: 193 million rows checked, 31,088 range moves |
+| `42eae54`, with all three protocol forms | 440 (4.4 hours) | Clean: 193 million rows checked, 31,088 range moves, 1,397 writes of unknown outcome |
+| `88cd2c0`, with corruption, locks and `ADD COLUMN`; half of the runs with a narrowed set of faults | 440 (4.4 hours) | 439 clean, and seed 24412 |
+| Shortly after, built with the race detector | 8 | Clean |
+
+The one failure of those 880 runs came from a narrowed set, which repeats the same kinds of fault on one disk and group
+far more often. `--faults` is worth using for part of every campaign.

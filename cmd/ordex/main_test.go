@@ -120,6 +120,19 @@ func TestLocalClusterContract(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, "cluster.json"))
 }
 
+func TestLocalReopensAfterDecommission(t *testing.T) {
+	directory := t.TempDir()
+	supervisor, manifest := startLocal(t, directory, "--stores", "4")
+	requireOrdex(t, "workload", "init", "--dsn", manifest.Gateways[0], "--orders", "2000")
+	removed := manifest.Processes[5]
+	requireOrdex(t, "admin", "decommission", "--data-dir", directory, "--store", removed.Address)
+	waitUntilExited(t, removed)
+	supervisor.Stop(syscall.SIGINT, time.Minute)
+
+	_, manifest = startLocal(t, directory)
+	require.Contains(t, requireOrdex(t, "workload", "export", "--dsn", manifest.Gateways[0]), "1 completed")
+}
+
 func TestInvalidArguments(t *testing.T) {
 	for message, arguments := range map[string][]string{
 		`"data-dir" not set`:      {"local"},

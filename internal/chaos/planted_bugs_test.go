@@ -41,16 +41,18 @@ var plantedBugs = []plantedBug{
 	{
 		name: "drop_key_on_retry", path: "internal/kv/settle.go",
 		old: "b.unsent = append(b.unsent, itemIndex)",
-		new: `if itemIndex%8 == 7 { *b.settle(itemIndex) = Result{Found: true, Filtered: true}; return }
+		new: `if itemIndex%8 == 7 { b.settle(it, nil); it.isFound, it.isFiltered = true, true; return }
 			b.unsent = append(b.unsent, itemIndex)`,
+		faults:  []string{"reset", "kill", "scatter", "move"},
 		promise: history.Completeness,
 	},
 	{
 		name: "deliver_hedge_twice", path: "internal/kv/settle.go",
 		old: "if b.items[m.itemIndex].isSettled {",
 		new: `if b.items[m.itemIndex].isSettled {
-			if result := &b.results[m.itemIndex]; b.items[m.itemIndex].isSpan {
-				result.Data = append(append([]byte(nil), result.Data...), received.Data...)
+			if it := &b.items[m.itemIndex]; it.isSpan && len(received.Data) > 0 {
+				data := append(append([]byte(nil), b.GetResult(int(m.itemIndex)).Data...), received.Data...)
+				it.data, it.dataLength = &data[0], int32(len(data))
 			}`,
 		promise: history.Completeness,
 	},
@@ -68,10 +70,10 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		// In stores this bug shows as groups that stay unavailable. In meta it loses commits silently.
-		name: "acknowledge_before_fsync", path: "internal/replication/logstore/segment.go",
-		old: "if err := s.file.SyncData(); err != nil {", newImport: "os",
-		new: `if os.Args[1] == "meta" && s.length%101 != 0 {
-			} else if err := s.file.SyncData(); err != nil {`,
+		name: "acknowledge_before_fsync", path: "internal/replication/loop.go",
+		old: "err := h.logs.Sync()", newImport: "os",
+		new: `if os.Args[1] == "meta" && start.UnixMilli()%500 > 50 { return nil }
+			err := h.logs.Sync()`,
 		faults: []string{"kill_all"}, promise: history.Durability,
 	},
 	// These show that the load reaches the caches and shortcuts.
@@ -92,8 +94,10 @@ var plantedBugs = []plantedBug{
 	},
 }
 
-// writeOverlay writes the patched source, and returns the path of its `go build -overlay` file.
-func (b plantedBug) writeOverlay(t *testing.T, moduleDirectory string) string {
+// build compiles a package of the module with the bug, and returns the output's path.
+func (b plantedBug) build(t *testing.T, packagePath string) string {
+	moduleDirectory, err := clustertest.GetModuleDirectory()
+	require.NoError(t, err)
 	sourcePath, directory := filepath.Join(moduleDirectory, b.path), t.TempDir()
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
@@ -107,7 +111,21 @@ func (b plantedBug) writeOverlay(t *testing.T, moduleDirectory string) string {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(patchedPath, []byte(patched), 0o600))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+
+	outputPath := filepath.Join(directory, "output")
+	command := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", outputPath, "./"+packagePath)
+	command.Dir = moduleDirectory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "update the planted bug %s: %s", b.name, output)
+	return outputPath
+}
+
+// TestPlantedBugsCompile keeps the patches in step with the code.
+func TestPlantedBugsCompile(t *testing.T) {
+	t.Parallel()
+	for _, bug := range plantedBugs {
+		require.FileExists(t, bug.build(t, filepath.Dir(bug.path)))
+	}
 }
 
 // TestPlantedBugsAreCaught takes some minutes: go test ./internal/chaos -run Planted -planted-bugs -parallel 3 -v
@@ -115,17 +133,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*runPlantedBugs {
 		t.Skip("needs -planted-bugs")
 	}
-	moduleDirectory, err := clustertest.GetModuleDirectory()
-	require.NoError(t, err)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			binary := filepath.Join(t.TempDir(), "ordex")
-			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", bug.writeOverlay(t, moduleDirectory), "-o", binary, "./cmd/ordex")
-			build.Dir = moduleDirectory
-			output, err := build.CombinedOutput()
-			require.NoError(t, err, "%s", output)
-
+			binary := bug.build(t, "cmd/ordex")
 			const maxRunCount = 3
 			for seed := uint64(1); seed <= maxRunCount; seed++ {
 				result, err := Run(t.Context(), RunOptions{

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,7 +132,7 @@ func (t *testbed) handleExit(process *cluster.Process) error {
 	switch {
 	case err == nil:
 		return nil
-	case slices.Contains(t.decommissionedStores, process) && strings.HasSuffix(err.Error(), "to join as a new store"),
+	case slices.Contains(t.decommissionedStores, process) && process.WasRemoved(),
 		t.isDiskCorrupt && process == t.faultyDisk && process.GetExitCode() == 1:
 		return errors.Join(os.RemoveAll(process.DataDirectory), process.Start())
 	default:

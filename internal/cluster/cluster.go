@@ -145,6 +145,7 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 	if options.OnProcessesReady != nil {
 		options.OnProcessesReady(c)
 	}
+	c.Stores = slices.DeleteFunc(c.Stores, (*Process).WasRemoved)
 	return c.writeManifest()
 }
 
@@ -182,15 +183,15 @@ func (c *Cluster) StartProcesses(ctx context.Context) error {
 	return c.WaitUntilReady(ctx, c.GetProcesses()...)
 }
 
-// WaitUntilReady waits until the readiness endpoint of each given process succeeds.
-// It fails as soon as any process of the cluster has crashed.
+// WaitUntilReady waits until the readiness endpoint of each given process succeeds, or it
+// has exited as a removed store. It fails as soon as any process of the cluster has crashed.
 func (c *Cluster) WaitUntilReady(ctx context.Context, processes ...*Process) error {
 	for _, process := range processes {
 		for {
 			requestContext, cancel := context.WithTimeout(ctx, 5*time.Second)
 			_, err := c.Fetch(requestContext, process, "/ready")
 			cancel()
-			if err == nil {
+			if err == nil || process.WasRemoved() {
 				break
 			}
 			if crashErr := c.GetCrashError(); crashErr != nil {
@@ -211,11 +212,14 @@ func (c *Cluster) GetProcesses() []*Process {
 	return slices.Concat(c.Metas, c.Stores, c.Gateways)
 }
 
-// GetCrashError describes every process that exited without being asked to, and is nil if none did.
+// GetCrashError describes every process that exited without being asked to or decommissioned,
+// and is nil if none did.
 func (c *Cluster) GetCrashError() error {
 	var err error
 	for _, process := range c.GetProcesses() {
-		err = errors.Join(err, process.GetCrashError())
+		if crashErr := process.GetCrashError(); !process.WasRemoved() {
+			err = errors.Join(err, crashErr)
+		}
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -124,10 +125,15 @@ func (p *Process) GetUsage() (Usage, error) { return GetUsage(p.GetPID()) }
 
 // GetExitCode returns the exit status of the latest execution, or -1 if it is running or a signal ended it.
 func (p *Process) GetExitCode() int {
-	if child := p.getChild(); !child.IsRunning() {
+	if child := p.getChild(); child != nil && !child.IsRunning() {
 		return child.state.ExitCode()
 	}
 	return -1
+}
+
+// WasRemoved reports whether the process is a store that exited because it has been decommissioned.
+func (p *Process) WasRemoved() bool {
+	return p.GetExitCode() == 1 && strings.HasSuffix(ReadLogExcerpt(p.LogPath), "to join as a new store")
 }
 
 // GetCrashError describes a panic, or an exit that nobody asked for, and is nil otherwise.

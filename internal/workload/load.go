@@ -187,16 +187,46 @@ func (s *loadSession) prepareSchema(ctx context.Context) (settings, error) {
 	}
 }
 
-// createSchema inserts the settings last: they tell other shards that the tables exist.
+// createSchema creates shop_settings first, which marks the other tables as the shop's, and fills
+// it last, which tells other shards that they exist.
 func (s *loadSession) createSchema(ctx context.Context) error {
-	if err := s.createRelations(ctx, !s.options.DeferIndexes); err != nil {
+	if err := s.checkNoForeignTable(ctx); err != nil {
 		return err
 	}
 	if err := s.executeOnce(ctx, "CREATE TABLE shop_settings (name text PRIMARY KEY, value bigint NOT NULL)"); err != nil {
 		return err
 	}
+	if err := s.createRelations(ctx, !s.options.DeferIndexes); err != nil {
+		return err
+	}
 	initial := settings{Parameters: s.shop.Parameters, version: dataVersion, batchSize: s.options.BatchSize}
 	return s.executeOnce(ctx, initial.formatInsert())
+}
+
+// checkNoForeignTable refuses to load into a table that has a shop table's name but not its origin.
+func (s *loadSession) checkNoForeignTable(ctx context.Context) error {
+	if isResumed, err := s.hasTable(ctx, "shop_settings"); isResumed || err != nil {
+		return err
+	}
+	for _, source := range listTableSources(s.shop) {
+		if exists, err := s.hasTable(ctx, source.name); err != nil {
+			return err
+		} else if exists {
+			return fmt.Errorf("table %s exists and was not created by 'ordex workload init': drop it, or use another database", source.name)
+		}
+	}
+	return nil
+}
+
+func (s *loadSession) hasTable(ctx context.Context, name string) (bool, error) {
+	err := s.retry(ctx, "look for table "+name, func() error {
+		_, err := queryRows(ctx, s.connection, "SELECT 1 FROM "+name+" LIMIT 1")
+		return err
+	})
+	if getSQLState(err) == pgerrcode.UndefinedTable {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (s *loadSession) createRelations(ctx context.Context, includeIndexes bool) error {

@@ -39,6 +39,11 @@ func TestShardedLoadResumes(t *testing.T) {
 	require.ErrorIs(t, err, errNoShop)
 
 	options := LoadOptions{DSNs: []string{dsn}, Parameters: testParameters, BatchSize: 300, ConnectionCount: 2, Shard: Shard{0, 2}}
+	executeTestSQL(t, dsn, "CREATE TABLE orders (id bigint)")
+	_, err = Load(t.Context(), options)
+	require.ErrorContains(t, err, "table orders exists")
+	executeTestSQL(t, dsn, "DROP TABLE orders")
+
 	ctx, cancel := context.WithCancel(t.Context())
 	interrupted := options
 	interrupted.OnProgress = func(int64, int64) { cancel() }
