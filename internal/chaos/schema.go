@@ -26,6 +26,10 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_batches", "CREATE TABLE chaos_batches (id bigint PRIMARY KEY, batch bigint NOT NULL, payload text NOT NULL)", keySpace},
 }
 
+// descendingKeys mirrors the index of the streams in half of the runs. New entries then go to the
+// start of their span instead of its end, and every query scans in the other direction.
+var descendingKeys = strings.NewReplacer("(stream_id, ordinal)", "(stream_id DESC, ordinal DESC)")
+
 func listTableNames() []string {
 	var names []string
 	for _, r := range relations {
@@ -43,8 +47,12 @@ func (c *client) createSchema(ctx context.Context) error {
 			return err
 		}
 	}
+	isDescending := c.random.IntN(2) == 0
 	for _, r := range relations {
 		sql := r.definition
+		if isDescending {
+			sql = descendingKeys.Replace(sql)
+		}
 		if c.isOrdex {
 			sql += fmt.Sprintf(" WITH (split_count = 8, split_min = 0, split_max = %d)", r.maxKey)
 		}
