@@ -49,6 +49,12 @@ Two patches later stopped compiling unnoticed, so the ordinary tests now compile
 skipped the sync inside the log, and once the log could detect its own missing frames it only made meta refuse to
 start. It now makes meta's event loop go on without syncing for 90% of the time, which is caught with seed 1.
 
+**A real bug that these runs do not catch.** The store's cache warmer could miss a key that was inserted at the start
+of a prefix between two of its steps ([row cache](row-cache.md)). The load only appended to spans, so half of the runs
+now use a descending index. With that bug put back, 12 runs of scatters, moves and kills were still clean: the insert
+must hit one prefix in the moment between two steps, and the load has few prefixes and about 15 commits a second. A
+unit test of the warmer covers it. Races that narrow need deterministic tests, not fault runs.
+
 ## Failures found
 
 | Found by | Failure | Fix |
@@ -69,6 +75,7 @@ Each run has 36 s of load.
 | `42eae54`, with all three protocol forms | 440 (4.4 hours) | Clean: 193 million rows checked, 31,088 range moves, 1,397 writes of unknown outcome |
 | `88cd2c0`, with corruption, locks and `ADD COLUMN`; half of the runs with a narrowed set of faults | 440 (4.4 hours) | 439 clean, and seed 24412 |
 | Shortly after, built with the race detector | 8 | Clean |
+| `04c1e8e`, with the narrowed set that found seed 24412 | 48 | Clean |
 
 The one failure of those 880 runs came from a narrowed set, which repeats the same kinds of fault on one disk and group
 far more often. `--faults` is worth using for part of every campaign.
