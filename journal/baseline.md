@@ -10,4 +10,4 @@ The tag `baseline` is commit `4132bbe5614a2fd8356e5ba00b4630bbc1add1ae`: the fir
   and in both indexes, and the 16 writes of unknown outcome were atomic.
 
 It has batching of whatever is queued and hedged reads. It has no pacing and no gateway cache, and the store's row cache
-is off. To time a later version against it, build both and run `ordex bench pages --binary PATH` on each in turn.
+is off. To time a later version against it, build both and run `ordex bench reference --reference-binary PATH`.

@@ -27,8 +27,8 @@ The first run of the expression templates differed on 19 of about 100.
 | `string_to_array(x, NULL)`, `'240105 BC'`, NaN's bits, several SQLSTATEs | Misreadings of PostgreSQL's behavior |
 | A subquery in a `CASE` branch that was not taken raised 21000 | Found by the scripts. The planner now guards it. |
 
-Random queries found no difference: 87,208 queries on 350 schemas at `f2ed32c`, and 23,880 on 100 at `42eae54` with schema
-changes and COPY added. To learn whether that meant anything, coverage was measured (97% of the optimizer's statements, 96%
+Random queries found no difference: 87,208 queries on 350 schemas at `f2ed32c`, 23,880 on 100 at `42eae54` with schema
+changes and COPY added, and 72,987 on 300 at `67670d5` with the caches on. To learn whether that meant anything, coverage was measured (97% of the optimizer's statements, 96%
 of span derivation, 88% of the executor), and bugs were planted. The default run of 6 schemas caught all seven:
 
 | Planted bug | Schemas that failed |
