@@ -77,3 +77,17 @@ A scan also resumed at the first key that it had not read. If a smaller key was 
 every insert into a descending index is, the window was cached as whole without it. An independent check of recorded
 histories found the missing row; the model test had not, because its index is smaller than one step. A scan now resumes at
 the start of the prefix, and the model test interleaves small steps of it with writes.
+
+## Misses on several cores
+
+With data five times the caches, `peak` reached 0.40 and 0.37 of PostgreSQL's goodput per core, and broke its latency limit
+with 4 of 12 cores busy. The cost of a miss was the first suspect. The cause was that a store ran each connection's burst on
+one goroutine unless the misses read the device, so one gateway could keep only the four stores of its zone, one core each,
+busy. A slow burst with misses is now spread over goroutines whenever the store has more than one core.
+
+| `ordex bench uncached`, three runs each, beside other load | Reads/s within the limits | Goodput per core | PostgreSQL in the same run |
+| --- | --- | --- | --- |
+| Before | 2,270 to 2,320 | 544 to 668 | 1,480 to 1,590 |
+| After | 4,430 to 4,490 | 776 to 908 | 1,320 to 1,430 |
+
+The two versions ran one after the other, each alternating with PostgreSQL but not with each other.

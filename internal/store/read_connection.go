@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (c *readConnection) executeBurst() error {
 	prefetchedCount := 0
 	c.checkedAt = time.Now()
 	for index, request := range c.burst {
-		if c.isWaitingForDisk() {
+		if c.needsParallelMisses() {
 			return c.deferAll(c.burst[index:])
 		}
 		if index == prefetchedCount {
@@ -54,13 +55,17 @@ func (c *readConnection) executeBurst() error {
 	return nil
 }
 
-// isWaitingForDisk reports whether the burst is slow because its cache misses read the device.
-func (c *readConnection) isWaitingForDisk() bool {
+// needsParallelMisses reports whether the burst is slow because of cache misses that could overlap, on
+// other cores or in the device's queue.
+func (c *readConnection) needsParallelMisses() bool {
 	statistics := &c.reader.Statistics
 	if statistics.ItemCount == statistics.CacheHitCount || time.Since(c.checkedAt) < slowBurstDuration {
 		return false
 	}
-	// A burst is also slow when it is long or its thread is preempted. Goroutines would not help then.
+	if min(runtime.GOMAXPROCS(0), runtime.NumCPU()) > 1 {
+		return true
+	}
+	// On one core, goroutines help only while the misses wait for the device.
 	var usage unix.Rusage
 	previousCount := c.deviceReadCount
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
@@ -70,7 +75,7 @@ func (c *readConnection) isWaitingForDisk() bool {
 	return c.deviceReadCount > previousCount
 }
 
-// deferAll lets the disk reads of requests overlap.
+// deferAll lets the cache misses of requests overlap.
 func (c *readConnection) deferAll(requests [][]byte) error {
 	for group := range slices.Chunk(requests, diskGroupSize) {
 		if err := c.deferRequests(c.service.pageSlots, deferredByDisk, group...); err != nil {

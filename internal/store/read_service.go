@@ -31,7 +31,7 @@ const (
 	// anything, before the gateway is told to try another replica.
 	lagTimeout      = 50 * time.Millisecond
 	obstacleTimeout = time.Second
-	// slowBurstDuration is the time after which a burst checks whether it is waiting for the disk.
+	// slowBurstDuration is the time after which a burst with cache misses is spread over goroutines.
 	slowBurstDuration = 2 * time.Millisecond
 	// bufferRetryDelay separates attempts to add a reply to a full connection buffer.
 	bufferRetryDelay = 2 * time.Millisecond
