@@ -78,6 +78,7 @@ Each run has 36 s of load.
 | `04c1e8e`, with the narrowed set that found seed 24412 | 48 | Clean |
 | `c854c2f`; a quarter of the runs with that set | 384 (3.8 hours) | Clean |
 | `e4ae9be`, with descending indexes; a quarter of the runs with that set | 288 (2.9 hours) | Clean |
+| `b3c613f` | 30 | Clean |
 | `e7ff407` on 11 separate machines, through `--dsn`: clock jumps of an hour, forward and back, on every node, then a power loss on all | 1 (100 s) | Clean |
 
 The one failure of the two 440-run campaigns came from a narrowed set, which repeats the same kinds of fault on one disk and group
