@@ -4,7 +4,8 @@
 is a model-written check: a model that wrote none of Ordex wrote a separate client and checker, which use only the
 binary, `cluster.json` and pgx. They are not in the repository.
 
-It found one wrong answer, which is fixed. The final commit, `e1029f3`, had no violation in 322,916 requests.
+It found one wrong answer, which is fixed. `e1029f3` had no violation in 322,916 requests, and the final code commit,
+`b3c613f`, had none in 133,947.
 
 ## Promises and their checks
 
@@ -30,7 +31,7 @@ delete at the other, and joined scans under budgets from 64 kB and timeouts from
 | --- | --- |
 | Moves only | None |
 | Normal | SIGKILL and SIGSTOP of stores, meta members, the meta leader and gateways; SIGKILL of everything; a store or meta member restarted on an empty directory or an old copy, alone or with everything else killed too |
-| Harsh | The same directory faults, 30 kills and pauses in quick succession, and five stores or three meta members down for 14 s (18 s at the final commit). Meta has `--gc-delay 1s --repair-delay 4s --max-range-size 512KiB --max-snapshot-age 8s`. |
+| Harsh | The same directory faults, 30 kills and pauses in quick succession, and five stores or three meta members down for 14 s (18 s at `e1029f3`). Meta has `--gc-delay 1s --repair-delay 4s --max-range-size 512KiB --max-snapshot-age 8s`. |
 
 The checker can fail. It reported each of eight edits to a copy of a record: a dropped, a duplicated and a swapped row,
 a stale read, mixed snapshots, a lost commit, a false failure and an undocumented SQLSTATE.
@@ -44,7 +45,8 @@ a stale read, mixed snapshots, a lost commit, a false failure and an undocumente
 | `2516efa` | Moves only | 106,627 | 0 | 757 | **18** |
 | `e7ff407` (fixed) | 2 moves only, 1 harsh | 276,709 | 42 | 2,205 | 0 |
 | `e4ae9be` | 1 normal, 3 harsh (one with a 2 MiB store cache) | 429,189 | 144 | 3,429 | 0 |
-| `e1029f3` (final) | One of each, with the seeds of both failed runs | 322,916 | 61 | 2,407 | 0 |
+| `e1029f3` | One of each, with the seeds of both failed runs | 322,916 | 61 | 2,407 | 0 |
+| `b3c613f` (final) | Normal, with a 2 MiB store cache | 133,947 | 19 | 904 | 0 |
 
 At `e1029f3`, 312,918 requests succeeded and 849 were rolled back on purpose. The others ended with 40001 (4,518), 23505
 (3,336), a lost connection (613), 57014 (373), 53200 (227), 58000 (52), 72000 (26) or 40003 (4). 336 results ended in an
@@ -67,6 +69,7 @@ At `1f1879b`, 150 stalled readers and sorters of rows up to 960 kB ran against a
 
 ## Not checked
 
+- The harsh schedule and the default cache size at `b3c613f`, which changes only the store's read service.
 - Power loss: SIGKILL keeps the page cache, so these runs say nothing about `fsync`.
 - Network partitions, clock jumps, full or damaged disks, several machines, and speed.
 - Schema changes under load, TLS under faults, and drivers other than pgx and psql.
