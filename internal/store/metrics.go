@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -21,15 +23,45 @@ var (
 	sweptTransactions = newCounter("swept_transactions_total", "Transactions whose intents the store resolved on its own initiative.")
 )
 
+func newLatencyHistograms(name, help, label string) *prometheus.HistogramVec {
+	return promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "ordex_store_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 13),
+	}, []string{label})
+}
+
 var (
 	deferredReads = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ordex_store_deferred_reads_total", Help: "Read requests that left the goroutine of their connection, by reason.",
 	}, []string{"reason"})
-	deferredBySize   = deferredReads.WithLabelValues("size")
-	deferredByLag    = deferredReads.WithLabelValues("lag")
-	deferredByIntent = deferredReads.WithLabelValues("intent")
-	deferredByDisk   = deferredReads.WithLabelValues("disk")
+	readSeconds = newLatencyHistograms("read_seconds", "Time from the arrival of a burst of reads to its replies, by path.", "path")
+	waitSeconds = newLatencyHistograms("read_wait_seconds", "Parts of the time of a burst of reads, by cause.", "cause")
+
+	inlineSeconds = readSeconds.WithLabelValues("inline")
+
+	deferredBySize   = newDeferralMetrics("size")
+	deferredByLag    = newDeferralMetrics("lag")
+	deferredByIntent = newDeferralMetrics("intent")
+	deferredByDisk   = newDeferralMetrics("disk")
+
+	schedulingSeconds   = waitSeconds.WithLabelValues("scheduling")
+	cacheMissSeconds    = waitSeconds.WithLabelValues("cache_miss")
+	logPositionSeconds  = waitSeconds.WithLabelValues("log_position")
+	intentStatusSeconds = waitSeconds.WithLabelValues("intent_status")
 )
+
+// deferralMetrics describe the requests that were deferred for one reason.
+type deferralMetrics struct {
+	requestCount prometheus.Counter
+	seconds      prometheus.Observer
+}
+
+func newDeferralMetrics(reason string) deferralMetrics {
+	return deferralMetrics{deferredReads.WithLabelValues(reason), readSeconds.WithLabelValues(reason)}
+}
+
+func observeSince(histogram prometheus.Observer, start time.Time) {
+	histogram.Observe(time.Since(start).Seconds())
+}
 
 // recordReadStatistics moves statistics into the counters.
 func recordReadStatistics(statistics *mvcc.Statistics) {

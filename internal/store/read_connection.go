@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
@@ -55,11 +54,12 @@ func (c *readConnection) executeBurst() error {
 	return nil
 }
 
+func (c *readConnection) hasCacheMisses() bool { return c.reader.Statistics.DiskItemCount > 0 }
+
 // needsParallelMisses reports whether the burst is slow because of cache misses that could overlap, on
 // other cores or in the device's queue.
 func (c *readConnection) needsParallelMisses() bool {
-	statistics := &c.reader.Statistics
-	if statistics.ItemCount == statistics.CacheHitCount || time.Since(c.checkedAt) < slowBurstDuration {
+	if !c.hasCacheMisses() || time.Since(c.checkedAt) < slowBurstDuration {
 		return false
 	}
 	if min(runtime.GOMAXPROCS(0), runtime.NumCPU()) > 1 {
@@ -105,12 +105,20 @@ func (c *readConnection) executeInline(request []byte) error {
 }
 
 func (c *readConnection) EndBurst() {
+	arrivedAt, startedAt := c.conn.GetArrivalTime(), time.Now()
+	schedulingSeconds.Observe(startedAt.Sub(arrivedAt).Seconds())
 	err := errors.Join(c.executeBurst(),
 		c.deferRequests(c.service.pageSlots, deferredByLag, c.lagging...),
 		c.deferRequests(c.service.pageSlots, deferredByIntent, c.undecided...))
 	if err != nil {
 		slog.Warn("closing a read connection", "error", err)
 		c.conn.Close()
+	}
+	// The replies do not wait for the cache fills of endBurst.
+	c.conn.Flush()
+	observeSince(inlineSeconds, arrivedAt)
+	if c.hasCacheMisses() {
+		observeSince(cacheMissSeconds, startedAt)
 	}
 	for _, requests := range []*[][]byte{&c.burst, &c.lagging, &c.undecided} {
 		clear(*requests)
@@ -126,7 +134,7 @@ func (c *readConnection) Close() { c.endBurst() }
 
 // deferRequests answers requests later, or refuses them now if too many wait. An error closes the
 // connection, which makes the gateway retry.
-func (c *readConnection) deferRequests(slots *semaphore.Weighted, reason prometheus.Counter, requests ...[]byte) error {
+func (c *readConnection) deferRequests(slots *semaphore.Weighted, reason deferralMetrics, requests ...[]byte) error {
 	if len(requests) == 0 {
 		return nil
 	}
@@ -137,13 +145,15 @@ func (c *readConnection) deferRequests(slots *semaphore.Weighted, reason prometh
 	if !service.deferred.TryAcquire(cost) {
 		return c.refuseRequests(requests)
 	}
-	reason.Add(float64(len(requests)))
+	reason.requestCount.Add(float64(len(requests)))
+	arrivedAt := c.conn.GetArrivalTime()
 	copies := make([][]byte, len(requests))
 	for index, request := range requests {
 		copies[index] = bytes.Clone(request)
 	}
 	service.server.tasks.Go(func() {
 		defer service.deferred.Release(cost)
+		defer observeSince(reason.seconds, arrivedAt)
 		sink := replySink{add: func(reply []byte) error { return appendReply(c.conn, reply) }, flush: c.conn.Flush}
 		if err := service.executeDeferred(c.conn.Context(), copies, slots, sink); err != nil {
 			c.conn.Close()

@@ -182,12 +182,23 @@ func (s *readService) executeOnce(ctx context.Context, requests [][]byte, slots 
 }
 
 func (s *readService) waitForObstacles(ctx context.Context, obstacles mvcc.Obstacles, timestamp uint64) error {
-	lagContext, cancel := context.WithTimeout(ctx, lagTimeout)
+	if err := s.waitForPositions(ctx, obstacles.Lagging); err != nil {
+		return err
+	}
+	return s.statuses.fetch(ctx, obstacles.Undecided, timestamp)
+}
+
+func (s *readService) waitForPositions(ctx context.Context, lagging []readwire.Group) error {
+	if len(lagging) == 0 {
+		return nil
+	}
+	defer observeSince(logPositionSeconds, time.Now())
+	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
 	defer cancel()
-	for _, group := range obstacles.Lagging {
-		if err := s.server.waitApplied(lagContext, group.ID, getRequiredPosition(group)); err != nil {
+	for _, group := range lagging {
+		if err := s.server.waitApplied(ctx, group.ID, getRequiredPosition(group)); err != nil {
 			return err
 		}
 	}
-	return s.statuses.fetch(ctx, obstacles.Undecided, timestamp)
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/meta/metapb"
@@ -37,6 +38,7 @@ func (f *statusFetcher) fetch(ctx context.Context, transactions []*mvcc.Transact
 	if len(transactions) == 0 {
 		return nil
 	}
+	defer observeSince(intentStatusSeconds, time.Now())
 	f.mutex.Lock()
 	if f.next == nil {
 		f.next = &statusBatch{timestamps: map[*mvcc.Transaction]uint64{}, done: make(chan struct{})}

@@ -23,9 +23,10 @@ type socket struct {
 	raw           syscall.RawConn
 	isNonBlocking bool
 
-	// descriptor and isDrained belong to the reader.
-	descriptor uintptr
-	isDrained  bool
+	// These fields belong to the reader.
+	descriptor                 uintptr
+	isDrained, hasArrivalTimes bool
+	arrivedAt                  time.Time
 
 	// outputMutex guards output, because crypto/tls may write an alert while it reads.
 	outputMutex sync.Mutex
@@ -50,20 +51,38 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 	return s, err
 }
 
-func (s *socket) Read(data []byte) (int, error) {
+func (s *socket) Read(data []byte) (count int, err error) {
 	if !s.isNonBlocking {
 		return s.TCPConn.Read(data)
 	}
 	if s.isDrained {
 		return 0, syscall.EAGAIN
 	}
-	count, err := rawsocket.Read(s.descriptor, data)
+	if s.hasArrivalTimes {
+		count, s.arrivedAt, err = rawsocket.ReadWithArrivalTime(s.descriptor, data)
+	} else {
+		count, err = rawsocket.Read(s.descriptor, data)
+	}
 	// A short read has emptied the kernel's buffer, which saves the call that would return EAGAIN.
 	s.isDrained = count < len(data)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
+}
+
+// GetArrivalTime returns when the current burst reached the kernel, or the present if that is unknown,
+// as it is at the first call. Only a MessageHandler may call it.
+func (c *Conn) GetArrivalTime() time.Time {
+	s := c.link.socket
+	if !s.hasArrivalTimes {
+		s.hasArrivalTimes = true
+		_ = rawsocket.EnableArrivalTimes(s.descriptor) // After a failure, arrivedAt stays zero.
+	}
+	if s.arrivedAt.IsZero() {
+		return time.Now()
+	}
+	return s.arrivedAt
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -35,8 +35,8 @@ func (o *Obstacles) IsEmpty() bool { return len(o.Lagging) == 0 && len(o.Undecid
 
 // Statistics count the work of a Reader.
 type Statistics struct {
-	// CacheHitCount counts items.
-	ItemCount, CacheHitCount, KeyCount int
+	// CacheHitCount counts the items that the row cache served, and DiskItemCount those that used Pebble.
+	ItemCount, CacheHitCount, DiskItemCount, KeyCount int
 }
 
 // Reader executes read requests without allocating or waiting. It is not safe for concurrent use.
@@ -155,6 +155,7 @@ func (r *Reader) refreshCursor(group *Group) {
 // state afterwards.
 func (r *Reader) useDisk(group *Group) {
 	if r.isLocked {
+		r.Statistics.DiskItemCount++
 		r.refreshCursor(group)
 		r.unlock()
 	}
