@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"ordex/internal/cluster"
@@ -62,11 +64,19 @@ func startLocal(t *testing.T, directory string, flags ...string) (*cluster.Child
 
 func waitUntilExited(t *testing.T, processes ...cluster.ProcessInfo) {
 	for _, process := range processes {
-		require.Eventually(t, func() bool {
-			usage, err := cluster.GetUsage(process.PID)
-			return err != nil || usage.ResidentBytes == 0 // gone, or a zombie
-		}, waitTimeout, pollInterval, process.Name)
+		require.Eventually(t, func() bool { return hasExited(process.PID) }, waitTimeout, pollInterval, process.Name)
 	}
+}
+
+// hasExited reports whether a process is gone or a zombie. The main thread becomes a zombie before
+// the other threads have exited, and the last of them closes the sockets and the lock files.
+func hasExited(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return true
+	}
+	stat, err := process.Stat()
+	return err != nil || stat.State == "Z" && stat.NumThreads == 1
 }
 
 func TestDemo(t *testing.T) {
@@ -118,6 +128,24 @@ func TestLocalClusterContract(t *testing.T) {
 	supervisor.Stop(syscall.SIGINT, time.Minute)
 	waitUntilExited(t, manifest.Processes...)
 	require.NoFileExists(t, filepath.Join(directory, "cluster.json"))
+}
+
+func TestCommandRestartsAProcessImmediatelyAfterSIGKILL(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{})
+	for _, process := range []*cluster.Process{c.Metas[0], c.Stores[0], c.Gateways[0]} {
+		// A paused process keeps its addresses and locks, as one that is slow to exit does.
+		process.Pause()
+		replacement := &cluster.Process{ProcessInfo: process.ProcessInfo}
+		require.NoError(t, replacement.Start())
+		t.Cleanup(replacement.Kill)
+		require.Eventually(t, func() bool {
+			return strings.Contains(cluster.ReadLogExcerpt(process.LogPath), "waiting for another process")
+		}, waitTimeout, pollInterval)
+		process.Kill()
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		require.NoError(t, c.WaitUntilReady(ctx, replacement))
+		cancel()
+	}
 }
 
 func TestLocalReopensAfterDecommission(t *testing.T) {

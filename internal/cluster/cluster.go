@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ordex/internal/machine"
 	"ordex/internal/transport"
 )
 
@@ -109,7 +110,7 @@ func (c *Cluster) lockDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := machine.Acquire(func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		_ = file.Close()
 		return fmt.Errorf("another local cluster is running in %s: %w", c.DataDirectory, err)
 	}

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"ordex/internal/machine"
 )
 
 const (
@@ -102,7 +104,7 @@ func (l *layout) reserveAddresses(gatewayPort int, ports *Ports) error {
 				entry.Address, isFixed = formatLoopbackAddress(gatewayPort+index), true
 			}
 			if isFixed {
-				if err := ports.ReserveAddress(entry.Address); err != nil {
+				if err := machine.Acquire(func() error { return ports.ReserveAddress(entry.Address) }); err != nil {
 					return fmt.Errorf("%s: %w", formatProcessName(role, index), err)
 				}
 			} else if entry.Address == "" || ports.ReserveAddress(entry.Address) != nil {

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"ordex/internal/kv"
+	"ordex/internal/machine"
 	"ordex/internal/pgwire"
 	"ordex/internal/sql/session"
 	"ordex/internal/transport"
@@ -28,7 +29,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := machine.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}

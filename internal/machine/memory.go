@@ -1,4 +1,5 @@
-// Package machine reports the resources from which processes derive their default sizes.
+// Package machine reports the resources from which processes derive their default sizes, and
+// acquires those that only one process can hold.
 package machine
 
 import (

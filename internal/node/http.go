@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"ordex/internal/machine"
 	"ordex/internal/transport"
 )
 
@@ -31,7 +31,7 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := machine.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"ordex/internal/machine"
 )
 
 const (
@@ -71,7 +73,7 @@ func (n *Node) Listen() error {
 	if err := n.config.CheckListenAddress(n.config.ListenAddress); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", n.config.ListenAddress)
+	listener, err := machine.Listen(n.config.ListenAddress)
 	if err != nil {
 		return err
 	}

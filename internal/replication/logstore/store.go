@@ -18,6 +18,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex/internal/machine"
 )
 
 const (
@@ -50,7 +52,11 @@ func Open(fileSystem vfs.FS, directory string, segmentBytes uint32) (*Store, err
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the log directory: %w", err)
 	}
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))
+	var lock io.Closer
+	err := machine.Acquire(func() (err error) {
+		lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("lock log directory %s, which another process may be using: %w", directory, err)
 	}

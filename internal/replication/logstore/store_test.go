@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -181,9 +182,11 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 }
 
 func TestDirectoryIsLocked(t *testing.T) {
-	files := vfs.NewMem()
-	_, err := Open(files, "/log", testSegmentBytes)
-	require.NoError(t, err)
-	_, err = Open(files, "/log", testSegmentBytes)
-	require.ErrorContains(t, err, "another process")
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		_, err := Open(files, "/log", testSegmentBytes)
+		require.NoError(t, err)
+		_, err = Open(files, "/log", testSegmentBytes)
+		require.ErrorContains(t, err, "another process")
+	})
 }

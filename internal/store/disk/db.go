@@ -29,6 +29,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex/internal/machine"
 )
 
 const (
@@ -68,8 +70,11 @@ type DB struct {
 func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
 	db.options = db.buildOptions(config)
-	var err error
-	if db.pebble, err = pebble.Open(config.Directory, db.options); err != nil {
+	err := machine.Acquire(func() (err error) {
+		db.pebble, err = pebble.Open(config.Directory, db.options)
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", config.Directory, err)
 	}
 	fs := db.options.FS
