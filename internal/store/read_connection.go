@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"ordex/internal/machine"
 	"ordex/internal/store/readwire"
 	"ordex/internal/transport"
 )
@@ -62,7 +62,7 @@ func (c *readConnection) needsParallelMisses() bool {
 	if !c.hasCacheMisses() || time.Since(c.checkedAt) < slowBurstDuration {
 		return false
 	}
-	if min(runtime.GOMAXPROCS(0), runtime.NumCPU()) > 1 {
+	if machine.GetCoreCount() > 1 {
 		return true
 	}
 	// On one core, goroutines help only while the misses wait for the device.

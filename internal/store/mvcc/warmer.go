@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex/internal/encoding"
+	"ordex/internal/machine"
 	"ordex/internal/store/disk"
 	"ordex/internal/store/rowcache"
 )
@@ -66,7 +66,7 @@ type warmState struct {
 }
 
 func newWarmer(engine *Engine) *warmer {
-	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	coreCount := machine.GetCoreCount()
 	w := &warmer{
 		engine: engine, missCount: defaultWarmMissCount, delay: defaultWarmDelay, states: map[warmTarget]*warmState{},
 		slots: semaphore.NewWeighted(int64(min(max(coreCount-1, 1), maxWarmWorkers))),

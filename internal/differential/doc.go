@@ -1,4 +1,4 @@
-// Package sqltest compares a real Ordex cluster with a real PostgreSQL 18. It has only tests.
+// Package differential compares a real Ordex cluster with a real PostgreSQL 18. It has only tests.
 //
 // Every statement goes to both servers, as literal text or prepared, in text or binary format, and
 // the parameter types, column types, values and SQLSTATEs must agree. The statements come from:
@@ -10,5 +10,5 @@
 //
 // The defaults take seconds. For a long run, or to repeat a failure:
 //
-//	go test ./internal/sqltest -timeout 0 -artifacts -seed 1000 -schemas 500 -expressions 2000
-package sqltest
+//	go test ./internal/differential -timeout 0 -artifacts -seed 1000 -schemas 500 -expressions 2000
+package differential
