@@ -4,8 +4,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/replication/replicationpb"
-	"ordex/internal/replication/varint"
 	"ordex/internal/transport"
+	"ordex/internal/varint"
 )
 
 // receiver handles the messages of one method on one connection, on its reader goroutine.

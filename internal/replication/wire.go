@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ordex/internal/replication/logstore"
-	"ordex/internal/replication/varint"
+	"ordex/internal/varint"
 )
 
 // Raft messages and heartbeats are sequences of varints. Protocol Buffers would

@@ -1,13 +1,13 @@
 package feed
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/metapb"
+	"ordex/internal/varint"
 )
 
 var errMalformed = errors.New("malformed snapshot message")
@@ -44,9 +44,9 @@ func (f *Follower) GetClusterID() uint64 { return f.clusterID }
 
 // ApplyReply applies the reply to a request that named the current view or an earlier one.
 func (f *Follower) ApplyReply(reply []byte) error {
-	input := decoder{data: reply}
-	timestamp, watermark, clusterID := input.readFixed(), input.readFixed(), input.readFixed()
-	if input.failed {
+	input := varint.NewReader(reply)
+	timestamp, watermark, clusterID := input.ReadFixed64(), input.ReadFixed64(), input.ReadFixed64()
+	if input.Err() != nil {
 		return errMalformed
 	}
 	if timestamp < f.view.Timestamp || timestamp == f.view.Timestamp && watermark <= f.view.GCWatermark {
@@ -54,38 +54,38 @@ func (f *Follower) ApplyReply(reply []byte) error {
 	}
 	next := *f.view
 	next.Timestamp, next.GCWatermark = timestamp, max(watermark, next.GCWatermark)
-	for len(input.data) > 0 && !input.failed {
-		switch eventType, eventTimestamp := input.readVarint(), input.readVarint(); eventType {
+	for input.Len() > 0 && input.Err() == nil {
+		switch eventType, eventTimestamp := input.ReadUint64(), input.ReadUint64(); eventType {
 		case uint64(eventCommit):
 			f.applyCommit(&next, eventTimestamp, &input)
 		case uint64(eventUpdate):
-			if err := f.applyUpdate(&next, eventTimestamp, input.readBytes(input.readVarint())); err != nil {
+			if err := f.applyUpdate(&next, eventTimestamp, input.ReadBytes()); err != nil {
 				return fmt.Errorf("update at timestamp %d: %w", eventTimestamp, err)
 			}
 		default:
 			return errMalformed
 		}
 	}
-	if input.failed {
+	if input.Err() != nil {
 		return errMalformed
 	}
 	f.view, f.clusterID = &next, clusterID
 	return nil
 }
 
-func (f *Follower) applyCommit(next *View, timestamp uint64, input *decoder) {
-	for count := input.readVarint(); count > 0 && !input.failed; count-- {
-		groupID, term, index := input.readVarint(), input.readVarint(), input.readVarint()
+func (f *Follower) applyCommit(next *View, timestamp uint64, input *varint.Reader) {
+	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
+		groupID, term, index := input.ReadUint64(), input.ReadUint64(), input.ReadUint64()
 		next.Topology.RaiseRequired(uint32(groupID), term, index)
 	}
 	f.indexIDs, f.hashes = f.indexIDs[:0], f.hashes[:0]
-	for count := input.readVarint(); count > 0 && !input.failed; count-- {
-		f.indexIDs = append(f.indexIDs, uint32(input.readVarint()))
+	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
+		f.indexIDs = append(f.indexIDs, uint32(input.ReadUint64()))
 	}
-	for count := input.readVarint(); count > 0 && !input.failed; count-- {
-		f.hashes = append(f.hashes, input.readFixed())
+	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
+		f.hashes = append(f.hashes, input.ReadFixed64())
 	}
-	if f.observer != nil && timestamp > f.view.Timestamp && !input.failed {
+	if f.observer != nil && timestamp > f.view.Timestamp && input.Err() == nil {
 		f.observer.ObserveCommit(timestamp, f.indexIDs, f.hashes)
 	}
 }
@@ -102,37 +102,4 @@ func (f *Follower) applyUpdate(next *View, timestamp uint64, encoded []byte) err
 		f.observer.ObserveGap(timestamp)
 	}
 	return next.Apply(update)
-}
-
-// decoder reads a byte slice. After a failure it returns zero values.
-type decoder struct {
-	data   []byte
-	failed bool
-}
-
-func (d *decoder) readVarint() uint64 {
-	value, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		d.data, d.failed = nil, true
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-func (d *decoder) readBytes(length uint64) []byte {
-	if length > uint64(len(d.data)) {
-		d.data, d.failed = nil, true
-		return nil
-	}
-	result := d.data[:length]
-	d.data = d.data[length:]
-	return result
-}
-
-func (d *decoder) readFixed() uint64 {
-	if data := d.readBytes(8); data != nil {
-		return binary.LittleEndian.Uint64(data)
-	}
-	return 0
 }

@@ -3,6 +3,8 @@ package feed
 import (
 	"encoding/binary"
 	"slices"
+
+	"ordex/internal/varint"
 )
 
 // RequestLength is the size of a snapshot request.
@@ -50,15 +52,15 @@ func (c Claim) AppendTo(buffer []byte) []byte {
 
 // Decode replaces c, reusing its memory, and returns the bytes that follow the claim.
 func (c *Claim) Decode(encoded []byte) (rest []byte, err error) {
-	input := decoder{data: encoded}
-	c.Term, c.ReplicaIDs = input.readFixed(), c.ReplicaIDs[:0]
-	for count := input.readVarint(); count > 0 && !input.failed; count-- {
-		c.ReplicaIDs = append(c.ReplicaIDs, input.readFixed())
+	input := varint.NewReader(encoded)
+	c.Term, c.ReplicaIDs = input.ReadFixed64(), c.ReplicaIDs[:0]
+	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
+		c.ReplicaIDs = append(c.ReplicaIDs, input.ReadFixed64())
 	}
-	if input.failed {
+	if input.Err() != nil {
 		return nil, errMalformed
 	}
-	return input.data, nil
+	return input.GetRest(), nil
 }
 
 // CountWitnessesNeeded returns how many other voters make a majority with the leader that claimed c.

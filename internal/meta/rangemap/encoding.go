@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+
+	"ordex/internal/varint"
 )
 
 var errMalformedEdits = errors.New("malformed range edits")
@@ -43,27 +45,19 @@ func appendEdit(buffer, previous []byte, edit Edit) []byte {
 func DecodeEdits(data []byte) ([]Edit, error) {
 	var edits []Edit
 	var previous, keys []byte
-	for len(data) > 0 {
-		var header [3]uint64
-		for i := range header {
-			value, length := binary.Uvarint(data)
-			if length <= 0 {
-				return nil, errMalformedEdits
-			}
-			header[i], data = value, data[length:]
-		}
-		groupID, shared, suffixLength := header[0], header[1], header[2]
-		if shared > uint64(len(previous)) || suffixLength > uint64(len(data)) {
+	for input := varint.NewReader(data); input.Len() > 0; {
+		groupID, shared, suffix := input.ReadUint32(), input.ReadAtMost(uint64(len(previous))), input.ReadBytes()
+		if input.Err() != nil {
 			return nil, errMalformedEdits
 		}
 		offset := len(keys)
-		keys = append(append(keys, previous[:shared]...), data[:suffixLength]...)
+		keys = append(append(keys, previous[:shared]...), suffix...)
 		key := keys[offset:len(keys):len(keys)]
 		if len(key) < IndexIDLength || bytes.Compare(previous, key) >= 0 {
 			return nil, errMalformedEdits
 		}
-		edits = append(edits, Edit{Start: key, GroupID: uint32(groupID)})
-		previous, data = key, data[suffixLength:]
+		edits = append(edits, Edit{Start: key, GroupID: groupID})
+		previous = key
 	}
 	return edits, nil
 }

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"ordex/internal/replication/varint"
+	"ordex/internal/varint"
 )
 
 // A record is a kind byte and a group ID, followed by varint fields:
@@ -71,7 +71,7 @@ func decodeEntry(encoded []byte, index uint64) *raftpb.Entry {
 func (s *Store) replayRecords(records []byte, segmentNumber, end uint32) error {
 	reader := varint.NewReader(records)
 	for reader.Len() > 0 {
-		kind := reader.ReadFixed(1)[0]
+		kind := reader.ReadFixed8()
 		groupID := reader.ReadUint32()
 		switch kind {
 		case recordGroup:

@@ -2,12 +2,12 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sort"
 
 	"ordex/internal/store/disk"
 	"ordex/internal/store/storepb"
+	"ordex/internal/varint"
 )
 
 // findSpanAtOrAfter returns the first of the sorted spans that ends after key, or nil.
@@ -142,23 +142,14 @@ func (g *Group) findOwners(spans []*storepb.Span, cursor *disk.Cursor) []*Transa
 }
 
 func appendVersion(packed []byte, version disk.Version) []byte {
-	packed = append(binary.AppendUvarint(packed, uint64(len(version.Key))), version.Key...)
-	packed = binary.AppendUvarint(packed, version.Timestamp)
-	return append(binary.AppendUvarint(packed, uint64(len(version.Value))), version.Value...)
+	return varint.AppendBytes(varint.Append(varint.AppendBytes(packed, version.Key), version.Timestamp), version.Value)
 }
 
 // decodeVersions returns views of the versions that appendVersion packed.
 func decodeVersions(packed []byte) (versions []disk.Version, ok bool) {
-	for len(packed) > 0 {
-		var version disk.Version
-		var size int
-		if version.Key, packed, ok = storepb.CutBytes(packed); !ok || !isValidKey(version.Key) {
-			return nil, false
-		}
-		if version.Timestamp, size = binary.Uvarint(packed); size <= 0 || version.Timestamp == 0 {
-			return nil, false
-		}
-		if version.Value, packed, ok = storepb.CutBytes(packed[size:]); !ok || len(version.Value) == 0 {
+	for input := varint.NewReader(packed); input.Len() > 0; {
+		version := disk.Version{Key: input.ReadBytes(), Timestamp: input.ReadUint64(), Value: input.ReadBytes()}
+		if input.Err() != nil || !isValidKey(version.Key) || version.Timestamp == 0 || len(version.Value) == 0 {
 			return nil, false
 		}
 		versions = append(versions, version)

@@ -23,6 +23,7 @@ import (
 	"errors"
 
 	"ordex/internal/transport"
+	"ordex/internal/varint"
 )
 
 // One-way messages. A store sends MethodReply on the connection that carried the MethodRequest.
@@ -34,77 +35,10 @@ const (
 // ErrMalformed reports a message that this package did not encode.
 var ErrMalformed = errors.New("malformed read message")
 
-func appendBytes(buffer, field []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-}
-
-// cursor decodes fields from the front of data. After a failure data is empty and failed is set.
-type cursor struct {
-	data   []byte
-	failed bool
-}
-
-func (c *cursor) fail() { c.data, c.failed = nil, true }
-
-func (c *cursor) readByte() byte {
-	if len(c.data) == 0 {
-		c.fail()
-		return 0
-	}
-	value := c.data[0]
-	c.data = c.data[1:]
-	return value
-}
-
-func (c *cursor) readUint64() uint64 {
-	if len(c.data) < 8 {
-		c.fail()
-		return 0
-	}
-	value := binary.LittleEndian.Uint64(c.data)
-	c.data = c.data[8:]
-	return value
-}
-
-func (c *cursor) readUvarint() uint64 {
-	value, size := binary.Uvarint(c.data)
-	if size <= 0 {
-		c.fail()
-		return 0
-	}
-	c.data = c.data[size:]
-	return value
-}
-
-// readCount reads a uvarint that must fit a non-negative int32.
-func (c *cursor) readCount() int {
-	value := c.readUvarint()
-	if value > maxCount {
-		c.fail()
-		return 0
-	}
-	return int(value)
-}
-
 const maxCount = 1<<31 - 1
 
 func appendCount(buffer []byte, count int) []byte {
 	return binary.AppendUvarint(buffer, uint64(min(max(count, 0), maxCount)))
 }
 
-func (c *cursor) readBytes() []byte {
-	data := c.data
-	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
-		end := 1 + int(data[0])
-		c.data = data[end:]
-		return data[1:end:end]
-	}
-	length := c.readCount()
-	if c.failed || length > len(c.data) {
-		c.fail()
-		return nil
-	}
-	field := c.data[:length:length]
-	c.data = c.data[length:]
-	return field
-}
+func readCount(input *varint.Reader) int { return int(input.ReadAtMost(maxCount)) }

@@ -114,3 +114,31 @@ func FuzzReply(f *testing.F) {
 		require.Equal(t, results, again)
 	})
 }
+
+// BenchmarkDecodePage decodes the messages of one page: 50 index entries, and 50 keys with their rows.
+func BenchmarkDecodePage(b *testing.B) {
+	const rowCount = 50
+	key, row := make([]byte, 13), make([]byte, 100)
+	request, reply := AppendGroup(AppendHeader(nil, &testHeader), Group{1, 2, 3}), AppendReplyHeader(nil, 1)
+	var entries []byte
+	for range rowCount {
+		request, reply, entries = AppendPoint(request, key), AppendComplete(reply, row), AppendEntry(entries, key, nil)
+	}
+	var (
+		requestReader RequestReader
+		replyReader   ReplyReader
+		header        Header
+		item          Item
+		result        Result
+	)
+	for b.Loop() {
+		for rest := entries; len(rest) > 0; {
+			_, _, rest = NextEntry(rest)
+		}
+		_, _ = requestReader.Reset(request, &header), replyReader.Reset(reply)
+		for requestReader.Next(&item) {
+			_ = replyReader.Next(&result)
+		}
+	}
+	require.Equal(b, row, result.Data)
+}

@@ -3,6 +3,8 @@ package readwire
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"ordex/internal/varint"
 )
 
 // Code is the explicit outcome of one item (I13).
@@ -54,7 +56,7 @@ func SetKeysRead(reply []byte, count int) {
 
 // AppendComplete adds a result with code Complete.
 func AppendComplete(buffer, data []byte) []byte {
-	return appendBytes(append(buffer, byte(Complete)), data)
+	return varint.AppendBytes(append(buffer, byte(Complete)), data)
 }
 
 // AppendResult adds the result of the next item.
@@ -62,9 +64,9 @@ func AppendResult(buffer []byte, result *Result) []byte {
 	buffer = append(buffer, byte(result.Code))
 	switch result.Code {
 	case Complete, Failed:
-		buffer = appendBytes(buffer, result.Data)
+		buffer = varint.AppendBytes(buffer, result.Data)
 	case Resume:
-		buffer = appendCount(appendBytes(appendBytes(buffer, result.Data), result.ResumeKey), result.NeededBytes)
+		buffer = appendCount(varint.AppendBytes(varint.AppendBytes(buffer, result.Data), result.ResumeKey), result.NeededBytes)
 	}
 	return buffer
 }
@@ -73,34 +75,34 @@ func AppendResult(buffer []byte, result *Result) []byte {
 type ReplyReader struct {
 	ID       uint64
 	KeysRead int
-	cursor   cursor
+	input    varint.Reader
 }
 
 // Reset decodes the header of message and positions the reader before the first result.
 func (r *ReplyReader) Reset(message []byte) error {
 	if len(message) < replyHeaderBytes {
-		r.cursor.fail()
+		r.input.Fail()
 		return ErrMalformed
 	}
 	r.ID = binary.LittleEndian.Uint64(message)
 	r.KeysRead = int(binary.LittleEndian.Uint32(message[8:]))
-	r.cursor = cursor{data: message[replyHeaderBytes:]}
+	r.input = varint.NewReader(message[replyHeaderBytes:])
 	return nil
 }
 
 // Next decodes the next result. The caller knows the item count, so the end of the reply is an error.
 func (r *ReplyReader) Next(result *Result) error {
-	c := &r.cursor
-	*result = Result{Code: Code(c.readByte())}
+	input := &r.input
+	*result = Result{Code: Code(input.ReadFixed8())}
 	switch result.Code {
 	case Complete, Failed:
-		result.Data = c.readBytes()
+		result.Data = input.ReadBytes()
 	case Resume:
-		result.Data = c.readBytes()
-		result.ResumeKey = c.readBytes()
-		result.NeededBytes = c.readCount()
+		result.Data = input.ReadBytes()
+		result.ResumeKey = input.ReadBytes()
+		result.NeededBytes = readCount(input)
 	}
-	if c.failed || result.Code > Failed {
+	if input.Err() != nil || result.Code > Failed {
 		return ErrMalformed
 	}
 	return nil
@@ -108,7 +110,7 @@ func (r *ReplyReader) Next(result *Result) error {
 
 // AppendEntry adds one entry to the data of a span.
 func AppendEntry(data, key, value []byte) []byte {
-	return appendBytes(appendBytes(data, key), value)
+	return varint.AppendBytes(varint.AppendBytes(data, key), value)
 }
 
 // GetEntrySize returns the length that AppendEntry adds.
@@ -122,13 +124,13 @@ func getFieldSize(length int) int {
 
 // NextEntry splits the first entry off the data of a span. key is nil if data is empty or malformed.
 func NextEntry(data []byte) (key, value, rest []byte) {
-	c := cursor{data: data}
-	key = c.readBytes()
-	value = c.readBytes()
-	if c.failed {
+	input := varint.NewReader(data)
+	key = input.ReadBytes()
+	value = input.ReadBytes()
+	if input.Err() != nil {
 		return nil, nil, nil
 	}
-	return key, value, c.data
+	return key, value, input.GetRest()
 }
 
 // AppendRefusal appends a reply that gives every item of request the same code, which carries no data.

@@ -1,6 +1,10 @@
 package readwire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"ordex/internal/varint"
+)
 
 const (
 	flagReverse = 1 << iota
@@ -71,7 +75,7 @@ func AppendHeader(buffer []byte, header *Header) []byte {
 		buffer = binary.LittleEndian.AppendUint64(buffer, header.TransactionID)
 		buffer = binary.AppendUvarint(buffer, uint64(header.Sequence))
 	}
-	return appendBytes(buffer, header.Program)
+	return varint.AppendBytes(buffer, header.Program)
 }
 
 // AppendGroup sets the group of the items that follow. A group may be set more than once.
@@ -83,71 +87,72 @@ func AppendGroup(buffer []byte, group Group) []byte {
 
 // AppendPoint adds a read of one key.
 func AppendPoint(buffer, key []byte) []byte {
-	return appendBytes(append(buffer, tagPoint), key)
+	return varint.AppendBytes(append(buffer, tagPoint), key)
 }
 
 // AppendSpan adds a scan of [start, end).
 func AppendSpan(buffer, start, end []byte, rowLimit int) []byte {
-	return appendCount(appendBytes(appendBytes(append(buffer, tagSpan), start), end), rowLimit)
+	return appendCount(varint.AppendBytes(varint.AppendBytes(append(buffer, tagSpan), start), end), rowLimit)
 }
 
 // RequestReader iterates over the items of a request.
 type RequestReader struct {
 	// Group is the group of the item that Next returned last.
 	Group    Group
-	cursor   cursor
+	input    varint.Reader
 	hasGroup bool
 }
 
 // Reset decodes the header of message and positions the reader before the first item.
 func (r *RequestReader) Reset(message []byte, header *Header) error {
-	r.cursor, r.hasGroup = cursor{data: message}, false
-	c := &r.cursor
-	header.ID = c.readUint64()
-	header.Timestamp = c.readUvarint()
-	header.RouteVersion = c.readUvarint()
-	flags := c.readByte()
+	r.input, r.hasGroup = varint.NewReader(message), false
+	input := &r.input
+	header.ID = input.ReadFixed64()
+	header.Timestamp = input.ReadUint64()
+	header.RouteVersion = input.ReadUint64()
+	flags := input.ReadFixed8()
 	header.Reverse, header.Bulk = flags&flagReverse != 0, flags&flagBulk != 0
-	header.MaxBytes = c.readCount()
+	header.MaxBytes = readCount(input)
 	header.TransactionID, header.Sequence = 0, 0
 	if flags&flagTransaction != 0 {
-		header.TransactionID = c.readUint64()
-		header.Sequence = uint32(c.readUvarint())
+		header.TransactionID = input.ReadFixed64()
+		header.Sequence = uint32(input.ReadUint64())
 	}
-	header.Program = c.readBytes()
+	header.Program = input.ReadBytes()
 	if flags&^allFlags != 0 {
-		c.fail()
+		input.Fail()
 	}
 	return r.Err()
 }
 
 // Next decodes the next item. It returns false at the end of the request and on an error.
 func (r *RequestReader) Next(item *Item) bool {
-	c := &r.cursor
-	for len(c.data) >= groupRecordBytes && c.data[0] == tagGroup {
-		r.Group.ID = binary.LittleEndian.Uint32(c.data[1:])
-		r.Group.RequiredTerm = binary.LittleEndian.Uint64(c.data[5:])
-		r.Group.RequiredIndex = binary.LittleEndian.Uint64(c.data[13:])
-		c.data, r.hasGroup = c.data[groupRecordBytes:], true
+	input := &r.input
+	for input.Len() >= groupRecordBytes && input.GetRest()[0] == tagGroup {
+		record := input.ReadFixed(groupRecordBytes)
+		r.Group.ID = binary.LittleEndian.Uint32(record[1:])
+		r.Group.RequiredTerm = binary.LittleEndian.Uint64(record[5:])
+		r.Group.RequiredIndex = binary.LittleEndian.Uint64(record[13:])
+		r.hasGroup = true
 	}
-	if len(c.data) == 0 {
+	if input.Len() == 0 {
 		return false
 	}
-	tag := c.readByte()
-	item.Start, item.End, item.RowLimit = c.readBytes(), nil, 0
+	tag := input.ReadFixed8()
+	item.Start, item.End, item.RowLimit = input.ReadBytes(), nil, 0
 	if tag == tagSpan {
-		item.End = c.readBytes()
-		item.RowLimit = c.readCount()
+		item.End = input.ReadBytes()
+		item.RowLimit = readCount(input)
 	}
 	if !r.hasGroup || (tag != tagPoint && tag != tagSpan) {
-		c.fail()
+		input.Fail()
 	}
-	return !c.failed
+	return input.Err() == nil
 }
 
 // Err returns ErrMalformed if decoding has failed.
 func (r *RequestReader) Err() error {
-	if r.cursor.failed {
+	if r.input.Err() != nil {
 		return ErrMalformed
 	}
 	return nil
@@ -155,9 +160,9 @@ func (r *RequestReader) Err() error {
 
 // IsBulk reports whether request has Header.Bulk set.
 func IsBulk(request []byte) bool {
-	c := cursor{data: request}
-	c.readUint64()
-	c.readUvarint()
-	c.readUvarint()
-	return c.readByte()&flagBulk != 0
+	input := varint.NewReader(request)
+	input.ReadFixed64()
+	input.ReadUint64()
+	input.ReadUint64()
+	return input.ReadFixed8()&flagBulk != 0
 }

@@ -1,8 +1,9 @@
 package storepb
 
 import (
-	"encoding/binary"
 	"errors"
+
+	"ordex/internal/varint"
 )
 
 // Limits of a write request.
@@ -42,9 +43,7 @@ var ErrMalformedWrites = errors.New("malformed packed writes")
 
 // AppendWrite appends one write to a packed writes field.
 func AppendWrite(writes []byte, kind WriteKind, key, value []byte) []byte {
-	writes = append(writes, byte(kind))
-	writes = append(binary.AppendUvarint(writes, uint64(len(key))), key...)
-	return append(binary.AppendUvarint(writes, uint64(len(value))), value...)
+	return varint.AppendBytes(varint.AppendBytes(append(writes, byte(kind)), key), value)
 }
 
 // NextWrite returns the first write of writes, as a view into it, and the remaining writes.
@@ -52,23 +51,9 @@ func NextWrite(writes []byte) (write Write, rest []byte, err error) {
 	if len(writes) == 0 || WriteKind(writes[0]) < Put || WriteKind(writes[0]) > PutNew {
 		return Write{}, nil, ErrMalformedWrites
 	}
-	write.Kind = WriteKind(writes[0])
-	var ok bool
-	if write.Key, rest, ok = CutBytes(writes[1:]); ok {
-		write.Value, rest, ok = CutBytes(rest)
-	}
-	if !ok {
+	input := varint.NewReader(writes[1:])
+	if write = (Write{Kind: WriteKind(writes[0]), Key: input.ReadBytes(), Value: input.ReadBytes()}); input.Err() != nil {
 		return Write{}, nil, ErrMalformedWrites
 	}
-	return write, rest, nil
-}
-
-// CutBytes splits a uvarint-length-prefixed field off data.
-func CutBytes(data []byte) (field, rest []byte, ok bool) {
-	length, size := binary.Uvarint(data)
-	if size <= 0 || length > uint64(len(data)-size) {
-		return nil, nil, false
-	}
-	end := size + int(length)
-	return data[size:end:end], data[end:], true
+	return write, input.GetRest(), nil
 }
