@@ -33,6 +33,7 @@ func newWorkloadInitCommand() *cobra.Command {
 	flags.Int64Var(&options.LargestSellerOrderCount, "largest-seller-orders", 0, "orders of the seller that the export reads (default: a quarter, at most 3 million)")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the data")
 	flags.Int64Var(&options.RangeCount, "ranges", 0, "on Ordex, the non-empty ranges to create over all tables and indexes (default: from the size)")
+	flags.Int64Var(&options.BucketCount, "hash-buckets", 0, "on Ordex, the hash buckets of orders and line_items, which spread checkouts over that many groups")
 	flags.Int64Var(&options.BatchSize, "batch-size", 10_000, "rows per COPY transaction")
 	flags.IntVar(&options.ConnectionCount, "connections", 16, "number of parallel connections")
 	flags.Var(&options.Shard, "shard", "the part of the rows that this process loads; shard 0 creates the schema")

@@ -41,7 +41,7 @@ func newFixture(t *testing.T, metaFlags ...string) *fixture {
 	t.Cleanup(f.Close)
 	f.connection, err = pgx.Connect(t.Context(), f.cluster.DSNs[0])
 	require.NoError(t, err)
-	f.execute("CREATE TABLE items (id bigint PRIMARY KEY, owner bigint, note text); CREATE INDEX items_by_owner ON items (owner)")
+	f.execute("CREATE TABLE items (id bigint PRIMARY KEY, owner bigint, note text); CREATE INDEX items_by_owner ON items (owner) WITH (hash_buckets = 2)")
 	_, err = f.connection.CopyFrom(t.Context(), pgx.Identifier{"items"}, []string{"id", "owner", "note"},
 		pgx.CopyFromSlice(rowCount, func(i int) ([]interface{}, error) { return []interface{}{i, i % 97, strings.Repeat("x", 100)}, nil }))
 	require.NoError(t, err)

@@ -61,7 +61,7 @@ func (r *randomRun) createSchema(seed uint64) {
 	r.isLarge = r.decide(25)
 	for index := range 3 {
 		t, definition := r.generateTable(fmt.Sprintf("s%d_t%d", seed, index), families)
-		r.prepareState(definition+r.generateSplitOptions(t), r.ordex)
+		r.prepareState(definition+r.generateStorageOptions(t), r.ordex)
 		require.Nil(r.t, r.executeOn(r.postgres, statement{sql: definition}).failure)
 		// Indexes are created both before the rows and by a backfill.
 		for _, rowCount := range []int{pick(r.source, 0, 5, 20), pick(r.source, 1, 10, 25), pick(r.source, 0, 0, 15)} {
@@ -74,7 +74,7 @@ func (r *randomRun) createSchema(seed uint64) {
 			}
 			if r.decide(75) {
 				r.startStatement()
-				r.runWrite(r.finishStatement(r.generateIndex(t)), r.generateSplitOptions(t))
+				r.runWrite(r.finishStatement(r.generateIndex(t)), r.generateStorageOptions(t))
 			}
 		}
 		if r.decide(30) {

@@ -153,20 +153,35 @@ func (s *schemaSource) generateCopyData(t *table, rowCount int) string {
 	return data.String()
 }
 
-// generateSplitOptions returns Ordex's clause that splits the newest index of t at its usual values.
+// generateStorageOptions returns Ordex's WITH clause for the newest index of t.
+func (s *schemaSource) generateStorageOptions(t *table) string {
+	var options []string
+	if split := s.generateSplitOptions(t); split != "" {
+		options = append(options, split)
+	}
+	if s.decide(40) {
+		options = append(options, fmt.Sprint("hash_buckets = ", pick(s.source, 2, 3, 5, 16)))
+	}
+	if options == nil {
+		return ""
+	}
+	return " WITH (" + strings.Join(options, ", ") + ")"
+}
+
+// generateSplitOptions returns the options that split the newest index of t at its usual values.
 func (s *schemaSource) generateSplitOptions(t *table) string {
 	if len(t.indexes) == 0 || s.decide(25) {
 		return ""
 	}
 	position := t.indexes[len(t.indexes)-1][0].position
 	if position == 0 {
-		return fmt.Sprintf(" WITH (split_count = %d, split_min = 0, split_max = 60)", 2+s.random.IntN(20))
+		return fmt.Sprintf("split_count = %d, split_min = 0, split_max = 60", 2+s.random.IntN(20))
 	}
 	points := slices.DeleteFunc(slices.Clone(t.columns[position].dataType.common), func(value string) bool { return value == "" || s.decide(40) })
 	if len(points) == 0 {
 		return ""
 	}
-	return " WITH (split_points = " + quoteLiteral(strings.Join(points, ",")) + ")"
+	return "split_points = " + quoteLiteral(strings.Join(points, ","))
 }
 
 func (s *schemaSource) generateStoredValue(c column) string {

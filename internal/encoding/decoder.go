@@ -90,7 +90,7 @@ func (d *Decoder) addValueField(slot int, missing types.Datum) {
 // Decode sets the slots of row. They point into key, value, or bytes appended to *scratch, which
 // the caller truncates when it no longer needs them.
 func (d *Decoder) Decode(key, value []byte, row []types.Datum, scratch *[]byte) error {
-	offset := IndexIDLength
+	offset := skipBucketHeader(key)
 	for _, field := range d.keyFields {
 		if offset >= len(key) {
 			return newCorruptionError(key)

@@ -228,14 +228,14 @@ func findColumnEnd(key []byte, offset int) int {
 	return offset + length
 }
 
-// GetPrefixLength returns the length of the index ID and the first column of key, or len(key) if
-// key ends before that column does or is malformed.
+// GetPrefixLength returns the length of the index ID and the first column of key, with its bucket header, or len(key)
+// if key ends before that column does or is malformed.
 func GetPrefixLength(key []byte) int {
-	if end := findColumnEnd(key, IndexIDLength); end >= 0 {
+	if end := findColumnEnd(key, skipBucketHeader(key)); end >= 0 {
 		return end
 	}
 	return len(key)
 }
 
 // HasWholePrefix reports whether key contains a complete first column.
-func HasWholePrefix(key []byte) bool { return findColumnEnd(key, IndexIDLength) >= 0 }
+func HasWholePrefix(key []byte) bool { return findColumnEnd(key, skipBucketHeader(key)) >= 0 }

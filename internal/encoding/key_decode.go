@@ -68,7 +68,10 @@ func FormatKey(key []byte) string {
 	var text strings.Builder
 	var scratch []byte
 	fmt.Fprintf(&text, "/%d", GetIndexID(key))
-	for start := IndexIDLength; start < len(key); {
+	if bucket, found := GetBucket(key); found {
+		fmt.Fprintf(&text, "/#%d", bucket)
+	}
+	for start := skipBucketHeader(key); start < len(key); {
 		end := findColumnEnd(key, start)
 		if end < 0 {
 			fmt.Fprintf(&text, "/0x%x", key[start:])

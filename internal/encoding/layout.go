@@ -30,6 +30,8 @@ type IndexLayout struct {
 	// Columns may be appended later, but never removed or reordered.
 	StoredColumns []StoredColumn
 	IsUnique      bool
+	// BucketCount is the number of hash buckets of the first key column, or 0.
+	BucketCount int
 }
 
 // HasColumn reports whether the entries hold the table column at position column.
@@ -42,6 +44,7 @@ func (l *IndexLayout) HasColumn(column int) bool {
 // AppendKey appends the key of the entry for a table row. isUnique reports that another row with
 // the same key violates uniqueness: IsUnique is set and no key column is NULL.
 func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, isUnique bool) {
+	start := len(key)
 	key, isUnique = AppendIndexID(key, l.IndexID), l.IsUnique
 	for _, column := range l.KeyColumns {
 		key = column.Append(key, row[column.Column])
@@ -52,7 +55,7 @@ func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, i
 			key = column.Append(key, row[column.Column])
 		}
 	}
-	return key, isUnique
+	return InsertBucket(key, start, l.BucketCount), isUnique
 }
 
 // visitValueFields calls visit for the fields of a value in order: the key and suffix columns that

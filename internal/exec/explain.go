@@ -116,6 +116,9 @@ func describeLookup(step *plan.Lookup) (title string, details []string) {
 	if condition := step.Spans.String(); condition != "" && !step.MustExist {
 		details = append(details, "Index Cond: "+condition)
 	}
+	if step.BucketCount > 0 {
+		details = append(details, fmt.Sprintf("Hash Buckets: %d", step.BucketCount))
+	}
 	if step.Pushdown != nil && step.Pushdown.HasFilter() {
 		details = append(details, "Store Filter: "+step.Pushdown.String())
 	}

@@ -11,7 +11,9 @@ import (
 type Lookup struct {
 	// TableName and IndexName are for EXPLAIN and error messages.
 	TableName, IndexName string
-	Spans                SpanBuilder
+	// BucketCount is the number of hash buckets in which each span is read, or 0. It is for EXPLAIN.
+	BucketCount int
+	Spans       SpanBuilder
 	// Reverse emits the entries of each input row in descending key order.
 	Reverse bool
 	// Merge orders the entries of one input row by the key bytes after their span's PrefixLength,
@@ -39,8 +41,9 @@ type Pushdown interface {
 
 // SpanBuilder derives the keys to read from an input row.
 type SpanBuilder interface {
-	// AppendSpans appends zero or more non-empty, disjoint spans in ascending key order. It leaves
-	// the earlier contents of spans unchanged. It runs once per input row, so it does not allocate.
+	// AppendSpans appends zero or more non-empty, disjoint spans in ascending key order, apart from hash
+	// buckets. It leaves the earlier contents of spans unchanged. It runs once per input row, so it
+	// does not allocate.
 	AppendSpans(ctx *expr.Context, row []types.Datum, spans *Spans) error
 	// GetInputSlots lists the slots that AppendSpans reads.
 	GetInputSlots() []int

@@ -14,7 +14,7 @@ import (
 
 func TestPeakMixOnOrdexThroughFaults(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{StoreCount: 6, GatewayCount: 2})
-	_, err := Load(t.Context(), LoadOptions{DSNs: c.DSNs, Parameters: shop.Parameters{Seed: 1, OrderCount: 10_000}, ConnectionCount: 4})
+	_, err := Load(t.Context(), LoadOptions{DSNs: c.DSNs, Parameters: shop.Parameters{Seed: 1, OrderCount: 10_000}, ConnectionCount: 4, BucketCount: 4})
 	require.NoError(t, err)
 
 	logPath := filepath.Join(t.TempDir(), "writes")

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"ordex/internal/encoding"
 	"ordex/internal/workload/shop"
 )
 
@@ -26,6 +27,8 @@ type LoadOptions struct {
 	// RangeCount is the number of ranges, over all tables and indexes, into which Ordex pre-splits
 	// the shop. Zero picks a number from the size. Other servers ignore it.
 	RangeCount int64
+	// BucketCount is the number of hash buckets of orders and line_items, or 0. Other servers ignore it.
+	BucketCount int64
 	// BatchSize is the rows per transaction, 10,000 by default. A resumed load keeps its first value.
 	BatchSize int64
 	// ConnectionCount is 16 by default.
@@ -106,6 +109,9 @@ func newLoader(options LoadOptions) (*loader, error) {
 	}
 	if options.RangeCount < 0 || options.BatchSize < 0 || options.ConnectionCount < 0 {
 		return nil, errors.New("the range count, batch size and connection count must not be negative")
+	}
+	if options.BucketCount < 0 || options.BucketCount > encoding.MaxBucketCount {
+		return nil, fmt.Errorf("the hash bucket count is %d, expected 0 to %d", options.BucketCount, encoding.MaxBucketCount)
 	}
 	options.BatchSize = cmp.Or(options.BatchSize, 10_000)
 	options.ConnectionCount = cmp.Or(options.ConnectionCount, 16)
@@ -230,7 +236,7 @@ func (s *loadSession) hasTable(ctx context.Context, name string) (bool, error) {
 }
 
 func (s *loadSession) createRelations(ctx context.Context, includeIndexes bool) error {
-	for _, r := range listRelations(s.shop, s.options.RangeCount) {
+	for _, r := range listRelations(s.shop, s.options.RangeCount, s.options.BucketCount) {
 		if includeIndexes || !r.isIndex {
 			if err := s.executeOnce(ctx, r.formatDefinition(s.isOrdex)); err != nil {
 				return err

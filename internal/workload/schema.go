@@ -10,6 +10,8 @@ import (
 type relation struct {
 	definition string
 	isIndex    bool
+	// bucketCount is the number of hash buckets, or 0.
+	bucketCount int64
 	// The first key column has the values 1 to keyCount.
 	keyCount   int64
 	entryCount int64
@@ -20,8 +22,9 @@ type relation struct {
 const meanLineCount = (1 + shop.MaxLineCount) / 2
 
 // listRelations returns the schema, with about totalRangeCount ranges. Zero picks a default that
-// reaches every store of a cluster that suits the data's size.
-func listRelations(s *shop.Shop, totalRangeCount int64) []relation {
+// reaches every store of a cluster that suits the data's size. bucketCount applies to the tables
+// whose keys ascend.
+func listRelations(s *shop.Shop, totalRangeCount, bucketCount int64) []relation {
 	relations := []relation{
 		{
 			definition: `CREATE TABLE customers (id bigint PRIMARY KEY, name text NOT NULL, email text NOT NULL)`,
@@ -34,7 +37,7 @@ func listRelations(s *shop.Shop, totalRangeCount int64) []relation {
 		{
 			definition: `CREATE TABLE orders (id bigint PRIMARY KEY, customer_id bigint NOT NULL, seller_id bigint NOT NULL,
 created_at timestamptz NOT NULL, status text NOT NULL, total_cents bigint NOT NULL, shipping_address text NOT NULL)`,
-			keyCount: s.OrderCount, entryCount: s.OrderCount,
+			keyCount: s.OrderCount, entryCount: s.OrderCount, bucketCount: bucketCount,
 		},
 		{
 			definition: `CREATE INDEX orders_by_customer ON orders (customer_id, created_at)`,
@@ -47,7 +50,7 @@ created_at timestamptz NOT NULL, status text NOT NULL, total_cents bigint NOT NU
 		{
 			definition: `CREATE TABLE line_items (order_id bigint, line_number int, product_id bigint NOT NULL,
 quantity int NOT NULL, price_cents bigint NOT NULL, PRIMARY KEY (order_id, line_number))`,
-			keyCount: s.OrderCount, entryCount: s.OrderCount * meanLineCount,
+			keyCount: s.OrderCount, entryCount: s.OrderCount * meanLineCount, bucketCount: bucketCount,
 		},
 	}
 	distributeRanges(relations, totalRangeCount)
@@ -55,7 +58,7 @@ quantity int NOT NULL, price_cents bigint NOT NULL, PRIMARY KEY (order_id, line_
 }
 
 // distributeRanges divides ranges by size, with a minimum share for the small but hot tables.
-// The last relation takes the remainder. Every range holds at least two key values.
+// The last relation takes the remainder.
 func distributeRanges(relations []relation, totalRangeCount int64) {
 	var totalEntryCount int64
 	for _, r := range relations {
@@ -71,14 +74,27 @@ func distributeRanges(relations []relation, totalRangeCount int64) {
 		if index == len(relations)-1 {
 			share = remainingCount
 		}
-		r.rangeCount = max(1, min(share, r.keyCount/2))
+		r.rangeCount = max(1, r.bucketCount, min(share, r.keyCount/r.getMinKeysPerRange()))
 		remainingCount -= r.rangeCount
 	}
+}
+
+// getMinKeysPerRange returns the mean number of key values that leaves no range empty. With hash buckets a
+// range's count is random, and is zero with a probability of about e to the power of minus the mean.
+func (r relation) getMinKeysPerRange() int64 {
+	if r.bucketCount > 1 {
+		return 24
+	}
+	return 2
 }
 
 func (r relation) formatDefinition(isOrdex bool) string {
 	if !isOrdex || r.rangeCount == 1 {
 		return r.definition
 	}
-	return fmt.Sprintf("%s WITH (split_count = %d, split_min = 1, split_max = %d)", r.definition, r.rangeCount, r.keyCount)
+	options := fmt.Sprintf("split_count = %d, split_min = 1, split_max = %d", r.rangeCount, r.keyCount)
+	if r.bucketCount > 1 {
+		options += fmt.Sprintf(", hash_buckets = %d", r.bucketCount)
+	}
+	return r.definition + " WITH (" + options + ")"
 }

@@ -192,10 +192,12 @@ func TestDegradedSeconds(t *testing.T) {
 func TestRangeCountIsExactAtFleetSize(t *testing.T) {
 	s, err := shop.New(shop.Parameters{OrderCount: 250_000_000})
 	require.NoError(t, err)
-	var total int64
-	for _, r := range listRelations(s, 400_000) {
-		require.LessOrEqual(t, 2*r.rangeCount, r.keyCount)
-		total += r.rangeCount
+	for _, bucketCount := range []int64{0, 16} {
+		var total int64
+		for _, r := range listRelations(s, 400_000, bucketCount) {
+			require.LessOrEqual(t, 2*r.rangeCount, r.keyCount)
+			total += r.rangeCount
+		}
+		require.EqualValues(t, 400_000, total)
 	}
-	require.EqualValues(t, 400_000, total)
 }

@@ -117,11 +117,8 @@ func findDuplicateName(catalog *feed.Catalog) string {
 
 // applyCatalogChange applies change at the current timestamp.
 func (s *state) applyCatalogChange(change *catalogChange) {
-	groups := s.view.Topology.ListGroups()
-	edits := make([]rangemap.Edit, len(change.rangeStarts))
-	for i, start := range change.rangeStarts {
-		edits[i] = rangemap.Edit{Start: start, GroupID: groups[s.placedRangeCount%uint64(len(groups))].Id}
-		s.placedRangeCount++
+	edits := s.placeNewRanges(change.rangeStarts)
+	for _, start := range change.rangeStarts {
 		s.rangeFloors[rangemap.GetIndexID(start)]++
 	}
 	for _, indexID := range change.droppedIndexIDs {

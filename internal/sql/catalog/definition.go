@@ -25,13 +25,25 @@ func (t *Table) FormatDefinition() string {
 	}
 	for _, index := range t.ListVisibleIndexes() {
 		if index.IsConstraint {
-			elements = append(elements, "CONSTRAINT "+QuoteName(index.Name)+" "+t.FormatConstraint(index))
+			element := "CONSTRAINT " + QuoteName(index.Name) + " " + t.FormatConstraint(index)
+			if index != t.GetPrimaryIndex() {
+				element += index.formatOptions()
+			}
+			elements = append(elements, element)
 		}
 	}
 	for _, check := range t.Checks {
 		elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
 	}
-	return "CREATE TABLE " + QuoteName(t.Name) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)"
+	return "CREATE TABLE " + QuoteName(t.Name) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
+}
+
+// formatOptions returns the WITH clause of the options that last beyond the creation of i.
+func (i *Index) formatOptions() string {
+	if i.BucketCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" WITH (hash_buckets='%d')", i.BucketCount)
 }
 
 func (c *Column) formatDefinition() string {
@@ -67,7 +79,8 @@ func (t *Table) FormatIndex(index *Index) string {
 	if index.Unique {
 		command = "CREATE UNIQUE INDEX"
 	}
-	return fmt.Sprintf("%s %s ON %s.%s USING btree %s", command, QuoteName(index.Name), SchemaName, QuoteName(t.Name), t.formatIndexColumns(index))
+	return fmt.Sprintf("%s %s ON %s.%s USING btree %s%s",
+		command, QuoteName(index.Name), SchemaName, QuoteName(t.Name), t.formatIndexColumns(index), index.formatOptions())
 }
 
 // FormatConstraint returns the PRIMARY KEY or UNIQUE clause that declares an index of t.

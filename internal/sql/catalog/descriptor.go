@@ -9,8 +9,12 @@ import (
 	"ordex/internal/sql/types"
 )
 
-// descriptorFormatVersion is the first byte of a stored descriptor. JSON follows it.
-const descriptorFormatVersion = 1
+// The format version is the first byte of a stored descriptor. JSON follows it.
+const (
+	baseFormatVersion = 1
+	// bucketFormatVersion marks a table with hash buckets, so that a gateway that would ignore them refuses it.
+	bucketFormatVersion = 2
+)
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
 func (t *Table) EncodeDescriptor() ([]byte, error) {
@@ -18,20 +22,24 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
 	}
-	return append([]byte{descriptorFormatVersion}, body...), nil
+	version := byte(baseFormatVersion)
+	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index.BucketCount > 0 }) {
+		version = bucketFormatVersion
+	}
+	return append([]byte{version}, body...), nil
 }
 
 // DecodeDescriptor returns the table that descriptor describes, with its layouts built.
 func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, error) {
-	if len(descriptor) == 0 || descriptor[0] != descriptorFormatVersion {
-		return nil, fmt.Errorf("descriptor of table %d does not have format version %d", id, descriptorFormatVersion)
+	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > bucketFormatVersion {
+		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, bucketFormatVersion)
 	}
 	table := &Table{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], table); err != nil {
 		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
 	}
 	if !table.hasValidIndexes() {
-		return nil, fmt.Errorf("descriptor of table %d has no primary index, or an index on a missing column", id)
+		return nil, fmt.Errorf("descriptor of table %d has no primary index, or an index with a missing column or an invalid bucket count", id)
 	}
 	table.BuildLayouts()
 	return table, nil
@@ -40,7 +48,7 @@ func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, err
 func (t *Table) hasValidIndexes() bool {
 	isMissing := func(position int) bool { return position < 0 || position >= len(t.Columns) }
 	return len(t.Indexes) > 0 && !slices.ContainsFunc(t.Indexes, func(index *Index) bool {
-		return index == nil || len(index.KeyColumns) == 0 ||
+		return index == nil || len(index.KeyColumns) == 0 || index.BucketCount < 0 || index.BucketCount > encoding.MaxBucketCount ||
 			slices.ContainsFunc(index.ListKeyPositions(), isMissing) || slices.ContainsFunc(index.IncludeColumns, isMissing)
 	})
 }
@@ -49,7 +57,7 @@ func (t *Table) hasValidIndexes() bool {
 func (t *Table) BuildLayouts() {
 	primary := t.GetPrimaryIndex()
 	for _, index := range t.Indexes {
-		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique}
+		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
 		keyPositions := index.ListKeyPositions()
 		for _, column := range index.KeyColumns {
 			layout.KeyColumns = append(layout.KeyColumns, t.NewKeyColumn(column))

@@ -36,6 +36,15 @@ func TestDescriptorRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, table, decoded)
 	require.False(t, decoded.Columns[1].Missing.IsNull())
+	require.EqualValues(t, baseFormatVersion, descriptor[0])
+
+	table.Indexes[1].BucketCount = 16
+	descriptor, err = table.EncodeDescriptor()
+	require.NoError(t, err)
+	require.EqualValues(t, bucketFormatVersion, descriptor[0])
+	decoded, err = DecodeDescriptor(table.ID, table.Version, descriptor)
+	require.NoError(t, err)
+	require.Equal(t, 16, decoded.Indexes[1].Layout.BucketCount)
 
 	descriptor[0]++
 	_, err = DecodeDescriptor(table.ID, table.Version, descriptor)

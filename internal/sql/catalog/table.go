@@ -100,6 +100,8 @@ type Index struct {
 	KeyColumns      []KeyColumn `json:"key_columns"`
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
+	// BucketCount is the number of hash buckets of the first key column, or 0.
+	BucketCount int `json:"bucket_count,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
 	Layout *encoding.IndexLayout `json:"-"`
 }

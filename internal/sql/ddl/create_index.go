@@ -87,7 +87,7 @@ func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, 
 	return chooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
 }
 
-// defineIndex gives index its name and ID, and returns the split keys that options ask for.
+// defineIndex gives index its name, ID and bucket count, and returns the split keys that options ask for.
 func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) (splitKeys [][]byte, err error) {
 	if index.Name = cmp.Or(index.Name, defaultName); s.isRelationNameTaken(table, index.Name) {
 		return nil, newDuplicateRelationError(index.Name)
@@ -98,7 +98,7 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
 		return nil, err
 	}
-	return parseSplitKeys(table, index, options, &s.evaluation.Environment)
+	return applyIndexOptions(table, index, options, &s.evaluation.Environment)
 }
 
 // addIndex adds index to a table that may have rows.

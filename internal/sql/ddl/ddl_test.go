@@ -24,6 +24,7 @@ func TestSchemaChanges(t *testing.T) {
 		"unenforced constraints are refused":        testRefusals,
 		"a change and a writer cannot both commit":  testChangeRacesWithWriter,
 		"pre-split tables":                          testSplitOptions,
+		"hash buckets":                              testHashBuckets,
 		"uncommitted changes are invisible":         testIsolation,
 		"an older writer cannot miss a new index":   testOlderWriter,
 		"an index is complete despite writes":       testIndexUnderWrites,
@@ -90,6 +91,32 @@ func testSplitOptions(_ *testing.T, client, _ *sqltest.Client) {
 	client.Expect("SELECT count(*) FROM split WHERE name > ''", "2001")
 	for _, options := range []string{"split_count = 4", "split_count = 0, split_min = 1, split_max = 2", "split_points = 'x', colour = 1"} {
 		client.Expect("CREATE INDEX ON split (name) WITH ("+options+")", "ERROR 22023")
+	}
+}
+
+func testHashBuckets(_ *testing.T, first, second *sqltest.Client) {
+	first.MustRun(`CREATE TABLE bucketed (id int PRIMARY KEY, amount numeric, note text, UNIQUE (amount) WITH (hash_buckets = 256))
+		WITH (hash_buckets = 16, split_count = 40, split_min = 1, split_max = 1000)`)
+	first.MustRun("INSERT INTO bucketed SELECT n, n, 'n' || n FROM generate_series(1, 1000) n")
+	first.MustRun("CREATE UNIQUE INDEX bucketed_by_note ON bucketed (note DESC) WITH (hash_buckets = 3, split_points = 'n5')")
+	first.Expect("SELECT id FROM bucketed WHERE id > 500 ORDER BY id LIMIT 3", "501\n502\n503")
+	first.Expect("SELECT note FROM bucketed WHERE note LIKE 'n99%' ORDER BY note LIMIT 2", "n99\nn990")
+	first.Expect("SELECT id FROM bucketed WHERE id = 7::int8 AND amount = 7.00", "7")
+	first.Expect("INSERT INTO bucketed VALUES (1001, 7.0)", "ERROR 23505")
+	first.Expect("INSERT INTO bucketed VALUES (1001, 7.0) ON CONFLICT (amount) DO UPDATE SET id = 2000 RETURNING note", "n7\nINSERT 0 1")
+	first.Expect("SELECT id FROM bucketed WHERE id IN (2000, 8, 7, 6) ORDER BY id DESC", "2000\n8\n6")
+
+	// The lock must name the key that the update writes.
+	first.MustRun("BEGIN; SELECT * FROM bucketed WHERE id = 1")
+	second.MustRun("UPDATE bucketed SET note = NULL WHERE id = 9")
+	first.Expect("SELECT id FROM bucketed WHERE id = 9 FOR UPDATE; COMMIT", "ERROR 40001")
+	first.MustRun("ROLLBACK")
+
+	first.Expect("TRUNCATE bucketed; INSERT INTO bucketed VALUES (1); SELECT max(id) FROM bucketed", "TRUNCATE TABLE\nINSERT 0 1\n1")
+	first.Expect("SELECT indexdef FROM pg_indexes WHERE indexname = 'bucketed_pkey'",
+		"CREATE UNIQUE INDEX bucketed_pkey ON public.bucketed USING btree (id) WITH (hash_buckets='16')")
+	for _, count := range []string{"0", "257", "'many'"} {
+		first.Expect("CREATE INDEX ON bucketed (note) WITH (hash_buckets = "+count+")", "ERROR 22023")
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
 				return err
 			}
-			s.unstagedSplitKeys[index.ID] = nil
+			s.unstagedSplitKeys[index.ID] = listSplitKeys(next, index, splitOptions{})
 		}
 		for position := range next.Columns {
 			if column := &next.Columns[position]; node.RestartSeqs && column.Identity != catalog.IdentityNone {

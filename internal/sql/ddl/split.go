@@ -45,10 +45,17 @@ func parseIntegerOption(option *pg.DefElem) (int64, error) {
 	return value, nil
 }
 
-// parseSplitKeys returns the keys at which options split the first column of index, in key order.
-func parseSplitKeys(table *catalog.Table, index *catalog.Index, options []*pg.Node, environment *types.Environment) ([][]byte, error) {
-	column := table.NewKeyColumn(index.KeyColumns[0])
-	var values []types.Datum
+// splitOptions say where the first key column of a new index is split.
+type splitOptions struct {
+	points []types.Datum
+	// rangeCount even ranges, over all buckets together, cover the integers from low to high.
+	rangeCount, low, high int64
+}
+
+// applyIndexOptions sets the bucket count of index, and returns its split keys in key order.
+func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node, environment *types.Environment) ([][]byte, error) {
+	keyType := table.Columns[index.KeyColumns[0].Position].Type
+	var split splitOptions
 	integers := map[string]int64{}
 	for _, element := range options {
 		var err error
@@ -56,7 +63,9 @@ func parseSplitKeys(table *catalog.Table, index *catalog.Index, options []*pg.No
 		case "split_count", "split_min", "split_max":
 			integers[option.Defname], err = parseIntegerOption(option)
 		case "split_points":
-			values, err = appendSplitPoints(values, FormatOptionValue(option.Arg), column.Type, environment)
+			split.points, err = appendSplitPoints(split.points, FormatOptionValue(option.Arg), keyType, environment)
+		case "hash_buckets":
+			index.BucketCount, err = parseBucketCount(option)
 		case "fillfactor":
 			// It has no meaning for an LSM tree, and no effect on results.
 		default:
@@ -66,23 +75,49 @@ func parseSplitKeys(table *catalog.Table, index *catalog.Index, options []*pg.No
 			return nil, err
 		}
 	}
-	if len(integers) > 0 {
-		count, low, high := integers["split_count"], integers["split_min"], integers["split_max"]
-		if len(integers) != 3 || !column.Type.IsInteger() || count < 1 || count > maxSplitCount || low > high {
-			return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue,
-				"split_count (1 to %d) needs split_min <= split_max and an integer as the first key column", maxSplitCount)
-		}
-		values = appendEvenSplitPoints(values, uint64(count), low, high)
+	split.rangeCount, split.low, split.high = integers["split_count"], integers["split_min"], integers["split_max"]
+	if len(integers) > 0 &&
+		(len(integers) != 3 || !keyType.IsInteger() || split.rangeCount < 1 || split.rangeCount > maxSplitCount || split.low > split.high) {
+		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue,
+			"split_count (1 to %d) needs split_min <= split_max and an integer as the first key column", maxSplitCount)
 	}
-	if len(values) > maxSplitCount {
+	if len(split.points)*max(index.BucketCount, 1)+int(split.rangeCount) > maxSplitCount {
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "an index can have at most %d split points", maxSplitCount)
 	}
-	keys := make([][]byte, len(values))
-	for i, value := range values {
-		keys[i] = column.Append(encoding.AppendIndexID(nil, index.ID), value)
+	return listSplitKeys(table, index, split), nil
+}
+
+// parseBucketCount returns 0 for a single bucket, which needs no header.
+func parseBucketCount(option *pg.DefElem) (int, error) {
+	count, err := parseIntegerOption(option)
+	switch {
+	case err != nil || count == 1:
+		return 0, err
+	case count < 1 || count > encoding.MaxBucketCount:
+		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "hash_buckets is %d, expected 1 to %d", count, encoding.MaxBucketCount)
+	}
+	return int(count), nil
+}
+
+// listSplitKeys returns the sorted starts of the buckets of index, and the keys at which split divides each bucket.
+func listSplitKeys(table *catalog.Table, index *catalog.Index, split splitOptions) (keys [][]byte) {
+	column, indexStart := table.NewKeyColumn(index.KeyColumns[0]), slices.Clip(encoding.AppendIndexID(nil, index.ID))
+	partCount := max(index.BucketCount, 1)
+	for bucket := range partCount {
+		if bucket > 0 {
+			keys = append(keys, encoding.AppendInBucket(nil, indexStart, bucket))
+		}
+		rangeCount := (int(split.rangeCount) + bucket) / partCount
+		for _, value := range appendEvenSplitPoints(slices.Clip(split.points), uint64(rangeCount), split.low, split.high) {
+			key := column.Append(indexStart, value)
+			if index.BucketCount > 0 {
+				key = encoding.AppendInBucket(nil, key, bucket)
+			}
+			keys = append(keys, key)
+		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal), nil
+	return slices.CompactFunc(keys, bytes.Equal)
 }
 
 func appendSplitPoints(values []types.Datum, list string, keyType types.Type, environment *types.Environment) ([]types.Datum, error) {

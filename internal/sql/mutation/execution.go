@@ -82,6 +82,7 @@ func (e *Execution) lockRow(table *catalog.Table, keyValues []types.Datum) {
 	for i, column := range layout.KeyColumns {
 		e.key = column.Append(e.key, keyValues[i])
 	}
+	e.key = encoding.InsertBucket(e.key, 0, layout.BucketCount)
 	e.writtenBytes += len(e.key)
 	e.Sink.Lock(e.key)
 }

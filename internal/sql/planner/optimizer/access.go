@@ -10,12 +10,14 @@ import (
 	"ordex/internal/sql/planner/span"
 )
 
+const noMerge = -1
+
 // accessPath is one way to read a table.
 type accessPath struct {
 	table *logical.Table
 	index *catalog.Index
 	spans *span.Builder
-	// mergeDepth is the number of key columns after which the spans are merged, or 0.
+	// mergeDepth is the number of key columns after which the spans are merged, or noMerge.
 	mergeDepth int
 	isReverse  bool
 	// indexConditions read only columns of the index entry. rowConditions need the row.
@@ -108,15 +110,15 @@ func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, sca
 	baseEstimate := g.estimateScan(facts, &base, scan)
 
 	var choices []*joinChoice
-	for _, mergeDepth := range append([]int{0}, scan.Builder.ListMergeDepths()...) {
+	for _, mergeDepth := range append([]int{noMerge}, scan.Builder.ListMergeDepths()...) {
 		for _, isReverse := range []bool{false, true} {
 			path := base
 			path.mergeDepth, path.isReverse = mergeDepth, isReverse
 			choice := &joinChoice{node: facts.node, path: &path, estimate: baseEstimate, ordering: facts.deriveOrdering(&path)}
-			if (isReverse || mergeDepth > 0) && !g.mayServeOrder(choice.ordering, isReverse) {
+			if (isReverse || mergeDepth != noMerge) && !g.mayServeOrder(choice.ordering, isReverse) {
 				continue
 			}
-			if mergeDepth > 0 {
+			if mergeDepth != noMerge {
 				// A merge reads from every span before it passes on the first entry.
 				mergeCost := float64(scan.SpanCount) * spanCost
 				choice.startup, choice.total = choice.startup+mergeCost, choice.total+mergeCost
@@ -209,6 +211,9 @@ func (p *accessPath) hasDelayedFetch() bool { return p.needsFetch && len(p.rowCo
 func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 	if f.isSingleRow {
 		return singleRow
+	}
+	if path.mergeDepth == noMerge && path.spans.CrossesBuckets() {
+		return ordering{}
 	}
 	layout, table := path.index.Layout, path.table
 	columns := slices.Concat(layout.KeyColumns, layout.SuffixColumns)

@@ -301,7 +301,10 @@ func (p *pipeline) addKeyColumn(value expr.Expr, slots *logical.Slots) plan.Colu
 // condition needs it. It returns the index of that Lookup in the steps.
 func (p *pipeline) emitTableRead(path *accessPath) int {
 	table, primary := path.table, path.table.GetPrimaryIndex()
-	lookup := &plan.Lookup{Spans: path.spans, Reverse: path.isReverse, Merge: path.mergeDepth > 0}
+	lookup := &plan.Lookup{Spans: path.spans, Reverse: path.isReverse, Merge: path.mergeDepth != noMerge}
+	if path.spans.CrossesBuckets() {
+		lookup.BucketCount = path.index.BucketCount
+	}
 	if lookup.Merge {
 		lookup.Spans = path.spans.WithMergeDepth(path.mergeDepth)
 	}

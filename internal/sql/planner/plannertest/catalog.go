@@ -13,7 +13,7 @@ import (
 )
 
 // NewCatalog returns the catalog of CREATE TABLE and CREATE INDEX statements. It understands column
-// types, NOT NULL, DEFAULT, identity columns and PRIMARY KEY, which every table must have.
+// types, NOT NULL, DEFAULT, identity columns, hash_buckets and PRIMARY KEY, which every table must have.
 func NewCatalog(t testing.TB, version uint64, definitions string) *catalog.Catalog {
 	t.Helper()
 	statements, err := parser.Parse(definitions)
@@ -41,7 +41,7 @@ func NewCatalog(t testing.TB, version uint64, definitions string) *catalog.Catal
 }
 
 func newTable(t testing.TB, node *pg.CreateStmt) *catalog.Table {
-	primary := &catalog.Index{Name: node.Relation.Relname + "_pkey", Unique: true, IsConstraint: true}
+	primary := &catalog.Index{Name: node.Relation.Relname + "_pkey", Unique: true, IsConstraint: true, BucketCount: getBucketCount(node.Options)}
 	table := &catalog.Table{Name: node.Relation.Relname, Indexes: []*catalog.Index{primary}}
 	addKey := func(name string) {
 		position := getPosition(t, table, name)
@@ -79,8 +79,17 @@ func newTable(t testing.TB, node *pg.CreateStmt) *catalog.Table {
 	return table
 }
 
+func getBucketCount(options []*pg.Node) int {
+	for _, element := range options {
+		if option := element.GetDefElem(); option.Defname == "hash_buckets" {
+			return int(option.Arg.GetInteger().GetIval())
+		}
+	}
+	return 0
+}
+
 func newIndex(t testing.TB, table *catalog.Table, node *pg.IndexStmt) *catalog.Index {
-	index := &catalog.Index{Name: node.Idxname, Unique: node.Unique}
+	index := &catalog.Index{Name: node.Idxname, Unique: node.Unique, BucketCount: getBucketCount(node.Options)}
 	for _, parameter := range node.IndexParams {
 		element := parameter.GetIndexElem()
 		key := catalog.KeyColumn{Position: getPosition(t, table, element.Name), Descending: element.Ordering == pg.SortByDir_SORTBY_DESC}

@@ -21,6 +21,7 @@ const maxKeyBytes = 64 << 20
 // Builder implements plan.SpanBuilder. It is immutable, and uses the tail of Spans.Keys as scratch space.
 type Builder struct {
 	indexID      uint32
+	bucketCount  int
 	terms        []term
 	conditions   []expr.Expr
 	isSingleSpan bool
@@ -86,8 +87,16 @@ func (o *operand) convertForEquality(ctx *expr.Context, value types.Datum) (key 
 }
 
 // ListMergeDepths returns the lengths of the key prefixes that end with a column of several values.
-// Merging the spans after such a prefix orders the entries by the following columns.
+// Merging the spans after such a prefix orders the entries by the following columns. The prefix of
+// length 0 is the hash bucket.
 func (b *Builder) ListMergeDepths() []int {
+	if b.CrossesBuckets() {
+		return []int{0}
+	}
+	return b.listMultiValueDepths()
+}
+
+func (b *Builder) listMultiValueDepths() []int {
 	if len(b.terms) != 1 {
 		return nil
 	}
@@ -146,7 +155,7 @@ func NewFetchBuilder(table *logical.Table) plan.SpanBuilder {
 	for _, column := range layout.KeyColumns {
 		result.levels = append(result.levels, level{column: column, operands: []operand{newOperand(table.GetColumn(column.Column), nil)}})
 	}
-	return &fetchBuilder{Builder{indexID: layout.IndexID, terms: []term{result}, isSingleSpan: true}}
+	return &fetchBuilder{Builder{indexID: layout.IndexID, bucketCount: layout.BucketCount, terms: []term{result}, isSingleSpan: true}}
 }
 
 type fetchBuilder struct{ Builder }
@@ -160,10 +169,20 @@ func (b *fetchBuilder) String() string {
 }
 
 // AppendSpans implements plan.SpanBuilder.
-func (b *Builder) AppendSpans(ctx *expr.Context, row []types.Datum, spans *plan.Spans) error {
+func (b *Builder) AppendSpans(ctx *expr.Context, row []types.Datum, spans *plan.Spans) (err error) {
+	firstSpan, firstByte := len(spans.List), len(spans.Keys)
 	if b.isSingleSpan {
-		return b.appendSingleSpan(ctx, row, spans)
+		err = b.appendSingleSpan(ctx, row, spans)
+	} else {
+		err = b.appendTermSpans(ctx, row, spans)
 	}
+	if b.bucketCount > 0 && err == nil {
+		b.assignBuckets(spans, firstSpan, firstByte)
+	}
+	return err
+}
+
+func (b *Builder) appendTermSpans(ctx *expr.Context, row []types.Datum, spans *plan.Spans) error {
 	first := len(spans.List)
 	for i := range b.terms {
 		term := &b.terms[i]

@@ -4,7 +4,7 @@
 // index and returns a Builder, which computes the spans from each input row at execution time.
 // The spans are the union of terms. A term is a list of values for each of the leading key columns,
 // and bounds on the column after them. A condition that the spans express exactly is not evaluated
-// again; every other one is returned as residual.
+// again; every other one is returned as residual. Hash buckets are assigned to the finished spans.
 package span
 
 import (
@@ -49,7 +49,7 @@ func ListKeyColumns(layout *encoding.IndexLayout) []encoding.KeyColumn {
 // Derive returns the ways to scan an index: with the plain conjuncts, and with each OR condition
 // all of whose branches narrow that scan further.
 func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Predicate) []*Scan {
-	deriver := deriver{table: table, indexID: layout.IndexID, columns: ListKeyColumns(layout)}
+	deriver := deriver{table: table, layout: layout, columns: ListKeyColumns(layout)}
 	conjuncts := appendPointers(nil, predicates)
 	scans := []*Scan{deriver.buildScan(conjuncts, nil, []termMatch{deriver.matchTerm(conjuncts)})}
 	for _, predicate := range conjuncts {
@@ -72,7 +72,7 @@ func appendPointers(pointers []*Predicate, predicates []Predicate) []*Predicate 
 
 type deriver struct {
 	table   *logical.Table
-	indexID uint32
+	layout  *encoding.IndexLayout
 	columns []encoding.KeyColumn
 }
 
@@ -207,10 +207,13 @@ func (d *deriver) matchBound(predicate *Predicate, depth int) (result bound, isE
 }
 
 func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []termMatch) *Scan {
-	builder := &Builder{indexID: d.indexID}
+	builder := &Builder{indexID: d.layout.IndexID, bucketCount: d.layout.BucketCount}
 	scan := &Scan{Builder: builder, IsPoints: true}
 	for _, match := range matches {
 		builder.terms = append(builder.terms, match.term)
+		if len(match.term.levels) == 0 {
+			match.spanCount = max(builder.bucketCount, 1)
+		}
 		scan.SpanCount += match.spanCount
 		scan.IsPoints = scan.IsPoints && match.term.isPoint
 		conditions := make([]expr.Expr, len(match.used))
@@ -230,6 +233,6 @@ func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []ter
 			builder.conditions = append(builder.conditions, predicate.Condition)
 		}
 	}
-	builder.isSingleSpan = len(matches) == 1 && len(builder.ListMergeDepths()) == 0
+	builder.isSingleSpan = len(matches) == 1 && len(builder.listMultiValueDepths()) == 0
 	return scan
 }

@@ -28,7 +28,10 @@ const schema = `
 	CREATE INDEX mixed ON t (b NULLS FIRST, a DESC);
 	CREATE INDEX by_text ON t (s, a);
 	CREATE INDEX by_text_descending ON t (c, s DESC);
-	CREATE UNIQUE INDEX by_all ON t (a, b, c, s)`
+	CREATE UNIQUE INDEX by_all ON t (a, b, c, s);
+	CREATE INDEX bucketed ON t (a, b, c) WITH (hash_buckets = 3);
+	CREATE INDEX bucketed_text ON t (s DESC, a) WITH (hash_buckets = 256);
+	CREATE UNIQUE INDEX bucketed_id ON t (id) WITH (hash_buckets = 16)`
 
 func analyzeCondition(t testing.TB, descriptor *catalog.Table, text string) (expr.Expr, *logical.Table, []span.Predicate) {
 	node, err := parser.ParseExpression(text)
@@ -110,7 +113,7 @@ func TestSpansSelectExactlyTheMatchingRows(t *testing.T) {
 	descriptor, _ := plannertest.NewCatalog(t, 1, schema).GetTable("t")
 	rows, generator := listRows(), conditionGenerator{rand.New(rand.NewPCG(1, 2))}
 	constrainedCount := 0
-	for range 1500 {
+	for range 2200 {
 		text := generator.generateCondition(2)
 		condition, table, predicates := analyzeCondition(t, descriptor, text)
 		index := descriptor.Indexes[generator.IntN(len(descriptor.Indexes))]
@@ -122,6 +125,11 @@ func TestSpansSelectExactlyTheMatchingRows(t *testing.T) {
 			spans := &plan.Spans{Keys: []byte("earlier")}
 			require.NoError(t, scan.Builder.AppendSpans(&expr.Context{}, nil, spans))
 			require.True(t, bytes.HasPrefix(spans.Keys, []byte("earlier")))
+			if index.BucketCount > 0 {
+				slices.SortFunc(spans.List, func(a, b plan.Span) int {
+					return bytes.Compare(spans.Keys[a.Start:a.Middle], spans.Keys[b.Start:b.Middle])
+				})
+			}
 			requireDisjointAndSorted(t, spans, text)
 			for _, row := range rows {
 				key, _ := index.Layout.AppendKey(nil, row)
@@ -155,14 +163,16 @@ func TestAppendSpansDoesNotAllocate(t *testing.T) {
 	descriptor, _ := plannertest.NewCatalog(t, 1, schema).GetTable("t")
 	for _, text := range []string{"a = 1", "a = 1 AND b = 2 AND c = 3 AND id = 4", "a IN (3, 1, 2) AND (b, c) < (1, 2) AND b > 0"} {
 		_, table, predicates := analyzeCondition(t, descriptor, text)
-		builder := span.Derive(table, descriptor.Indexes[1].Layout, predicates)[0].Builder
-		ctx, spans := &expr.Context{}, &plan.Spans{}
-		require.Zero(t, testing.AllocsPerRun(10, func() {
-			spans.Reset()
-			if err := builder.AppendSpans(ctx, nil, spans); err != nil || len(spans.List) == 0 {
-				t.Fatal(text, err)
-			}
-		}), text)
+		for _, indexName := range []string{"ascending", "bucketed"} {
+			builder := span.Derive(table, descriptor.FindIndex(indexName).Layout, predicates)[0].Builder
+			ctx, spans := &expr.Context{}, &plan.Spans{}
+			require.Zero(t, testing.AllocsPerRun(10, func() {
+				spans.Reset()
+				if err := builder.AppendSpans(ctx, nil, spans); err != nil || len(spans.List) == 0 {
+					t.Fatal(text, err)
+				}
+			}), text)
+		}
 	}
 }
 

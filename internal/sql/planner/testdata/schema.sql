@@ -25,3 +25,6 @@ CREATE INDEX tickets_by_group ON tickets (group_id, updated_at);
 CREATE INDEX tickets_by_requester ON tickets (tenant_id, requester_id);
 CREATE INDEX tickets_by_time ON tickets (tenant_id, updated_at);
 CREATE INDEX tickets_by_global_time ON tickets (updated_at);
+
+CREATE TABLE readings (id bigint, channel int, taken_at timestamptz NOT NULL, level float8, PRIMARY KEY (id, channel)) WITH (hash_buckets = 16);
+CREATE INDEX readings_by_time ON readings (taken_at) WITH (hash_buckets = 4);
