@@ -22,7 +22,7 @@ const flushThresholdBytes = 4 << 20
 var errTransactionFinished = errors.New("kv: the transaction has finished")
 
 // Transaction buffers writes and commits them atomically under snapshot isolation. After any
-// error, only Rollback is legal. A write conflict is a *sqlerror.Error with SQLSTATE 40001.
+// error, only Rollback and RollBackTo are legal. A write conflict is a *sqlerror.Error with SQLSTATE 40001.
 // It belongs to its reader's goroutine.
 type Transaction struct {
 	client     *Client
@@ -36,6 +36,7 @@ type Transaction struct {
 	tables        []*metapb.TableVersion
 	catalogChange *metapb.CatalogChange
 	footprint     footprint
+	history       history
 	// sequence numbers the last flush, and visibleSequence the last one of a finished statement.
 	sequence, visibleSequence uint32
 	// flushes are running in the background, oldest first.
@@ -94,6 +95,11 @@ func (t *Transaction) Delete(key []byte) { t.addWrite(storepb.Delete, key, nil) 
 func (t *Transaction) Lock(key []byte) { t.addWrite(storepb.Lock, key, nil) }
 
 func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
+	t.history.add(kind, key, value)
+	t.bufferWrite(kind, key, value)
+}
+
+func (t *Transaction) bufferWrite(kind storepb.WriteKind, key, value []byte) {
 	if t.err == nil && t.fail(t.buffer.add(kind, key, value)) == nil && kind != storepb.Lock {
 		t.footprint.add(key)
 	}
@@ -109,9 +115,9 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 // SetCatalogChange makes change part of the commit. A taken name fails it with SQLSTATE 42P07.
 func (t *Transaction) SetCatalogChange(change *metapb.CatalogChange) { t.catalogChange = change }
 
-// GetSizeBytes returns the memory that buffered and unacknowledged writes take.
+// GetSizeBytes returns the memory that the history and the buffered and unacknowledged writes take.
 func (t *Transaction) GetSizeBytes() int {
-	sizeBytes := t.buffer.getSizeBytes()
+	sizeBytes := t.buffer.getSizeBytes() + cap(t.history.packed)
 	for _, running := range t.flushes {
 		sizeBytes += running.sizeBytes
 	}

@@ -1,4 +1,5 @@
 """Runs the client contract of clients_test.go with psycopg 3."""
+import contextlib
 import os
 import re
 import sys
@@ -28,6 +29,10 @@ with psycopg.connect(os.environ["DSN"]) as connection:
     # With autocommit off, a schema change runs inside a transaction block.
     connection.execute("CREATE TABLE scratch (id serial PRIMARY KEY, note text)")
     assert connection.execute("INSERT INTO scratch (note) VALUES (%s) RETURNING id", ["a"]).fetchone() == (1,)
+    # A nested transaction is a savepoint.
+    with contextlib.suppress(psycopg.errors.UniqueViolation), connection.transaction():
+        connection.execute("INSERT INTO scratch VALUES (2, 'b'), (1, 'c')")
+    assert connection.execute("SELECT note FROM scratch").fetchall() == [("a",)]
     connection.rollback()
 
     is_canceled = threading.Event()

@@ -101,7 +101,7 @@ func GetCommand(node *pg.Node) string {
 	return ""
 }
 
-// Execute runs a statement for which GetCommand has a tag. After an error only Rollback is legal.
+// Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
 func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
 	switch kind := node.Node.(type) {

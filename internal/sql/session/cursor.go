@@ -61,12 +61,12 @@ func (s *Session) runFetch(p *portal, node *pg.FetchStmt) error {
 	if node.Direction != pg.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
 		return sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "cursor can only scan forward")
 	}
+	p.kind, p.cursor, p.fetchCount = kindRead, cursor, node.HowMany
 	if !cursor.isStarted {
 		if err := s.startPortal(cursor, false); err != nil {
 			return err
 		}
 	}
-	p.kind, p.cursor, p.fetchCount = kindRead, cursor, node.HowMany
 	if !node.Ismove {
 		p.command, p.columns, p.countsSentRows = "FETCH", cursor.columns, true
 		return nil

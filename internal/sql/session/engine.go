@@ -9,7 +9,7 @@
 // that lasts until Sync, or until the end of a query string. A transaction's first statement is
 // retried after a write conflict, since the client has seen nothing of its snapshot.
 //
-// Any error fails the whole transaction: the caller passes it to FailTransaction.
+// Any error fails the transaction: the caller passes it to FailTransaction.
 package session
 
 import (

@@ -79,11 +79,8 @@ func (s *Session) Execute(portalName []byte, maxRowCount int64, isSyncNext bool)
 func (s *Session) executePortal(p *portal, maxRowCount int64, isSyncNext bool) (err error) {
 	text := p.prepared.text
 	s.beginStatement(text)
-	if err = s.checkNotFailed(p.prepared); err == nil && !p.isStarted {
-		err = s.startAdmittedPortal(p, isSyncNext && s.GetStatus() == StatusIdle)
-	}
-	if err == nil {
-		err = s.sendResult(p, maxRowCount)
+	if err = s.checkNotFailed(p.prepared); err == nil {
+		err = s.runPortal(p, maxRowCount, isSyncNext)
 	}
 	s.endStatement()
 	s.recordStatement(p.kind, p.rowCount, err)
@@ -91,6 +88,19 @@ func (s *Session) executePortal(p *portal, maxRowCount int64, isSyncNext bool) (
 		return convertPosition(err, text)
 	}
 	return nil
+}
+
+func (s *Session) runPortal(p *portal, maxRowCount int64, isSyncNext bool) (err error) {
+	if !p.isStarted {
+		err = s.startAdmittedPortal(p, isSyncNext && s.GetStatus() == StatusIdle)
+	}
+	if err == nil {
+		err = s.sendResult(p, maxRowCount)
+	}
+	if err != nil {
+		s.failPortal(p)
+	}
+	return err
 }
 
 // startPortal runs the statement up to its first row, which includes all of its writes, and retries it after a

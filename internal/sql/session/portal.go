@@ -19,11 +19,15 @@ const (
 	maxReusedParameterBytes = 4 << 10
 )
 
+var errPortalFailed = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the portal cannot be run after its error")
+
 // portal is one execution of a statement. Its remaining rows are those of held, then those of query
 // or cursor, and then finalError or the end.
 type portal struct {
 	// prepared is nil once the portal is closed.
 	prepared *preparedStatement
+	// number orders the portals of a session by the time of their opening.
+	number uint64
 	// context starts with the parameterCount parameters of the client, whose bytes are in parameterData.
 	context         expr.Context
 	parameterCount  int
@@ -158,7 +162,8 @@ func (s *Session) openPortal(name []byte, prepared *preparedStatement) (*portal,
 		p = &portal{}
 		s.portals[string(name)] = p
 	}
-	p.prepared, p.isStarted, p.parameterCount, p.context.Session = prepared, false, 0, s
+	s.lastPortalNumber++
+	p.prepared, p.number, p.isStarted, p.parameterCount, p.context.Session = prepared, s.lastPortalNumber, false, 0, s
 	p.parameterData, p.context.Parameters, p.resultFormats = p.parameterData[:0], p.context.Parameters[:0], p.resultFormats[:0]
 	return p, nil
 }
@@ -194,14 +199,30 @@ func (s *Session) ClosePortal(name []byte) {
 	}
 }
 
-func (s *Session) closePortals() {
-	s.closePortal(&s.unnamedPortal)
-	if len(s.portals) > 0 {
-		for _, p := range s.portals {
-			s.closePortal(p)
-		}
-		clear(s.portals)
+func (s *Session) closePortals() { s.closePortalsAfter(0) }
+
+func (s *Session) closePortalsAfter(number uint64) {
+	if s.unnamedPortal.number > number {
+		s.closePortal(&s.unnamedPortal)
 	}
+	if len(s.portals) == 0 {
+		return
+	}
+	for name, p := range s.portals {
+		if p.number > number {
+			s.closePortal(p)
+			delete(s.portals, name)
+		}
+	}
+}
+
+// failPortal keeps a portal that outlives its error, through a savepoint, from resuming with rows missing.
+func (s *Session) failPortal(p *portal) {
+	if p.cursor != nil {
+		s.failPortal(p.cursor)
+	}
+	s.releaseResult(&p.result)
+	p.isStarted, p.finalError = true, errPortalFailed
 }
 
 // closePortal releases the portal's memory. It keeps the command tag, since COMMIT closes its own portal.

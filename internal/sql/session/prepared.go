@@ -112,7 +112,7 @@ func (s *Session) addStatement(name string, prepared *preparedStatement) error {
 }
 
 func (s *Session) checkNotFailed(prepared *preparedStatement) error {
-	if s.transaction.status == StatusFailed && (prepared.isQuery || prepared.utility != nil && !isTransactionEnd(prepared.utility)) {
+	if s.transaction.status == StatusFailed && (prepared.isQuery || prepared.utility != nil && !isAllowedInFailedBlock(prepared.utility)) {
 		return errTransactionFailed
 	}
 	return nil

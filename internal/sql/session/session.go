@@ -31,7 +31,8 @@ type Session struct {
 	statements map[string]*preparedStatement
 	portals    map[string]*portal
 	// unnamedPortal is reused, and is not in portals.
-	unnamedPortal portal
+	unnamedPortal    portal
+	lastPortalNumber uint64
 	// textStatement and parsedStatements are reused by ExecuteText.
 	textStatement    preparedStatement
 	parsedStatements []plancache.Statement[*compiledPlan]
@@ -65,10 +66,15 @@ func (s *Session) Close() {
 	s.engine.removeSession(s)
 }
 
-// FailTransaction rolls back the transaction after err, and returns err in the form for the client.
+// FailTransaction rolls back the transaction after err, unless it can return to a savepoint, and returns
+// err in the form for the client.
 func (s *Session) FailTransaction(err error) *sqlerror.Error {
-	isBlock := s.transaction.status == StatusInBlock || s.transaction.status == StatusFailed
-	s.endTransaction(false)
+	isBlock := s.GetStatus() != StatusIdle
+	if savepoints := s.transaction.savepoints; len(savepoints) > 0 {
+		s.closePortalsAfter(savepoints[len(savepoints)-1].lastPortalNumber)
+	} else {
+		s.endTransaction(false)
+	}
 	if isBlock {
 		s.setStatus(StatusFailed)
 	}

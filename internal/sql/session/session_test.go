@@ -20,6 +20,8 @@ func TestSessions(t *testing.T) {
 		"a read sees the latest commit":         testFreshness,
 		"single statements are retried":         testRetry,
 		"FOR UPDATE conflicts with writers":     testRowLocks,
+		"ROLLBACK TO keeps earlier writes":      testSavepointIsolation,
+		"ROLLBACK TO repeats large writes":      testLargeSavepoints,
 		"a prepared statement follows a schema": testReplanning,
 		"a small budget gives all or an error":  testBudgetSweep,
 		"identity values are unique":            testIdentity,
@@ -144,7 +146,7 @@ func testIdentity(_ *testing.T, first, second *sqltest.Client) {
 
 func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	for _, text := range []string{
-		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "SAVEPOINT a", "LISTEN news",
+		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "COMMIT AND CHAIN", "LISTEN news",
 		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "SET search_path = other", "COPY t FROM '/etc/hostname'",
 		"EXPLAIN (FORMAT json) SELECT 1",
 	} {

@@ -33,6 +33,9 @@ func (s *Session) startFirstQuery(p *portal, prepared *preparedStatement, isLast
 			return err
 		}
 	case confirmationError != nil:
+		// The transaction may continue from a savepoint, and must not do so at the tentative timestamp.
+		s.releaseResult(&p.result)
+		s.releaseSnapshot()
 		return confirmationError
 	case hasOutcome:
 		return err

@@ -26,7 +26,7 @@ const (
 	StatusIdle Status = 'I'
 	// StatusInBlock means that BEGIN has run.
 	StatusInBlock Status = 'T'
-	// StatusFailed means that a block was rolled back by an error, and awaits ROLLBACK.
+	// StatusFailed means that a block has had an error, and awaits ROLLBACK or ROLLBACK TO.
 	StatusFailed Status = 'E'
 )
 
@@ -55,6 +55,8 @@ type transaction struct {
 	// writeMemory covers the buffers of writes.
 	writeMemory  reservation
 	writtenBytes int
+	// savepoints is in the order of creation.
+	savepoints []savepoint
 }
 
 // GetStatus returns the transaction status.
@@ -133,7 +135,9 @@ func (s *Session) releaseSnapshot() {
 
 func (s *Session) getWrites() *kv.Transaction {
 	if s.transaction.writes == nil {
-		s.transaction.writes = s.reader.BeginTransaction()
+		if s.transaction.writes = s.reader.BeginTransaction(); s.GetStatus() == StatusInBlock {
+			s.transaction.writes.KeepHistory(s.settings.current.memoryBudgetBytes)
+		}
 	}
 	return s.transaction.writes
 }
@@ -219,7 +223,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.closePortals()
 	s.releaseSnapshot()
 	s.settings.endTransaction(isCommitted)
-	s.transaction.startTime = 0
+	s.transaction.startTime, s.transaction.savepoints = 0, nil
 	s.setStatus(StatusIdle)
 }
 
@@ -235,9 +239,10 @@ func (s *Session) Sync() error {
 	return s.commitTransaction()
 }
 
-func isTransactionEnd(node *pg.Node) bool {
+func isAllowedInFailedBlock(node *pg.Node) bool {
 	kind := node.GetTransactionStmt().GetKind()
-	return kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT || kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK
+	return kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT || kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK ||
+		kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO
 }
 
 func (s *Session) runTransactionStatement(p *portal, node *pg.TransactionStmt) error {
@@ -251,7 +256,7 @@ func (s *Session) runTransactionStatement(p *portal, node *pg.TransactionStmt) e
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
 		return s.endBlock(p, node)
 	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg.TransactionStmtKind_TRANS_STMT_RELEASE, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		return sqlerror.NewUnsupported("SAVEPOINT")
+		return s.runSavepointStatement(p, node)
 	}
 	return sqlerror.NewUnsupported("a prepared transaction")
 }
