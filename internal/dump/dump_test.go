@@ -47,14 +47,15 @@ func TestDumpAndRestore(t *testing.T) {
 	require.NoError(t, err)
 
 	restore := func(dsn, text string) (int64, error) { return Restore(t.Context(), dsn, strings.NewReader(text), 3) }
+	client.MustRun("DROP TABLE credits, \"odd;\nname\"")
 	_, err = restore(dsn, dump.String())
 	require.Equal(t, "42P07", sqltest.GetCode(err))
+	client.Expect("SELECT name FROM ordex_tables; DROP TABLE debits", "debits\nDROP TABLE")
 	for _, length := range []int{0, dump.Len() / 2, dump.Len() - 1} {
-		client.MustRun("DROP TABLE IF EXISTS debits, credits, \"odd;\nname\"")
 		_, err = restore(dsn, dump.String()[:length])
 		require.Error(t, err, "a dump of %d of its %d bytes", length, dump.Len())
+		client.Expect("SELECT count(*) FROM ordex_tables", "0")
 	}
-	client.MustRun("DROP TABLE debits, credits, \"odd;\nname\"")
 
 	verifyRestore := func(t *testing.T, dsn string) {
 		restoredRowCount, err := restore(dsn, dump.String())

@@ -10,14 +10,22 @@ import (
 	"io"
 	"strings"
 	"sync/atomic"
+	"time"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/sync/errgroup"
 )
 
-// batchBytes is the amount of COPY data in one transaction.
-const batchBytes = 2 << 20
+const (
+	// batchBytes is the amount of COPY data in one transaction.
+	batchBytes = 2 << 20
+	// maxBatchAttempts bounds the attempts at a batch that a range move or a failover aborts.
+	maxBatchAttempts = 5
+	cleanupTimeout   = time.Minute
+)
 
 var errTruncated = errors.New("the dump is truncated: its last line is missing")
 
@@ -26,10 +34,12 @@ type restorer struct {
 	// connections holds the idle connections.
 	connections chan *pgconn.PgConn
 	rowCount    atomic.Int64
+	// createdTables has quoted names.
+	createdTables []string
 }
 
 // Restore creates and fills the tables of a dump over connectionCount connections, and returns the number
-// of rows. It fails if a table exists. It is not atomic: after a failure, drop the tables and start again.
+// of rows. It fails if a table exists. After any failure it drops the tables that it has created.
 func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount int) (rowCount int64, err error) {
 	if connectionCount < 1 {
 		return 0, fmt.Errorf("the number of connections is %d, but must be at least 1", connectionCount)
@@ -46,8 +56,29 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		defer connection.Close(ctx)
 		r.connections <- connection
 	}
-	err = r.runStatements(ctx)
-	return r.rowCount.Load(), err
+	if err := r.runStatements(ctx); err != nil {
+		return 0, errors.Join(err, r.dropCreatedTables(ctx, dsn))
+	}
+	return r.rowCount.Load(), nil
+}
+
+// dropCreatedTables uses its own connection and timeout, since the failure may have ended the others.
+func (r *restorer) dropCreatedTables(ctx context.Context, dsn string) error {
+	if len(r.createdTables) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	statement := "DROP TABLE IF EXISTS " + strings.Join(r.createdTables, ", ")
+	connection, err := pgconn.Connect(ctx, dsn)
+	if err == nil {
+		defer connection.Close(ctx)
+		err = connection.Exec(ctx, statement).Close()
+	}
+	if err != nil {
+		return fmt.Errorf("the incomplete tables remain, so run `%s` before the next attempt: %w", statement, err)
+	}
+	return nil
 }
 
 func (r *restorer) runStatements(ctx context.Context) error {
@@ -88,11 +119,28 @@ func convertReadError(err error) error {
 }
 
 func (r *restorer) runStatement(ctx context.Context, statement string) error {
-	if !strings.HasSuffix(statement, copySuffix) {
-		connection := <-r.connections
-		defer func() { r.connections <- connection }()
-		return connection.Exec(ctx, statement).Close()
+	if strings.HasSuffix(statement, copySuffix) {
+		return r.copyRows(ctx, statement)
 	}
+	tree, err := pg.Parse(statement)
+	if err != nil {
+		return err
+	}
+	connection := <-r.connections
+	defer func() { r.connections <- connection }()
+	if err := connection.Exec(ctx, statement).Close(); err != nil {
+		return err
+	}
+	for _, parsed := range tree.Stmts {
+		if created := parsed.Stmt.GetCreateStmt(); created != nil && !created.IfNotExists {
+			r.createdTables = append(r.createdTables, pgx.Identifier{created.Relation.Relname}.Sanitize())
+		}
+	}
+	return nil
+}
+
+// copyRows loads the data that follows statement, in parallel batches.
+func (r *restorer) copyRows(ctx context.Context, statement string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var err error
 	for isEnd := false; !isEnd && ctx.Err() == nil; {
@@ -103,15 +151,24 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		connection := <-r.connections
 		group.Go(func() error {
 			defer func() { r.connections <- connection }()
-			tag, err := connection.CopyFrom(ctx, bytes.NewReader(batch), statement)
-			r.rowCount.Add(tag.RowsAffected())
-			return err
+			return r.copyBatch(ctx, connection, statement, batch)
 		})
 	}
 	if err == nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return cmp.Or(group.Wait(), err)
+}
+
+func (r *restorer) copyBatch(ctx context.Context, connection *pgconn.PgConn, statement string, batch []byte) error {
+	for attemptCount := 1; ; attemptCount++ {
+		tag, err := connection.CopyFrom(ctx, bytes.NewReader(batch), statement)
+		cause, isSQLError := errors.AsType[*pgconn.PgError](err)
+		if !isSQLError || cause.Code != pgerrcode.SerializationFailure || attemptCount == maxBatchAttempts {
+			r.rowCount.Add(tag.RowsAffected())
+			return err
+		}
+	}
 }
 
 // readBatch returns whole lines of COPY data. isEnd reports that they are the table's last.
