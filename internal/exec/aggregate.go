@@ -5,6 +5,7 @@ import (
 
 	"ordex/internal/encoding"
 	"ordex/internal/plan"
+	"ordex/internal/pushdown"
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/types"
 )
@@ -38,8 +39,21 @@ func (a *aggregator) add() error {
 	if byteCount > 0 {
 		byteCount += a.firstRows.appendRow(q.row) + a.addAccumulators()
 	}
+	var partial []byte
+	var partialCalls []int
+	if p := a.step.Partial; p != nil && !q.row[p.Slot].IsNull() {
+		partial, partialCalls = q.row[p.Slot].Bytes(), p.CallIndexes
+	}
 	for i := range a.step.Calls {
-		addedBytes, err := a.accumulate(&a.step.Calls[i], groupIndex*len(a.step.Calls)+i)
+		var part pushdown.Part
+		if len(partialCalls) > 0 && partialCalls[0] == i {
+			var err error
+			if part, partial, err = pushdown.ReadPart(partial); err != nil {
+				return err
+			}
+			partialCalls = partialCalls[1:]
+		}
+		addedBytes, err := a.accumulate(&a.step.Calls[i], groupIndex*len(a.step.Calls)+i, part)
 		if err != nil {
 			return err
 		}
@@ -63,8 +77,8 @@ func (a *aggregator) addAccumulators() (byteCount int) {
 	return byteCount
 }
 
-// accumulate adds the current row to an accumulator, and returns the change in memory.
-func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int) (byteCount int, err error) {
+// accumulate adds the current row, and part, to an accumulator, and returns the change in memory.
+func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, part pushdown.Part) (byteCount int, err error) {
 	q := a.query
 	if call.Filter != nil {
 		if isTrue, err := q.evaluatePredicate(call.Filter); !isTrue {
@@ -86,7 +100,9 @@ func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int) 
 	}
 	accumulator := a.accumulators[accumulatorIndex]
 	byteCount -= accumulator.GetSize()
-	err = accumulator.Add(value)
+	if err = accumulator.Add(value); err == nil && part.Count > 0 {
+		err = accumulator.(expr.PartialAccumulator).Merge(part.Count, part.Value)
+	}
 	return byteCount + accumulator.GetSize(), err
 }
 

@@ -132,6 +132,9 @@ func (c *compiler) countOuterSlots(slots, groupStarts []int) []int {
 func getWrittenSlots(step plan.Step) (slots []int) {
 	switch step := step.(type) {
 	case *plan.Lookup:
+		if step.Partial != nil {
+			return append(slices.Clip(step.Slots), step.Partial.Slot)
+		}
 		return step.Slots
 	case *plan.Project:
 		return step.Slots
@@ -148,32 +151,22 @@ func getWrittenSlots(step plan.Step) (slots []int) {
 }
 
 // getReadSlots lists the slots that a step reads itself, and not through its children.
-func getReadSlots(step plan.Step) (slots []int) {
+func getReadSlots(step plan.Step) []int {
+	slots := appendExpressionSlots(nil, plan.ListExpressions(step)...)
 	switch step := step.(type) {
 	case *plan.Lookup:
 		return slices.Clone(step.Spans.GetInputSlots())
 	case *plan.Generate:
 		return slices.Clone(step.Generator.GetInputSlots())
-	case *plan.Filter:
-		return appendExpressionSlots(nil, step.Predicate)
-	case *plan.Project:
-		return appendExpressionSlots(nil, step.Expressions...)
-	case *plan.Limit:
-		return appendExpressionSlots(nil, step.Count, step.Offset)
 	case *plan.Distinct:
 		return appendColumnSlots(nil, step.Keys)
 	case *plan.HashJoin:
 		return appendColumnSlots(nil, step.ProbeKeys)
 	case *plan.Sort:
 		return appendColumnSlots(nil, getSortColumns(step.Keys))
-	case *plan.Values:
-		for _, row := range step.Rows {
-			slots = appendExpressionSlots(slots, row...)
-		}
 	case *plan.Aggregate:
-		slots = appendColumnSlots(nil, step.Keys)
-		for _, call := range step.Calls {
-			slots = appendExpressionSlots(slots, call.Function.Argument, call.Filter)
+		if slots = appendColumnSlots(slots, step.Keys); step.Partial != nil {
+			slots = append(slots, step.Partial.Slot)
 		}
 	}
 	return slots

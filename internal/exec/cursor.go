@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"ordex/internal/sql/types"
 	"ordex/internal/store/readwire"
 )
 
@@ -45,6 +46,15 @@ func (c *cursor) advance() bool {
 	}
 	c.key, c.value, c.remaining = readwire.NextEntry(c.remaining)
 	return true
+}
+
+// takePartial returns the partial result that follows the current entry, or NULL.
+func (c *cursor) takePartial() types.Datum {
+	var partial []byte
+	if partial, c.remaining = readwire.CutPartial(c.remaining); partial == nil {
+		return types.Null
+	}
+	return types.NewBytes(partial)
 }
 
 // close invalidates the entries.

@@ -122,6 +122,9 @@ func describeLookup(step *plan.Lookup) (title string, details []string) {
 	if step.Pushdown != nil && step.Pushdown.HasFilter() {
 		details = append(details, "Store Filter: "+step.Pushdown.String())
 	}
+	if step.Pushdown != nil && step.Pushdown.HasAggregation() {
+		details = append(details, "Store Aggregation")
+	}
 	return fmt.Sprintf("%s using %s on %s", title, step.IndexName, step.TableName), details
 }
 

@@ -125,6 +125,9 @@ func (l *lookup) next(urgent bool) (event, error) {
 	}
 	row := l.query.row
 	l.window[0].rows.restoreRow(l.cursorRowIndex, row)
+	if partial := l.step.Partial; partial != nil {
+		row[partial.Slot] = l.cursor.takePartial()
+	}
 	l.scratch = l.scratch[:0]
 	return eventRow, l.step.Decoder.Decode(l.cursor.key, l.cursor.value, row, &l.scratch)
 }

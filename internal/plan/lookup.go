@@ -27,6 +27,8 @@ type Lookup struct {
 	// Decoder sets Slots from an entry.
 	Decoder *encoding.Decoder
 	Slots   []int
+	// Partial is set if Pushdown computes partial aggregates.
+	Partial *Partial
 }
 
 // Pushdown produces the program that a store runs on each entry.
@@ -35,6 +37,8 @@ type Pushdown interface {
 	AppendProgram(program []byte, ctx *expr.Context) ([]byte, error)
 	// HasFilter reports whether the program can drop entries.
 	HasFilter() bool
+	// HasAggregation reports whether the program can combine entries.
+	HasAggregation() bool
 	// String describes the filter for EXPLAIN.
 	String() string
 }

@@ -13,6 +13,8 @@
 package plan
 
 import (
+	"slices"
+
 	"ordex/internal/sql/expr"
 )
 
@@ -95,6 +97,17 @@ type Aggregate struct {
 	// PresortedCount is the number of leading Keys whose equal values are adjacent in the input.
 	PresortedCount int
 	Calls          []AggregateCall
+	// Partial is set if the stores compute parts of some calls.
+	Partial *Partial
+}
+
+// Partial links a Lookup whose entries the stores combine with the Aggregate that merges the parts.
+// A row then stands for its own entry and for the later entries that were combined with it.
+type Partial struct {
+	// Slot is set by the Lookup to the partial result of the later entries, or to NULL if there are none.
+	Slot int
+	// CallIndexes lists, in ascending order, the calls of the Aggregate that the partial result covers.
+	CallIndexes []int
 }
 
 // HashJoin is an inner join for an input that no index serves. It runs Build once per query, on
@@ -131,6 +144,25 @@ const (
 type Nested struct {
 	Kind  NestedKind
 	Steps []Step
+}
+
+// ListExpressions returns the expressions that step evaluates itself. Some may be nil.
+func ListExpressions(step Step) (expressions []expr.Expr) {
+	switch step := step.(type) {
+	case *Filter:
+		return []expr.Expr{step.Predicate}
+	case *Project:
+		return step.Expressions
+	case *Limit:
+		return []expr.Expr{step.Count, step.Offset}
+	case *Values:
+		return slices.Concat(step.Rows...)
+	case *Aggregate:
+		for _, call := range step.Calls {
+			expressions = append(expressions, call.Function.Argument, call.Filter)
+		}
+	}
+	return expressions
 }
 
 func (*Filter) isStep()    {}

@@ -23,6 +23,7 @@ type compiledTemplate struct {
 	projection    *encoding.Decoder
 	filterDecoder *encoding.Decoder
 	filter        expr.Expr
+	aggregation   *compiledAggregation
 }
 
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
@@ -71,28 +72,33 @@ func (e *Evaluator) Load(program []byte) error {
 // Apply reports whether an entry passes the filter, and returns its projected value, which is
 // valid until the next call. The key is never projected.
 func (e *Evaluator) Apply(key, value []byte) (projected []byte, isMatch bool, err error) {
-	if e.current == nil {
-		return value, true, nil
+	if isMatch, err = e.Match(key, value); isMatch {
+		projected, err = e.Project(key, value)
 	}
-	return e.applyTemplate(key, value)
+	return projected, isMatch && err == nil, err
 }
 
-func (e *Evaluator) applyTemplate(key, value []byte) (projected []byte, isMatch bool, err error) {
+// Match is the filter of Apply.
+func (e *Evaluator) Match(key, value []byte) (bool, error) {
 	template := e.current
-	if template.filter != nil {
-		e.scratch = e.scratch[:0]
-		if err := template.filterDecoder.Decode(key, value, template.row, &e.scratch); err != nil {
-			return nil, false, err
-		}
-		if result, err := template.filter.Eval(&e.context, template.row); err != nil || !result.Bool() {
-			return nil, false, err
-		}
+	if template == nil || template.filter == nil {
+		return true, nil
 	}
-	if template.projection == nil {
-		return value, true, nil
+	e.scratch = e.scratch[:0]
+	if err := template.filterDecoder.Decode(key, value, template.row, &e.scratch); err != nil {
+		return false, err
 	}
-	e.scratch, err = template.projection.AppendProjection(e.scratch[:0], key, value)
-	return e.scratch, err == nil, err
+	result, err := template.filter.Eval(&e.context, template.row)
+	return err == nil && result.Bool(), err
+}
+
+// Project is the projection of Apply.
+func (e *Evaluator) Project(key, value []byte) (_ []byte, err error) {
+	if e.current == nil || e.current.projection == nil {
+		return value, nil
+	}
+	e.scratch, err = e.current.projection.AppendProjection(e.scratch[:0], key, value)
+	return e.scratch, err
 }
 
 func newProgramError(cause string) error {
@@ -115,14 +121,18 @@ func compileTemplate(source []byte) (_ *compiledTemplate, err error) {
 			return nil, err
 		}
 	}
-	if filterDecoder.IsNull() {
-		return template, nil
+	remaining := values[headerLength:]
+	if !filterDecoder.IsNull() {
+		if template.filterDecoder, err = encoding.UnpackDecoder(filterDecoder.Bytes(), len(template.row)); err != nil {
+			return nil, err
+		}
+		if template.filter, err = template.parseNode(&remaining, 0); err != nil {
+			return nil, err
+		}
 	}
-	if template.filterDecoder, err = encoding.UnpackDecoder(filterDecoder.Bytes(), len(template.row)); err != nil {
-		return nil, err
+	if len(remaining) > 0 {
+		template.aggregation, err = compileAggregation(remaining)
 	}
-	nodes := values[headerLength:]
-	template.filter, err = template.parseNode(&nodes, 0)
 	return template, err
 }
 

@@ -74,7 +74,7 @@ func (table *testTable) drawFilter(t *rapid.T, ctx *expr.Context, depth int) exp
 }
 
 func (table *testTable) compile(t require.TestingT, filter expr.Expr, ctx *expr.Context, outputColumns ...int) []byte {
-	template, err := NewTemplate(&table.layout, table.slots, filter, outputColumns)
+	template, err := NewTemplate(&table.layout, table.slots, filter, outputColumns, nil)
 	require.NoError(t, err)
 	program, err := template.AppendProgram(nil, ctx)
 	require.NoError(t, err)

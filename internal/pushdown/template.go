@@ -1,4 +1,4 @@
-// Package pushdown evaluates filters and projections on index entries at the store.
+// Package pushdown evaluates filters, projections and partial aggregates on index entries at the store.
 //
 // The gateway compiles a Template once per plan, and binds it to a program once per execution. The
 // filter's column-free subexpressions, its operands, are evaluated by the gateway, so a program
@@ -12,6 +12,7 @@
 //	format version, slot count, operand count
 //	projection decoder, or NULL to keep the value
 //	filter decoder and the filter's nodes in prefix order, or NULL without a filter
+//	the Aggregation, if there is one
 package pushdown
 
 import (
@@ -95,9 +96,10 @@ func (o operand) convertValue(ctx *expr.Context, value types.Datum) (types.Datum
 }
 
 // NewTemplate compiles filter, which is nil or satisfies CanPush for slots, and a projection that
-// keeps the table columns at the positions outputColumns; the others must not be decoded. It
-// returns nil if the program would not be worth sending.
-func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filter expr.Expr, outputColumns []int) (*Template, error) {
+// keeps the table columns at the positions outputColumns; the others must not be decoded.
+// aggregation may be nil. It returns nil if the program would not be worth sending.
+func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filter expr.Expr, outputColumns []int,
+	aggregation *Aggregation) (*Template, error) {
 	outputSlots := make([]encoding.ColumnSlot, len(outputColumns))
 	for index, column := range outputColumns {
 		outputSlots[index].Column = column
@@ -109,7 +111,7 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 	var packedProjection, packedFilterDecoder types.Datum
 	if projection.SkipsVariableLengthField(layout) {
 		packedProjection = types.NewBytes(projection.AppendPacked(nil))
-	} else if filter == nil {
+	} else if filter == nil && aggregation == nil {
 		return nil, nil
 	}
 
@@ -126,6 +128,11 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 	}
 	body := appendIntegers(nil, formatVersion, len(state.used), len(state.operands))
 	body = append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(body)), state.nodes...)
+	if aggregation != nil {
+		if body, err = aggregation.appendPacked(body, layout); err != nil {
+			return nil, err
+		}
+	}
 	return &Template{packed: types.NewBytes(body).AppendPacked(nil), operands: state.operands}, nil
 }
 

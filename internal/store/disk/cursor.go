@@ -42,8 +42,8 @@ type Cursor struct {
 	err       error
 
 	lower, upper, target []byte
-	// current is the encoded key that a scan is on, and key and value are the copies that it visits.
-	current, key, value []byte
+	// key and value are the copies that a scan visits.
+	key, value []byte
 	// probed is the target of the last GetNewestAscending, or empty if the cursor has moved since.
 	probed []byte
 }
@@ -249,34 +249,35 @@ func (c *Cursor) seekForward(target []byte, isOnePrefix bool) bool {
 
 // enterKey makes the key under the iterator the current key of a scan.
 func (c *Cursor) enterKey() {
-	c.current = append(c.current[:0], c.iterator.Key()...)
-	c.key = appendUserKey(c.key[:0], c.current)
+	c.key = appendUserKey(c.key[:0], c.iterator.Key())
 }
 
-func (c *Cursor) isOnCurrentKey() bool { return isSameUserKey(c.current, c.iterator.Key()) }
+func (c *Cursor) isOnCurrentKey() bool { return isVersionOf(c.iterator.Key(), c.key) }
 
 func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, visit func(Version) bool) {
 	isValid := c.seekForward(c.lower, isOnePrefix)
 	for isValid && (!isOnePrefix || compareKeys(c.iterator.Key(), c.upper) < 0) {
 		c.enterKey()
-		if getTimestamp(c.current) > timestamp {
+		version, isOnKey := Version{Key: c.key}, true
+		if getTimestamp(c.iterator.Key()) > timestamp {
 			c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
 			isValid = c.seekForward(c.target, isOnePrefix)
+			isOnKey = isValid && c.isOnCurrentKey()
 		}
-		version := Version{Key: c.key}
-		if isValid && c.isOnCurrentKey() {
+		if isOnKey {
 			version.Timestamp, version.Value = getTimestamp(c.iterator.Key()), c.getValue()
 		}
 		if c.err != nil || !visit(version) {
 			return
 		}
-		for steps := 0; isValid && c.isOnCurrentKey(); steps++ {
+		for steps := 0; isOnKey; steps++ {
 			if steps == maxVersionSteps {
 				c.target = space.appendVersionKey(c.target[:0], c.key, 0)
 				isValid = c.seekForward(c.target, isOnePrefix)
 			} else {
 				isValid = c.check(c.iterator.Next())
 			}
+			isOnKey = isValid && c.isOnCurrentKey()
 		}
 	}
 }

@@ -84,6 +84,21 @@ func isSameUserKey(a, b []byte) bool {
 	return length == len(b) && bytes.Equal(a[:length-trailerBytes], b[:length-trailerBytes])
 }
 
+// isVersionOf reports whether a versioned Pebble key encodes key. Consecutive keys of a scan nearly
+// always differ in their last byte, so that is compared first.
+func isVersionOf(encoded, key []byte) bool {
+	if len(encoded) != spaceBytes+len(key)+1+trailerBytes {
+		return false
+	}
+	split, end := splitKey(encoded), len(encoded)-trailerBytes
+	last := end - 1
+	if split == end {
+		last--
+	}
+	prefixLength := split - 1 - spaceBytes
+	return encoded[last] == key[len(key)-1] && bytes.Equal(encoded[spaceBytes:split-1], key[:prefixLength]) && bytes.Equal(encoded[split:end], key[prefixLength:])
+}
+
 // splitKey returns the length of the Pebble prefix, which includes the sentinel.
 func splitKey(key []byte) int {
 	length := len(key)

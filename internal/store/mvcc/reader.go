@@ -50,6 +50,7 @@ type Reader struct {
 
 	engine    *Engine
 	evaluator pushdown.Evaluator
+	combiner  pushdown.Combiner
 	cursor    disk.Cursor
 	// cursorChangeCount is engine.changeCount when the cursor was opened.
 	cursorChangeCount uint64
@@ -80,6 +81,8 @@ func (b *budget) reserve(size int) bool {
 	b.hardBytes, b.softBytes, b.hasData = b.hardBytes-size, b.softBytes-size, true
 	return true
 }
+
+func (b *budget) release(size int) { b.hardBytes, b.softBytes = b.hardBytes+size, b.softBytes+size }
 
 // NewReader returns a reader of the engine's groups.
 func (e *Engine) NewReader() *Reader {

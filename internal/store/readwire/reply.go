@@ -133,6 +133,15 @@ func NextEntry(data []byte) (key, value, rest []byte) {
 	return key, value, input.GetRest()
 }
 
+// CutPartial splits off the first entry of data if it is a partial aggregate, which has an empty key.
+func CutPartial(data []byte) (partial, rest []byte) {
+	if len(data) == 0 || data[0] != 0 {
+		return nil, data
+	}
+	_, partial, rest = NextEntry(data)
+	return partial, rest
+}
+
 // AppendRefusal appends a reply that gives every item of request the same code, which carries no data.
 func AppendRefusal(buffer, request []byte, code Code) ([]byte, error) {
 	var reader RequestReader

@@ -1,7 +1,7 @@
 // Package optimizer chooses the indexes, join order and sorts of a logical query, and emits the
 // physical plan. docs/query-planning.md describes the choices.
 //
-// It works in four passes:
+// It works in five passes:
 //
 //  1. normalize.go flattens subqueries and simplifies outer joins.
 //  2. search.go enumerates the join orders of each query, with the access paths of access.go and
@@ -9,6 +9,7 @@
 //  3. emit.go writes the steps. It delays each step that neither adds nor drops rows (a row fetch,
 //     a projection, a scalar subquery) until a slot of it is read, so limits and filters come first.
 //  4. prune.go removes the delayed steps that nothing reads, and decides which columns are decoded.
+//  5. combine.go lets the stores compute parts of aggregates.
 package optimizer
 
 import (
@@ -57,6 +58,10 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int) (*plan.P
 	live.Add(output...)
 	steps, err := emitter.pruneSteps(pipeline.steps, &live)
 	if err != nil {
+		return nil, err
+	}
+	emitter.pushAggregations(steps, slots)
+	if err := emitter.compilePrograms(); err != nil {
 		return nil, err
 	}
 	return &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names}, nil

@@ -19,6 +19,10 @@ type tableRead struct {
 	rowSlots logical.SlotSet
 	// filters are the conditions that the store evaluates.
 	filters []expr.Expr
+	// outputColumns has the positions of the columns that are decoded.
+	outputColumns []int
+	// aggregation is set if the stores may combine entries.
+	aggregation *pushdown.Aggregation
 }
 
 // listColumns returns the columns of the index for whose slots isIncluded holds.
@@ -52,10 +56,12 @@ func (r *tableRead) pushConditions(conditions []expr.Expr) []expr.Expr {
 // storeProgram implements plan.Pushdown.
 type storeProgram struct {
 	*pushdown.Template
-	filter expr.Expr
+	filter      expr.Expr
+	aggregation *pushdown.Aggregation
 }
 
-func (p *storeProgram) HasFilter() bool { return p.filter != nil }
+func (p *storeProgram) HasFilter() bool      { return p.filter != nil }
+func (p *storeProgram) HasAggregation() bool { return p.aggregation != nil }
 
 func (p *storeProgram) String() string {
 	if p.filter == nil {
@@ -66,31 +72,18 @@ func (p *storeProgram) String() string {
 
 // getStepInputs returns the slots that step reads, apart from those that its inner steps read.
 func getStepInputs(step plan.Step) logical.SlotSet {
-	var slots logical.SlotSet
+	slots := logical.GetInputSlots(plan.ListExpressions(step)...)
 	switch step := step.(type) {
 	case *plan.Lookup:
 		slots.Add(step.Spans.GetInputSlots()...)
-	case *plan.Filter:
-		slots.AddExpression(step.Predicate)
-	case *plan.Project:
-		slots.AddExpression(step.Expressions...)
-	case *plan.Values:
-		for _, row := range step.Rows {
-			slots.AddExpression(row...)
-		}
 	case *plan.Generate:
 		slots.Add(step.Generator.GetInputSlots()...)
-	case *plan.Limit:
-		slots.AddExpression(step.Count, step.Offset)
 	case *plan.Sort:
 		slots = listSlots(step.Keys)
 	case *plan.Distinct:
 		slots.AddColumns(step.Keys)
 	case *plan.Aggregate:
 		slots.AddColumns(step.Keys)
-		for _, call := range step.Calls {
-			slots.AddExpression(call.Function.Argument, call.Filter)
-		}
 	case *plan.HashJoin:
 		slots.AddColumns(step.BuildKeys)
 		slots.AddColumns(step.ProbeKeys)
@@ -155,28 +148,35 @@ func prependProject(project *plan.Project, next plan.Step) bool {
 	return ok
 }
 
-// completeLookup sets the decoder and the store's program of lookup, and removes its slots from live.
+// completeLookup sets the decoder of lookup, and removes its slots from live.
 func (e *emitter) completeLookup(lookup *plan.Lookup, live logical.SlotSet) error {
 	read := e.reads[lookup]
 	columns := read.listColumns(func(slot int) bool {
 		return live.Has(slot) && (!lookup.MustExist || read.rowSlots.Has(slot) || !e.indexSlots.Has(slot))
 	})
-	var positions []int
 	var written logical.SlotSet
 	for _, column := range columns {
-		positions, lookup.Slots = append(positions, column.Column), append(lookup.Slots, column.Slot)
+		read.outputColumns, lookup.Slots = append(read.outputColumns, column.Column), append(lookup.Slots, column.Slot)
 	}
 	written.Add(lookup.Slots...)
 	live.RemoveAll(written)
 
 	var err error
-	if lookup.Decoder, err = encoding.NewDecoder(read.index.Layout, columns); err != nil {
-		return err
-	}
-	filter := joinConditions(read.filters)
-	template, err := pushdown.NewTemplate(read.index.Layout, read.listAllColumns(), filter, positions)
-	if template != nil {
-		lookup.Pushdown = &storeProgram{Template: template, filter: filter}
-	}
+	lookup.Decoder, err = encoding.NewDecoder(read.index.Layout, columns)
 	return err
+}
+
+// compilePrograms sets the store's program of each Lookup.
+func (e *emitter) compilePrograms() error {
+	for lookup, read := range e.reads {
+		filter := joinConditions(read.filters)
+		template, err := pushdown.NewTemplate(read.index.Layout, read.listAllColumns(), filter, read.outputColumns, read.aggregation)
+		if err != nil {
+			return err
+		}
+		if template != nil {
+			lookup.Pushdown = &storeProgram{Template: template, filter: filter, aggregation: read.aggregation}
+		}
+	}
+	return nil
 }

@@ -108,11 +108,42 @@ type Sum struct {
 	total scaledInteger
 	// special is the result if a NaN or an infinity was added.
 	special Number
+	// smallTotal, at smallScale, is a further part of the sum, which needs no big integer.
+	smallTotal int64
+	smallScale int
+}
+
+// maxSmallDigits is the number of decimal digits that an int64 holds.
+const maxSmallDigits = 18
+
+// IsSmall reports whether n is finite and has at most maxSmallDigits digits before and after the point.
+func (n Number) IsSmall() bool {
+	return n.IsFinite() && max(n.getWeight()+1, 0)*digitWidth+n.Scale() <= maxSmallDigits
+}
+
+// getSmallCoefficient returns n * 10^n.Scale() for a small n.
+func (n Number) getSmallCoefficient() (coefficient int64) {
+	wholeCount, partialWidth := n.getWeight()+1+n.Scale()/digitWidth, n.Scale()%digitWidth
+	for index := range wholeCount {
+		coefficient = coefficient*base + int64(n.getDigit(index))
+	}
+	multiplier := [digitWidth]int64{1, 10, 100, 1000}[partialWidth]
+	coefficient = coefficient*multiplier + int64(n.getDigit(wholeCount))*multiplier/base
+	if n.getSignField() == signNegative {
+		return -coefficient
+	}
+	return coefficient
 }
 
 // Add adds n to the sum.
 func (s *Sum) Add(n Number) {
 	switch {
+	case n.IsSmall():
+		const maxSmallTotal = math.MaxInt64 / 2
+		if n.Scale() != s.smallScale || max(s.smallTotal, -s.smallTotal) > maxSmallTotal {
+			s.flushSmallTotal()
+		}
+		s.smallTotal, s.smallScale = s.smallTotal+n.getSmallCoefficient(), n.Scale()
 	case n.IsFinite():
 		var addend scaledInteger
 		addend.set(n)
@@ -131,6 +162,15 @@ func (s *Sum) AddInt(value int64) {
 	s.addScaled(&addend)
 }
 
+func (s *Sum) flushSmallTotal() {
+	if s.smallTotal != 0 || s.smallScale > s.total.scale {
+		addend := scaledInteger{scale: s.smallScale}
+		addend.coefficient.SetInt64(s.smallTotal)
+		s.addScaled(&addend)
+		s.smallTotal = 0
+	}
+}
+
 func (s *Sum) addScaled(addend *scaledInteger) {
 	s.total.align(addend)
 	s.total.coefficient.Add(&s.total.coefficient, &addend.coefficient)
@@ -141,6 +181,7 @@ func (s *Sum) GetResult() (Number, error) {
 	if s.special != nil {
 		return s.special, nil
 	}
+	s.flushSmallTotal()
 	return s.total.pack()
 }
 

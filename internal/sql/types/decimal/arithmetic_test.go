@@ -39,6 +39,27 @@ func TestArithmeticMatchesRationals(t *testing.T) {
 	})
 }
 
+// The addends are on both sides of IsSmall, and enough to overflow an int64.
+func TestSumMatchesRationals(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var sum Sum
+		exactSum, scale := new(big.Rat), 0
+		for _, text := range rapid.SliceOf(rapid.StringMatching(`-?(0|[0-9]{1,17})(\.0{0,9}[0-9]{1,9})?|9{16}\.99`)).Draw(t, "addends") {
+			number, err := Parse(text)
+			require.NoError(t, err)
+			exact, _ := new(big.Rat).SetString(text)
+			for range 12 {
+				sum.Add(number)
+				exactSum.Add(exactSum, exact)
+			}
+			scale = max(scale, number.Scale())
+		}
+		actual, err := sum.GetResult()
+		require.NoError(t, err)
+		require.Equal(t, exactSum.FloatString(scale), actual.String())
+	})
+}
+
 func TestDivideChoosesScale(t *testing.T) {
 	for expected, operands := range map[string][2]int64{
 		"0.33333333333333333333": {1, 3}, "3.3333333333333333": {10, 3}, "33333.333333333333": {100000, 3},
