@@ -40,6 +40,12 @@ of its share, a busy cluster ignores gaps below 64 MiB, and a group must be hot 
 keys and ascending inserts now moves nothing in ten minutes. The first version of that rule took a table's own bulk load for a busy
 cluster, and left it on two groups; writes during a bulk load no longer count as load.
 
+## Disk space
+
+Equal shares fill the smallest disk first, and a full disk stops its store. Weighting each group's share by its disks' capacity
+was not built: other files and uncompacted data also take space, and only the free space shows them. With one threshold, a group
+that has given ranges away is the smallest and would get them back, so there are two: it takes none below 20% free, and sheds below 10%.
+
 ## Moves beside queries
 
 Scattering 1,013 ranges (12 stores on 8 shared cores, `peak` at 2,000 reads/s, p99 about 30 ms before). One run each:

@@ -41,8 +41,12 @@ func (s *server) lead(ctx context.Context) error {
 		s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
 	}
 	now := time.Now()
-	cluster := ranges.Cluster{Machine: s.machine, Node: s.node, Propose: s.propose, GetGroupStatus: s.supervisor.GetGroupStatus}
-	l := &leader{server: s, gateways: newGatewayTracker(now), stores: newStoreTracker(now), balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
+	stores := newStoreTracker(now)
+	cluster := ranges.Cluster{
+		Machine: s.machine, Node: s.node, Propose: s.propose,
+		GetGroupStatus: s.supervisor.GetGroupStatus, GetFreeDiskShare: stores.getFreeDiskShare,
+	}
+	l := &leader{server: s, gateways: newGatewayTracker(now), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	leaderGauge.Set(1)

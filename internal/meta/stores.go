@@ -49,6 +49,14 @@ func (t *storeTracker) getHeartbeat(storeID uint32) heartbeat {
 	return t.heartbeats[storeID]
 }
 
+func (t *storeTracker) getFreeDiskShare(storeID uint32) float64 {
+	last := t.getHeartbeat(storeID)
+	if last.diskCapacityBytes == 0 {
+		return 1
+	}
+	return float64(last.diskAvailableBytes) / float64(last.diskCapacityBytes)
+}
+
 // getGroupReport returns the group's last report, or nil.
 func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 	t.mutex.Lock()

@@ -160,11 +160,13 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	}
 
 	p := newPlan(b.config, now, b.random, groupIDs, len(view.Topology.Groups), indexes)
+	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
 	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
 	b.scrubBudget = min(b.scrubBudget, 0) + scrubBytesPerSecond*elapsed.Seconds()
 	for _, x := range indexes {
 		p.splitLargeRanges(x)
 		if !x.isLoading && !isMoving {
+			p.shedData(x)
 			p.balanceData(x)
 			p.mergeSmallRanges(x, b.cluster.Machine.GetRangeFloor(x.id))
 		}
@@ -197,6 +199,15 @@ func (b *Balancer) listHealthyGroups(topology *feed.Topology) (groupIDs []uint32
 		}
 	}
 	return groupIDs
+}
+
+// getFreeDiskShare returns the free share of the fullest disk that holds a replica of group.
+func (b *Balancer) getFreeDiskShare(group *feed.Group) float64 {
+	freeShare := 1.0
+	for _, storeID := range group.StoreIds {
+		freeShare = min(freeShare, b.cluster.GetFreeDiskShare(storeID))
+	}
+	return freeShare
 }
 
 func (b *Balancer) executePlan(ctx context.Context, p *plan) error {

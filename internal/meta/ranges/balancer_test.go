@@ -38,6 +38,8 @@ type simulation struct {
 
 	unhealthyGroupID       uint32
 	movedRows, scannedRows int64
+	// usedDiskShares is keyed by store ID, which is also the ID of the store's group.
+	usedDiskShares map[uint32]float64
 }
 
 func TestMain(m *testing.M) {
@@ -70,7 +72,7 @@ func listEvenSplits(rowCount, rangeCount int64) (rows []int64) {
 func (s *simulation) changeLeader() {
 	s.balancer = NewBalancer(Cluster{Machine: s.Machine, Propose: s.Propose, GetGroupStatus: func(groupID uint32) placement.GroupStatus {
 		return placement.GroupStatus{LeaderStoreID: groupID, UnderReplicated: groupID == s.unhealthyGroupID}
-	}}, BalancerConfig{})
+	}, GetFreeDiskShare: func(storeID uint32) float64 { return 1 - s.usedDiskShares[storeID] }}, BalancerConfig{})
 	s.balancer.random, s.balancer.measure = s.random, s.measure
 	view := s.GetView()
 	s.balancer.followView(&view, s.now)
@@ -182,6 +184,27 @@ func TestFreshTableSpreadsAndSettles(t *testing.T) {
 		require.Less(t, s.movedRows, s.end*6/5)
 		s.requireCalm(300, nil)
 	}
+}
+
+func TestRangesAvoidFullDisks(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.usedDiskShares = map[uint32]float64{2: 0.85}
+	s.load(2000 * rowsPerMiB)
+	s.run(200, nil)
+	counts := s.countRows(0, s.end)
+	require.Zero(t, counts[1], "a disk that is low on space takes no range")
+	require.Greater(t, counts[2], s.end/4)
+
+	s.usedDiskShares = map[uint32]float64{1: 0.95, 2: 0.95, 3: 0.95, 4: 0.85}
+	s.run(1, nil)
+	require.Greater(t, s.countRows(0, s.end)[2], s.end/8, "nothing is shed if no disk has space")
+
+	// The disk of store 3 is 90% full with a tenth of the rows.
+	s.run(200, func() {
+		s.usedDiskShares = map[uint32]float64{2: 0.85, 3: 0.85 + 0.5*float64(s.countRows(0, s.end)[2])/float64(s.end)}
+	})
+	require.LessOrEqual(t, s.countRows(0, s.end)[2], s.end/10)
+	s.requireCalm(300, nil)
 }
 
 func TestBalancedTableIsLeftAlone(t *testing.T) {

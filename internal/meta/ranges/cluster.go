@@ -29,6 +29,8 @@ type Cluster struct {
 	// Propose logs a command and decodes its result into reply, unless that is nil.
 	Propose        func(ctx context.Context, method transport.Method, request, reply proto.Message) error
 	GetGroupStatus func(groupID uint32) placement.GroupStatus
+	// GetFreeDiskShare returns the free fraction of a store's disk, or 1 if that is unknown.
+	GetFreeDiskShare func(storeID uint32) float64
 }
 
 // listAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.

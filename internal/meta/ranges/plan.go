@@ -51,6 +51,8 @@ type plan struct {
 	// groupLoads is indexed by group ID.
 	groupLoads []float64
 	totalLoad  float64
+	// isLowOnSpace and mustShed are indexed by group ID.
+	isLowOnSpace, mustShed []bool
 
 	measurements         []measurement
 	isRequested          map[*rangeStatistics]bool
@@ -157,7 +159,7 @@ func (p *plan) mergeSmallRanges(x *indexStatistics, floor int) {
 		}
 		if left.GroupID == right.GroupID {
 			p.mergeKeys = append(p.mergeKeys, right.Start)
-		} else if x.getBytes(small) < p.getMinSplitBytes()/4 && p.now.After(small.movableAt) {
+		} else if x.getBytes(small) < p.getMinSplitBytes()/4 && p.now.After(small.movableAt) && !p.isLowOnSpace[large.GroupID] {
 			p.move(x, small, large.GroupID)
 		} else {
 			continue
@@ -179,20 +181,21 @@ func (p *plan) balanceData(x *indexStatistics) {
 	if x.totalBytes <= tolerance {
 		return
 	}
-	sizes := make([]float64, len(p.budgets))
-	for i := range x.ranges {
-		sizes[x.ranges[i].GroupID] += x.getBytes(&x.ranges[i])
-	}
+	sizes := x.sumGroupBytes(len(p.budgets))
 	// The shuffle spreads the indexes that have fewer ranges than there are groups.
 	candidates := slices.Clone(p.groupIDs)
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	compareSizes := func(a, b uint32) int { return cmp.Compare(sizes[a], sizes[b]) }
 	var owned [][]*rangeStatistics
 	for step := range maxRoundSteps {
-		if candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return p.budgets[id] <= 0 }); len(candidates) < 2 {
+		if candidates = p.removeExhaustedGroups(candidates); len(candidates) < 2 {
 			return
 		}
-		source, destination := slices.MaxFunc(candidates, compareSizes), slices.MinFunc(candidates, compareSizes)
+		source := slices.MaxFunc(candidates, compareSizes)
+		destination, found := p.chooseDestination(candidates, sizes)
+		if !found {
+			return
+		}
 		gap := sizes[source] - sizes[destination]
 		if step == 0 {
 			x.isBalancing = gap > tolerance && (x.isBalancing || p.isLargeImbalance(sizes[source], sizes[destination], fairBytes))
@@ -218,6 +221,19 @@ func (p *plan) balanceData(x *indexStatistics) {
 		}
 		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
 	}
+}
+
+func (p *plan) removeExhaustedGroups(groupIDs []uint32) []uint32 {
+	return slices.DeleteFunc(groupIDs, func(id uint32) bool { return p.budgets[id] <= 0 })
+}
+
+// sumGroupBytes returns the bytes of x in each group, indexed by group ID.
+func (x *indexStatistics) sumGroupBytes(groupIDLimit int) []float64 {
+	sizes := make([]float64, groupIDLimit)
+	for i := range x.ranges {
+		sizes[x.ranges[i].GroupID] += x.getBytes(&x.ranges[i])
+	}
+	return sizes
 }
 
 // isLargeImbalance reports whether the largest and the smallest share of an index are reason to start moving it.
@@ -305,7 +321,7 @@ func (p *plan) balanceLoad(indexes []*indexStatistics, hotSince map[uint32]time.
 		if r == nil || p.now.Before(r.movableAt) {
 			continue
 		}
-		destination := slices.MinFunc(p.groupIDs, func(a, b uint32) int { return cmp.Compare(p.groupLoads[a], p.groupLoads[b]) })
+		destination, _ := p.chooseDestination(p.groupIDs, p.groupLoads) // Some healthy group has space.
 		switch gap := p.groupLoads[source] - p.groupLoads[destination]; {
 		case canNarrowGap(r.load, gap):
 			p.move(x, r, destination)
