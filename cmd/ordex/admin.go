@@ -22,12 +22,7 @@ type adminTarget struct {
 
 func newAdminCommand() *cobra.Command {
 	target := &adminTarget{}
-	command := &cobra.Command{
-		Use:   "admin",
-		Short: "Inspect and operate a cluster, named by --data-dir or --meta",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("admin", "Inspect and operate a cluster, named by --data-dir or --meta")
 	command.PersistentFlags().StringVar(&target.dataDirectory, "data-dir", "", "directory of a running 'ordex local' cluster")
 	target.network.RegisterClientFlags(command.PersistentFlags())
 	command.AddCommand(

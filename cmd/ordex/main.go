@@ -49,3 +49,12 @@ func newRootCommand() *cobra.Command {
 	)
 	return root
 }
+
+// newParentCommand returns a command that only has subcommands. Without RunE, cobra would answer an
+// unknown subcommand with the help text and exit status 0.
+func newParentCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}

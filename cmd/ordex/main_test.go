@@ -169,6 +169,7 @@ func TestInvalidArguments(t *testing.T) {
 		"unknown mix":             {"workload", "run", "--dsn", "unused", "--mix", "none"},
 		"expected INDEX/COUNT":    {"workload", "init", "--shard", "2/2"},
 		"the order count is 5":    {"workload", "init", "--dsn", "unused", "--orders", "5"},
+		"unknown command":         {"workload", "none"},
 		"unknown fault":           {"chaos", "--faults", "none"},
 		"see 'ordex store --help": {"store", "--no-such-flag"},
 	} {

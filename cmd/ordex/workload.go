@@ -13,7 +13,7 @@ import (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	command := &cobra.Command{Use: "workload", Short: "Load, drive and verify the shop on any PostgreSQL-protocol server"}
+	command := newParentCommand("workload", "Load, drive and verify the shop on any PostgreSQL-protocol server")
 	command.AddCommand(newWorkloadInitCommand(), newWorkloadRunCommand(), newWorkloadExportCommand(),
 		newWorkloadVerifyCommand(), newWorkloadMergeCommand())
 	return command

@@ -29,6 +29,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if len(config.MetaAddresses) == 0 {
+		return errors.New("--meta is required")
+	}
 	listener, err := machine.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

@@ -30,6 +30,7 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 		"without TLS":        {Config: transport.Config{ListenAddress: "0.0.0.0:0"}},
 		"without a password": {Config: transport.Config{ListenAddress: "0.0.0.0:0", CertsDirectory: directory}},
 		"is empty":           {Config: transport.Config{ListenAddress: "127.0.0.1:0"}, PasswordFile: emptyPath},
+		"--meta is required": {Config: transport.Config{ListenAddress: "127.0.0.1:0"}},
 		"--memory-limit":     {Config: transport.Config{ListenAddress: "127.0.0.1:0"}, MemoryLimit: "1MB"},
 	} {
 		require.ErrorContains(t, gateway.Run(t.Context(), config), message)

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"syscall"
@@ -25,6 +26,9 @@ func Acquire(acquire func() error) error {
 	for isHeld(err) && time.Now().Before(deadline) {
 		time.Sleep(acquireRetryInterval)
 		err = acquire()
+	}
+	if isHeld(err) {
+		return fmt.Errorf("in use by another process: %w", err)
 	}
 	return err
 }
