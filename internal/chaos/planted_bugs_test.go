@@ -88,6 +88,11 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
+		name: "misdate_named_commit", path: "internal/kv/recent_commits.go",
+		old: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp", new: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp + 8",
+		promise: history.Snapshot,
+	},
+	{
 		name: "trust_tentative_reads", path: "internal/kv/tentative.go",
 		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
 		promise: history.Snapshot,

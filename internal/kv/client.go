@@ -87,6 +87,7 @@ type Client struct {
 	mirror *metaclient.Mirror
 
 	cache         *hotcache.Cache
+	recentCommits *recentCommits
 	router        router
 	pageRequests  *dispatcher
 	bulkRequests  *dispatcher
@@ -109,9 +110,9 @@ func Open(ctx context.Context, node *transport.Node, config Config) (*Client, er
 	if config.HotCacheMebibytes < 1 || config.HotCacheMebibytes > 1<<20 {
 		return nil, fmt.Errorf("--hot-cache-mib is %d, expected 1 to %d", config.HotCacheMebibytes, 1<<20)
 	}
-	c := &Client{config: config, node: node, meta: metaclient.New(node), cache: hotcache.New(config.GetCacheSizeBytes())}
+	c := &Client{config: config, node: node, meta: metaclient.New(node), cache: hotcache.New(config.GetCacheSizeBytes()), recentCommits: newRecentCommits()}
 	var err error
-	if c.mirror, err = c.meta.OpenMirror(ctx, c.cache); err != nil {
+	if c.mirror, err = c.meta.OpenMirror(ctx, commitObserver{c.cache, c.recentCommits}); err != nil {
 		c.meta.Close()
 		return nil, err
 	}

@@ -51,6 +51,7 @@ type requestBuilder struct {
 	indexID uint32
 	// requestNumbers maps storeLink.index to 1 + the index of the store's request, or 0.
 	requestNumbers []int32
+	commits        []addressedCommit
 	output         requestQueue
 }
 
@@ -92,13 +93,14 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 	builder.routes = client.router.getTable(builder.view)
 	builder.requestNumbers = slices.Grow(builder.requestNumbers[:0], len(builder.routes.stores))[:len(builder.routes.stores)]
 
-	firstRequest := len(b.requests)
+	firstRequest, firstMember := len(b.requests), len(b.members)
 	unroutable = itemIndexes[:0]
 	for _, index := range itemIndexes {
 		if groupID, isRouted := builder.routeItem(index); !isRouted {
 			unroutable, failedGroupID = append(unroutable, index), groupID
 		}
 	}
+	builder.collectCommits(b.members[firstMember:])
 	for index := firstRequest; index < len(b.requests); index++ {
 		builder.requestNumbers[b.requests[index].store.index] = 0
 		builder.encodeRequest(index)
@@ -115,6 +117,7 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 		}
 	}
 	builder.output.reset()
+	builder.commits = builder.commits[:0]
 	builder.batch, builder.view, builder.routes, builder.index = nil, nil, nil, nil
 	requestBuilderPool.Put(builder)
 	return unroutable, failedGroupID
@@ -226,6 +229,11 @@ func (r *requestBuilder) encodeRequest(requestIndex int) {
 		header.TransactionID, header.Sequence = b.ownWrites.identity.Id, b.sequence
 	}
 	data := readwire.AppendHeader(r.output.data, &header)
+	for _, commit := range r.commits {
+		if commit.store == current.store {
+			data = readwire.AppendCommit(data, commit.Commit)
+		}
+	}
 	var groupID uint32
 	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
 		m := &b.members[memberIndex]

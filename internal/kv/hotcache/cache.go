@@ -89,7 +89,7 @@ type segment struct {
 	data   []byte
 }
 
-// Cache is safe for concurrent use. It implements metaclient.Observer.
+// Cache is safe for concurrent use.
 type Cache struct {
 	buckets  []bucket
 	segments []atomic.Pointer[segment]

@@ -12,9 +12,9 @@ import (
 
 type recordingObserver struct{ commits, gaps []uint64 }
 
-func (o *recordingObserver) ObserveCommit(timestamp uint64, indexIDs []uint32, hashes []uint64) {
-	if slices.Equal(indexIDs, []uint32{7}) && hashes[0] == timestamp {
-		o.commits = append(o.commits, timestamp)
+func (o *recordingObserver) ObserveCommit(commit *Commit) {
+	if slices.Equal(commit.WrittenIndexIDs, []uint32{7}) && commit.WrittenPrefixHashes[0] == commit.Timestamp && len(commit.Prepares) == 1 {
+		o.commits = append(o.commits, commit.Timestamp)
 	}
 }
 

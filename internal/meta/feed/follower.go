@@ -12,11 +12,25 @@ import (
 
 var errMalformed = errors.New("malformed snapshot message")
 
+// Commit is what the feed says about one commit.
+type Commit struct {
+	Timestamp           uint64
+	Prepares            []Prepare
+	WrittenIndexIDs     []uint32
+	WrittenPrefixHashes []uint64
+}
+
+// Prepare is the log index of a transaction's last prepare in a group.
+type Prepare struct {
+	GroupID uint32
+	Index   uint64
+}
+
 // Observer follows the commit order. Its methods run one at a time, on a connection's reader
 // goroutine, before any view that includes the event is published. They must not block.
 type Observer interface {
-	// ObserveCommit receives every commit once, in order. The slices are valid until it returns.
-	ObserveCommit(timestamp uint64, writtenIndexIDs []uint32, writtenPrefixHashes []uint64)
+	// ObserveCommit receives every commit once, in order. commit is valid until it returns.
+	ObserveCommit(commit *Commit)
 	// ObserveGap reports that commits up to timestamp were skipped. It is also the first call.
 	ObserveGap(timestamp uint64)
 }
@@ -26,8 +40,7 @@ type Follower struct {
 	view      *View
 	clusterID uint64
 	observer  Observer
-	indexIDs  []uint32
-	hashes    []uint64
+	commit    Commit
 }
 
 // NewFollower returns a follower at timestamp 0. observer may be nil.
@@ -74,19 +87,21 @@ func (f *Follower) ApplyReply(reply []byte) error {
 }
 
 func (f *Follower) applyCommit(next *View, timestamp uint64, input *varint.Reader) {
+	commit := &f.commit
+	*commit = Commit{timestamp, commit.Prepares[:0], commit.WrittenIndexIDs[:0], commit.WrittenPrefixHashes[:0]}
 	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
 		groupID, term, index := input.ReadUint64(), input.ReadUint64(), input.ReadUint64()
 		next.Topology.RaiseRequired(uint32(groupID), term, index)
-	}
-	f.indexIDs, f.hashes = f.indexIDs[:0], f.hashes[:0]
-	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
-		f.indexIDs = append(f.indexIDs, uint32(input.ReadUint64()))
+		commit.Prepares = append(commit.Prepares, Prepare{uint32(groupID), index})
 	}
 	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
-		f.hashes = append(f.hashes, input.ReadFixed64())
+		commit.WrittenIndexIDs = append(commit.WrittenIndexIDs, uint32(input.ReadUint64()))
+	}
+	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
+		commit.WrittenPrefixHashes = append(commit.WrittenPrefixHashes, input.ReadFixed64())
 	}
 	if f.observer != nil && timestamp > f.view.Timestamp && input.Err() == nil {
-		f.observer.ObserveCommit(timestamp, f.indexIDs, f.hashes)
+		f.observer.ObserveCommit(commit)
 	}
 }
 

@@ -65,6 +65,25 @@ func TestIntentNeedsAStatusOnlyIfTheSnapshotRequiresIt(t *testing.T) {
 	require.Equal(t, "value", string(s.read(1, 12, point).Data))
 }
 
+func TestCommitThatARequestNamesNeedsNoStatus(t *testing.T) {
+	s, key := newTestStore(t, defaultLimits), buildKey(1, 1)
+	s.prepare(1, 6, 5, newPut(buildKey(1, 2), "other"))
+	index := s.prepare(1, 7, 5, newPut(key, "value")).Index
+	getCode := func(timestamp uint64, commits ...readwire.Commit) readwire.Code {
+		request := readwire.AppendHeader(nil, &readwire.Header{Timestamp: timestamp, MaxBytes: 100})
+		for _, commit := range commits {
+			request = readwire.AppendCommit(request, commit)
+		}
+		request = readwire.AppendPoint(readwire.AppendGroup(request, readwire.Group{ID: 1, RequiredTerm: 1, RequiredIndex: index}), key)
+		return executeRequest(t, s.reader, testLimits, request, 1)[0].Code
+	}
+	require.Equal(t, readwire.Unavailable, getCode(10), "the group record at the same index is no commit")
+	others := []readwire.Commit{{GroupID: 2, PrepareIndex: index, Timestamp: 8}, {GroupID: 1, PrepareIndex: index - 1, Timestamp: 8}}
+	require.Equal(t, readwire.Unavailable, getCode(10, others...))
+	require.Equal(t, readwire.Absent, getCode(10, append(others, readwire.Commit{GroupID: 1, PrepareIndex: index, Timestamp: 11})...))
+	require.Equal(t, readwire.Complete, getCode(11), "other requests share the status")
+}
+
 func TestByteCapLandsOnEveryPositionOfAMixedRequest(t *testing.T) {
 	s := newTestStore(t, defaultLimits)
 	s.commit(1, 2, newPut(buildKey(1, 1, 1), "a"), newPut(buildKey(1, 1, 2), "bb"), newPut(buildKey(1, 2, 1), "cccc"), newPut(buildKey(1, 3, 1), "ddd"))

@@ -137,11 +137,15 @@ func buildRequest(header readwire.Header, group readwire.Group, items ...readwir
 }
 
 func executeRead(t testing.TB, reader *Reader, limits Limits, header readwire.Header, group readwire.Group, items ...readwire.Item) []readwire.Result {
-	reply, err := reader.Execute(nil, buildRequest(header, group, items...), limits)
+	return executeRequest(t, reader, limits, buildRequest(header, group, items...), len(items))
+}
+
+func executeRequest(t testing.TB, reader *Reader, limits Limits, request []byte, itemCount int) []readwire.Result {
+	reply, err := reader.Execute(nil, request, limits)
 	require.NoError(t, err)
 	var replyReader readwire.ReplyReader
 	require.NoError(t, replyReader.Reset(reply))
-	results := make([]readwire.Result, len(items))
+	results := make([]readwire.Result, itemCount)
 	for index := range results {
 		require.NoError(t, replyReader.Next(&results[index]))
 	}

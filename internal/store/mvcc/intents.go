@@ -156,6 +156,7 @@ func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []store
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	owner.prepares = append(owner.prepares, added)
+	owner.lastIndex.Store(logIndex)
 	owner.memoryBytes += size
 	t.memoryBytes += size
 	if added.isRun() {

@@ -193,6 +193,12 @@ func (r *Reader) getVisibility(owner *Transaction) visibility {
 	if owner.firstIndex > r.request.Group.RequiredIndex {
 		return invisible
 	}
+	if known := owner.getVisibility(r.Header.Timestamp); known != visibilityUnknown {
+		return known
+	}
+	if timestamp := r.request.FindCommitTimestamp(owner.lastIndex.Load()); timestamp != 0 {
+		owner.SetStatus(Status{CommitTimestamp: timestamp})
+	}
 	return owner.getVisibility(r.Header.Timestamp)
 }
 

@@ -16,7 +16,9 @@ type Transaction struct {
 	// firstIndex is the log index of the first prepare. A commit raises the group's required index
 	// to at least that, so a snapshot that requires less cannot see the transaction.
 	firstIndex uint64
-	status     atomic.Pointer[Status]
+	// lastIndex is that of the latest prepare in memory, by which requests name a commit.
+	lastIndex atomic.Uint64
+	status    atomic.Pointer[Status]
 
 	// These fields change under the intent table's lock, on the goroutine that applies.
 	prepares    []*prepare

@@ -4,11 +4,15 @@
 // arrive in any order. A request is a header and a sequence of records:
 //
 //	header: id u64 | timestamp | route version | flags u8 | max bytes | [transaction u64 | sequence] | program
+//	commit: 0 | group ID u32 | commit timestamp u64 | prepare index u64
 //	group:  0 | group ID u32 | required term u64 | required index u64
 //	point:  1 | key
 //	span:   2 | start | end | row limit
 //
 // A group record applies to the items after it, so one request can address every group of a store.
+// Commit records precede the first group record. They share its layout, so a store that does not know
+// them takes each for a group without items.
+//
 // A reply is the request ID, one result per item in request order, and the count of keys read:
 //
 //	reply:  id u64 | keys read u32 | result...

@@ -46,6 +46,13 @@ type Group struct {
 	RequiredTerm, RequiredIndex uint64
 }
 
+// Commit tells the store when the transaction that logged one prepare of a group has committed.
+// PrepareIndex is at most the request's required index.
+type Commit struct {
+	GroupID                 uint32
+	PrepareIndex, Timestamp uint64
+}
+
 // Item is a point, or the span [Start, End) within one range.
 type Item struct {
 	Start []byte
@@ -78,6 +85,11 @@ func AppendHeader(buffer []byte, header *Header) []byte {
 	return varint.AppendBytes(buffer, header.Program)
 }
 
+// AppendCommit names a commit. It follows the header or another commit.
+func AppendCommit(buffer []byte, commit Commit) []byte {
+	return AppendGroup(buffer, Group{commit.GroupID, commit.Timestamp, commit.PrepareIndex})
+}
+
 // AppendGroup sets the group of the items that follow. A group may be set more than once.
 func AppendGroup(buffer []byte, group Group) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, tagGroup), group.ID)
@@ -101,6 +113,8 @@ type RequestReader struct {
 	Group    Group
 	input    varint.Reader
 	hasGroup bool
+	// records are all that follow the header.
+	records []byte
 }
 
 // Reset decodes the header of message and positions the reader before the first item.
@@ -119,21 +133,36 @@ func (r *RequestReader) Reset(message []byte, header *Header) error {
 		header.Sequence = uint32(input.ReadUint64())
 	}
 	header.Program = input.ReadBytes()
+	r.records = input.GetRest()
 	if flags&^allFlags != 0 {
 		input.Fail()
 	}
 	return r.Err()
 }
 
+func startsWithGroup(records []byte) bool {
+	return len(records) >= groupRecordBytes && records[0] == tagGroup
+}
+
+func decodeGroup(record []byte) Group {
+	return Group{binary.LittleEndian.Uint32(record[1:]), binary.LittleEndian.Uint64(record[5:]), binary.LittleEndian.Uint64(record[13:])}
+}
+
+// FindCommitTimestamp returns the timestamp that the request names for a prepare of the current group, or 0.
+func (r *RequestReader) FindCommitTimestamp(prepareIndex uint64) uint64 {
+	for rest := r.records; startsWithGroup(rest) && startsWithGroup(rest[groupRecordBytes:]); rest = rest[groupRecordBytes:] {
+		if record := decodeGroup(rest); record.ID == r.Group.ID && record.RequiredIndex == prepareIndex {
+			return record.RequiredTerm
+		}
+	}
+	return 0
+}
+
 // Next decodes the next item. It returns false at the end of the request and on an error.
 func (r *RequestReader) Next(item *Item) bool {
 	input := &r.input
-	for input.Len() >= groupRecordBytes && input.GetRest()[0] == tagGroup {
-		record := input.ReadFixed(groupRecordBytes)
-		r.Group.ID = binary.LittleEndian.Uint32(record[1:])
-		r.Group.RequiredTerm = binary.LittleEndian.Uint64(record[5:])
-		r.Group.RequiredIndex = binary.LittleEndian.Uint64(record[13:])
-		r.hasGroup = true
+	for startsWithGroup(input.GetRest()) {
+		r.Group, r.hasGroup = decodeGroup(input.ReadFixed(groupRecordBytes)), true
 	}
 	if input.Len() == 0 {
 		return false
