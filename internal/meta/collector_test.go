@@ -44,7 +44,7 @@ func TestGatewayTrackerExpiresSilentGateways(t *testing.T) {
 	require.Zero(t, getOldestPin(time.Second), "a new leader does not know all pins yet")
 	require.False(t, isAbandoned(2, 1, time.Second))
 
-	tracker.record(&metapb.PinRequest{GatewayId: 1, OldestSnapshot: 50}, start.Add(abandonTimeout))
+	tracker.record(&metapb.PinRequest{GatewayId: 1, OldestSnapshot: 50}, nil, start.Add(abandonTimeout))
 	now := abandonTimeout + time.Second
 	require.EqualValues(t, 50, getOldestPin(now))
 	require.Equal(t, []bool{false, true, true}, []bool{isAbandoned(1, 50, now), isAbandoned(1, 49, now), isAbandoned(2, 50, now)})

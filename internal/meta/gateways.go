@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ordex/internal/meta/metapb"
+	"ordex/internal/transport"
 )
 
 const (
@@ -27,16 +28,17 @@ type gatewayTracker struct {
 type pin struct {
 	oldestSnapshot uint64
 	receivedAt     time.Time
+	conn           *transport.Conn
 }
 
 func newGatewayTracker(now time.Time) *gatewayTracker {
 	return &gatewayTracker{startedAt: now, pins: map[uint64]pin{}}
 }
 
-func (t *gatewayTracker) record(request *metapb.PinRequest, now time.Time) {
+func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now}
+	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now, conn}
 }
 
 func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
@@ -67,9 +69,25 @@ func (t *gatewayTracker) getOldestPin(now time.Time) (oldest uint64, gatewayCoun
 	return oldest, gatewayCount
 }
 
-func (l *leader) recordPin(_ context.Context, request *metapb.PinRequest) (*metapb.Empty, error) {
-	l.gateways.record(request, time.Now())
-	return &metapb.Empty{}, nil
+// getConns returns the connection of each gateway that has not withdrawn its pin, by gateway ID.
+func (t *gatewayTracker) getConns() map[uint64]*transport.Conn {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	conns := map[uint64]*transport.Conn{}
+	for gatewayID, last := range t.pins {
+		if last.oldestSnapshot != math.MaxUint64 {
+			conns[gatewayID] = last.conn
+		}
+	}
+	return conns
+}
+
+func (s *server) handlePin(encoded []byte, responder transport.Responder) {
+	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.Empty, error) {
+		l.gateways.record(request, responder.Conn(), time.Now())
+		return &metapb.Empty{}, nil
+	})
+	responder.Reply(handle(context.Background(), encoded))
 }
 
 // abort logs only the transactions that are undecided and may be aborted.

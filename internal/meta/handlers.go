@@ -25,11 +25,12 @@ func (s *server) registerHandlers() {
 	s.node.HandleAsyncCall(metapb.MethodSnapshot, s.handleSnapshot)
 	s.node.HandleAsyncCall(metapb.MethodWitness, s.handleWitness)
 	s.handleInline(metapb.MethodGetStatuses, newHandler(s.getStatuses))
-	s.handleInline(metapb.MethodPin, newLeaderHandler(s, (*leader).recordPin))
+	s.node.HandleAsyncCall(metapb.MethodPin, s.handlePin)
 	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
+	s.handleBlocking(metapb.MethodRelaySessions, newLeaderHandler(s, (*leader).relaySessionsRequest))
 	s.handleBlocking(metapb.MethodListMoves, newLeaderHandler(s, (*leader).listMoves))
 	s.handleBlocking(metapb.MethodGetClusterStatus, newLeaderHandler(s, (*leader).getClusterStatus))
 }

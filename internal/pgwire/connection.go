@@ -52,12 +52,11 @@ type connection struct {
 	server *Server
 	socket socket
 	// stream is the socket, or TLS over it.
-	stream    net.Conn
-	input     input
-	output    output
-	session   *session.Session
-	cancelKey [4]byte
-	state     atomic.Int32
+	stream  net.Conn
+	input   input
+	output  output
+	session *session.Session
+	state   atomic.Int32
 
 	// isReady is set from ReadyForQuery until the next message.
 	isReady bool

@@ -154,12 +154,6 @@ func (s *Server) removeConnection(c *connection) {
 	}
 }
 
-func (s *Server) findSession(processID int32) *connection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.sessions[processID]
-}
-
 func (s *Server) listConnections() []*connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

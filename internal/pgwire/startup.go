@@ -2,8 +2,7 @@ package pgwire
 
 import (
 	"cmp"
-	"crypto/rand"
-	"crypto/subtle"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -57,12 +56,11 @@ func (c *connection) startUp() error {
 	if c.session, err = c.server.engine.OpenSession(c, c.socket.RemoteAddr().String(), settings); err != nil {
 		return err
 	}
-	rand.Read(c.cancelKey[:])
 	c.socket.setDeadline(time.Time{})
 	if err := c.server.addSession(c); err != nil {
 		return err
 	}
-	c.output.writeEncoded(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.GetBackendPID()), SecretKey: c.cancelKey[:]})
+	c.output.writeEncoded(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.GetBackendPID()), SecretKey: c.session.GetCancelKey()})
 	return c.sendReady()
 }
 
@@ -122,8 +120,8 @@ func (c *connection) startTLS() error {
 }
 
 func (c *connection) handleCancelRequest(processID int32, key []byte) {
-	if target := c.server.findSession(processID); target != nil && subtle.ConstantTimeCompare(key, target.cancelKey[:]) == 1 {
-		target.session.Cancel(session.ErrCanceledByUser)
+	if len(key) == session.CancelKeyBytes {
+		c.server.engine.CancelWithKey(context.Background(), processID, [session.CancelKeyBytes]byte(key))
 	}
 }
 

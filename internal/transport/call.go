@@ -48,6 +48,27 @@ func (c *Conn) appendCall(method Method, request []byte, callback func([]byte, e
 	return c.calls.lastID, nil
 }
 
+func (c *Conn) appendPendingCall(method Method, request []byte) (pending *PendingCall, err error) {
+	pending = &PendingCall{conn: c, done: make(chan struct{})}
+	if pending.id, err = c.appendCall(method, request, pending.finish); err != nil {
+		return nil, err
+	}
+	return pending, nil
+}
+
+// Call is Peer.Call on this connection, which either side may have dialed.
+func (c *Conn) Call(ctx context.Context, method Method, request []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	pending, err := c.appendPendingCall(method, request)
+	if err != nil {
+		return nil, err
+	}
+	c.Flush()
+	return pending.Wait(ctx)
+}
+
 // takeCallback removes a call. It returns nil if the call has already finished.
 func (c *Conn) takeCallback(id uint64) func([]byte, error) {
 	c.mutex.Lock()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,15 +111,11 @@ func (p *Peer) Send(method Method, parts ...[]byte) error {
 // Call sends request and waits for the reply, which the caller owns. After ErrUnavailable or
 // ErrBufferFull the request was not sent. After ErrConnectionLost or a context error it may have been.
 func (p *Peer) Call(ctx context.Context, method Method, request []byte) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	pending, err := p.AppendCall(method, request)
+	c, err := p.GetConn()
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	pending.conn.Flush()
-	return pending.Wait(ctx)
+	return c.Call(ctx, method, request)
 }
 
 // AppendCall is the first half of Call: it buffers request, so that one write can carry many calls.
@@ -127,11 +124,7 @@ func (p *Peer) AppendCall(method Method, request []byte) (*PendingCall, error) {
 	if err != nil {
 		return nil, err
 	}
-	pending := &PendingCall{conn: c, done: make(chan struct{})}
-	if pending.id, err = c.appendCall(method, request, pending.finish); err != nil {
-		return nil, err
-	}
-	return pending, nil
+	return c.appendPendingCall(method, request)
 }
 
 // CallProto is Call for Protocol Buffers.

@@ -115,6 +115,12 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*metapb.ClusterStatus, e
 	return reply, c.callProto(ctx, metapb.MethodGetClusterStatus, backgroundProbeDelay, &metapb.Empty{}, reply)
 }
 
+// RelaySessionsRequest returns the merged replies of the gateways, other than its sender, that request concerns.
+func (c *Client) RelaySessionsRequest(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+	reply := &metapb.SessionsReply{}
+	return reply, c.callProto(ctx, metapb.MethodRelaySessions, backgroundProbeDelay, request, reply)
+}
+
 // SetMembership starts or cancels the decommissioning of stores.
 func (c *Client) SetMembership(ctx context.Context, storeIDs []uint32, membership metapb.Membership) error {
 	request := &metapb.SetMembershipCommand{StoreIds: storeIDs, Membership: membership}

@@ -34,4 +34,8 @@ const (
 	MethodGetTopology      transport.Method = 65 // TopologyRequest; TopologyReply
 	MethodListMoves        transport.Method = 66 // Empty; MovesReply
 	MethodGetClusterStatus transport.Method = 67 // Empty; ClusterStatus
+	MethodRelaySessions    transport.Method = 68 // SessionsRequest; SessionsReply
 )
+
+// MethodServeSessions is the call from the leader to a gateway: SessionsRequest; SessionsReply.
+const MethodServeSessions transport.Method = 69

@@ -38,11 +38,12 @@ func quoteOptional(text string) string {
 	return quoteText(text)
 }
 
-func quoteTime(instant time.Time) string {
-	if instant.IsZero() {
+// quoteTime returns NULL for 0.
+func quoteTime(unixMicroseconds int64) string {
+	if unixMicroseconds == 0 {
 		return "NULL"
 	}
-	return quoteText(instant.UTC().Format("2006-01-02 15:04:05.999999+00"))
+	return quoteText(time.UnixMicro(unixMicroseconds).UTC().Format("2006-01-02 15:04:05.999999+00"))
 }
 
 // formatQuery returns a SELECT of the relation's rows, with the columns in columnNames or, if that is nil, all.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 
+	"ordex/internal/meta/metapb"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/types"
 )
@@ -62,7 +63,7 @@ var relations = map[string]relation{
 		})},
 	"pg_stat_activity": {`pid int4, datname text, usename text, application_name text, client_addr text, client_port int4,
 		backend_start timestamptz, query_start timestamptz, state text, query text`,
-		mapRows(func(state *State) []Session { return state.ListSessions() }, describeSession)},
+		mapRows(func(state *State) []*metapb.Session { return state.ListSessions() }, describeSession)},
 	"ordex_tables": {"name text, definition text, building_index_count int4", mapRows(listTables, func(_ *State, o object) row {
 		building := slices.DeleteFunc(slices.Clone(o.table.Indexes), func(index *catalog.Index) bool { return index.State == catalog.IndexPublic })
 		return row{"name": quoteText(o.getName()), "definition": quoteText(o.table.FormatDefinition()), "building_index_count": quoteValue(len(building))}
@@ -173,10 +174,10 @@ func describeConstraint(_ *State, c constraint) row {
 	return result
 }
 
-func describeSession(state *State, s Session) row {
+func describeSession(state *State, s *metapb.Session) row {
 	host, port, _ := net.SplitHostPort(s.ClientAddress) // Both are empty, and so NULL, for another kind of address.
 	return row{
-		"pid": quoteValue(s.ProcessID), "datname": quoteText(state.Database), "usename": quoteText(state.User),
+		"pid": quoteValue(s.ProcessId), "datname": quoteText(state.Database), "usename": quoteText(state.User),
 		"application_name": quoteText(s.ApplicationName), "client_addr": quoteOptional(host), "client_port": quoteOptional(port),
 		"backend_start": quoteTime(s.OpenTime), "query_start": quoteTime(s.QueryTime), "state": quoteText(s.State), "query": quoteText(s.Query),
 	}

@@ -10,11 +10,11 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"ordex/internal/meta/metapb"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/parser"
@@ -27,17 +27,8 @@ type State struct {
 	Catalog        *catalog.Catalog
 	User, Database string
 	// ListSessions and ListSettings are called only for a query that needs them.
-	ListSessions func() []Session
+	ListSessions func() []*metapb.Session
 	ListSettings func() [][2]string
-}
-
-// Session is a row of pg_stat_activity.
-type Session struct {
-	ProcessID                      int32
-	ApplicationName, ClientAddress string
-	State, Query                   string
-	// QueryTime is zero before the first statement.
-	OpenTime, QueryTime time.Time
 }
 
 // IsReferenced reports whether query uses a relation, function or cast that Rewrite provides.

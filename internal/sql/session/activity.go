@@ -16,8 +16,7 @@ import (
 const maxReportedTextBytes = 1024
 
 var (
-	// ErrCanceledByUser is the cause for a cancel request.
-	ErrCanceledByUser   = sqlerror.New(pgerrcode.QueryCanceled, "canceling statement due to user request")
+	errCanceledByUser   = sqlerror.New(pgerrcode.QueryCanceled, "canceling statement due to user request")
 	errStatementTimeout = sqlerror.New(pgerrcode.QueryCanceled, "canceling statement due to statement timeout")
 )
 

@@ -16,9 +16,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"maps"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +37,8 @@ const (
 	MaxOutputBytes = 32 << 10
 	// NoRowCount is the row count of a command whose tag has none.
 	NoRowCount = -1
+	// CancelKeyBytes is the size of the secret in a cancel request.
+	CancelKeyBytes = 4
 
 	cleanupInterval = 5 * time.Second
 )
@@ -108,9 +107,9 @@ type Engine struct {
 	admission admission
 	startTime time.Time
 
-	mutex         sync.Mutex
-	sessions      map[int32]*Session
-	lastProcessID int32
+	mutex             sync.Mutex
+	sessions          map[int32]*Session
+	lastSessionNumber int32
 }
 
 // compiledPlan is what the plan cache keeps beside a planned statement.
@@ -133,12 +132,14 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 // NewEngine returns an engine that reads and writes through client.
 func NewEngine(client *kv.Client, config Config) *Engine {
 	pool := exec.NewMemoryPool(config.PoolBytes)
-	return &Engine{
+	engine := &Engine{
 		config: config, client: client, pool: pool,
 		plans: plancache.New(config.PlanCacheBytes, compilePlan), schemas: ddl.NewManager(client, pool),
 		sequences: sequenceCache{client: client}, sessions: map[int32]*Session{},
 		admission: admission{limit: max(config.MaxActiveQueryCount, 0)}, startTime: time.Now(),
 	}
+	client.ServeSessions(engine.serveSessions)
+	return engine
 }
 
 // GetMemoryPool returns the pool in which a Client reserves large messages.
@@ -158,33 +159,4 @@ func (e *Engine) RunCleanup(ctx context.Context) {
 			slog.Warn("cannot remove abandoned indexes", "error", err)
 		}
 	}
-}
-
-// CancelAll ends every running statement with cause.
-func (e *Engine) CancelAll(cause error) {
-	for _, s := range e.listSessions() {
-		s.Cancel(cause)
-	}
-}
-
-func (e *Engine) addSession(s *Session) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for s.processID == 0 || e.sessions[s.processID] != nil {
-		e.lastProcessID = e.lastProcessID%math.MaxInt32 + 1
-		s.processID = e.lastProcessID
-	}
-	e.sessions[s.processID] = s
-}
-
-func (e *Engine) removeSession(s *Session) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	delete(e.sessions, s.processID)
-}
-
-func (e *Engine) listSessions() []*Session {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.Collect(maps.Values(e.sessions))
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"time"
@@ -21,6 +22,7 @@ type Session struct {
 	client        Client
 	reader        *kv.Reader
 	processID     int32
+	cancelKey     [CancelKeyBytes]byte
 	clientAddress string
 	openTime      time.Time
 	activity      activity
@@ -55,6 +57,7 @@ func (e *Engine) OpenSession(client Client, clientAddress string, startupSetting
 	}
 	s.activity.ctx, s.activity.cancel = context.WithCancelCause(context.Background())
 	s.activity.settings = initial
+	rand.Read(s.cancelKey[:])
 	e.addSession(s)
 	return s, nil
 }
@@ -113,8 +116,11 @@ func (s *Session) GetUser() string { return UserName }
 // GetDatabase implements expr.Session.
 func (s *Session) GetDatabase() string { return DatabaseName }
 
-// GetBackendPID returns the number that identifies the session on its gateway.
+// GetBackendPID returns the number that identifies the session in the cluster.
 func (s *Session) GetBackendPID() int32 { return s.processID }
+
+// GetCancelKey returns the secret that Engine.CancelWithKey needs.
+func (s *Session) GetCancelKey() []byte { return s.cancelKey[:] }
 
 func (s *Session) sendWarning(code, message string) {
 	s.sendNotice("WARNING", sqlerror.New(code, message))

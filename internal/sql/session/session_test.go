@@ -2,11 +2,13 @@ package session_test
 
 import (
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"ordex/internal/sql/sqltest"
@@ -32,17 +34,36 @@ func TestSessions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])) })
 	}
-	t.Run("statements can be listed and canceled", func(t *testing.T) {
-		sleeper, operator := sqltest.Connect(t, dsns[0]+"&application_name=sleeper"), sqltest.Connect(t, dsns[0])
+	for name, dsn := range map[string]string{"its own gateway": dsns[0], "another gateway": dsns[1]} {
+		t.Run("a statement can be listed and canceled from "+name, func(t *testing.T) { testCancellation(t, dsns[0], dsn) })
+	}
+}
+
+func testCancellation(t *testing.T, sleeperDSN, operatorDSN string) {
+	const sleeperCondition = " FROM pg_stat_activity WHERE application_name = 'sleeper'"
+	sleeper, operator := sqltest.Connect(t, sleeperDSN+"&application_name=sleeper"), sqltest.Connect(t, operatorDSN)
+	cancelSleep := func(cancel func()) {
 		var running sync.WaitGroup
 		running.Go(func() { sleeper.Expect("SELECT pg_sleep(600)", "ERROR 57014") })
-		operator.WaitUntil("SELECT state, query FROM pg_stat_activity WHERE application_name = 'sleeper'", "active|SELECT pg_sleep(600)")
-		operator.Expect("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'sleeper'", "t")
+		operator.WaitUntil("SELECT state, query"+sleeperCondition, "active|SELECT pg_sleep(600)")
+		cancel()
 		running.Wait()
 		sleeper.Expect("SELECT 1", "1")
-		operator.Expect(fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(0)", sleeper.PID()), "t|f")
-		operator.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'sleeper'", "0")
+	}
+	cancelSleep(func() { operator.Expect("SELECT pg_cancel_backend(pid)"+sleeperCondition, "t") })
+	cancelSleep(func() {
+		// A load balancer can take the cancel request to any gateway.
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", operator.Conn().RemoteAddr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		frontend := pgproto3.NewFrontend(conn, conn)
+		frontend.Send(&pgproto3.CancelRequest{ProcessID: sleeper.PID(), SecretKey: sleeper.SecretKey()})
+		require.NoError(t, frontend.Flush())
+		_, err = frontend.Receive()
+		require.Error(t, err, "the gateway closes the connection without a reply")
 	})
+	operator.Expect(fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(0)", sleeper.PID()), "t|f")
+	operator.WaitUntil("SELECT count(*)"+sleeperCondition, "0")
 }
 
 func testSnapshot(_ *testing.T, reader, writer *sqltest.Client) {

@@ -1,0 +1,58 @@
+package meta
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex/internal/meta/metapb"
+	"ordex/internal/meta/ranges"
+	"ordex/internal/transport"
+)
+
+// relayTimeout is how long a gateway has to answer a relayed request.
+const relayTimeout = 2 * time.Second
+
+// relaySessionsRequest passes request to the other gateways that it concerns, and merges their replies.
+// Gateways listen only for clients, so it uses the connections on which their heartbeats arrive.
+func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+	// A new leader knows a gateway only after its next heartbeat.
+	if err := ranges.Sleep(ctx, 2*metapb.HeartbeatInterval-time.Since(l.gateways.startedAt)); err != nil {
+		return nil, err
+	}
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	merged := &metapb.SessionsReply{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for gatewayID, conn := range l.gateways.getConns() {
+		if gatewayID == request.SenderGatewayId || !request.IsFor(gatewayID) {
+			continue
+		}
+		calls.Go(func() {
+			reply := callGateway(ctx, conn, encoded)
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged.Sessions = append(merged.Sessions, reply.Sessions...)
+			merged.IsSignaled = merged.IsSignaled || reply.IsSignaled
+			merged.SilentGatewayCount += reply.SilentGatewayCount
+			merged.OmittedSessionCount += reply.OmittedSessionCount
+		})
+	}
+	calls.Wait()
+	return merged, nil
+}
+
+func callGateway(ctx context.Context, conn *transport.Conn, request []byte) *metapb.SessionsReply {
+	reply := &metapb.SessionsReply{}
+	if encoded, err := conn.Call(ctx, metapb.MethodServeSessions, request); err != nil || proto.Unmarshal(encoded, reply) != nil {
+		return &metapb.SessionsReply{SilentGatewayCount: 1}
+	}
+	return reply
+}
