@@ -183,12 +183,16 @@ func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) erro
 			resolveConn := client.resolver.expedite(request.groupID, f.prefixHashes)
 			calls[i] = f.newCall(request)
 			conns = append(conns, resolveConn, calls[i].getConn())
-		} else {
-			calls[i] = f.newCall(request)
+		} else if calls[i] = f.newCall(request); len(request.writes) >= bulkWriteBytes {
 			calls[i].flush()
 		}
 	}
-	if isPaced {
+	if !isPaced {
+		// The small requests for one store share a write, and then a round of its log.
+		for _, call := range calls {
+			call.flush()
+		}
+	} else {
 		client.writeRequests.submit(conns...)
 		// A session that waits for a lock will share no flush, so a blocked write ends this early.
 		client.writeRequests.pacer.beginWait()

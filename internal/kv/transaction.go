@@ -16,8 +16,13 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-// flushThresholdBytes is the buffer size at which FlushIfFull starts a flush.
-const flushThresholdBytes = 4 << 20
+const (
+	// flushThresholdBytes is the buffer size at which FlushIfFull starts a flush.
+	flushThresholdBytes = 4 << 20
+	// A buffer is of an efficient size with efficientBytesPerGroup for each group, or with maxEfficientBytes.
+	efficientBytesPerGroup = 32 << 10
+	maxEfficientBytes      = 32 << 20
+)
 
 var errTransactionFinished = errors.New("kv: the transaction has finished")
 
@@ -142,6 +147,14 @@ func (t *Transaction) FlushIfFull(ctx context.Context) error {
 		t.startFlush()
 	}
 	return t.err
+}
+
+// NeedsLargerBuffer reports that the buffer is full, but that the cluster has so many groups that a flush of
+// scattered keys would send each only a few. A caller with memory to spare then postpones FlushIfFull.
+func (t *Transaction) NeedsLargerBuffer() bool {
+	sizeBytes := t.buffer.getSizeBytes()
+	return t.err == nil && sizeBytes >= flushThresholdBytes &&
+		sizeBytes < min(len(t.client.mirror.GetLatestView().Topology.Groups)*efficientBytesPerGroup, maxEfficientBytes)
 }
 
 // EndStatement prepares the buffer and makes the statement visible to the reader.

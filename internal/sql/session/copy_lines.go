@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// maxTrackedKeyCount exceeds the number of keys that a transaction buffers or has in flight.
+	// maxTrackedKeyCount exceeds the number of keys that a transaction buffers or has in flight, except
+	// on hundreds of groups. An error may then lack its line.
 	maxTrackedKeyCount = 1 << 19
 	trackedKeyBytes    = 16
 )

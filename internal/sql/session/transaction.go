@@ -171,6 +171,9 @@ func (s *Session) accountWrites(byteCount int) error {
 	if err := t.writeMemory.growTo(s.activity.ctx, s.engine.pool, t.writes.GetSizeBytes()); err != nil {
 		return err
 	}
+	if t.writes.NeedsLargerBuffer() && s.engine.pool.GetReservedBytes() < s.engine.config.PoolBytes/4 {
+		return nil
+	}
 	return t.writes.FlushIfFull(s.activity.ctx)
 }
 

@@ -84,6 +84,7 @@ func (b *Batch) DeleteVersions(space Space, start, end []byte) {
 func (b *Batch) Commit() error {
 	batch := b.get()
 	b.batch = nil
+	b.db.noteWrite(batch.Len())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return b.db.Fail(err)
 	}

@@ -8,8 +8,13 @@ import (
 	"ordex/internal/encoding"
 )
 
-// maxVersionSteps is the number of versions of one key after which a scan seeks instead of stepping.
-const maxVersionSteps = 8
+const (
+	// maxVersionSteps is the number of versions of one key after which a scan seeks instead of stepping.
+	maxVersionSteps = 8
+	// GetNewestAscending may seek once per keysPerSeek keys, and save up for initialSeekCount seeks.
+	keysPerSeek      = 32
+	initialSeekCount = 8
+)
 
 // Version is one version of a key. Its slices are valid until the cursor moves.
 type Version struct {
@@ -46,6 +51,8 @@ type Cursor struct {
 	key, value []byte
 	// probed is the target of the last GetNewestAscending, or empty if the cursor has moved since.
 	probed []byte
+	// seekDebt rises by keysPerSeek with each seek of GetNewestAscending, and falls by 1 with each key.
+	seekDebt int
 }
 
 // Open closes the current view, if any, and captures a new one.
@@ -59,7 +66,7 @@ func (c *Cursor) Open(db *DB, view View) {
 		// Pebble refuses only invalid options.
 		panic(err)
 	}
-	c.db, c.iterator, c.hasBounds, c.err, c.probed = db, iterator, false, nil, c.probed[:0]
+	c.db, c.iterator, c.hasBounds, c.err, c.probed, c.seekDebt = db, iterator, false, nil, c.probed[:0], 0
 }
 
 // IsOpen reports whether the cursor has a view.
@@ -166,16 +173,21 @@ func (c *Cursor) getTargetVersion(key []byte) Version {
 }
 
 // GetNewestAscending returns the newest version of key, for a long run of ascending keys. Keys in
-// a gap between stored keys share one seek.
+// a gap between stored keys share one seek. A seek reads a block of every level, so keys that share too few, as
+// random ones do, are looked up through the bloom filters.
 func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
 	c.target = space.appendBound(c.target[:0], key)
 	isContinued := len(c.probed) > 0 && bytes.Equal(c.probed[:spaceBytes], c.target[:spaceBytes]) &&
 		compareKeys(c.probed, c.target) <= 0
-	if !isContinued {
-		c.lower, c.upper = append(c.lower[:0], c.target...), space.appendEnd(c.upper[:0], nil)
-		c.setBounds()
-	}
+	c.seekDebt = max(c.seekDebt-1, 0)
 	if !isContinued || c.iterator.Valid() && compareKeys(c.iterator.Key(), c.target) < 0 {
+		if c.seekDebt > initialSeekCount*keysPerSeek {
+			return c.GetVersion(space, key, MaxTimestamp)
+		}
+		if c.seekDebt += keysPerSeek; !isContinued {
+			c.lower, c.upper = append(c.lower[:0], c.target...), space.appendEnd(c.upper[:0], nil)
+			c.setBounds()
+		}
 		c.check(c.iterator.SeekGE(c.target))
 	}
 	c.probed = append(c.probed[:0], c.target...)

@@ -58,6 +58,7 @@ type DB struct {
 	pebble          *pebble.DB
 	options         *pebble.Options
 	pacer           pacer
+	scheduler       scheduler
 	ingestDirectory string
 	ingestFileCount atomic.Uint64
 
@@ -134,6 +135,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 	}
 	// An ingest that is queued as a memtable is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	db.scheduler.pacer, options.Experimental.CompactionScheduler = &db.pacer, &db.scheduler
 	options.EnsureDefaults()
 	return options
 }
@@ -206,7 +208,7 @@ func (db *DB) Flush() error {
 func (db *DB) WaitForCapacity(ctx context.Context) error {
 	db.pacer.urgentCount.Add(1)
 	defer db.pacer.urgentCount.Add(-1)
-	for db.pebble.Metrics().Levels[0].Sublevels >= throttleSublevels {
+	for limit := db.scheduler.getThrottleSublevels(); db.countSublevels() >= limit; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -215,6 +217,8 @@ func (db *DB) WaitForCapacity(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (db *DB) countSublevels() int32 { return db.pebble.Metrics().Levels[0].Sublevels }
 
 // EstimateGroupBytes returns the approximate size of a group's files. It omits the memtable.
 func (db *DB) EstimateGroupBytes(groupID uint32) (uint64, error) {

@@ -40,7 +40,7 @@ func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: file, pacer: p}, nil
+	return &pacedFile{File: newBufferedFile(file), pacer: p}, nil
 }
 
 type pacedFile struct {

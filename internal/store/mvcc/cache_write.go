@@ -75,6 +75,11 @@ func (c *command) invalidate(key []byte) {
 	}
 }
 
+// expectInvalidations makes room for keyCount calls of invalidate.
+func (c *command) expectInvalidations(keyCount int) {
+	c.cache.invalidated = slices.Grow(c.cache.invalidated, keyCount*hashesPerKey)
+}
+
 // noteEmptyPrefix makes the command cache the absence of write's prefix. The resolution then updates
 // that record, so a new row is cached before it is first read.
 func (c *command) noteEmptyPrefix(write storepb.Write) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,9 @@ const (
 	// records. A larger one stays a run and invalidates them, which costs less and holds locks for less time.
 	maxSmallWrites = 64
 )
+
+// writeBuffers holds the released values of command.writes, as *[]storepb.Write.
+var writeBuffers sync.Pool
 
 // command applies one entry at a time, in the order that the package comment gives.
 type command struct {
@@ -65,6 +69,7 @@ func (c *command) apply(entry *replication.Entry) error {
 		err = c.commit()
 	}
 	if clear(c.writes); cap(c.writes) > retainedWriteCount {
+		writeBuffers.Put(new(c.writes))
 		c.writes = nil
 	}
 	if entry.HasProposer {
@@ -160,6 +165,9 @@ func (c *command) commit() error {
 	if c.prepared != nil {
 		added := group.intents.addPrepare(c.prepared, c.writes, c.position.Index)
 		added.unstored, group.unstored = c.prepared, append(group.unstored, added)
+		if added.run != nil {
+			added.run.generation = group.recent.addKeys(c.writes...)
+		}
 	}
 	if c.spilled != nil {
 		group.intents.setSpilled(c.spilled)
@@ -205,11 +213,10 @@ func (c *command) commitBatch(position replication.Position) error {
 
 // putVersion stores a committed write, and notes it for GC, for the moves that include it and for
 // the row cache. isSmall permits updating the cache: write is the newest version of its key, and
-// stays valid until the command ends.
+// stays valid until the command ends. The caller updates Group.recent.
 func (c *command) putVersion(write storepb.Write, timestamp uint64, isSmall bool) {
 	group, header := c.group, getHeader(write)
 	c.batch.PutVersion(group.getSpace(spaceVersions), write.Key, timestamp, header, write.Value)
-	group.recent.add(write.Key, timestamp, isSmall)
 	if isSmall && group.engine.cache != nil {
 		c.cache.updates = append(c.cache.updates, cacheUpdate{write, timestamp})
 	} else {

@@ -326,7 +326,7 @@ func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
 	var recent recentWrites
 	getKey := func(number uint64) []byte { return appendUint64s(nil, number) }
 	for timestamp := uint64(1); timestamp <= keyCount; timestamp++ {
-		recent.add(getKey(timestamp), timestamp, false)
+		recent.addCommit(recent.addKeys(storepb.Write{Key: getKey(timestamp)}), timestamp)
 	}
 	falsePositiveCount := 0
 	for timestamp := uint64(1); timestamp <= keyCount; timestamp += 97 {

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// intentOverheadBytes approximates the memory of an intent beyond its key and value.
+	// intentOverheadBytes approximates the memory of an intent in the B-tree beyond its key and value. It decides
+	// what spills, so it is part of the state machine.
 	intentOverheadBytes = 96
 	filterBits          = 512
 	btreeDegree         = 16
@@ -45,7 +46,7 @@ type intentTable struct {
 
 	mutex        sync.RWMutex
 	tree         *btree.BTreeG[*intent]
-	runs         []*prepare
+	runs         []*run
 	transactions map[uint64]*Transaction
 	filterCounts [filterBits]uint32
 	memoryBytes  int
@@ -90,34 +91,46 @@ func (t *intentTable) updateFilter(key []byte, isAdded bool) {
 
 // findAll visits the intents in memory on the keys of writes, each with its write's index. Only the
 // goroutine that applies calls it.
-func (t *intentTable) findAll(writes []storepb.Write, visit func(writeIndex int, found *intent)) {
+func (t *intentTable) findAll(writes []storepb.Write, recent *recentWrites, visit func(writeIndex int, found intent)) {
 	for index := 0; index < len(writes) && t.tree.Len() > 0; index++ {
 		t.probe.Key = writes[index].Key
 		if found, ok := t.tree.Get(&t.probe); ok {
-			visit(index, found)
+			visit(index, *found)
 		}
 	}
 	t.probe.Key = nil
+	if len(t.runs) == 0 {
+		return
+	}
+	candidates := recent.listCandidates(writes)
+	var allIndexes []int
 	for _, run := range t.runs {
-		run.intersect(writes, visit)
+		if recent.findGeneration(run.generation) != nil {
+			run.intersect(writes, candidates, visit)
+			continue
+		}
+		for len(allIndexes) < len(writes) {
+			allIndexes = append(allIndexes, len(allIndexes))
+		}
+		run.intersect(writes, allIndexes, visit)
 	}
 }
 
 // scanTreeLocked visits the newest intent on each key in [start, end), until visit returns false.
-func (t *intentTable) scanTreeLocked(pivots *pivots, start, end []byte, reverse bool, visit func(*intent) bool) {
+func (t *intentTable) scanTreeLocked(pivots *pivots, start, end []byte, reverse bool, visit func(intent) bool) {
 	pivots.lower.Key, pivots.upper.Key = start, end
 	if !reverse {
-		t.tree.AscendRange(&pivots.lower, &pivots.upper, visit)
+		t.tree.AscendRange(&pivots.lower, &pivots.upper, func(found *intent) bool { return visit(*found) })
 		return
 	}
 	t.tree.DescendLessOrEqual(&pivots.upper, func(found *intent) bool {
-		return bytes.Equal(found.Key, end) || bytes.Compare(found.Key, start) >= 0 && visit(found)
+		return bytes.Equal(found.Key, end) || bytes.Compare(found.Key, start) >= 0 && visit(*found)
 	})
 }
 
 // listInSpan returns at least the newest intent in memory on each key in span, in no order.
-func (t *intentTable) listInSpan(span *storepb.Span) (intents []*intent) {
-	add := func(found *intent) bool {
+func (t *intentTable) listInSpan(span *storepb.Span) (intents []intent) {
+	add := func(found intent) bool {
 		intents = append(intents, found)
 		return true
 	}
@@ -148,10 +161,15 @@ func (t *intentTable) getOrAdd(record *storepb.Transaction, firstIndex uint64) *
 
 // addPrepare adds writes, which are views into request, as intents.
 func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []storepb.Write, logIndex uint64) *prepare {
-	added := &prepare{logIndex: logIndex, intents: make([]intent, len(writes))}
+	added := &prepare{logIndex: logIndex}
 	owner, size := t.getOrAdd(request.Transaction, logIndex), getMemoryBytes(request, len(writes))
-	for index, write := range writes {
-		added.intents[index] = intent{Write: write, owner: owner, sequence: request.Sequence}
+	if len(writes) > maxSmallWrites {
+		added.run = newRun(owner, request, len(writes))
+	} else {
+		added.intents = make([]intent, len(writes))
+	}
+	for index := range added.intents {
+		added.intents[index] = intent{Write: writes[index], owner: owner, sequence: request.Sequence}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -159,8 +177,8 @@ func (t *intentTable) addPrepare(request *storepb.PrepareRequest, writes []store
 	owner.lastIndex.Store(logIndex)
 	owner.memoryBytes += size
 	t.memoryBytes += size
-	if added.isRun() {
-		t.runs = append(t.runs, added)
+	if added.run != nil {
+		t.runs = append(t.runs, added.run)
 		t.runCount.Add(1)
 		return added
 	}
@@ -190,8 +208,8 @@ func (t *intentTable) removeResolved(owner *Transaction, remaining *storepb.Spil
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, resolved := range owner.prepares {
-		if resolved.isRun() {
-			t.runs = slices.DeleteFunc(t.runs, func(run *prepare) bool { return run == resolved })
+		if resolved.run != nil {
+			t.runs = slices.DeleteFunc(t.runs, func(other *run) bool { return other == resolved.run })
 			t.runCount.Add(-1)
 			continue
 		}

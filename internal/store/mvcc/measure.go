@@ -38,8 +38,8 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64) *storepb.SpanSize {
 	// The sources are captured in the order in which a write passes through them, so none is missed.
 	inMemory := g.intents.listInSpan(span)
-	slices.SortFunc(inMemory, func(a, b *intent) int { return bytes.Compare(a.Key, b.Key) })
-	inMemory = slices.CompactFunc(inMemory, func(a, b *intent) bool { return bytes.Equal(a.Key, b.Key) })
+	slices.SortFunc(inMemory, func(a, b intent) int { return bytes.Compare(a.Key, b.Key) })
+	inMemory = slices.CompactFunc(inMemory, func(a, b intent) bool { return bytes.Equal(a.Key, b.Key) })
 	var spilled, committed disk.Cursor
 	for _, cursor := range []*disk.Cursor{&spilled, &committed} {
 		cursor.Open(g.engine.db, disk.ReadView)

@@ -106,11 +106,11 @@ func (r *Reader) mayBeVisible(owner *Transaction) bool {
 
 func (r *Reader) collectFromMemory(table *intentTable) {
 	o, keyCount := &r.overlay, 0
-	visit := func(found *intent) bool {
-		if keyCount++; !r.continueOrClip(found.Key, keyCount, 0) {
+	visit := func(newest intent) bool {
+		if keyCount++; !r.continueOrClip(newest.Key, keyCount, 0) {
 			return false
 		}
-		for ; found != nil; found = found.previous {
+		for found := &newest; found != nil; found = found.previous {
 			if found.Kind != storepb.Lock && r.isVisible(found.owner, found.sequence) {
 				o.writes = append(o.writes, visibleWrite{found.Write, found.sequence})
 				break
@@ -120,7 +120,7 @@ func (r *Reader) collectFromMemory(table *intentTable) {
 	}
 	table.scanTreeLocked(&o.pivots, o.start, o.end, r.Header.Reverse, visit)
 	for _, run := range table.runs {
-		if keyCount = 0; r.mayBeVisible(run.intents[0].owner) {
+		if keyCount = 0; r.mayBeVisible(run.owner) {
 			run.scan(o.start, o.end, r.Header.Reverse, visit)
 		}
 	}

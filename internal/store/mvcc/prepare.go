@@ -47,6 +47,11 @@ func isValidKey(key []byte) bool {
 func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transactionID uint64) *storepb.Outcome {
 	var err error
 	state := c.group.state
+	if len(packed) > c.group.engine.limits.smallPrepareBytes {
+		if released, ok := writeBuffers.Get().(*[]storepb.Write); ok {
+			c.writes = *released
+		}
+	}
 	switch c.writes, err = decodeWrites(c.writes[:0], packed); {
 	case err != nil:
 		return refuseInvalid(err.Error())
@@ -113,7 +118,7 @@ func (c *command) findIntents() []heldIntent {
 			held[index] = found
 		}
 	}
-	table.findAll(c.writes, func(index int, found *intent) { note(index, heldIntent{found.owner, found.sequence, found.Kind}) })
+	table.findAll(c.writes, &c.group.recent, func(index int, found intent) { note(index, heldIntent{found.owner, found.sequence, found.Kind}) })
 	var indexID uint32
 	var hasSpilled bool
 	for index, write := range c.writes {
@@ -145,9 +150,11 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 		return refusal
 	}
 	// The request now holds only the accepted writes, and c.writes are views into it.
-	request.Writes = accepted
-	c.writes, _ = decodeWrites(c.writes[:0], accepted)
-	if len(c.writes) <= maxSmallWrites && record.Snapshot >= c.group.recent.newest {
+	if len(accepted) < len(request.Writes) {
+		request.Writes = accepted
+		c.writes, _ = decodeWrites(c.writes[:0], accepted)
+	}
+	if len(c.writes) <= maxSmallWrites && len(c.group.intents.runs) == 0 && record.Snapshot >= c.group.recent.newest {
 		c.group.recent.releaseFilters()
 	}
 	if c.isSampled {
@@ -198,7 +205,8 @@ func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb
 		if write.Kind == storepb.Insert && exists && duplicate == nil {
 			duplicate = refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
 		}
-		accepted = appendIntent(accepted, write, isOwn)
+		write = convertToIntent(write, isOwn)
+		accepted, c.writes[index].Kind = storepb.AppendWrite(accepted, write.Kind, write.Key, write.Value), write.Kind
 	}
 	if blocked != nil {
 		return nil, blocked
@@ -206,16 +214,18 @@ func (c *command) checkWrites(request *storepb.PrepareRequest) ([]byte, *storepb
 	return accepted, duplicate
 }
 
-// appendIntent appends write in the form that intents have. isRewrite says that its transaction has
+// convertToIntent returns write in the form that intents have. isRewrite says that its transaction has
 // written the key before.
-func appendIntent(packed []byte, write storepb.Write, isRewrite bool) []byte {
+func convertToIntent(write storepb.Write, isRewrite bool) storepb.Write {
 	switch {
 	case !hasValue(write):
-		return storepb.AppendWrite(packed, write.Kind, write.Key, nil)
+		write.Value = nil
 	case isRewrite || write.Kind == storepb.Put:
-		return storepb.AppendWrite(packed, storepb.Put, write.Key, write.Value)
+		write.Kind = storepb.Put
+	default:
+		write.Kind = storepb.Insert
 	}
-	return storepb.AppendWrite(packed, storepb.Insert, write.Key, write.Value)
+	return write
 }
 
 // addBlocker adds blocker to refusal, which is nil before the first.
@@ -297,6 +307,7 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 			return refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
 		}
 	}
+	c.group.recent.addUnfiltered(request.Timestamp)
 	for _, write := range c.writes {
 		write.Kind = storepb.Insert
 		c.putVersion(write, request.Timestamp, false)

@@ -57,12 +57,26 @@ func (c *command) resolveInMemory(owner *Transaction, timestamp uint64) {
 			c.batch.DeleteRecordPutOnce(c.group.getSpace(spacePrepares), c.name)
 		}
 		prepare.unstored = nil
+		if timestamp != 0 && prepare.run != nil {
+			c.commitRun(prepare.run, timestamp)
+		}
 		for index := range prepare.intents {
 			if write := prepare.intents[index].Write; timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp, !prepare.isRun())
+				c.putVersion(write, timestamp, true)
+				c.group.recent.addSmall(write, timestamp)
 			}
 		}
 	}
+}
+
+func (c *command) commitRun(run *run, timestamp uint64) {
+	c.expectInvalidations(len(run.offsets))
+	for index := range run.offsets {
+		if write := run.getWrite(index); write.Kind != storepb.Lock {
+			c.putVersion(write, timestamp, false)
+		}
+	}
+	c.group.recent.addCommit(run.generation, timestamp)
 }
 
 // resolveSpilled resolves a transaction's spilled prepares in log order, while keys are left in
@@ -81,6 +95,9 @@ func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp u
 		if err != nil {
 			_ = group.engine.db.Fail(err)
 			return false
+		}
+		if timestamp != 0 {
+			group.recent.addCommit(group.recent.addKeys(writes...), timestamp)
 		}
 		for _, write := range writes {
 			if timestamp != 0 && write.Kind != storepb.Lock {

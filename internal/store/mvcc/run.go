@@ -7,43 +7,74 @@ import (
 	"ordex/internal/store/storepb"
 )
 
-// isRun reports whether the intents stay out of the B-tree. They are sorted already, so a large
-// prepare is searched where it is, and costs nothing per key to add or remove.
-func (p *prepare) isRun() bool { return len(p.intents) > maxSmallWrites }
+// run holds the intents of a large prepare, outside the B-tree. They are sorted already, so they are
+// searched in the request's bytes, and cost neither an insertion nor a pointer per key.
+type run struct {
+	owner    *Transaction
+	sequence uint32
+	packed   []byte
+	// offsets has the start of each write in packed.
+	offsets []uint32
+	// generation is the number of the filter of recentWrites that holds the keys, or 0.
+	generation uint64
+}
+
+// newRun returns the run of a request that has writeCount well-formed writes.
+func newRun(owner *Transaction, request *storepb.PrepareRequest, writeCount int) *run {
+	r := &run{owner: owner, sequence: request.Sequence, packed: request.Writes, offsets: make([]uint32, writeCount)}
+	rest := r.packed
+	for index := range r.offsets {
+		r.offsets[index] = uint32(len(r.packed) - len(rest))
+		_, rest, _ = storepb.NextWrite(rest)
+	}
+	return r
+}
+
+func (r *run) getWrite(index int) storepb.Write {
+	write, _, _ := storepb.NextWrite(r.packed[r.offsets[index]:])
+	return write
+}
+
+func (r *run) getKey(index int) []byte { return storepb.GetFirstKey(r.packed[r.offsets[index]:]) }
+
+func (r *run) getIntent(index int) intent {
+	return intent{Write: r.getWrite(index), owner: r.owner, sequence: r.sequence}
+}
 
 // search returns the number of intents below key.
-func (p *prepare) search(key []byte) int {
-	return sort.Search(len(p.intents), func(index int) bool { return bytes.Compare(p.intents[index].Key, key) >= 0 })
+func (r *run) search(key []byte) int {
+	return sort.Search(len(r.offsets), func(index int) bool { return bytes.Compare(r.getKey(index), key) >= 0 })
 }
 
 // scan visits the intents in [start, end), until visit returns false.
-func (p *prepare) scan(start, end []byte, reverse bool, visit func(*intent) bool) {
-	if bytes.Compare(end, p.intents[0].Key) <= 0 || bytes.Compare(p.intents[len(p.intents)-1].Key, start) < 0 {
+func (r *run) scan(start, end []byte, reverse bool, visit func(intent) bool) {
+	if bytes.Compare(end, r.getKey(0)) <= 0 || bytes.Compare(r.getKey(len(r.offsets)-1), start) < 0 {
 		return
 	}
-	low, high := p.search(start), p.search(end)
+	low, high := r.search(start), r.search(end)
 	for step := range high - low {
 		index := low + step
 		if reverse {
 			index = high - 1 - step
 		}
-		if !visit(&p.intents[index]) {
+		if !visit(r.getIntent(index)) {
 			return
 		}
 	}
 }
 
-// intersect visits each intent whose key is that of one of the ascending writes, with that write's index.
-func (p *prepare) intersect(writes []storepb.Write, visit func(writeIndex int, found *intent)) {
-	for left, right := 0, 0; left < len(writes) && right < len(p.intents); {
-		writeKey, intentKey := writes[left].Key, p.intents[right].Key
+// intersect visits each intent whose key is that of one of the candidates, which are ascending indexes
+// into writes, with that index.
+func (r *run) intersect(writes []storepb.Write, candidates []int, visit func(writeIndex int, found intent)) {
+	for left, right := 0, 0; left < len(candidates) && right < len(r.offsets); {
+		writeKey, intentKey := writes[candidates[left]].Key, r.getKey(right)
 		switch bytes.Compare(writeKey, intentKey) {
 		case -1:
-			left = gallop(left+1, len(writes), func(index int) bool { return bytes.Compare(writes[index].Key, intentKey) >= 0 })
+			left = gallop(left+1, len(candidates), func(index int) bool { return bytes.Compare(writes[candidates[index]].Key, intentKey) >= 0 })
 		case 1:
-			right = gallop(right+1, len(p.intents), func(index int) bool { return bytes.Compare(p.intents[index].Key, writeKey) >= 0 })
+			right = gallop(right+1, len(r.offsets), func(index int) bool { return bytes.Compare(r.getKey(index), writeKey) >= 0 })
 		default:
-			visit(left, &p.intents[right])
+			visit(candidates[left], r.getIntent(right))
 			left, right = left+1, right+1
 		}
 	}

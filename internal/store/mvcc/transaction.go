@@ -30,7 +30,9 @@ type Transaction struct {
 // prepare holds the intents in memory that one log entry added.
 type prepare struct {
 	logIndex uint64
-	intents  []intent
+	// A small prepare has intents, which are in the B-tree, and a large one has a run.
+	intents []intent
+	run     *run
 	// unstored is nil once the prepare has a record in spacePrepares, or no longer needs one.
 	unstored *storepb.PrepareRequest
 }

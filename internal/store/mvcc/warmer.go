@@ -31,7 +31,8 @@ const (
 	warmStepKeys    = 512
 	maxWarmAttempts = 3
 	// On an only core, each step is followed by a pause of singleCorePause times its duration.
-	singleCorePause = 4
+	singleCorePause  = 4
+	loadPollInterval = 100 * time.Millisecond
 )
 
 // warmer fills the unused room of the row cache in the background, after a restart or a bulk
@@ -186,6 +187,10 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	reader := w.engine.NewReader()
 	start := encoding.AppendIndexID(nil, target.indexID)
 	for attempt := 1; start != nil && w.ctx.Err() == nil; attempt++ {
+		// A load would invalidate what the pass caches.
+		for w.engine.db.IsOnlyLoading() && w.ctx.Err() == nil {
+			time.Sleep(loadPollInterval)
+		}
 		began := time.Now()
 		w.engine.cache.Populate()
 		next := reader.stageIndex(target, start, warmStepKeys)

@@ -1,6 +1,7 @@
 package storepb
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"ordex/internal/varint"
@@ -44,6 +45,12 @@ var ErrMalformedWrites = errors.New("malformed packed writes")
 // AppendWrite appends one write to a packed writes field.
 func AppendWrite(writes []byte, kind WriteKind, key, value []byte) []byte {
 	return varint.AppendBytes(varint.AppendBytes(append(writes, byte(kind)), key), value)
+}
+
+// GetFirstKey returns the key of the first write of writes, which NextWrite has accepted.
+func GetFirstKey(writes []byte) []byte {
+	length, size := binary.Uvarint(writes[1:])
+	return writes[1+size:][:length]
 }
 
 // NextWrite returns the first write of writes, as a view into it, and the remaining writes.

@@ -1,0 +1,127 @@
+package disk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A store is loading while it writes loadSampleBytes within each loadWindow.
+	loadSampleBytes = 1 << 20
+	loadWindow      = time.Second
+	// loadSublevels is the L0 depth up to which a load defers compactions.
+	loadSublevels = 8
+	// loadThrottleSublevels replaces throttleSublevels during a load. A transaction waits for its slowest
+	// store, so no store may stall for each of its compactions.
+	loadThrottleSublevels = 24
+	// grantInterval is how often a compaction that was refused is offered a turn.
+	grantInterval = 100 * time.Millisecond
+)
+
+// scheduler is a pebble.CompactionScheduler that defers compactions while a load runs and no query reads.
+// Each compaction of a scattered index rewrites all of it, so merging many flushes at once saves most of
+// that work (journal/bulk-load.md).
+type scheduler struct {
+	pacer *pacer
+	db    pebble.DBForCompaction
+
+	writtenBytes, sampledAt, loadingUntil atomic.Int64
+	// sublevelCount is as of the last sample of a load.
+	sublevelCount, runningCount atomic.Int32
+
+	wake, stop chan struct{}
+	granter    sync.WaitGroup
+}
+
+// noteWrite counts the bytes of a committed batch.
+func (db *DB) noteWrite(byteCount int) {
+	s := &db.scheduler
+	if s.writtenBytes.Add(int64(byteCount)) < loadSampleBytes {
+		return
+	}
+	s.writtenBytes.Store(0)
+	if now := time.Now().UnixNano(); now-s.sampledAt.Swap(now) < int64(loadWindow) {
+		s.sublevelCount.Store(db.countSublevels())
+		s.loadingUntil.Store(now + int64(loadWindow))
+	}
+}
+
+// IsOnlyLoading reports that a bulk load is writing, and that no query reads.
+func (db *DB) IsOnlyLoading() bool { return db.scheduler.isOnlyLoading() }
+
+func (s *scheduler) isOnlyLoading() bool {
+	now := time.Now().UnixNano()
+	return now < s.loadingUntil.Load() && now >= s.pacer.pacedUntil.Load()
+}
+
+// getThrottleSublevels returns the L0 depth at which bulk writes wait.
+func (s *scheduler) getThrottleSublevels() int32 {
+	if s.isOnlyLoading() {
+		return loadThrottleSublevels
+	}
+	return throttleSublevels
+}
+
+func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.db, s.wake, s.stop = db, make(chan struct{}, 1), make(chan struct{})
+	s.granter.Go(s.grantWaitingCompactions)
+}
+
+func (s *scheduler) Unregister() {
+	close(s.stop)
+	s.granter.Wait()
+}
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	count, isDeferred := s.runningCount.Load(), s.isOnlyLoading() && s.sublevelCount.Load() < loadSublevels
+	if isDeferred || int(count) >= s.db.GetAllowedWithoutPermission() || !s.runningCount.CompareAndSwap(count, count+1) {
+		return false, nil
+	}
+	return true, s
+}
+
+func (s *scheduler) grantWaitingCompactions() {
+	ticker := time.NewTicker(grantInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-ticker.C:
+		case <-s.wake:
+		}
+		for s.grantOne() {
+		}
+	}
+}
+
+func (s *scheduler) grantOne() bool {
+	if isGranted, _ := s.TrySchedule(); !isGranted {
+		return false
+	}
+	if isWaiting, _ := s.db.GetWaitingCompaction(); isWaiting && s.db.Schedule(s) {
+		return true
+	}
+	s.runningCount.Add(-1)
+	return false
+}
+
+func (s *scheduler) UpdateGetAllowedWithoutPermission() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Done and the three methods after it implement pebble.CompactionGrantHandle.
+func (s *scheduler) Done() {
+	s.runningCount.Add(-1)
+	s.UpdateGetAllowedWithoutPermission()
+}
+
+func (*scheduler) Started()                                          {}
+func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,3 @@
+# Bulk loading
+
+A load defers compactions, because each compaction of a scattered index rewrites all of it.
