@@ -382,7 +382,8 @@ func (l *lookup) close() {
 }
 
 // learnDemand adapts the first page of later executions to the rows that filters drop. The steps
-// make about one execution in ten need a second page.
+// make about one execution in ten need a second page, and one in two if the page is so large that its
+// unneeded rows cost more than a round trip.
 func (l *lookup) learnDemand() {
 	if !l.hasDemand {
 		return
@@ -392,6 +393,8 @@ func (l *lookup) learnDemand() {
 	if l.hasResumedSpan || l.isLazy && l.requiredPageCount > 1 {
 		l.estimates.demandPercent.Store(min(percent+percent/5, maxPercent))
 	} else if percent > minPercent {
-		l.estimates.demandPercent.Store(max(percent-percent/50, minPercent))
+		const rowsPerStep, minStepPercent, maxStepPercent = 25, 2, 17
+		stepPercent := min(max(int64(l.spanRowLimit/rowsPerStep), minStepPercent), maxStepPercent)
+		l.estimates.demandPercent.Store(max(percent-percent*stepPercent/100, minPercent))
 	}
 }

@@ -41,6 +41,10 @@ type Config struct {
 	// off because spare threads cost CPU; turn it on where the gateway has its cores to itself and latency
 	// matters more. See journal/client-socket.md.
 	HasFixedThreadCount bool
+	// DisableSampling leaves the planner with the statistics of ANALYZE, so that plans change only with the
+	// catalog. It is off because a table that nobody analyzed can then get a plan that is a hundred times
+	// slower; turn it on to hold plans fixed. See journal/statistics.md.
+	DisableSampling bool
 	// Ready, if set, is called once the gateway accepts connections.
 	Ready func()
 }
@@ -58,6 +62,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.SlowQueryThreshold, "slow-query-threshold", c.SlowQueryThreshold,
 		"log statements that run longer than this; a negative value logs none")
 	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", c.HasFixedThreadCount, "always use --gomaxprocs threads, and not only as many as the load needs")
+	flags.BoolVar(&c.DisableSampling, "disable-sampling", c.DisableSampling, "plan only with the statistics of ANALYZE, and do not sample tables in the background")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after SIGTERM")
 }
 

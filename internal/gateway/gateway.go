@@ -62,6 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { engine.RunCleanup(ctx) })
+	if !config.DisableSampling {
+		background.Go(func() { engine.RunSampling(ctx) })
+	}
 	if !config.HasFixedThreadCount {
 		background.Go(func() { adaptProcessorCount(ctx) })
 	}

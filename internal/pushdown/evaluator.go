@@ -24,6 +24,7 @@ type compiledTemplate struct {
 	filterDecoder *encoding.Decoder
 	filter        expr.Expr
 	aggregation   *compiledAggregation
+	sampleLevel   int
 }
 
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
@@ -81,7 +82,12 @@ func (e *Evaluator) Apply(key, value []byte) (projected []byte, isMatch bool, er
 // Match is the filter of Apply.
 func (e *Evaluator) Match(key, value []byte) (bool, error) {
 	template := e.current
-	if template == nil || template.filter == nil {
+	switch {
+	case template == nil:
+		return true, nil
+	case template.sampleLevel > 0 && GetSampleLevel(key) < template.sampleLevel:
+		return false, nil
+	case template.filter == nil:
 		return true, nil
 	}
 	e.scratch = e.scratch[:0]
@@ -131,7 +137,10 @@ func compileTemplate(source []byte) (_ *compiledTemplate, err error) {
 		}
 	}
 	if len(remaining) > 0 {
-		template.aggregation, err = compileAggregation(remaining)
+		template.sampleLevel = int(remaining[0].Int())
+	}
+	if len(remaining) > 1 {
+		template.aggregation, err = compileAggregation(remaining[1:])
 	}
 	return template, err
 }

@@ -12,12 +12,14 @@
 //	format version, slot count, operand count
 //	projection decoder, or NULL to keep the value
 //	filter decoder and the filter's nodes in prefix order, or NULL without a filter
-//	the Aggregation, if there is one
+//	the sample level and the Aggregation, if there is either; a store may ignore both
 package pushdown
 
 import (
+	"math/bits"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgerrcode"
 
 	"ordex/internal/encoding"
@@ -129,11 +131,20 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 	body := appendIntegers(nil, formatVersion, len(state.used), len(state.operands))
 	body = append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(body)), state.nodes...)
 	if aggregation != nil {
-		if body, err = aggregation.appendPacked(body, layout); err != nil {
+		if body, err = aggregation.appendPacked(appendIntegers(body, 0), layout); err != nil {
 			return nil, err
 		}
 	}
 	return &Template{packed: types.NewBytes(body).AppendPacked(nil), operands: state.operands}, nil
+}
+
+// GetSampleLevel returns a pseudorandom function of key that is at least n for one key in 2^n.
+func GetSampleLevel(key []byte) int { return bits.LeadingZeros64(xxhash.Sum64(key)) }
+
+// NewSampleProgram returns a program that lets a store drop the entries below a sample level.
+func NewSampleProgram(level int) []byte {
+	body := types.Null.AppendPacked(types.Null.AppendPacked(appendIntegers(nil, formatVersion, 0, 0)))
+	return types.NewBytes(appendIntegers(body, level)).AppendPacked(nil)
 }
 
 // AppendProgram appends the program for one execution, with the filter's column-free

@@ -38,6 +38,7 @@ SELECT min(posted_at), max(posted_at), max(author) FROM posts WHERE author = 99;
 SELECT max(author) + 1, min(author) FROM posts HAVING max(author) > 3;
 SELECT id FROM posts WHERE editor IS NOT DISTINCT FROM $1 ORDER BY id; -- parameters: NULL
 SELECT count(*) FROM posts WHERE $1::int IS NULL OR author = $1; -- parameters: NULL
+SELECT id FROM posts WHERE id BETWEEN $1 AND $1 + 2 ORDER BY id; -- parameters: 5
 SELECT id, CASE WHEN id = 99 THEN (SELECT id FROM posts WHERE author = s.id) END, coalesce(id, (SELECT id FROM posts)) FROM samples s ORDER BY id;
 SELECT CASE rank WHEN 1 THEN (SELECT count(*) FROM posts WHERE author = rank) ELSE sum((SELECT max(id) FROM posts WHERE editor = s.id)) END FROM samples s GROUP BY rank ORDER BY rank;
 DROP TABLE samples, follows, posts;

@@ -114,20 +114,6 @@ type KeyColumn struct {
 	NullsFirst bool `json:"nulls_first,omitempty"`
 }
 
-// Statistics holds the estimates of ANALYZE.
-type Statistics struct {
-	RowCount float64 `json:"row_count"`
-	// Columns is indexed by position. It lacks the columns that were added after ANALYZE.
-	Columns []ColumnStatistics `json:"columns"`
-}
-
-// ColumnStatistics holds the estimates for one column.
-type ColumnStatistics struct {
-	// DistinctCount is the number of distinct values other than NULL.
-	DistinctCount float64 `json:"distinct_count"`
-	NullFraction  float64 `json:"null_fraction"`
-}
-
 // GetPrimaryIndex returns the index that holds the rows.
 func (t *Table) GetPrimaryIndex() *Index { return t.Indexes[0] }
 

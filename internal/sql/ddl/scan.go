@@ -11,7 +11,7 @@ import (
 	"ordex/internal/sql/types"
 )
 
-// scanBudgetBytes is the memory budget of a backfill's or ANALYZE's scan.
+// scanBudgetBytes is the memory budget of the scan of a backfill or a validation.
 const scanBudgetBytes = 4 * mutation.MaxRowBytes
 
 // keySpan is the keys from start up to end. A nil bound is that of the index. It is a plan.SpanBuilder.

@@ -21,6 +21,7 @@ import (
 
 	"ordex/internal/sql/parser"
 	"ordex/internal/sql/planner"
+	"ordex/internal/sql/statistics"
 )
 
 const (
@@ -46,8 +47,9 @@ var (
 // Cache maps statement text to plans. C is the caller's compiled form of a plan, a pointer to an
 // immutable value. It is safe for concurrent use.
 type Cache[C comparable] struct {
-	maxBytes int
-	compile  func(*planner.Statement) (C, error)
+	maxBytes   int
+	statistics *statistics.Cache
+	compile    func(*planner.Statement) (C, error)
 
 	mutex     sync.Mutex
 	entries   *simplelru.LRU[string, *entry[C]]
@@ -74,11 +76,13 @@ type template[C comparable] struct {
 	firstLiteral, endLiteral int
 	// variants has the newest plan first. It is replaced as a whole.
 	variants atomic.Pointer[[]*Plan[C]]
+	// chargedPlanCount is guarded by the mutex of the cache.
+	chargedPlanCount int
 }
 
 // New returns a cache of about maxBytes, which calls compile once for each plan.
-func New[C comparable](maxBytes int, compile func(*planner.Statement) (C, error)) *Cache[C] {
-	c := &Cache[C]{maxBytes: maxBytes, compile: compile}
+func New[C comparable](maxBytes int, estimates *statistics.Cache, compile func(*planner.Statement) (C, error)) *Cache[C] {
+	c := &Cache[C]{maxBytes: maxBytes, statistics: estimates, compile: compile}
 	// The only error is a size below one.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ string, evicted *entry[C]) {
 		c.usedBytes -= evicted.chargedBytes
@@ -172,22 +176,33 @@ func (c *Cache[C]) charge(e *entry[C], byteCount int) {
 // maxVariantCount bounds the plans of one statement, which differ in parameter types or fixed literals.
 const maxVariantCount = 16
 
-// addVariant stores plan, and drops the plans of older catalogs.
+// addVariant stores plan, and drops the plans of older catalogs and estimates.
 func (t *template[C]) addVariant(plan *Plan[C]) {
-	cache := t.entry.cache
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	previous := t.listVariants()
+	defer t.updateCharge()
+	t.entry.cache.mutex.Lock()
+	defer t.entry.cache.mutex.Unlock()
 	variants := []*Plan[C]{plan}
-	for _, other := range previous {
-		if other.catalogVersion >= plan.catalogVersion && len(variants) < maxVariantCount {
+	for _, other := range t.listVariants() {
+		if other.catalogVersion >= plan.catalogVersion && other.useEstimates() && len(variants) < maxVariantCount {
 			variants = append(variants, other)
 		}
 	}
 	t.variants.Store(&variants)
-	if t.entry.chargedBytes > 0 {
-		cache.charge(t.entry, (len(variants)-len(previous))*t.entry.unitBytes/len(t.entry.templates))
+}
+
+// updateCharge follows a change in the number of the statement's plans.
+func (t *template[C]) updateCharge() {
+	cache := t.entry.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	planCount := 0
+	for _, plan := range t.listVariants() {
+		planCount += 1 + len(plan.listSpecializations())
 	}
+	if t.entry.chargedBytes > 0 {
+		cache.charge(t.entry, (planCount-t.chargedPlanCount)*(t.entry.unitBytes/len(t.entry.templates)))
+	}
+	t.chargedPlanCount = planCount
 }
 
 func (t *template[C]) listVariants() []*Plan[C] {

@@ -26,16 +26,6 @@ type Statement[C comparable] struct {
 	lastPlan  *Plan[C]
 }
 
-// Plan is a planned statement and its compiled form.
-type Plan[C comparable] struct {
-	*planner.Statement
-	Compiled C
-
-	catalogVersion uint64
-	declaredTypes  []types.Type
-	fixedLiterals  []fixedLiteral
-}
-
 // fixedLiteral is a literal whose value is part of a plan.
 type fixedLiteral struct {
 	index int
@@ -82,7 +72,7 @@ func padText(text string, offset int) string {
 // the catalog version and parameterTypes are those of the previous call.
 func (s *Statement[C]) GetPlan(schema *catalog.Catalog, parameterTypes []types.Type) (*Plan[C], error) {
 	isCurrent := func(plan *Plan[C]) bool {
-		return plan.catalogVersion == schema.Version && slices.Equal(plan.declaredTypes, parameterTypes)
+		return slices.Equal(plan.declaredTypes, parameterTypes) && plan.IsCurrent(schema)
 	}
 	if s.lastPlan != nil && isCurrent(s.lastPlan) {
 		return s.lastPlan, nil
@@ -122,23 +112,20 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 		return nil, err
 	}
 	t := s.template
-	var statement *planner.Statement
+	var plan *Plan[C]
 	if t.firstLiteral < t.endLiteral && len(parameterTypes) == 0 {
 		// A parameter cannot stand for a literal everywhere. Planning with constants then either
 		// succeeds or gives the error that PostgreSQL would.
-		statement, _ = planner.Build(schema, node, planner.Options{Literals: s.literals, Text: s.queryText})
+		plan, _ = t.entry.cache.BuildPlan(schema, node, planner.Options{Literals: s.literals, Text: s.queryText})
 	}
-	if statement == nil {
-		if statement, err = planner.Build(schema, node, planner.Options{ParameterTypes: parameterTypes}); err != nil {
+	if parameterTypes = slices.Clone(parameterTypes); plan == nil {
+		if plan, err = t.entry.cache.BuildPlan(schema, node, planner.Options{ParameterTypes: parameterTypes}); err != nil {
 			return nil, err
 		}
 	}
-	plan := &Plan[C]{Statement: statement, catalogVersion: schema.Version, declaredTypes: slices.Clone(parameterTypes)}
-	if plan.Compiled, err = t.entry.cache.compile(statement); err != nil {
-		return nil, err
-	}
+	plan.owner, plan.declaredTypes = t, parameterTypes
 	isParameter := make([]bool, t.endLiteral-t.firstLiteral)
-	for _, literal := range statement.Literals {
+	for _, literal := range plan.Literals {
 		isParameter[literal.LiteralIndex-t.firstLiteral] = true
 	}
 	for index := t.firstLiteral; index < t.endLiteral; index++ {

@@ -173,11 +173,7 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return b.bindInList(s, node, name)
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
-		operands, err := b.bindExpressions(s, append([]*pg.Node{node.Lexpr}, node.Rexpr.GetList().Items...))
-		if err != nil {
-			return nil, err
-		}
-		return expr.NewBetween(operands[0], operands[1], operands[2], strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
+		return b.bindBetween(s, node, name)
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		return b.bindFunction(s, "nullif", []*pg.Node{node.Lexpr, node.Rexpr})
 	case pg.A_Expr_Kind_AEXPR_SIMILAR:
@@ -201,6 +197,23 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		return newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
 	}
 	return newOperation(name, left, right)
+}
+
+func (b *binder) bindBetween(s *scope, node *pg.A_Expr, name string) (expr.Expr, error) {
+	bounds := node.Rexpr.GetList().Items
+	operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, bounds[0]})
+	if err != nil {
+		return nil, err
+	}
+	// The first comparison infers the types of its parameters, which the upper bound may use again.
+	if _, err := expr.NewComparison(expr.GreaterOrEqual, operands[0], operands[1]); err != nil {
+		return nil, err
+	}
+	high, err := b.bindExpression(s, bounds[1])
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewBetween(operands[0], operands[1], high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
 }
 
 func checkFieldCounts(left, right []expr.Expr) error {

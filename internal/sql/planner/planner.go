@@ -20,6 +20,7 @@ import (
 
 // Options are the inputs of Build other than the statement and the catalog.
 type Options struct {
+	optimizer.Options
 	// ParameterTypes has the types that the client declared. An unknown or missing type is inferred.
 	ParameterTypes []types.Type
 	// Literals, if set, are the literals of the query string Text, which has no parameters. The plan
@@ -44,7 +45,7 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	if statement.Literals = b.listLiteralParameters(); len(statement.Literals) == 0 {
 		statement.ParameterTypes = b.parameters.Types
 	}
-	if statement.Plan, err = optimizer.Optimize(query, &b.slots, b.output); err != nil {
+	if statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options); err != nil {
 		return nil, err
 	}
 	return statement, nil

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"ordex/internal/sql/parser"
 	"ordex/internal/sql/planner"
 	"ordex/internal/sql/planner/plannertest"
+	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
 )
 
@@ -42,6 +44,7 @@ func buildStatement(schema *catalog.Catalog, text string) (*planner.Statement, e
 //	plan                              EXPLAIN of the statement
 //	describe                          result columns and parameter types, or the error, of each line
 //	analyze TABLE rows=N COLUMN=N...  set the row count and distinct counts
+//	common TABLE COLUMN VALUE=FRACTION...  set the common values of an analyzed column
 func TestPlans(t *testing.T) {
 	datadriven.Walk(t, "testdata/plans", func(t *testing.T, path string) {
 		schema := loadCatalog(t)
@@ -59,6 +62,9 @@ func TestPlans(t *testing.T) {
 					lines = append(lines, describeStatement(t, schema, text))
 				}
 				return strings.Join(lines, "\n")
+			case "common":
+				setCommonValues(t, schema, data.CmdArgs)
+				return ""
 			}
 			require.Equal(t, "analyze", data.Cmd)
 			setStatistics(t, schema, data.CmdArgs)
@@ -95,6 +101,22 @@ func setStatistics(t *testing.T, schema *catalog.Catalog, arguments []datadriven
 			table.Statistics.RowCount = count
 		}
 	}
+}
+
+func setCommonValues(t *testing.T, schema *catalog.Catalog, arguments []datadriven.CmdArg) {
+	table, found := schema.GetTable(arguments[0].Key)
+	require.True(t, found)
+	position, found := table.FindColumn(arguments[1].Key)
+	require.True(t, found)
+	columnType, column := table.Columns[position].Type, &table.Statistics.Columns[position]
+	for _, argument := range arguments[2:] {
+		value, err := types.ParseText(columnType, argument.Key, &types.Environment{})
+		require.NoError(t, err)
+		fraction, err := strconv.ParseFloat(argument.SingleVal(t), 32)
+		require.NoError(t, err)
+		column.CommonValues = append(column.CommonValues, catalog.CommonValue{Hash: catalog.HashValue(columnType, value), Fraction: float32(fraction)})
+	}
+	slices.SortFunc(column.CommonValues, func(a, b catalog.CommonValue) int { return cmp.Compare(a.Hash, b.Hash) })
 }
 
 func TestHugeStatementsArePlannedOrRefused(t *testing.T) {

@@ -1,8 +1,8 @@
 package planner
 
 import (
-	"ordex/internal/plan"
 	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/planner/optimizer"
 	"ordex/internal/sql/types"
 )
 
@@ -23,7 +23,7 @@ const (
 // the values after them, which the client does not see.
 type Statement struct {
 	Kind Kind
-	Plan *plan.Plan
+	optimizer.Result
 	// Columns describes the select list or the RETURNING list.
 	Columns []ResultColumn
 	// ParameterTypes has the declared or inferred type of $1, $2 and so on.

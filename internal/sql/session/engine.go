@@ -25,6 +25,7 @@ import (
 	"ordex/internal/sql/mutation"
 	"ordex/internal/sql/plancache"
 	"ordex/internal/sql/planner"
+	"ordex/internal/sql/statistics"
 	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
 )
@@ -103,6 +104,7 @@ type Engine struct {
 	pool      *exec.MemoryPool
 	plans     *plancache.Cache[*compiledPlan]
 	schemas   *ddl.Manager
+	estimates *statistics.Cache
 	sequences sequenceCache
 	admission admission
 	startTime time.Time
@@ -131,10 +133,10 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 
 // NewEngine returns an engine that reads and writes through client.
 func NewEngine(client *kv.Client, config Config) *Engine {
-	pool := exec.NewMemoryPool(config.PoolBytes)
+	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
 	engine := &Engine{
-		config: config, client: client, pool: pool,
-		plans: plancache.New(config.PlanCacheBytes, compilePlan), schemas: ddl.NewManager(client, pool),
+		config: config, client: client, pool: pool, estimates: estimates,
+		plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan), schemas: ddl.NewManager(client, pool),
 		sequences: sequenceCache{client: client}, sessions: map[int32]*Session{},
 		admission: admission{limit: max(config.MaxActiveQueryCount, 0)}, startTime: time.Now(),
 	}
@@ -159,4 +161,9 @@ func (e *Engine) RunCleanup(ctx context.Context) {
 			slog.Warn("cannot remove abandoned indexes", "error", err)
 		}
 	}
+}
+
+// RunSampling keeps the planner's estimates current, until ctx ends.
+func (e *Engine) RunSampling(ctx context.Context) {
+	e.estimates.Run(ctx, e.client, e.schemas.LoadCatalog)
 }

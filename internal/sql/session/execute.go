@@ -179,9 +179,11 @@ func (s *Session) getExecutablePlan(p *portal, prepared *preparedStatement) (*ca
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))
 	}
 	if p.context.Parameters = p.context.Parameters[:len(plan.ParameterTypes)]; prepared.innerQuery == nil {
-		err = prepared.cached.AppendLiterals(plan, &p.context)
+		if err = prepared.cached.AppendLiterals(plan, &p.context); err != nil {
+			return nil, err
+		}
 	}
-	return plan, err
+	return plan.Specialize(p.context.Parameters)
 }
 
 // startQuery leaves a read in p.query, to be streamed. It runs a write to its end and holds its rows,

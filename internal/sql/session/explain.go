@@ -54,12 +54,10 @@ func (s *Session) runExplain(p *portal, prepared *preparedStatement, node *pg.Ex
 			return err
 		}
 	}
-	// A plan does not depend on the values of its parameters, so only ANALYZE needs them.
-	var plan *cachedPlan
-	if isAnalyzed {
+	// Without values for its parameters, a statement shows the plan for typical ones.
+	plan, err := s.getPlan(prepared)
+	if err == nil && (isAnalyzed || len(plan.ParameterTypes) <= p.parameterCount) {
 		plan, err = s.getExecutablePlan(p, prepared)
-	} else {
-		plan, err = s.getPlan(prepared)
 	}
 	if err != nil {
 		return err

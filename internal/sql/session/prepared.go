@@ -27,11 +27,10 @@ type preparedStatement struct {
 	// utility is the tree of any other statement, or nil for an empty one.
 	utility *pg.Node
 	// A query from the client is planned through cached. One inside a utility statement, such as
-	// EXPLAIN or PREPARE, is planned from innerQuery, and its plan is kept while the catalog is planSchema.
+	// EXPLAIN or PREPARE, is planned from innerQuery, and its plan is kept while it is current.
 	cached     plancache.Statement[*compiledPlan]
 	innerQuery *pg.Node
 	innerPlan  *cachedPlan
-	planSchema *catalog.Catalog
 	// isSystemQuery marks an innerQuery on the system catalogs, which is planned for each execution.
 	isSystemQuery bool
 
@@ -158,7 +157,7 @@ func (s *Session) getPlan(prepared *preparedStatement) (plan *cachedPlan, err er
 	case prepared.innerQuery == nil:
 		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes)
 	default:
-		plan, err = prepared.getInnerPlan(schema)
+		plan, err = s.getInnerPlan(prepared, schema)
 	}
 	if err != nil && !prepared.isSystemQuery {
 		if node := findSystemQuery(prepared); node != nil {
@@ -180,27 +179,19 @@ func haveSameTypes(left, right []planner.ResultColumn) bool {
 	return slices.EqualFunc(left, right, func(a, b planner.ResultColumn) bool { return a.Type == b.Type && a.Name == b.Name })
 }
 
-func (p *preparedStatement) getInnerPlan(schema *catalog.Catalog) (plan *cachedPlan, err error) {
-	if p.planSchema != schema {
-		if plan, err = buildPlan(schema, p.innerQuery, p.declaredTypes); err != nil {
-			return nil, err
-		}
-		p.innerPlan, p.planSchema = plan, schema
+func (s *Session) getInnerPlan(p *preparedStatement, schema *catalog.Catalog) (plan *cachedPlan, err error) {
+	if p.innerPlan == nil || !p.innerPlan.IsCurrent(schema) {
+		p.innerPlan, err = s.buildPlan(schema, p.innerQuery, p.declaredTypes)
 	}
-	return p.innerPlan, nil
+	return p.innerPlan, err
 }
 
-// buildPlan plans a query without the plan cache.
-func buildPlan(schema *catalog.Catalog, query *pg.Node, parameterTypes []types.Type) (*cachedPlan, error) {
+// buildPlan plans a query without caching the plan.
+func (s *Session) buildPlan(schema *catalog.Catalog, query *pg.Node, parameterTypes []types.Type) (*cachedPlan, error) {
 	if !parser.IsPlannable(query) {
 		return nil, newUnsupportedStatementError(query)
 	}
-	statement, err := planner.Build(schema, query, planner.Options{ParameterTypes: parameterTypes})
-	if err != nil {
-		return nil, err
-	}
-	compiled, err := compilePlan(statement)
-	return &cachedPlan{Statement: statement, Compiled: compiled}, err
+	return s.engine.plans.BuildPlan(schema, query, planner.Options{ParameterTypes: parameterTypes})
 }
 
 func (s *Session) findStatement(name []byte) (*preparedStatement, error) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -26,6 +27,7 @@ func TestSessions(t *testing.T) {
 		"ROLLBACK TO repeats large writes":      testLargeSavepoints,
 		"a prepared statement follows a schema": testReplanning,
 		"a small budget gives all or an error":  testBudgetSweep,
+		"plans follow the data without ANALYZE": testSampling,
 		"identity values are unique":            testIdentity,
 		"unsupported features are refused":      testRefusals,
 		"error positions count characters":      testErrorPosition,
@@ -64,6 +66,23 @@ func testCancellation(t *testing.T, sleeperDSN, operatorDSN string) {
 	})
 	operator.Expect(fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(0)", sleeper.PID()), "t|f")
 	operator.WaitUntil("SELECT count(*)"+sleeperCondition, "0")
+}
+
+func testSampling(t *testing.T, loader, other *sqltest.Client) {
+	loader.MustRun(`CREATE TABLE jobs (id int PRIMARY KEY, state text NOT NULL, created_at int NOT NULL, note text);
+		CREATE INDEX jobs_by_state ON jobs (state); CREATE INDEX jobs_by_time ON jobs (created_at)`)
+	const query = "SELECT id FROM jobs WHERE state = %s ORDER BY created_at LIMIT 2"
+	other.MustRun("PREPARE oldest AS " + fmt.Sprintf(query, "$1") + "; EXECUTE oldest('done')")
+	loader.MustRun("INSERT INTO jobs SELECT i, CASE WHEN i % 1000 = 0 THEN 'failed' ELSE 'done' END, i FROM generate_series(1, 5000) i")
+	for client, statement := range map[*sqltest.Client]string{loader: query, other: "EXECUTE oldest(%s)"} {
+		for value, index := range map[string]string{"'done'": "jobs_by_time", "'failed'": "jobs_by_state"} {
+			require.Eventually(t, func() bool {
+				return strings.Contains(client.Run("EXPLAIN "+fmt.Sprintf(statement, value)), index)
+			}, sqltest.Timeout, 20*time.Millisecond, "state %s", value)
+		}
+		client.Expect(fmt.Sprintf(statement, "'done'"), "1\n2")
+		client.Expect(fmt.Sprintf(statement, "'failed'"), "1000\n2000")
+	}
 }
 
 func testSnapshot(_ *testing.T, reader, writer *sqltest.Client) {

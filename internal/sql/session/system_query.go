@@ -30,7 +30,7 @@ func (s *Session) planSystemQuery(prepared *preparedStatement, schema *catalog.C
 	})
 	var plan *cachedPlan
 	if err == nil {
-		plan, err = buildPlan(schema, node, prepared.declaredTypes)
+		plan, err = s.buildPlan(schema, node, prepared.declaredTypes)
 	}
 	if cause, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError {
 		withoutPosition := *cause

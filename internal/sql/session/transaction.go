@@ -53,8 +53,8 @@ type transaction struct {
 	writtenTables []*catalog.Table
 	schemaChanges *ddl.Transaction
 	// writeMemory covers the buffers of writes.
-	writeMemory  reservation
-	writtenBytes int
+	writeMemory                   reservation
+	writtenBytes, writtenRowCount int
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 }
@@ -121,7 +121,7 @@ func (s *Session) releaseSnapshot() {
 		t.writes.Rollback()
 		t.writeMemory.release(s.engine.pool)
 		clear(t.writtenTables)
-		t.writes, t.writtenTables, t.writtenBytes = nil, t.writtenTables[:0], 0
+		t.writes, t.writtenTables, t.writtenBytes, t.writtenRowCount = nil, t.writtenTables[:0], 0, 0
 	}
 	if t.schemaChanges != nil {
 		t.schemaChanges.Rollback()
@@ -163,6 +163,7 @@ func (s *Session) useTable(table *catalog.Table) {
 // those against the gateway's memory.
 func (s *Session) accountWrites(byteCount int) error {
 	t := &s.transaction
+	t.writtenRowCount++
 	if t.writtenBytes += byteCount; t.writtenBytes > s.settings.current.maxTransactionBytes {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
 			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", s.settings.current.maxTransactionBytes).
@@ -208,6 +209,7 @@ func (s *Session) commitChanges() error {
 		if err != nil {
 			return s.convertWriteError(err)
 		}
+		s.engine.estimates.RecordWrites(t.writtenTables, t.writtenRowCount)
 	}
 	t.schemaChanges = nil
 	s.releaseSnapshot()

@@ -67,6 +67,8 @@ type Table struct {
 	*catalog.Table
 	Alias     string
 	FirstSlot int
+	// Estimates is what the optimizer knows of the rows, or nil. It may be newer than the Statistics of the catalog.
+	Estimates *catalog.Statistics
 }
 
 // GetPosition returns the position of the column in slot, if slot belongs to t.

@@ -26,6 +26,8 @@ type accessPath struct {
 	needsFetch bool
 	// isKeyLookup reports that the only conditions are join equalities that the index serves.
 	isKeyLookup bool
+	// entryCount estimates the entries in the spans.
+	entryCount float64
 }
 
 // tableFacts is what the conditions on a table say about its rows, whichever index is read.
@@ -57,10 +59,16 @@ func (g *joinGraph) listAccessChoices(node *joinNode, conditions []expr.Expr) []
 	if len(constrained) == 0 {
 		return unconstrained
 	}
-	// Statistics cannot tell a rare value from a frequent one, so a condition that an index serves
-	// is only given up for an order.
+	// A needless scan costs the size of the table, so a condition that an index serves is only given up
+	// for an order, or if it gives none and is known to keep much of a large table.
+	hasUsefulOrder := func(choice *joinChoice) bool {
+		return g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful()
+	}
+	isUnselective := isKnownLarge(node.Table) && !slices.ContainsFunc(constrained, func(choice *joinChoice) bool {
+		return choice.path.entryCount < minScannedFraction*estimateRowCount(node.Table) || hasUsefulOrder(choice)
+	})
 	for _, choice := range unconstrained {
-		if !facts.isSingleRow && g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful() {
+		if !facts.isSingleRow && (isUnselective || hasUsefulOrder(choice)) {
 			constrained = append(constrained, choice)
 		}
 	}
@@ -79,7 +87,7 @@ func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *t
 		}
 	}
 	facts.isSingleRow = node.Table.HasUniqueKey(fixedNotNull.Has, false)
-	facts.rowCount = max(estimateRowCount(node.Table.Table)*g.estimateSelectivity(conditions, node.outputs), minMatchCount)
+	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(conditions, node.outputs), getMinMatchCount(node.Table))
 	if facts.isSingleRow {
 		facts.rowCount = min(facts.rowCount, 1)
 	} else {
@@ -89,8 +97,17 @@ func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *t
 	return facts
 }
 
-// minMatchCount is the lowest estimate of the rows that match one input row.
-const minMatchCount = 0.05
+// minMatchCount is the lowest guess of the rows that match one input row, and minMeasuredMatchCount
+// the lowest estimate from statistics.
+const minMatchCount, minMeasuredMatchCount = 0.05, 0.001
+
+// getMinMatchCount accepts a nil table.
+func getMinMatchCount(table *logical.Table) float64 {
+	if table != nil && hasStatistics(table) {
+		return minMeasuredMatchCount
+	}
+	return minMatchCount
+}
 
 // listScanChoices returns the directions and merges of scan that can matter to the query.
 func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, scan *span.Scan) []*joinChoice {
@@ -168,7 +185,7 @@ func (g *joinGraph) isAvailableInIndex(node *joinNode, index *catalog.Index, slo
 }
 
 func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span.Scan) estimate {
-	own, tableRowCount := facts.node.outputs, estimateRowCount(path.table.Table)
+	own, tableRowCount := facts.node.outputs, estimateRowCount(path.table)
 	entryCount := 0.0
 	for _, conditions := range scan.Terms {
 		entryCount += tableRowCount * g.estimateSelectivity(conditions, own)
@@ -176,21 +193,40 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 	entryCount = min(entryCount, tableRowCount)
 	result := estimate{cost: cost{once: stageCost, startup: spanCost}, rowCount: facts.rowCount}
 	if scan.IsPoints {
-		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), pointCost
+		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), getPointCost(path.table)
 	}
+	path.entryCount = entryCount
 	result.total = result.startup*float64(scan.SpanCount) + entryCount*(entryCost+byteCost*estimateEntryBytes(path.index.Layout))
 	if !scan.IsConstrained() {
-		result.total *= fullScanRiskFactor
-		result.isGuessed = len(scan.Residual) > 0 && !hasStatistics(path.table.Table)
+		if !isKnownLarge(path.table) {
+			result.total *= fullScanRiskFactor
+		}
+		result.growthRisk = estimateMaxRowCount(path.table) / tableRowCount
+		result.isGuessed = len(scan.Residual) > 0 && !hasStatistics(path.table)
 	}
 
 	passedCount := min(max(entryCount*g.estimateSelectivity(path.indexConditions, own), facts.rowCount), entryCount)
 	if len(path.rowConditions) > 0 {
 		result.once += stageCost
-		result.total += passedCount * (transferCost + pointCost)
+		result.total += passedCount * (transferCost + getPointCost(path.table))
 	}
 	result.total += facts.rowCount * transferCost
 	return result
+}
+
+func isKnownLarge(table *logical.Table) bool {
+	return hasStatistics(table) && estimateRowCount(table) > maxSmallRowCount
+}
+
+// getPointCost returns the cost of reading one key of table. Those of a small table are found in caches.
+func getPointCost(table *logical.Table) float64 {
+	switch {
+	case !hasStatistics(table):
+		return pointCost
+	case isKnownLarge(table):
+		return largePointCost
+	}
+	return smallPointCost
 }
 
 func estimateEntryBytes(layout *encoding.IndexLayout) float64 {

@@ -158,7 +158,7 @@ func (g *joinGraph) canHash(node *joinNode, isFirst bool, choices []*joinChoice)
 	if node.Join != plan.Inner || !node.inputs.IsEmpty() || isFirst && g.usage.executionCount <= 1 {
 		return false
 	}
-	if node.Table == nil || estimateRowCount(node.Table.Table) <= maxOptionalHashRowCount {
+	if node.Table == nil || estimateMaxRowCount(node.Table) <= maxOptionalHashRowCount {
 		return true
 	}
 	return !slices.ContainsFunc(choices, func(choice *joinChoice) bool { return len(choice.path.spans.GetInputSlots()) > 0 })
@@ -187,10 +187,10 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 		return nil, err
 	}
 	choice.child = child
-	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), minMatchCount)
-	choice.once = child.once + child.total + child.rowCount*hashInsertCost + getOverflowCost(child.rowCount)
+	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), getMinMatchCount(node.Table))
+	choice.once = child.once + child.total + child.rowCount*hashInsertCost + getOverflowCost(child.rowCount*child.getGrowthRisk())
 	choice.total = (1 + matchCount) * rowCost
-	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), minMatchCount)
+	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), getMinMatchCount(node.Table))
 	var unknown logical.SlotSet
 	node.CollectSlots(new(logical.SlotSet), &unknown)
 	if choice.ordering.isUnique = isDetermined(node.Relation, slices.Concat(keyConditions, build.Conditions), unknown); choice.ordering.isUnique {

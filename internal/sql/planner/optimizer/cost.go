@@ -7,7 +7,10 @@ const (
 	// stageCost is that of the round trip of one Lookup, which all its keys share.
 	stageCost = 8
 	spanCost  = 3
-	pointCost = 1
+	// pointCost is that of one key of a table without statistics. With them, a table of at most
+	// maxSmallRowCount rows has smallPointCost.
+	pointCost, smallPointCost, largePointCost = 1, 0.5, 1.5
+	maxSmallRowCount                          = 10_000
 	// An entry that a span reads costs entryCost plus byteCost for each of its bytes.
 	entryCost = 0.1
 	byteCost  = 0.001
@@ -25,9 +28,11 @@ const (
 	// maxOptionalHashRowCount is the largest table that is hashed although an index serves the
 	// join. It leaves room for statistics that are out of date.
 	maxOptionalHashRowCount = 10_000
-	// fullScanRiskFactor inflates the cost of reading a whole index, whose size is the estimate
-	// that is most often too low and that does the most harm then.
+	// fullScanRiskFactor inflates the cost of reading a whole index, unless it is known to be
+	// large. Its size is the estimate that is most often too low and that does the most harm then.
 	fullScanRiskFactor = 3
+	// minScannedFraction is the share of a table that an index must select before a scan is considered.
+	minScannedFraction = 0.25
 	// guessRiskFactor is how far too low a guessed row count may be without failing a sort.
 	guessRiskFactor = 20
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
@@ -49,7 +54,11 @@ type estimate struct {
 	rowCount float64
 	// isGuessed reports that rowCount rests on the selectivity of a filter over a whole table.
 	isGuessed bool
+	// growthRisk, unless 0, is the factor by which a table that is read whole may have outgrown its estimates.
+	growthRisk float64
 }
+
+func (e estimate) getGrowthRisk() float64 { return max(e.growthRisk, 1) }
 
 // join returns the estimate after producing inner for each row.
 func (e estimate) join(inner estimate) estimate {
@@ -59,8 +68,9 @@ func (e estimate) join(inner estimate) estimate {
 			startup: e.startup + inner.startup*min(e.rowCount, 1),
 			total:   e.total + e.rowCount*inner.total,
 		},
-		rowCount:  e.rowCount * inner.rowCount,
-		isGuessed: e.isGuessed || inner.isGuessed,
+		rowCount:   e.rowCount * inner.rowCount,
+		isGuessed:  e.isGuessed || inner.isGuessed,
+		growthRisk: max(e.growthRisk, inner.growthRisk),
 	}
 }
 
@@ -91,6 +101,9 @@ func (e estimate) addSort(runLength, demand float64) estimate {
 	e.total += e.rowCount * (rowCost + comparisonCost*math.Log2(bufferedCount+1))
 	if e.isGuessed {
 		bufferedCount = min(runLength*guessRiskFactor, demand)
+	}
+	if runLength >= e.rowCount {
+		bufferedCount = min(bufferedCount*e.getGrowthRisk(), demand)
 	}
 	e.total += getOverflowCost(bufferedCount)
 	return e.block(runLength)

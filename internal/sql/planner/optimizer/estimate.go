@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,6 +31,7 @@ const (
 
 	defaultNullFraction      = 0.02
 	defaultArrayLength       = 10
+	maxEstimatedElementCount = 16
 	defaultGeneratedRowCount = 20
 	defaultLimit             = 50
 
@@ -44,22 +46,32 @@ const (
 	defaultSelectivity = 0.5
 )
 
-func hasStatistics(table *catalog.Table) bool {
-	return table.Statistics != nil && table.Statistics.RowCount > 0
+func hasStatistics(table *logical.Table) bool {
+	return table.Estimates != nil && table.Estimates.RowCount > 0
 }
 
-func estimateRowCount(table *catalog.Table) float64 {
+func estimateRowCount(table *logical.Table) float64 {
 	if !hasStatistics(table) {
 		return defaultRowCount
 	}
-	return max(table.Statistics.RowCount, minRowCount)
+	return max(table.Estimates.RowCount, minRowCount)
 }
 
-func findColumnStatistics(table *catalog.Table, position int) (catalog.ColumnStatistics, bool) {
-	if !hasStatistics(table) || position >= len(table.Statistics.Columns) {
-		return catalog.ColumnStatistics{}, false
+// findColumnStatistics returns nil if there are none, or if table is nil.
+func findColumnStatistics(table *logical.Table, position int) *catalog.ColumnStatistics {
+	if table == nil || !hasStatistics(table) || position >= len(table.Estimates.Columns) {
+		return nil
 	}
-	return table.Statistics.Columns[position], true
+	return &table.Estimates.Columns[position]
+}
+
+// estimateMaxRowCount is the size that table may have by now. A plan that buffers rows fails if it
+// assumes too few, and an automatic sample may have been taken before a load.
+func estimateMaxRowCount(table *logical.Table) float64 {
+	if hasStatistics(table) && table.Estimates.IsAutomatic {
+		return max(table.Estimates.RowCount, defaultRowCount)
+	}
+	return estimateRowCount(table)
 }
 
 // estimateDistinctCount returns the number of values in slot.
@@ -68,12 +80,12 @@ func (o *optimizer) estimateDistinctCount(slot int) float64 {
 	if table == nil {
 		return defaultDistinctCount
 	}
-	rowCount, leadingIndex := estimateRowCount(table.Table), findLeadingIndex(table.Indexes, position)
-	statistics, isMeasured := findColumnStatistics(table.Table, position)
+	rowCount, leadingIndex := estimateRowCount(table), findLeadingIndex(table.Indexes, position)
+	statistics := findColumnStatistics(table, position)
 	switch columnType := table.Columns[position].Type; {
 	case table.HasUniqueKey(func(other int) bool { return other == position }, false):
 		return rowCount
-	case isMeasured:
+	case statistics != nil:
 		return max(statistics.DistinctCount, 1)
 	case columnType == types.Bool:
 		return 2
@@ -140,7 +152,12 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 			sum += o.estimateCondition(term, own)
 		}
 		return min(sum, 1)
+	case *expr.Column:
+		return o.estimateBoolean(node, true, own)
 	case *expr.Not:
+		if column, ok := node.Operand.(*expr.Column); ok {
+			return o.estimateBoolean(column, false, own)
+		}
 		return max(1-o.estimateCondition(node.Operand, own), defaultSelectivity)
 	case *expr.Comparison:
 		return o.estimateComparison(node.Operator, node.Left, node.Right, own)
@@ -148,11 +165,7 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 		return o.estimateComparison(node.Operator, node.Left[0], node.Right[0], own)
 	case *expr.Quantified:
 		if node.Operator == expr.Equal && !node.IsAll {
-			count := defaultArrayLength
-			if elements, ok := span.ListElements(node.Array); ok {
-				count = len(elements)
-			}
-			return min(float64(count)*o.estimateComparison(expr.Equal, node.Left, node.Array, own), 1)
+			return min(o.estimateList(node, own), 1)
 		}
 	case *expr.NullTest:
 		fraction := o.estimateNullFraction(node.Operand)
@@ -164,6 +177,18 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 		return prefixSelectivity
 	}
 	return defaultSelectivity
+}
+
+// estimateList returns the sum of the selectivities of the elements in "= ANY".
+func (o *optimizer) estimateList(node *expr.Quantified, own logical.SlotSet) (sum float64) {
+	elements, isList := span.ListElements(node.Array)
+	if !isList || len(elements) > maxEstimatedElementCount {
+		return float64(cmp.Or(len(elements), defaultArrayLength)) * o.estimateComparison(expr.Equal, node.Left, node.Array, own)
+	}
+	for _, element := range elements {
+		sum += o.estimateComparison(expr.Equal, node.Left, element, own)
+	}
+	return sum
 }
 
 func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, right expr.Expr, own logical.SlotSet) float64 {
@@ -188,12 +213,15 @@ func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
 	ownCount := o.estimateDistinctCount(slot)
 	count := ownCount
 	for _, operand := range operands {
+		if fraction, ok := o.estimateValueFraction(slot, operand); ok {
+			return fraction
+		}
 		if column, ok := operand.(*expr.Column); ok {
 			count = max(count, o.estimateDistinctCount(column.Slot))
 		}
 	}
 	if table, _ := o.findColumn(slot); table != nil {
-		count = min(count, max(ownCount, estimateRowCount(table.Table)/minFanOut))
+		count = min(count, max(ownCount, estimateRowCount(table)/minFanOut))
 	}
 	return 1 / count
 }
@@ -205,10 +233,9 @@ func findLeadingIndex(indexes []*catalog.Index, position int) int {
 
 func (o *optimizer) estimateNullFraction(operand expr.Expr) float64 {
 	if column, ok := operand.(*expr.Column); ok {
-		if table, position := o.findColumn(column.Slot); table != nil {
-			if statistics, ok := findColumnStatistics(table.Table, position); ok {
-				return max(statistics.NullFraction, 1/estimateRowCount(table.Table))
-			}
+		table, position := o.findColumn(column.Slot)
+		if statistics := findColumnStatistics(table, position); statistics != nil {
+			return max(statistics.NullFraction, 1/estimateRowCount(table))
 		}
 	}
 	return defaultNullFraction

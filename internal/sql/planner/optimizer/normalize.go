@@ -14,7 +14,7 @@ import (
 func (o *optimizer) normalize(query *logical.Query) {
 	for _, relation := range query.Relations {
 		if relation.Table != nil {
-			o.tables = append(o.tables, relation.Table)
+			o.addTable(relation.Table)
 		}
 		if relation.Query == nil {
 			continue

@@ -14,7 +14,9 @@ package optimizer
 
 import (
 	"ordex/internal/plan"
+	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/planner/logical"
+	"ordex/internal/sql/types"
 )
 
 // Effort counts the pairs of a relation and its conditions that were costed.
@@ -26,12 +28,31 @@ const (
 
 // optimizer holds the state for one statement.
 type optimizer struct {
-	slots *logical.Slots
+	options Options
+	slots   *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
 	readSlots logical.SlotSet
 	tables    []*logical.Table
 	effort    int
 	plans     map[planKey]*queryPlan
+	// skewedParameters lists the parameters whose values the estimates have asked for.
+	skewedParameters []SkewedParameter
+}
+
+// Options are what the optimizer may know beyond the query and the catalog.
+type Options struct {
+	// GetStatistics, if set, replaces the Statistics of each table.
+	GetStatistics func(*catalog.Table) *catalog.Statistics
+	// Parameters, if set, holds typical values of the parameters. The plan is valid for any values.
+	Parameters []types.Datum
+}
+
+// Result is a plan with what its choice rested on.
+type Result struct {
+	Plan *plan.Plan
+	// DependsOnStatistics reports that the query has a choice of indexes or join orders that can matter.
+	DependsOnStatistics bool
+	SkewedParameters    []SkewedParameter
 }
 
 type planKey struct {
@@ -40,14 +61,14 @@ type planKey struct {
 }
 
 // Optimize returns the plan of query, which it modifies. The plan outputs the slots of output.
-func Optimize(query *logical.Query, slots *logical.Slots, output []int) (*plan.Plan, error) {
-	o := &optimizer{slots: slots, plans: map[planKey]*queryPlan{}}
+func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
+	o := &optimizer{options: options, slots: slots, plans: map[planKey]*queryPlan{}}
 	o.normalize(query)
 	o.readSlots.Add(output...)
 	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
 	best, err := o.planQuery(query, usage{executionCount: 1})
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 
 	emitter := newEmitter()
@@ -58,13 +79,24 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int) (*plan.P
 	live.Add(output...)
 	steps, err := emitter.pruneSteps(pipeline.steps, &live)
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	emitter.pushAggregations(steps, slots)
 	if err := emitter.compilePrograms(); err != nil {
-		return nil, err
+		return Result{}, err
 	}
-	return &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names}, nil
+	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && len(o.tables[0].Indexes) > 1
+	return Result{
+		Plan:                &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names},
+		DependsOnStatistics: hasChoice && emitter.readsManyRows(), SkewedParameters: o.skewedParameters,
+	}, nil
+}
+
+func (o *optimizer) addTable(table *logical.Table) {
+	if table.Estimates = table.Statistics; o.options.GetStatistics != nil {
+		table.Estimates = o.options.GetStatistics(table.Table)
+	}
+	o.tables = append(o.tables, table)
 }
 
 // findColumn returns the table and the position of the column in slot, or nil for a computed slot.

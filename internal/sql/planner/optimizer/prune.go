@@ -166,6 +166,16 @@ func (e *emitter) completeLookup(lookup *plan.Lookup, live logical.SlotSet) erro
 	return err
 }
 
+// readsManyRows reports whether some Lookup can give more than one row for an input row.
+func (e *emitter) readsManyRows() bool {
+	for lookup := range e.reads {
+		if !lookup.Spans.IsSinglePoint() {
+			return true
+		}
+	}
+	return false
+}
+
 // compilePrograms sets the store's program of each Lookup.
 func (e *emitter) compilePrograms() error {
 	for lookup, read := range e.reads {

@@ -118,7 +118,7 @@ func (g *joinGraph) readsOnlyColumns(node *joinNode, expressions ...expr.Expr) b
 // translates expressions to it.
 func (g *joinGraph) copyTable(table *logical.Table, conditions []expr.Expr) (*logical.Query, func(expr.Expr) expr.Expr) {
 	copied := g.slots.AddTable(table.Table, table.Alias)
-	g.tables = append(g.tables, copied)
+	g.addTable(copied)
 	rename := func(expression expr.Expr) expr.Expr {
 		return expr.Rewrite(expression, func(node expr.Expr) expr.Expr {
 			if column, ok := node.(*expr.Column); ok {

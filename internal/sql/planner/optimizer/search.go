@@ -155,7 +155,7 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState
 	}
 	next.rowCount = max(next.rowCount, 1)
 	if g.isFetchedBeforeLimit(choice) {
-		next.estimate = addFetchCost(next.estimate)
+		next.estimate = addFetchCost(next.estimate, choice.path.table)
 	}
 	g.rankState(next, state.score.isSortedEarly)
 	return next
@@ -177,9 +177,9 @@ func (g *joinGraph) isFetchedBeforeLimit(choice *joinChoice) bool {
 	return len(g.nodes) > 1 || g.query.IsGrouped || !g.isAvailableInIndex(choice.node, choice.path.index, keys)
 }
 
-func addFetchCost(e estimate) estimate {
+func addFetchCost(e estimate, table *logical.Table) estimate {
 	e.once += stageCost
-	e.total += e.rowCount * (pointCost + transferCost)
+	e.total += e.rowCount * (getPointCost(table) + transferCost)
 	return e
 }
 
@@ -259,7 +259,7 @@ func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 		p.ordering = singleRow
 	}
 	if choice := state.choice; choice != nil && choice.path != nil && choice.path.hasDelayedFetch() && !g.isFetchedBeforeLimit(choice) {
-		p.estimate = addFetchCost(p.estimate)
+		p.estimate = addFetchCost(p.estimate, choice.path.table)
 	}
 	return p
 }

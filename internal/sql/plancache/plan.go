@@ -1,0 +1,126 @@
+package plancache
+
+import (
+	"slices"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/planner"
+	"ordex/internal/sql/planner/optimizer"
+	"ordex/internal/sql/statistics"
+	"ordex/internal/sql/types"
+)
+
+// maxSpecializationCount bounds the plans for different values of the skewed parameters of one plan.
+const maxSpecializationCount = 16
+
+// Plan is a planned statement and its compiled form.
+type Plan[C comparable] struct {
+	*planner.Statement
+	Compiled C
+
+	catalogVersion uint64
+	declaredTypes  []types.Type
+	fixedLiterals  []fixedLiteral
+	// references is empty unless other estimates could give another plan.
+	references []statistics.Reference
+	// owner is the cached statement that accounts for the plan, or nil.
+	owner *template[C]
+	// buildWithValues plans the statement again for parameter values. It is nil without skewed parameters.
+	buildWithValues func(parameters []types.Datum) (*Plan[C], error)
+	// specializations is replaced as a whole.
+	specializations atomic.Pointer[[]specialization[C]]
+}
+
+// specialization is the plan for the parameter values of some classes.
+type specialization[C comparable] struct {
+	classes [optimizer.MaxSkewedParameterCount]optimizer.FrequencyClass
+	plan    *Plan[C]
+}
+
+// BuildPlan plans a statement without caching it.
+func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options planner.Options) (*Plan[C], error) {
+	plan := &Plan[C]{catalogVersion: schema.Version}
+	// Specializations use the same estimates, so that they agree on the classes.
+	estimates := map[*catalog.Table]*catalog.Statistics{}
+	options.GetStatistics = func(table *catalog.Table) *catalog.Statistics {
+		if _, found := estimates[table]; !found {
+			var reference statistics.Reference
+			estimates[table], reference = c.statistics.Get(table)
+			plan.references = append(plan.references, reference)
+		}
+		return estimates[table]
+	}
+	if err := c.completePlan(plan, schema, node, options); err != nil {
+		return nil, err
+	}
+	if !plan.DependsOnStatistics {
+		plan.references = nil
+	} else if len(plan.SkewedParameters) > 0 {
+		plan.buildWithValues = func(parameters []types.Datum) (*Plan[C], error) {
+			specialized, options := &Plan[C]{}, options
+			options.Parameters = parameters
+			return specialized, c.completePlan(specialized, schema, node, options)
+		}
+	}
+	plan.useEstimates()
+	return plan, nil
+}
+
+func (c *Cache[C]) completePlan(plan *Plan[C], schema *catalog.Catalog, node *pg.Node, options planner.Options) (err error) {
+	if plan.Statement, err = planner.Build(schema, node, options); err == nil {
+		plan.Compiled, err = c.compile(plan.Statement)
+	}
+	return err
+}
+
+// IsCurrent reports whether the plan was made with schema and with the newest estimates.
+func (p *Plan[C]) IsCurrent(schema *catalog.Catalog) bool {
+	return p.catalogVersion == schema.Version && p.useEstimates()
+}
+
+// useEstimates keeps the estimates of the plan refreshed, and reports whether they are the newest.
+func (p *Plan[C]) useEstimates() bool {
+	return !slices.ContainsFunc(p.references, func(reference statistics.Reference) bool { return !reference.Use() })
+}
+
+// Specialize returns the plan for the values of parameters, which include the literals. It has the
+// same parameters and result columns as p.
+func (p *Plan[C]) Specialize(parameters []types.Datum) (*Plan[C], error) {
+	if p.buildWithValues == nil {
+		return p, nil
+	}
+	var added specialization[C]
+	for i := range p.SkewedParameters {
+		added.classes[i] = p.SkewedParameters[i].Classify(parameters)
+	}
+	previous := p.specializations.Load()
+	known := p.listSpecializations()
+	for i := range known {
+		if known[i].classes == added.classes {
+			return known[i].plan, nil
+		}
+	}
+	if len(known) >= maxSpecializationCount {
+		return p, nil
+	}
+	planCounter.Inc()
+	var err error
+	if added.plan, err = p.buildWithValues(parameters); err != nil {
+		return nil, err
+	}
+	// If another session came first, a later execution adds the plan.
+	if p.specializations.CompareAndSwap(previous, new(append(slices.Clip(known), added))) && p.owner != nil {
+		p.owner.updateCharge()
+	}
+	return added.plan, nil
+}
+
+func (p *Plan[C]) listSpecializations() []specialization[C] {
+	if specializations := p.specializations.Load(); specializations != nil {
+		return *specializations
+	}
+	return nil
+}

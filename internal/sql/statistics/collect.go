@@ -1,0 +1,84 @@
+// Package statistics estimates the size of tables and the distribution of their columns, for the planner.
+//
+// ANALYZE stores its estimates in the catalog. Each gateway also samples the tables that it queries
+// or loads, in the background, and keeps those estimates in memory (Cache). They never reach meta, so
+// they cannot conflict with a schema change, and they affect only the choice between equivalent plans.
+package statistics
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+
+	"ordex/internal/encoding"
+	"ordex/internal/kv"
+	"ordex/internal/pushdown"
+	"ordex/internal/sql/catalog"
+	"ordex/internal/store/readwire"
+)
+
+const (
+	// maxScannedRowCount is the number of rows after which no further range is read.
+	maxScannedRowCount = 1_000_000
+	// pageBytes is the byte cap of a reply, unless one row is larger.
+	pageBytes = 256 << 10
+)
+
+// Collect estimates the rows of table that reader sees. It samples whole ranges in random order, and
+// extrapolates to those that it leaves out.
+func Collect(ctx context.Context, client *kv.Client, reader *kv.Reader, table *catalog.Table) (*catalog.Statistics, error) {
+	rows, err := newSample(table)
+	if err != nil {
+		return nil, err
+	}
+	indexID := table.GetPrimaryIndex().ID
+	bounds := append(client.ListRangeStarts(indexID), encoding.AppendKeyEnd(encoding.AppendIndexID(nil, indexID)))
+	rangeCount, readRangeCount := len(bounds)-1, 0
+	for _, i := range rand.Perm(rangeCount) {
+		if err := sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1]); err != nil {
+			return nil, err
+		}
+		if readRangeCount++; rows.estimateScannedCount() >= maxScannedRowCount {
+			break
+		}
+	}
+	result := rows.estimateTable(float64(max(readRangeCount, 1)) / float64(max(rangeCount, 1)))
+	result.Timestamp = reader.Snapshot().Timestamp
+	return result, nil
+}
+
+// sampleSpan adds the entries from start up to end to rows. The stores send only those that it may keep.
+func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end []byte) error {
+	for maxBytes := pageBytes; ; {
+		batch := reader.NewBatch(1)
+		batch.AddSpan(start, end, 0)
+		batch.Start(kv.ReadOptions{Program: pushdown.NewSampleProgram(rows.level), MaxBytes: maxBytes, Bulk: true})
+		result, err := waitForResult(ctx, reader, batch)
+		for key, value, rest := readwire.NextEntry(result.Data); key != nil && err == nil; key, value, rest = readwire.NextEntry(rest) {
+			err = rows.addEntry(key, value)
+		}
+		if len(result.ResumeKey) > 0 {
+			start = bytes.Clone(result.ResumeKey)
+		}
+		batch.Release()
+		if err != nil || result.Status == kv.Complete {
+			return err
+		}
+		maxBytes = max(pageBytes, result.NeededBytes)
+	}
+}
+
+func waitForResult(ctx context.Context, reader *kv.Reader, batch *kv.Batch) (kv.Result, error) {
+	for {
+		isDone, err := batch.Poll()
+		if isDone && err == nil {
+			return batch.GetResult(0), nil
+		}
+		if err == nil {
+			err = reader.Wait(ctx)
+		}
+		if err != nil {
+			return kv.Result{}, err
+		}
+	}
+}
