@@ -49,11 +49,17 @@ Two patches later stopped compiling unnoticed, so the ordinary tests now compile
 skipped the sync inside the log, and once the log could detect its own missing frames it only made meta refuse to
 start. It now makes meta's event loop go on without syncing for 90% of the time, which is caught with seed 1.
 
-**A real bug that these runs do not catch.** The store's cache warmer could miss a key that was inserted at the start
-of a prefix between two of its steps ([row cache](row-cache.md)). The load only appended to spans, so half of the runs
-now use a descending index. With that bug put back, 12 runs of scatters, moves and kills were still clean: the insert
-must hit one prefix in the moment between two steps, and the load has few prefixes and about 15 commits a second. A
-unit test of the warmer covers it. Races that narrow need deterministic tests, not fault runs.
+**A real bug that the runs missed.** The store's cache warmer could miss a key that was inserted at the start of a
+prefix between two of its steps ([row cache](row-cache.md)). The insert must hit one prefix within microseconds, so the
+first conclusion was that only a unit test could catch it. That was wrong: the load can aim at every prefix at once.
+
+| Load, with that bug put back | Runs that caught it |
+| --- | --- |
+| A descending index in half of the runs; about 15 commits a second, each to one or two prefixes | 0 of 12 |
+| Feeds: 16 prefixes of 300 rows, and every commit inserts at the start of all of them | 2 of 4 |
+| Feeds, and stores with `--gomaxprocs=1` and a 64 MiB cache; on one core the warmer pauses between its steps | 3 of 3, each within 7 s |
+
+All had the row cache on. A third of the runs now draw `--gomaxprocs=1`; before, none ran the stores' single-core code.
 
 ## Failures found
 

@@ -29,9 +29,11 @@ var (
 	sortAction        = action{name: "oversized_sort", run: (*client).sortBeyondBudget, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.OutOfMemory}}
 	readBatchAction   = action{name: "read_batch", run: (*client).readBatch, timeout: longTimeout}
 	probeBatchAction  = action{name: "probe_batch", run: (*client).probeBatch, timeout: shortTimeout}
+	readFeedsAction   = action{name: "read_feeds", run: (*client).readFeeds, timeout: shortTimeout}
 	readClaimsAction  = action{name: "read_claims", run: (*client).readClaims, timeout: longTimeout}
 
 	advanceAction      = action{name: "advance", run: (*client).advanceStreams, timeout: shortTimeout}
+	advanceFeedsAction = action{name: "advance_feeds", run: (*client).advanceFeeds, timeout: shortTimeout}
 	incrementAction    = action{name: "increment", run: (*client).incrementCounter, timeout: shortTimeout}
 	claimAction        = action{name: "claim", run: (*client).claimName, timeout: shortTimeout, expectedSQLStates: []string{pgerrcode.UniqueViolation}}
 	addColumnAction    = action{name: "add_column", run: (*client).addColumn, timeout: longTimeout}
@@ -55,6 +57,8 @@ var clientKinds = []clientKind{
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
+	{"subscriber", []action{readFeedsAction}, 500 * time.Millisecond, 1},
+	{"publisher", []action{advanceFeedsAction}, 10 * time.Millisecond, 0},
 	{"exporter", []action{exportAction}, time.Second, 0},
 	{"loader", []action{replaceBatchAction}, 4 * time.Second, 0},
 	{"migrator", []action{indexAction, indexAction, addColumnAction}, 8 * time.Second, 0},
@@ -62,8 +66,8 @@ var clientKinds = []clientKind{
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{advanceAction, incrementAction, claimAction, replaceBatchAction, indexAction}
-	finalReads  = []action{pageAction, mergeAction, transactionAction, readBatchAction, readClaimsAction, scanAction, exportAction, sortAction}
+	finalWrites = []action{advanceAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction}
+	finalReads  = []action{pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
 )
 
 // load holds what the clients of a run share.

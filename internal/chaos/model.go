@@ -18,8 +18,10 @@ const (
 	// The counter stream has only its version, which single statements increment.
 	counterStream = itemStreamCount
 	// At version v, the bulk stream is the batchRowCount rows of batch v in chaos_batches.
-	bulkStream    = counterStream + 1
-	streamCount   = bulkStream + 1
+	bulkStream = counterStream + 1
+	// The feed stream is the rows of chaos_feeds.
+	feedStream    = bulkStream + 1
+	streamCount   = feedStream + 1
 	batchRowCount = 1500
 	// keySpace bounds the scattered keys.
 	keySpace = 1 << 40

@@ -28,6 +28,8 @@ type plantedBug struct {
 	// newImport is a package that new uses and the file does not import.
 	newImport string
 	faults    []string
+	// storeFlags fix settings on which the bug depends.
+	storeFlags []string
 	// promise is what the checker must report.
 	promise history.Promise
 }
@@ -93,6 +95,12 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
+		name: "resume_warming_inside_prefix", path: "internal/store/mvcc/warmer.go",
+		old: "next = getPrefix(next)", new: "_ = next",
+		storeFlags: []string{"--gomaxprocs=1", "--cache-size=64MiB"},
+		promise:    history.Completeness,
+	},
+	{
 		name: "trust_tentative_reads", path: "internal/kv/tentative.go",
 		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
 		promise: history.Snapshot,
@@ -147,7 +155,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				result, err := Run(t.Context(), RunOptions{
 					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, RecoveryTimeout: 30 * time.Second,
 					Flags: map[cluster.Role][]string{
-						cluster.RoleStore: {"--row-cache-percent=80"}, cluster.RoleGateway: {"--disable-hot-cache=false"},
+						cluster.RoleStore:   append([]string{"--row-cache-percent=80"}, bug.storeFlags...),
+						cluster.RoleGateway: {"--disable-hot-cache=false"},
 					},
 				})
 				require.NoError(t, err)

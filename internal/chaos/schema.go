@@ -24,6 +24,8 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_claims", "CREATE TABLE chaos_claims (id bigint PRIMARY KEY, name bigint NOT NULL, serial_number bigserial)", keySpace},
 	{"", "CREATE UNIQUE INDEX chaos_claims_by_name ON chaos_claims (name)", keySpace},
 	{"chaos_batches", "CREATE TABLE chaos_batches (id bigint PRIMARY KEY, batch bigint NOT NULL, payload text NOT NULL)", keySpace},
+	// It starts in one range, which is long enough for a scan to need several steps.
+	{"chaos_feeds", "CREATE TABLE chaos_feeds (feed_id bigint, position bigint, PRIMARY KEY (feed_id, position))", keySpace},
 }
 
 // descendingKeys mirrors the index of the streams in half of the runs. New entries then go to the
@@ -75,7 +77,8 @@ func (c *client) createSchema(ctx context.Context) error {
 		}
 	}
 	for table, data := range map[string]*bytes.Buffer{
-		"chaos_streams": &streams, "chaos_paddings": &paddings, "chaos_items": &items, "chaos_details": &details, "chaos_batches": formatBatch(0),
+		"chaos_streams": &streams, "chaos_paddings": &paddings, "chaos_items": &items, "chaos_details": &details,
+		"chaos_batches": formatBatch(0), "chaos_feeds": formatFeeds(),
 	} {
 		if err := c.copyRows(ctx, table, data); err != nil {
 			return err

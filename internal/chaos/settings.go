@@ -27,6 +27,8 @@ var flagChoices = map[cluster.Role][][]string{
 		{"--cache-size=1MiB", "--cache-size=4MiB", "--cache-size=64MiB"},
 		{"", "--log-segment-size=16KiB", "--log-segment-size=256KiB"},
 		{"--row-cache-percent=0", "--row-cache-percent=25", "--row-cache-percent=80", "--row-cache-percent=80"},
+		// On one core a store pauses between the steps of its background work, which widens races with it.
+		{"", "", "--gomaxprocs=1"},
 	},
 	cluster.RoleGateway: {
 		{fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},
