@@ -148,7 +148,7 @@ func (c *Client) newResolveCall(groupID uint32, resolutions []*storepb.Resolutio
 	return resolveCall{c.newLeaderCall(groupID, storepb.MethodResolve, request), resolutions}
 }
 
-// finish returns once the group holds no intent of the transactions.
+// finish returns once the leader has queued the resolutions ahead of all later prepares.
 func (r resolveCall) finish(ctx context.Context) error {
 	for {
 		outcome, err := r.wait(ctx)

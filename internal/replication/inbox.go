@@ -71,7 +71,9 @@ func (b *inbox) addProposal(p proposal) bool {
 		b.queued.proposals = append(b.queued.proposals, p)
 	}
 	b.mutex.Unlock()
-	b.wakeLoop()
+	if !p.isLazy {
+		b.wakeLoop()
+	}
 	return isOpen
 }
 

@@ -23,6 +23,9 @@ type leadership struct {
 	cancel         context.CancelFunc
 	// isEstablished is set once an entry of term is applied.
 	isEstablished bool
+	// proposalCount counts the proposals of this tick, and isBusy describes those of the last.
+	proposalCount int
+	isBusy        bool
 
 	// joiners holds the latest request of each node that waits for admission.
 	joiners map[uint32]joiner
@@ -80,6 +83,7 @@ func (m *member) handleLeaderTick() {
 	l := m.leading
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
 	l.needsReconciliation, m.sendsEmptyAppends = true, true
+	m.handleRoundTick()
 	for _, follower := range m.configuration.peers {
 		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil
 		if follower.hasLog.Swap(hasLog) != hasLog {

@@ -43,8 +43,8 @@ type member struct {
 	// committed is the highest position that Raft has delivered as committed.
 	committed Position
 	// replyLinks holds the connection on which each replica was last heard.
-	replyLinks      map[uint64]link
-	queuedProposals []proposal
+	replyLinks map[uint64]link
+	nextRound  nextRound
 	// ready is valid between beginReady and finishReady, if hasReady is set.
 	ready    raft.Ready
 	hasReady bool
@@ -137,8 +137,7 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 func (m *member) stop() {
 	m.isStopped, m.leaderID, m.heldAcknowledgments = true, raft.None, nil
 	m.proposals.failAll(ErrStopped)
-	failProposals(m.queuedProposals, ErrStopped)
-	m.clearQueuedProposals()
+	m.nextRound.fail(ErrStopped)
 	m.publishStatus()
 }
 
@@ -252,7 +251,7 @@ func (m *member) handleHeartbeat(source link, beat heartbeat) {
 
 // beginReady takes Raft's output, and does the part that precedes the fsync.
 func (m *member) beginReady() {
-	m.stepProposals()
+	acceptedCount := m.stepProposals()
 	if m.hasReady = m.node.HasReady(); !m.hasReady {
 		return
 	}
@@ -264,8 +263,10 @@ func (m *member) beginReady() {
 		m.leaderID = m.ready.Lead
 	}
 	if entries := m.ready.Entries; len(entries) > 0 {
-		m.proposals.add(m.queuedProposals, entries[len(entries)-len(m.queuedProposals):])
-		m.clearQueuedProposals()
+		if acceptedCount > 0 {
+			m.proposals.add(m.nextRound.proposals, entries[len(entries)-acceptedCount:])
+			m.nextRound.reset()
+		}
 		m.log.Append(entries)
 		// Advance counts the leader's own log as durable.
 		m.host.deferral.isSyncRequired = m.host.deferral.isSyncRequired || m.leaderID == m.replicaID

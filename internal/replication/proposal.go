@@ -24,6 +24,7 @@ type proposal struct {
 	done    func(position Position, result []byte, err error)
 	// output is nil, or must be flushed after done.
 	output Flusher
+	isLazy bool
 	// position is set once the proposal is in the log.
 	position Position
 }
@@ -108,9 +109,18 @@ type Flusher interface{ Flush() }
 // ProposeBuffered is ProposeAsync for a done that writes its reply to output. The
 // output is flushed after all proposals of a batch are done, so they share a write.
 func (r *Replica) ProposeBuffered(data []byte, done func(position Position, result []byte, err error), output Flusher) {
-	p := proposal{replica: r, data: data, done: done, output: output}
+	r.submit(proposal{replica: r, data: data, done: done, output: output})
+}
+
+// ProposeLazily logs a command that can wait for the next proposal or tick, and
+// that may be lost. It precedes all later proposals in the log.
+func (r *Replica) ProposeLazily(data []byte) {
+	r.submit(proposal{replica: r, data: data, done: func(Position, []byte, error) {}, isLazy: true})
+}
+
+func (r *Replica) submit(p proposal) {
 	var err error
-	switch unappliedBytes := r.proposals.unappliedBytes.Add(p.getCost()); {
+	switch data, unappliedBytes := p.data, r.proposals.unappliedBytes.Add(p.getCost()); {
 	case len(data) == 0 || len(data) > MaxProposalBytes:
 		err = fmt.Errorf("a command has %d bytes, but must have 1 to %d", len(data), MaxProposalBytes)
 	case !r.getStatus().isRaftLeader():
@@ -145,41 +155,4 @@ func waitForOutcome(ctx context.Context, outcomes <-chan outcome) (Position, []b
 	case <-ctx.Done():
 		return Position{}, nil, ctx.Err()
 	}
-}
-
-func (m *member) queueProposal(p proposal) {
-	if m.isStopped {
-		failProposals([]proposal{p}, ErrStopped)
-		return
-	}
-	m.queuedProposals = append(m.queuedProposals, p)
-	m.markDirty()
-}
-
-// stepProposals passes the queued proposals to Raft as one message, so that they
-// share one append per follower. If Raft refuses them, they are failed.
-func (m *member) stepProposals() {
-	if len(m.queuedProposals) == 0 {
-		return
-	}
-	message := newMessage(messageFields{messageType: raftpb.MsgProp, from: m.replicaID})
-	entries := make([]raftpb.Entry, len(m.queuedProposals))
-	message.Entries = make([]*raftpb.Entry, len(entries))
-	for i := range entries {
-		entries[i].Data = m.queuedProposals[i].data
-		message.Entries[i] = &entries[i]
-	}
-	if m.node.Step(message) != nil {
-		refusal := &NotLeaderError{GroupID: m.groupID}
-		if transferee := m.configuration.getPeer(m.node.BasicStatus().LeadTransferee); transferee != nil {
-			refusal.Leader = transferee.node
-		}
-		failProposals(m.queuedProposals, refusal)
-		m.clearQueuedProposals()
-	}
-}
-
-func (m *member) clearQueuedProposals() {
-	clear(m.queuedProposals)
-	m.queuedProposals = m.queuedProposals[:0]
 }

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -100,6 +101,62 @@ func TestSpareFollowerSyncsRarelyUntilItIsNeeded(t *testing.T) {
 		c.writeValues(1, writeCount)
 		assert.Less(t, time.Since(start), writeCount*10*time.Millisecond)
 		prompt.disk.syncDelay.Store(0)
+	})
+}
+
+func TestLazyProposalsShareARound(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const lazyCount = 20
+		machine := c.findLeaderMachine(1)
+		leader, syncCount := getReplica(machine, 1), machine.disk.syncCount.Load()
+		var expected []string
+		for index := range lazyCount {
+			expected = append(expected, fmt.Sprint("lazy", index))
+			leader.ProposeLazily([]byte(expected[index]))
+			time.Sleep(2 * time.Millisecond)
+		}
+		_, _, err := leader.Propose(t.Context(), []byte("prompt"))
+		require.NoError(t, err)
+		assert.Less(t, machine.disk.syncCount.Load()-syncCount, int64(lazyCount/2))
+
+		leader.ProposeLazily([]byte("last"))
+		time.Sleep(time.Second)
+		expected = append(expected, "prompt", "last")
+		for _, store := range append(c.listFollowers(1), machine) {
+			commands := store.disk.getMachine(1).getState().Commands
+			assert.Equal(t, expected, commands[max(len(commands)-len(expected), 0):])
+		}
+	})
+}
+
+func TestBusyGroupHasOneRoundInFlight(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const proposalCount = 4000
+		machine := c.findLeaderMachine(1)
+		leader, syncCount := getReplica(machine, 1), machine.disk.syncCount.Load()
+		for _, follower := range c.listFollowers(1) {
+			follower.disk.syncDelay.Store(int64(20 * time.Millisecond))
+		}
+		outcomes := make(chan error, proposalCount+1)
+		propose := func() {
+			leader.ProposeAsync([]byte("command"), func(_ replication.Position, _ []byte, err error) { outcomes <- err })
+		}
+		for range proposalCount {
+			propose()
+			time.Sleep(500 * time.Microsecond)
+		}
+		for range proposalCount {
+			require.NoError(t, <-outcomes)
+		}
+		assert.Less(t, machine.disk.syncCount.Load()-syncCount, int64(proposalCount/4))
+
+		c.isolate(machine, true, true)
+		propose()
+		time.Sleep(time.Millisecond)
+		propose()
+		require.Error(t, <-outcomes, "a deposed leader fails the round in flight")
+		require.Error(t, <-outcomes, "and the proposals that it holds")
+		(&episode{cluster: c}).heal()
 	})
 }
 

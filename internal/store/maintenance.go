@@ -24,16 +24,18 @@ const (
 // runMaintenance sweeps intents and collects garbage in the groups that the store leads, once for
 // each GC watermark that it receives.
 func (s *server) runMaintenance(ctx context.Context, watermarks <-chan uint64) {
+	var previous uint64
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case watermark := <-watermarks:
 			for _, group := range s.listLedGroups() {
-				if err := errors.Join(s.sweepIntents(ctx, group), s.collectGarbage(ctx, group, watermark)); err != nil {
+				if err := errors.Join(s.sweepIntents(ctx, group), s.collectGarbage(ctx, group, previous, watermark)); err != nil {
 					slog.Debug("maintenance was interrupted", "group_id", group.ID(), "error", err)
 				}
 			}
+			previous = watermark
 		}
 	}
 }
@@ -90,15 +92,21 @@ func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*
 	return nil
 }
 
-// collectGarbage logs nothing for a group without garbage, so an idle group stays idle.
-func (s *server) collectGarbage(ctx context.Context, group *mvcc.Group, watermark uint64) error {
-	if !group.HasGarbage(watermark) {
+// collectGarbage logs nothing for a group without garbage, so an idle group stays idle. One lazy
+// command suffices unless garbage is left from the previous watermark.
+func (s *server) collectGarbage(ctx context.Context, group *mvcc.Group, previousWatermark, watermark uint64) error {
+	request, replica := &storepb.CollectGarbageRequest{GcWatermark: watermark}, s.host.GetReplica(group.ID())
+	if replica == nil || !group.HasGarbage(watermark) {
+		return nil
+	}
+	if !group.HasGarbage(previousWatermark) {
+		replica.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandCollectGarbage, request))
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
 	for {
-		outcome, err := s.propose(ctx, group.ID(), mvcc.CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: watermark})
+		outcome, err := s.propose(ctx, group.ID(), mvcc.CommandCollectGarbage, request)
 		if err != nil || !outcome.HasMoreGarbage {
 			return err
 		}

@@ -73,14 +73,18 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		respond(replication.Position{}, nil, replication.ErrStopped)
 		return
 	}
-	if kind == mvcc.CommandResolve && len(request) <= maxProbeBytes && replica.IsLeader() {
+	command, group := mvcc.WrapCommand(kind, request), s.engine.GetGroup(groupID)
+	size := int64(len(command))
+	// Small resolutions get no round of their own. They still precede every later prepare, and the
+	// sweeper repeats those that are lost.
+	if isProbe := len(request) <= maxProbeBytes; kind == mvcc.CommandResolve && replica.IsLeader() && (isProbe || !group.HasLargePrepares()) {
+		if !isProbe {
+			replica.ProposeLazily(command)
+		}
 		responder.Reply(nil)
 		return
 	}
-	command := mvcc.WrapCommand(kind, request)
-	size := int64(len(command))
 	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
-	group := s.engine.GetGroup(groupID)
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
 	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
 	if !isBulk && !isYielding {

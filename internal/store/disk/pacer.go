@@ -34,6 +34,9 @@ func (db *DB) NoteReads(count int) {
 	}
 }
 
+// IsServingReads reports whether queries have read recently.
+func (db *DB) IsServingReads() bool { return time.Now().UnixNano() < db.pacer.pacedUntil.Load() }
+
 // Create paces the tables that Pebble writes.
 func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := p.FS.Create(name, category)

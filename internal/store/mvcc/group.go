@@ -87,6 +87,11 @@ func (g *Group) HasGarbage(watermark uint64) bool { return g.oldestGarbage.Load(
 // IsResolving reports whether the last resolve command left spilled intents of a decided transaction.
 func (g *Group) IsResolving() bool { return g.isResolving.Load() }
 
+// HasLargePrepares reports whether some intents are in a run or on disk.
+func (g *Group) HasLargePrepares() bool {
+	return g.intents.runCount.Load()+g.intents.spilledCount.Load() > 0
+}
+
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
 	g.applyMutex.Lock()

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -28,11 +29,11 @@ const (
 	allKeysCold    = 1 << 40
 	maxWarmWorkers = 4
 	// A step reads warmStepKeys through one cursor. If a write overtakes it, it is repeated.
-	warmStepKeys    = 512
-	maxWarmAttempts = 3
-	// On an only core, each step is followed by a pause of singleCorePause times its duration.
-	singleCorePause  = 4
+	warmStepKeys     = 512
+	maxWarmAttempts  = 3
 	loadPollInterval = 100 * time.Millisecond
+	// On an only core, a pause follows each slice of work. The slice is short while queries read.
+	warmPause, idleWarmSlice, busyWarmSlice = time.Millisecond, 8 * time.Millisecond, 500 * time.Microsecond
 )
 
 // warmer fills the unused room of the row cache in the background, after a restart or a bulk
@@ -41,7 +42,7 @@ type warmer struct {
 	engine    *Engine
 	missCount int
 	delay     time.Duration
-	pause     time.Duration
+	isPaced   bool
 	slots     *semaphore.Weighted
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -70,10 +71,8 @@ func newWarmer(engine *Engine) *warmer {
 	coreCount := machine.GetCoreCount()
 	w := &warmer{
 		engine: engine, missCount: defaultWarmMissCount, delay: defaultWarmDelay, states: map[warmTarget]*warmState{},
-		slots: semaphore.NewWeighted(int64(min(max(coreCount-1, 1), maxWarmWorkers))),
-	}
-	if coreCount == 1 {
-		w.pause = singleCorePause
+		slots:   semaphore.NewWeighted(int64(min(max(coreCount-1, 1), maxWarmWorkers))),
+		isPaced: coreCount == 1,
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w
@@ -103,6 +102,16 @@ func (w *warmer) noteCold(group *Group, keyCount uint64) {
 	})
 }
 
+// pauseIfDue sleeps once the work since *sliceStart has used its slice. runtime.Gosched would not do:
+// the scheduler polls the network only when no goroutine is runnable.
+func (w *warmer) pauseIfDue(sliceStart *time.Time) {
+	elapsed := time.Since(*sliceStart)
+	if w.isPaced && (elapsed >= idleWarmSlice || elapsed >= busyWarmSlice && w.engine.db.IsServingReads()) {
+		time.Sleep(warmPause)
+		*sliceStart = time.Now()
+	}
+}
+
 // purgeStale removes unreachable records, which would otherwise hide the cache's unused room.
 func (w *warmer) purgeStale() {
 	engine := w.engine
@@ -112,16 +121,22 @@ func (w *warmer) purgeStale() {
 	engine.mutex.Unlock()
 	slices.Sort(indexIDs)
 	indexIDs = slices.Compact(indexIDs)
-	isStale := func(namespace uint32, key []byte) bool {
-		_, isDropped := slices.BinarySearch(indexIDs, encoding.GetIndexID(key))
-		return isDropped || slices.Contains(namespaces, namespace)
+	isDropped := func(indexID uint32) bool {
+		_, isFound := slices.BinarySearch(indexIDs, indexID)
+		return isFound
 	}
+	w.mutex.Lock()
+	maps.DeleteFunc(w.states, func(target warmTarget, _ *warmState) bool { return isDropped(target.indexID) })
+	w.mutex.Unlock()
+	isStale := func(namespace uint32, key []byte) bool {
+		return isDropped(encoding.GetIndexID(key)) || slices.Contains(namespaces, namespace)
+	}
+	sliceStart := time.Now()
 	for next, isDone := 0, len(namespaces)+len(indexIDs) == 0; !isDone; isDone = next == 0 || w.ctx.Err() != nil {
-		began := time.Now()
 		engine.mutex.Lock()
 		next = engine.cache.Purge(next, isStale)
 		engine.mutex.Unlock()
-		time.Sleep(time.Since(began) * w.pause)
+		w.pauseIfDue(&sliceStart)
 	}
 }
 
@@ -185,20 +200,19 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	}
 	defer w.slots.Release(1)
 	reader := w.engine.NewReader()
-	start := encoding.AppendIndexID(nil, target.indexID)
+	start, sliceStart := encoding.AppendIndexID(nil, target.indexID), time.Now()
 	for attempt := 1; start != nil && w.ctx.Err() == nil; attempt++ {
 		// A load would invalidate what the pass caches.
 		for w.engine.db.IsOnlyLoading() && w.ctx.Err() == nil {
 			time.Sleep(loadPollInterval)
 		}
-		began := time.Now()
 		w.engine.cache.Populate()
 		next := reader.stageIndex(target, start, warmStepKeys)
 		reader.cursor.Close()
 		if reader.publishStaged() || attempt == maxWarmAttempts {
 			start, attempt = next, 0
 		}
-		time.Sleep(time.Since(began) * w.pause)
+		w.pauseIfDue(&sliceStart)
 	}
 	return uint64(reader.Statistics.KeyCount)
 }

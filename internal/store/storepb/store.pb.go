@@ -422,6 +422,7 @@ func (x *Resolution) GetCommitTimestamp() uint64 {
 }
 
 // ResolveRequest turns intents into versions, or removes them. It is idempotent and needs no keys.
+// Unless the group has large prepares, the leader replies before it logs the request, and may lose it.
 type ResolveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`

@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A round of replication costs two fsyncs and three messages, whatever its size.
+// So a leader holds proposals back in two cases: lazy ones until another proposal
+// or a tick starts a round, and those of a busy group until its previous round
+// has committed (journal/replication-rounds.md).
+const (
+	// A store group is busy if it got busyProposalCount proposals in the last tick.
+	busyProposalCount = 100
+	maxHeldBytes      = 64 << 10
+)
+
+// nextRound holds the proposals that Raft has not yet seen, in order of arrival.
+type nextRound struct {
+	proposals []proposal
+	sizeBytes int
+	// isDue is false while all proposals are lazy and no tick has passed.
+	isDue bool
+}
+
+func (r *nextRound) reset() {
+	clear(r.proposals)
+	*r = nextRound{proposals: r.proposals[:0]}
+}
+
+func (r *nextRound) fail(err error) {
+	failProposals(r.proposals, err)
+	r.reset()
+}
+
+func (m *member) queueProposal(p proposal) {
+	if m.isStopped {
+		failProposals([]proposal{p}, ErrStopped)
+		return
+	}
+	round := &m.nextRound
+	round.proposals, round.sizeBytes, round.isDue = append(round.proposals, p), round.sizeBytes+len(p.data), round.isDue || !p.isLazy
+	if m.leading != nil {
+		m.leading.proposalCount++
+	}
+	m.markDirty()
+}
+
+// handleRoundTick runs on a leader.
+func (m *member) handleRoundTick() {
+	l := m.leading
+	l.isBusy, l.proposalCount = m.groupID != metaGroupID && l.proposalCount >= busyProposalCount, 0
+	m.nextRound.isDue = len(m.nextRound.proposals) > 0
+}
+
+func (m *member) shouldHoldProposals() bool {
+	if m.leading == nil || m.nextRound.isDue && !m.leading.isBusy || m.nextRound.sizeBytes >= maxHeldBytes {
+		return false
+	}
+	// m.leading and m.committed do not yet reflect the messages of this iteration.
+	current := m.node.BasicStatus()
+	return current.RaftState == raft.StateLeader && (!m.nextRound.isDue || current.GetCommit() < getLastPosition(m.log).Index)
+}
+
+// stepProposals passes the queued proposals to Raft as one message, so that they
+// share one append per follower. If Raft refuses them, they are failed. It returns
+// how many Raft has accepted.
+func (m *member) stepProposals() (acceptedCount int) {
+	if len(m.nextRound.proposals) == 0 || m.shouldHoldProposals() {
+		return 0
+	}
+	message := newMessage(messageFields{messageType: raftpb.MsgProp, from: m.replicaID})
+	entries := make([]raftpb.Entry, len(m.nextRound.proposals))
+	message.Entries = make([]*raftpb.Entry, len(entries))
+	for i := range entries {
+		entries[i].Data = m.nextRound.proposals[i].data
+		message.Entries[i] = &entries[i]
+	}
+	if m.node.Step(message) != nil {
+		refusal := &NotLeaderError{GroupID: m.groupID}
+		if transferee := m.configuration.getPeer(m.node.BasicStatus().LeadTransferee); transferee != nil {
+			refusal.Leader = transferee.node
+		}
+		m.nextRound.fail(refusal)
+	}
+	return len(m.nextRound.proposals)
+}
