@@ -30,11 +30,25 @@ func checkIndexClauses(node *pg.IndexStmt) error {
 		return sqlerror.NewUnsupported("TABLESPACE")
 	}
 	for _, element := range slices.Concat(node.IndexParams, node.IndexIncludingParams) {
-		if column := element.GetIndexElem(); column.Expr != nil || len(column.Opclass) > 0 {
-			return sqlerror.NewUnsupported("an index on an expression or with an operator class")
+		if column := element.GetIndexElem(); column.Expr != nil {
+			return sqlerror.NewUnsupported("an index on an expression")
 		} else if err := checkCollation(column.Collation); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkOperatorClass accepts the classes that order text by its bytes, as every index does.
+func checkOperatorClass(qualifiedName []*pg.Node, columnType types.Type) error {
+	if len(qualifiedName) == 0 {
+		return nil
+	}
+	switch name := listNames(qualifiedName)[len(qualifiedName)-1]; {
+	case name != "text_pattern_ops" && name != "varchar_pattern_ops":
+		return sqlerror.NewUnsupported("the operator class " + name)
+	case !columnType.IsText():
+		return sqlerror.Newf(pgerrcode.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, columnType)
 	}
 	return nil
 }
@@ -61,6 +75,9 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 	index := &catalog.Index{Name: node.Idxname, Unique: node.Unique, IncludeColumns: positions[len(node.IndexParams):]}
 	for i, element := range node.IndexParams {
 		column := element.GetIndexElem()
+		if err := checkOperatorClass(column.Opclass, table.Columns[positions[i]].Type); err != nil {
+			return err
+		}
 		isDescending := column.Ordering == pg.SortByDir_SORTBY_DESC
 		isNullsFirst := column.NullsOrdering == pg.SortByNulls_SORTBY_NULLS_FIRST ||
 			isDescending && column.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_LAST

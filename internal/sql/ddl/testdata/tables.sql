@@ -31,6 +31,8 @@ CREATE UNIQUE INDEX t_unique_size ON t (size)
 INSERT INTO t (id, name) OVERRIDING SYSTEM VALUE VALUES (2, 'e')
 CREATE INDEX t_by_size ON t (name)
 CREATE INDEX IF NOT EXISTS t_by_size ON t (name)
+CREATE INDEX t_by_pattern ON t (note varchar_pattern_ops); DROP INDEX t_by_pattern
+CREATE INDEX ON t (size text_pattern_ops)
 CREATE INDEX ON t (missing)
 CREATE INDEX ON missing (a)
 CREATE INDEX ON t (note); CREATE INDEX ON t (note)
