@@ -24,6 +24,15 @@ type aggregator struct {
 	// distinctValues holds the (accumulator, value) pairs that DISTINCT calls have seen.
 	distinctValues keyTable
 	distinctKey    []byte
+	// parts has an element for each call, for the current row.
+	parts []combinedValues
+}
+
+// combinedValues is what the entries that a store combined with a row add to one call.
+type combinedValues struct {
+	pushdown.Part
+	// repeatCount is the number of those entries, if they have the row's own value.
+	repeatCount int64
 }
 
 func (a *aggregator) open(output demand) demand {
@@ -39,27 +48,42 @@ func (a *aggregator) add() error {
 	if byteCount > 0 {
 		byteCount += a.firstRows.appendRow(q.row) + a.addAccumulators()
 	}
-	var partial []byte
-	var partialCalls []int
+	var parts []combinedValues
 	if p := a.step.Partial; p != nil && !q.row[p.Slot].IsNull() {
-		partial, partialCalls = q.row[p.Slot].Bytes(), p.CallIndexes
+		if err := a.readParts(q.row[p.Slot].Bytes()); err != nil {
+			return err
+		}
+		parts = a.parts
 	}
 	for i := range a.step.Calls {
-		var part pushdown.Part
-		if len(partialCalls) > 0 && partialCalls[0] == i {
-			var err error
-			if part, partial, err = pushdown.ReadPart(partial); err != nil {
-				return err
-			}
-			partialCalls = partialCalls[1:]
+		var combined *combinedValues
+		if parts != nil {
+			combined = &parts[i]
 		}
-		addedBytes, err := a.accumulate(&a.step.Calls[i], groupIndex*len(a.step.Calls)+i, part)
+		addedBytes, err := a.accumulate(&a.step.Calls[i], groupIndex*len(a.step.Calls)+i, combined)
 		if err != nil {
 			return err
 		}
 		byteCount += addedBytes
 	}
 	return a.account.reserve(q.ctx, byteCount)
+}
+
+func (a *aggregator) readParts(partial []byte) (err error) {
+	var rows pushdown.Part
+	if a.step.Partial.HasRowCount {
+		rows, partial, err = pushdown.ReadPart(partial)
+	}
+	a.parts = a.parts[:0]
+	for range a.step.Calls {
+		a.parts = append(a.parts, combinedValues{repeatCount: rows.Count})
+	}
+	for _, index := range a.step.Partial.CallIndexes {
+		if a.parts[index].repeatCount = 0; err == nil {
+			a.parts[index].Part, partial, err = pushdown.ReadPart(partial)
+		}
+	}
+	return err
 }
 
 // addAccumulators appends the accumulators of a new group and returns their size.
@@ -77,8 +101,8 @@ func (a *aggregator) addAccumulators() (byteCount int) {
 	return byteCount
 }
 
-// accumulate adds the current row, and part, to an accumulator, and returns the change in memory.
-func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, part pushdown.Part) (byteCount int, err error) {
+// accumulate adds the current row, and combined unless it is nil, to an accumulator, and returns the change in memory.
+func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, combined *combinedValues) (byteCount int, err error) {
 	q := a.query
 	if call.Filter != nil {
 		if isTrue, err := q.evaluatePredicate(call.Filter); !isTrue {
@@ -100,10 +124,20 @@ func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, 
 	}
 	accumulator := a.accumulators[accumulatorIndex]
 	byteCount -= accumulator.GetSize()
-	if err = accumulator.Add(value); err == nil && part.Count > 0 {
-		err = accumulator.(expr.PartialAccumulator).Merge(part.Count, part.Value)
+	if err = accumulator.Add(value); err == nil && combined != nil && !call.Distinct {
+		err = combined.addTo(accumulator, value)
 	}
 	return byteCount + accumulator.GetSize(), err
+}
+
+func (c *combinedValues) addTo(accumulator expr.Accumulator, value types.Datum) (err error) {
+	if c.Count > 0 {
+		return accumulator.(expr.PartialAccumulator).Merge(c.Count, c.Value)
+	}
+	for i := int64(0); i < c.repeatCount && err == nil; i++ {
+		err = accumulator.Add(value)
+	}
+	return err
 }
 
 func (a *aggregator) finish(isGroupEnd bool) (int, error) {
@@ -137,4 +171,4 @@ func (a *aggregator) reset() {
 	a.account.releaseAll()
 }
 
-func (a *aggregator) close() {}
+func (a *aggregator) close() { clear(a.parts) }

@@ -61,7 +61,7 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int) (stages []
 		s := &stage{step: step}
 		s.depth, s.outerSlotCounts = len(groupStarts)-1, groupStarts
 		s.estimates.replyBytes.Store(initialReplyBytes)
-		s.estimates.demandPercent.Store(100)
+		s.estimates.demandFactor.Store(demandUnit)
 		switch step := step.(type) {
 		case *plan.Nested:
 			s.children = c.compileSteps(step.Steps, append(slices.Clip(groupStarts), c.writtenCount))

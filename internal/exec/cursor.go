@@ -13,6 +13,8 @@ type cursor struct {
 	page       *page
 	// hasPoint is set while key and value hold a point's entry that advance has not reported yet.
 	hasPoint bool
+	// entryCount is the number of entries of the last span reply that advance has reported.
+	entryCount int
 	// resumeKey backs the moving bound of the position that the cursor last took a reply from.
 	resumeKey []byte
 }
@@ -24,7 +26,7 @@ func (c *cursor) take(f *fetcher, ready *position) {
 	if ready.end == nil {
 		c.key, c.value, c.hasPoint = ready.start, ready.data, true
 	} else {
-		c.remaining = ready.data
+		c.remaining, c.entryCount = ready.data, 0
 	}
 	ready.state = positionDone
 	if ready.hasMore {
@@ -45,6 +47,7 @@ func (c *cursor) advance() bool {
 		return false
 	}
 	c.key, c.value, c.remaining = readwire.NextEntry(c.remaining)
+	c.entryCount++
 	return true
 }
 

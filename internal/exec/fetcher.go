@@ -2,7 +2,6 @@ package exec
 
 import (
 	"bytes"
-	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -67,14 +66,6 @@ type page struct {
 	referenceCount int
 	reservedBytes  int
 	keyBytes       int
-}
-
-// lookupEstimates is what the executions of one plan step learn for the following ones.
-type lookupEstimates struct {
-	// replyBytes is the mean reply size of a position.
-	replyBytes atomic.Int64
-	// demandPercent is the size of the first page as a percentage of the demand.
-	demandPercent atomic.Int64
 }
 
 // fetcher turns positions into pages. It sizes and reserves each page, and requests again what a

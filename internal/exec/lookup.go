@@ -44,9 +44,13 @@ type lookup struct {
 	pagePositions int
 	// requiredPageCount counts the pages that the head had to wait for.
 	requiredPageCount int
-	hasResumedSpan    bool
-	hasDemand         bool
-	isInputEnded      bool
+	// isFirstPageFull reports that the size limit, and not the input, ended the first page.
+	isFirstPageFull bool
+	// wasShort reports that more was needed than the first page asked for. A range boundary, a byte
+	// cap or a store's work limit also ends a reply, but a larger first page would not help with those.
+	wasShort     bool
+	hasDemand    bool
+	isInputEnded bool
 	// inputError is reported only after the rows before it, so that it does not depend on the window size.
 	inputError   error
 	freeSegments []*segment
@@ -59,13 +63,12 @@ func (l *lookup) open(demand demand) {
 	l.fetcher.open()
 	l.companions, l.early = l.allCompanions, earlyReads{}
 	l.isLazy, l.hasDemand = demand.totalRows > 0, demand.groupRows > 0
-	l.requiredPageCount, l.hasResumedSpan, l.isInputEnded, l.inputError = 0, false, false, nil
-	percent := int(l.estimates.demandPercent.Load())
-	l.spanRowLimit = demand.groupRows * percent / 100
+	l.requiredPageCount, l.wasShort, l.isInputEnded, l.inputError = 0, false, false, nil
+	l.spanRowLimit = l.estimates.scaleDemand(demand.groupRows)
 	l.pagePositions = l.getMaxPositions()
 	if l.isLazy {
 		// Each group has a position for its end besides those for its rows.
-		l.pagePositions = min(l.pagePositions, (l.depth+1)*demand.totalRows*percent/100)
+		l.pagePositions = min(l.pagePositions, l.estimates.scaleDemand((l.depth+1)*demand.totalRows))
 	}
 	if !l.step.MustExist || l.step.Pushdown != nil && l.step.Pushdown.HasFilter() {
 		demand = demand.toEstimate()
@@ -170,11 +173,18 @@ func (l *lookup) requestHead(head *position, urgent bool) (bool, error) {
 			return true, err
 		}
 	}
+	switch {
+	case l.requiredPageCount == 0:
+		l.isFirstPageFull = l.isLazy && len(l.getPositionsFromHead()) >= l.pagePositions
+	case head.pageCount > 0:
+		l.wasShort = l.wasShort || l.cursor.entryCount >= l.spanRowLimit
+	case head.stallCount == 0:
+		l.wasShort = l.wasShort || l.isFirstPageFull
+	}
 	if l.requiredPageCount > 0 {
 		l.pagePositions = min(2*l.pagePositions, l.getMaxPositions())
 	}
 	l.requiredPageCount++
-	l.hasResumedSpan = l.hasResumedSpan || head.pageCount > 0
 	return l.request(l.getPositionsFromHead(), l.pagePositions, urgent)
 }
 
@@ -368,7 +378,9 @@ func (l *lookup) discardReadAhead() {
 func (l *lookup) close() {
 	l.dropEarlyReads()
 	l.discardUntilGroupEnd(-1)
-	l.learnDemand()
+	if l.hasDemand {
+		l.estimates.learnDemand(l.wasShort, l.spanRowLimit, l.query.longestWait)
+	}
 	l.fetcher.close()
 	// A page query needs one segment, and a second for its early reads.
 	l.freeSegments = l.freeSegments[:min(len(l.freeSegments), 2)]
@@ -379,22 +391,4 @@ func (l *lookup) close() {
 		s.rows.close()
 	}
 	l.scratch, l.inputError = resetSlice(l.scratch), nil
-}
-
-// learnDemand adapts the first page of later executions to the rows that filters drop. The steps
-// make about one execution in ten need a second page, and one in two if the page is so large that its
-// unneeded rows cost more than a round trip.
-func (l *lookup) learnDemand() {
-	if !l.hasDemand {
-		return
-	}
-	const minPercent, maxPercent = 100, 6400
-	percent := l.estimates.demandPercent.Load()
-	if l.hasResumedSpan || l.isLazy && l.requiredPageCount > 1 {
-		l.estimates.demandPercent.Store(min(percent+percent/5, maxPercent))
-	} else if percent > minPercent {
-		const rowsPerStep, minStepPercent, maxStepPercent = 25, 2, 17
-		stepPercent := min(max(int64(l.spanRowLimit/rowsPerStep), minStepPercent), maxStepPercent)
-		l.estimates.demandPercent.Store(max(percent-percent*stepPercent/100, minPercent))
-	}
 }

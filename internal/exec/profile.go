@@ -49,5 +49,3 @@ func (p *stageProfile) addPage(page kv.Stats) {
 	p.reads.CacheHits += page.CacheHits
 	p.reads.StoresTouched = max(p.reads.StoresTouched, page.StoresTouched)
 }
-
-func (p *stageProfile) addWaitSince(start time.Time) { p.headWait += time.Since(start) }

@@ -12,6 +12,9 @@ import (
 // cancelCheckInterval is the number of units of work between two checks of the context.
 const cancelCheckInterval = 256
 
+// clockOrigin lets a wait read only the monotonic clock.
+var clockOrigin = time.Now()
+
 // Options configure one execution of a program.
 type Options struct {
 	// Reader has begun the snapshot that the query reads.
@@ -52,6 +55,7 @@ type Query struct {
 	operators []operator
 	// awaited is the lookup whose head the query is waiting for.
 	awaited       *fetcher
+	longestWait   time.Duration
 	receivedBytes int
 	workCount     uint
 	isEnded       bool
@@ -77,7 +81,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 		return nil, err
 	}
 	q.options, q.storage, q.context = options, storage, options.Context
-	q.receivedBytes, q.isEnded, q.err = 0, false, nil
+	q.receivedBytes, q.longestWait, q.isEnded, q.err = 0, 0, false, nil
 	q.root.open(demand{})
 	return q, nil
 }
@@ -120,10 +124,13 @@ func (q *Query) wait() error {
 		observer.BeginWait()
 		defer observer.EndWait()
 	}
-	if profile := q.awaited.profile; profile != nil {
-		defer profile.addWaitSince(time.Now())
+	start := time.Since(clockOrigin)
+	err := q.storage.Wait(q.ctx)
+	duration := time.Since(clockOrigin) - start
+	if q.longestWait = max(q.longestWait, duration); q.awaited.profile != nil {
+		q.awaited.profile.headWait += duration
 	}
-	return q.storage.Wait(q.ctx)
+	return err
 }
 
 // countWork returns the cause of the context's end, but looks at the context only now and then.

@@ -108,6 +108,9 @@ type Partial struct {
 	Slot int
 	// CallIndexes lists, in ascending order, the calls of the Aggregate that the partial result covers.
 	CallIndexes []int
+	// HasRowCount reports that the partial result starts with count(*). The combined entries then agree in
+	// the arguments of the other calls, which take the row's value that many more times.
+	HasRowCount bool
 }
 
 // HashJoin is an inner join for an input that no index serves. It runs Build once per query, on

@@ -18,6 +18,7 @@ SELECT r.id, (SELECT count(*) FROM sales WHERE region = r.id AND kind > 'kind 1'
 SELECT count(*), sum(quantity) FROM sales s WHERE EXISTS (SELECT 1 FROM regions r WHERE r.id = s.region AND r.factor > s.quantity);
 SELECT count(*), sum(quantity) FROM (SELECT quantity FROM sales ORDER BY id LIMIT 5000) s;
 SELECT count(*) BETWEEN 100 AND 8900 FROM sales WHERE random() < 0.5;
+SELECT kind, sum(CASE WHEN is_paid THEN region END), avg(region * 0.5), count(region + 1), count(DISTINCT region), min(region - 1), count(*) FILTER (WHERE region > 2), sum(quantity) FROM sales GROUP BY 1 ORDER BY 1;
 SELECT DISTINCT kind, region FROM sales ORDER BY 1, 2;
 BEGIN;
 DELETE FROM sales WHERE id % 7 = 0;

@@ -38,6 +38,11 @@ SELECT min(posted_at), max(posted_at), max(author) FROM posts WHERE author = 99;
 SELECT max(author) + 1, min(author) FROM posts HAVING max(author) > 3;
 SELECT id FROM posts WHERE editor IS NOT DISTINCT FROM $1 ORDER BY id; -- parameters: NULL
 SELECT count(*) FROM posts WHERE $1::int IS NULL OR author = $1; -- parameters: NULL
+SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: 3|NULL
+SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: NULL|2
+SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: NULL|NULL
+SELECT s.id, p.id FROM samples s LEFT JOIN posts p ON p.author = s.id AND ($1::int IS NOT NULL OR $2::int IS NULL) WHERE $2 IS NULL OR EXISTS (SELECT FROM follows WHERE followee = s.id + $2) ORDER BY 1, 2; -- parameters: NULL|5
+SELECT s.id, p.id FROM samples s LEFT JOIN posts p ON p.author = s.id AND ($1::int IS NOT NULL OR $2::int IS NULL) WHERE $2 IS NULL OR EXISTS (SELECT FROM follows WHERE followee = s.id + $2) ORDER BY 1, 2; -- parameters: 1|NULL
 SELECT id FROM posts WHERE id BETWEEN $1 AND $1 + 2 ORDER BY id; -- parameters: 5
 SELECT id, CASE WHEN id = 99 THEN (SELECT id FROM posts WHERE author = s.id) END, coalesce(id, (SELECT id FROM posts)) FROM samples s ORDER BY id;
 SELECT CASE rank WHEN 1 THEN (SELECT count(*) FROM posts WHERE author = rank) ELSE sum((SELECT max(id) FROM posts WHERE editor = s.id)) END FROM samples s GROUP BY rank ORDER BY rank;

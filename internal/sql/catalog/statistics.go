@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,6 +31,8 @@ type ColumnStatistics struct {
 	NullFraction  float64 `json:"null_fraction"`
 	// CommonValues is ordered by hash. It is empty unless the column is skewed.
 	CommonValues []CommonValue `json:"common_values,omitempty"`
+	// Histogram is empty, or divides the finite values of ConvertToScale into parts of equal size.
+	Histogram []float64 `json:"histogram,omitempty"`
 }
 
 // CommonValue is the HashValue of a value, and the share of the rows that have it.
@@ -58,4 +63,39 @@ func (c *ColumnStatistics) GetRareFraction() float64 {
 		remaining -= float64(value.Fraction)
 	}
 	return max(remaining, 0) / max(c.DistinctCount-float64(len(c.CommonValues)), 1)
+}
+
+// HaveSameScale reports whether ConvertToScale applies to both types, and makes their values comparable.
+// A time zone shifts a bound by hours, which is near enough for an estimate.
+func HaveSameScale(left, right types.Type) bool {
+	isTime := func(t types.Type) bool {
+		return t.Base() == types.Date || t.Base() == types.Timestamp || t.Base() == types.TimestampTZ
+	}
+	return left.IsNumber() && right.IsNumber() || isTime(left) && isTime(right)
+}
+
+// ConvertToScale returns a number, or a time in microseconds, as a float.
+func ConvertToScale(dataType types.Type, value types.Datum) float64 {
+	switch {
+	case dataType.IsFloat():
+		return value.Float()
+	case dataType.Base() == types.Date:
+		return float64(value.Int()) * float64(24*time.Hour/time.Microsecond)
+	case dataType.Base() == types.Numeric:
+		// A value out of range gives an infinity.
+		number, _ := strconv.ParseFloat(value.Numeric().String(), 64)
+		return number
+	}
+	return float64(value.Int())
+}
+
+// GetFractionBelow returns the share of the values in the histogram that are below position.
+func (c *ColumnStatistics) GetFractionBelow(position float64) float64 {
+	index, _ := slices.BinarySearch(c.Histogram, position)
+	if index == 0 || index == len(c.Histogram) {
+		return float64(min(index, 1))
+	}
+	// Halving keeps the differences finite.
+	low, high := c.Histogram[index-1]/2, c.Histogram[index]/2
+	return (float64(index-1) + (position/2-low)/max(high-low, math.SmallestNonzeroFloat64)) / float64(len(c.Histogram)-1)
 }

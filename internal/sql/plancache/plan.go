@@ -7,14 +7,15 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/expr"
 	"ordex/internal/sql/planner"
 	"ordex/internal/sql/planner/optimizer"
 	"ordex/internal/sql/statistics"
 	"ordex/internal/sql/types"
 )
 
-// maxSpecializationCount bounds the plans for different values of the skewed parameters of one plan.
-const maxSpecializationCount = 16
+// maxSpecializationCount bounds the plans for different classes of the probes of one plan.
+const maxSpecializationCount = 32
 
 // Plan is a planned statement and its compiled form.
 type Plan[C comparable] struct {
@@ -28,15 +29,15 @@ type Plan[C comparable] struct {
 	references []statistics.Reference
 	// owner is the cached statement that accounts for the plan, or nil.
 	owner *template[C]
-	// buildWithValues plans the statement again for parameter values. It is nil without skewed parameters.
-	buildWithValues func(parameters []types.Datum) (*Plan[C], error)
+	// buildWithValues plans the statement again for one execution. It is nil without probes.
+	buildWithValues func(*expr.Context) (*Plan[C], error)
 	// specializations is replaced as a whole.
 	specializations atomic.Pointer[[]specialization[C]]
 }
 
-// specialization is the plan for the parameter values of some classes.
+// specialization is the plan for the executions of some classes.
 type specialization[C comparable] struct {
-	classes [optimizer.MaxSkewedParameterCount]optimizer.FrequencyClass
+	classes [optimizer.MaxProbeCount]optimizer.ValueClass
 	plan    *Plan[C]
 }
 
@@ -58,10 +59,11 @@ func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options pla
 	}
 	if !plan.DependsOnStatistics {
 		plan.references = nil
-	} else if len(plan.SkewedParameters) > 0 {
-		plan.buildWithValues = func(parameters []types.Datum) (*Plan[C], error) {
+	}
+	if len(plan.Probes) > 0 {
+		plan.buildWithValues = func(ctx *expr.Context) (*Plan[C], error) {
 			specialized, options := &Plan[C]{}, options
-			options.Parameters = parameters
+			options.Values = ctx
 			return specialized, c.completePlan(specialized, schema, node, options)
 		}
 	}
@@ -86,15 +88,15 @@ func (p *Plan[C]) useEstimates() bool {
 	return !slices.ContainsFunc(p.references, func(reference statistics.Reference) bool { return !reference.Use() })
 }
 
-// Specialize returns the plan for the values of parameters, which include the literals. It has the
+// Specialize returns the plan for the execution in ctx, whose parameters include the literals. It has the
 // same parameters and result columns as p.
-func (p *Plan[C]) Specialize(parameters []types.Datum) (*Plan[C], error) {
+func (p *Plan[C]) Specialize(ctx *expr.Context) (*Plan[C], error) {
 	if p.buildWithValues == nil {
 		return p, nil
 	}
 	var added specialization[C]
-	for i := range p.SkewedParameters {
-		added.classes[i] = p.SkewedParameters[i].Classify(parameters)
+	for i := range p.Probes {
+		added.classes[i] = p.Probes[i].Classify(ctx)
 	}
 	previous := p.specializations.Load()
 	known := p.listSpecializations()
@@ -108,7 +110,7 @@ func (p *Plan[C]) Specialize(parameters []types.Datum) (*Plan[C], error) {
 	}
 	planCounter.Inc()
 	var err error
-	if added.plan, err = p.buildWithValues(parameters); err != nil {
+	if added.plan, err = p.buildWithValues(ctx); err != nil {
 		return nil, err
 	}
 	// If another session came first, a later execution adds the plan.

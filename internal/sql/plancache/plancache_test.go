@@ -235,7 +235,7 @@ func TestValuesOfOneFrequencyShareAPlan(t *testing.T) {
 		require.NoError(t, err)
 		ctx := &expr.Context{}
 		require.NoError(t, statements[0].AppendLiterals(plan, ctx))
-		plan, err = plan.Specialize(ctx.Parameters)
+		plan, err = plan.Specialize(ctx)
 		require.NoError(t, err)
 		return plan
 	}

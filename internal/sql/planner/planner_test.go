@@ -45,6 +45,7 @@ func buildStatement(schema *catalog.Catalog, text string) (*planner.Statement, e
 //	describe                          result columns and parameter types, or the error, of each line
 //	analyze TABLE rows=N COLUMN=N...  set the row count and distinct counts
 //	common TABLE COLUMN VALUE=FRACTION...  set the common values of an analyzed column
+//	histogram TABLE COLUMN BOUND...   set the histogram of an analyzed column
 func TestPlans(t *testing.T) {
 	datadriven.Walk(t, "testdata/plans", func(t *testing.T, path string) {
 		schema := loadCatalog(t)
@@ -62,8 +63,8 @@ func TestPlans(t *testing.T) {
 					lines = append(lines, describeStatement(t, schema, text))
 				}
 				return strings.Join(lines, "\n")
-			case "common":
-				setCommonValues(t, schema, data.CmdArgs)
+			case "common", "histogram":
+				setDistribution(t, schema, data.CmdArgs)
 				return ""
 			}
 			require.Equal(t, "analyze", data.Cmd)
@@ -103,7 +104,7 @@ func setStatistics(t *testing.T, schema *catalog.Catalog, arguments []datadriven
 	}
 }
 
-func setCommonValues(t *testing.T, schema *catalog.Catalog, arguments []datadriven.CmdArg) {
+func setDistribution(t *testing.T, schema *catalog.Catalog, arguments []datadriven.CmdArg) {
 	table, found := schema.GetTable(arguments[0].Key)
 	require.True(t, found)
 	position, found := table.FindColumn(arguments[1].Key)
@@ -112,6 +113,10 @@ func setCommonValues(t *testing.T, schema *catalog.Catalog, arguments []datadriv
 	for _, argument := range arguments[2:] {
 		value, err := types.ParseText(columnType, argument.Key, &types.Environment{})
 		require.NoError(t, err)
+		if len(argument.Vals) == 0 {
+			column.Histogram = append(column.Histogram, catalog.ConvertToScale(columnType, value))
+			continue
+		}
 		fraction, err := strconv.ParseFloat(argument.SingleVal(t), 32)
 		require.NoError(t, err)
 		column.CommonValues = append(column.CommonValues, catalog.CommonValue{Hash: catalog.HashValue(columnType, value), Fraction: float32(fraction)})

@@ -183,7 +183,7 @@ func (s *Session) getExecutablePlan(p *portal, prepared *preparedStatement) (*ca
 			return nil, err
 		}
 	}
-	return plan.Specialize(p.context.Parameters)
+	return plan.Specialize(&p.context)
 }
 
 // startQuery leaves a read in p.query, to be streamed. It runs a write to its end and holds its rows,

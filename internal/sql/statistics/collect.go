@@ -35,7 +35,7 @@ func Collect(ctx context.Context, client *kv.Client, reader *kv.Reader, table *c
 	bounds := append(client.ListRangeStarts(indexID), encoding.AppendKeyEnd(encoding.AppendIndexID(nil, indexID)))
 	rangeCount, readRangeCount := len(bounds)-1, 0
 	for _, i := range rand.Perm(rangeCount) {
-		if err := sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1]); err != nil {
+		if err := sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1], 0); err != nil {
 			return nil, err
 		}
 		if readRangeCount++; rows.estimateScannedCount() >= maxScannedRowCount {
@@ -44,14 +44,36 @@ func Collect(ctx context.Context, client *kv.Client, reader *kv.Reader, table *c
 	}
 	result := rows.estimateTable(float64(max(readRangeCount, 1)) / float64(max(rangeCount, 1)))
 	result.Timestamp = reader.Snapshot().Timestamp
+	if readRangeCount < rangeCount {
+		// A few ranges say nothing of the extent of a column that grows with the key, as times often do.
+		if rows, err = sampleRangeStarts(ctx, reader, table, bounds); err != nil {
+			return nil, err
+		}
+	}
+	for position := range result.Columns {
+		result.Columns[position].Histogram = rows.buildHistogram(position)
+	}
 	return result, nil
 }
 
+// sampleRangeStarts returns the first rows of evenly spaced ranges.
+func sampleRangeStarts(ctx context.Context, reader *kv.Reader, table *catalog.Table, bounds [][]byte) (*sample, error) {
+	const maxRangeCount, rowsPerRange = 64, 64
+	rows, err := newSample(table)
+	rangeCount := len(bounds) - 1
+	for step, stepCount := 0, min(rangeCount, maxRangeCount); step < stepCount && err == nil; step++ {
+		i := step * (rangeCount - 1) / (stepCount - 1)
+		err = sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1], rowsPerRange)
+	}
+	return rows, err
+}
+
 // sampleSpan adds the entries from start up to end to rows. The stores send only those that it may keep.
-func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end []byte) error {
+// With a rowLimit other than 0 it reads one reply.
+func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end []byte, rowLimit int) error {
 	for maxBytes := pageBytes; ; {
 		batch := reader.NewBatch(1)
-		batch.AddSpan(start, end, 0)
+		batch.AddSpan(start, end, rowLimit)
 		batch.Start(kv.ReadOptions{Program: pushdown.NewSampleProgram(rows.level), MaxBytes: maxBytes, Bulk: true})
 		result, err := waitForResult(ctx, reader, batch)
 		for key, value, rest := readwire.NextEntry(result.Data); key != nil && err == nil; key, value, rest = readwire.NextEntry(rest) {
@@ -61,7 +83,7 @@ func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end
 			start = bytes.Clone(result.ResumeKey)
 		}
 		batch.Release()
-		if err != nil || result.Status == kv.Complete {
+		if err != nil || result.Status == kv.Complete || rowLimit > 0 {
 			return err
 		}
 		maxBytes = max(pageBytes, result.NeededBytes)

@@ -14,10 +14,11 @@ import (
 const (
 	// A sample holds at most maxSampleRowCount rows and maxSampleValueCount values.
 	maxSampleRowCount   = 32_000
-	maxSampleValueCount = 1 << 20
+	maxSampleValueCount = 1 << 19
 	// nullHash stands for NULL in a sample.
 	nullHash = 0
 
+	histogramPartCount  = 32
 	maxCommonValueCount = 64
 	// Among many values, a common one is sampled minCommonCount times, and minSkew times as often as the mean.
 	minCommonCount = 10
@@ -32,8 +33,10 @@ type sample struct {
 	capacity int
 	level    int
 	// levels has the level of each row, and hashes the hashes of its columns, row after row.
-	levels  []uint8
-	hashes  []uint64
+	levels []uint8
+	hashes []uint64
+	// scaled parallels hashes. It has catalog.ConvertToScale of each value, or NaN.
+	scaled  []float64
 	row     []types.Datum
 	scratch []byte
 }
@@ -57,11 +60,13 @@ func (s *sample) addEntry(key, value []byte) error {
 		return err
 	}
 	for position, column := range s.row {
-		hash := uint64(nullHash)
-		if !column.IsNull() {
-			hash = catalog.HashValue(s.table.Columns[position].Type, column)
+		hash, scaled := uint64(nullHash), math.NaN()
+		if dataType := s.table.Columns[position].Type; !column.IsNull() {
+			if hash = catalog.HashValue(dataType, column); catalog.HaveSameScale(dataType, dataType) {
+				scaled = catalog.ConvertToScale(dataType, column)
+			}
 		}
-		s.hashes = append(s.hashes, hash)
+		s.hashes, s.scaled = append(s.hashes, hash), append(s.scaled, scaled)
 	}
 	if s.levels = append(s.levels, uint8(level)); len(s.levels) > s.capacity {
 		s.raiseLevel()
@@ -72,13 +77,14 @@ func (s *sample) addEntry(key, value []byte) error {
 // raiseLevel drops about half of the rows.
 func (s *sample) raiseLevel() {
 	s.level++
-	width, levels, hashes := len(s.row), s.levels[:0], s.hashes[:0]
+	width, levels, hashes, scaled := len(s.row), s.levels[:0], s.hashes[:0], s.scaled[:0]
 	for index, level := range s.levels {
 		if int(level) >= s.level {
 			levels, hashes = append(levels, level), append(hashes, s.hashes[index*width:][:width]...)
+			scaled = append(scaled, s.scaled[index*width:][:width]...)
 		}
 	}
-	s.levels, s.hashes = levels, hashes
+	s.levels, s.hashes, s.scaled = levels, hashes, scaled
 }
 
 func (s *sample) estimateScannedCount() float64 { return math.Ldexp(float64(len(s.levels)), s.level) }
@@ -101,6 +107,20 @@ func (s *sample) estimateTable(scannedFraction float64) *catalog.Statistics {
 		result.Columns = append(result.Columns, column)
 	}
 	return result
+}
+
+func (s *sample) buildHistogram(position int) (bounds []float64) {
+	var values []float64
+	for index := position; index < len(s.scaled); index += len(s.row) {
+		if value := s.scaled[index]; !math.IsNaN(value) && !math.IsInf(value, 0) {
+			values = append(values, value)
+		}
+	}
+	slices.Sort(values)
+	for part := 0; part <= histogramPartCount && len(values) > histogramPartCount; part++ {
+		bounds = append(bounds, values[part*(len(values)-1)/histogramPartCount])
+	}
+	return bounds
 }
 
 // estimateColumn applies the Duj1 estimator of Haas and Stokes to a sample of a column of rowCount rows.

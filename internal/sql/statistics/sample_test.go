@@ -48,6 +48,10 @@ func TestSampleEstimatesASkewedTable(t *testing.T) {
 	require.InEpsilon(t, rowCount, whole.Columns[0].DistinctCount, 0.03)
 	require.InEpsilon(t, 0.02, whole.Columns[1].GetFraction(catalog.HashValue(types.Text, types.NewText("open"))), 0.2)
 	require.Empty(t, whole.Columns[2].CommonValues)
+	ids := catalog.ColumnStatistics{Histogram: rows.buildHistogram(0)}
+	for position, expected := range map[float64]float64{-1: 0, rowCount / 5: 0.2, rowCount: 1} {
+		require.InDelta(t, expected, ids.GetFractionBelow(position), 0.02)
+	}
 
 	extrapolated := rows.estimateTable(0.1)
 	require.InEpsilon(t, 10*rowCount, extrapolated.RowCount, 0.03)

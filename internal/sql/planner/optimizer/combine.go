@@ -22,6 +22,12 @@ type combination struct {
 	keySlots logical.SlotSet
 }
 
+// countRows is count(*), which always resolves.
+var countRows, _ = expr.NewAggregate("count", nil)
+
+// minCombinedRowCount is the mean size of a group from which combining saves more than it costs.
+const minCombinedRowCount = 4
+
 // pushAggregations gives each grouping among steps, and among their inner steps, a Lookup that combines.
 func (e *emitter) pushAggregations(steps []plan.Step, slots *logical.Slots) {
 	for index, step := range steps {
@@ -109,15 +115,21 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 				aggregation.Calls, partial.CallIndexes = append(aggregation.Calls, pushed), append(partial.CallIndexes, index)
 			case call.Distinct || call.Function.IgnoresDuplicates():
 				keySlots.AddExpression(call.Function.Argument)
+			case call.Function.GetPartialName() != "":
+				keySlots.AddExpression(call.Function.Argument)
+				partial.HasRowCount = true
 			default:
 				return false
 			}
 		}
 	}
+	if partial.HasRowCount {
+		aggregation.Calls = slices.Insert(aggregation.Calls, 0, pushdown.Call{Function: countRows})
+	}
 	for _, column := range read.listColumns(keySlots.Has) {
 		aggregation.KeyColumns = append(aggregation.KeyColumns, column.Column)
 	}
-	if read.table.HasUniqueKey(func(position int) bool { return slices.Contains(aggregation.KeyColumns, position) }, false) {
+	if isNearlyUnique(read.table, aggregation.KeyColumns) {
 		return false
 	}
 	if read.aggregation = aggregation; len(aggregation.Calls) > 0 {
@@ -125,4 +137,13 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 		c.aggregate.Partial, lookup.Partial = partial, partial
 	}
 	return true
+}
+
+// isNearlyUnique reports whether few rows of table agree in the columns at positions.
+func isNearlyUnique(table *logical.Table, positions []int) bool {
+	return table.HasUniqueKey(func(position int) bool { return slices.Contains(positions, position) }, false) ||
+		slices.ContainsFunc(positions, func(position int) bool {
+			column := findColumnStatistics(table, position)
+			return column != nil && column.DistinctCount*minCombinedRowCount > estimateRowCount(table)
+		})
 }

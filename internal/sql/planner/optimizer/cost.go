@@ -9,7 +9,7 @@ const (
 	spanCost  = 3
 	// pointCost is that of one key of a table without statistics. With them, a table of at most
 	// maxSmallRowCount rows has smallPointCost.
-	pointCost, smallPointCost, largePointCost = 1, 0.5, 1.5
+	pointCost, smallPointCost, largePointCost = 1, 0.4, 1.1
 	maxSmallRowCount                          = 10_000
 	// An entry that a span reads costs entryCost plus byteCost for each of its bytes.
 	entryCost = 0.1

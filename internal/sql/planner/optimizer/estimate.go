@@ -112,21 +112,56 @@ func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) 
 
 // estimateSelectivity returns the fraction of the rows with the slots of own that pass conditions.
 func (o *optimizer) estimateSelectivity(conditions []expr.Expr, own logical.SlotSet) float64 {
+	// boundedColumn has a lower and an upper bound, and the guess for all its bounds.
+	type boundedColumn struct {
+		slot   int
+		bounds [2]expr.Expr
+		guess  float64
+	}
+	var columns []boundedColumn
 	selectivity := 1.0
-	var boundedSlots []int
 	for _, condition := range conditions {
-		factor := o.estimateCondition(condition, own)
-		if comparison, ok := condition.(*expr.Comparison); ok && comparison.Operator != expr.Equal && comparison.Operator != expr.NotEqual {
-			if slot, ok := findOwnSlot(own, comparison.Left, comparison.Right); ok {
-				if slices.Contains(boundedSlots, slot) {
-					factor = secondBoundSelectivity
-				}
-				boundedSlots = append(boundedSlots, slot)
-			}
+		slot, side, bound := matchBound(condition, own)
+		if bound == nil {
+			selectivity *= o.estimateCondition(condition, own)
+			continue
 		}
-		selectivity *= factor
+		index := slices.IndexFunc(columns, func(column boundedColumn) bool { return column.slot == slot })
+		if index >= 0 {
+			columns[index].guess *= secondBoundSelectivity
+		} else {
+			index, columns = len(columns), append(columns, boundedColumn{slot: slot, guess: o.estimateCondition(condition, own)})
+		}
+		columns[index].bounds[side] = bound
+	}
+	for _, column := range columns {
+		fraction, ok := o.estimateRange(column.slot, column.bounds)
+		if !ok {
+			fraction = column.guess
+		}
+		selectivity *= fraction
 	}
 	return selectivity
+}
+
+// matchBound returns the column in own that condition bounds, side 0 for a lower and 1 for an upper
+// bound, and that bound. The bound is nil for any other condition.
+func matchBound(condition expr.Expr, own logical.SlotSet) (slot, side int, bound expr.Expr) {
+	comparison, ok := condition.(*expr.Comparison)
+	if !ok || comparison.Operator == expr.Equal || comparison.Operator == expr.NotEqual {
+		return 0, 0, nil
+	}
+	operator, bound := comparison.Operator, comparison.Right
+	if slot, ok = findOwnSlot(own, comparison.Left); !ok {
+		if slot, ok = findOwnSlot(own, comparison.Right); !ok {
+			return 0, 0, nil
+		}
+		operator, bound = operator.Commute(), comparison.Left
+	}
+	if operator == expr.Less || operator == expr.LessOrEqual {
+		side = 1
+	}
+	return slot, side, bound
 }
 
 // findOwnSlot returns the slot of the first operand that is a column in own.
@@ -213,7 +248,7 @@ func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
 	ownCount := o.estimateDistinctCount(slot)
 	count := ownCount
 	for _, operand := range operands {
-		if fraction, ok := o.estimateValueFraction(slot, operand); ok {
+		if fraction, ok := o.estimateValue(slot, operand); ok {
 			return fraction
 		}
 		if column, ok := operand.(*expr.Column); ok {

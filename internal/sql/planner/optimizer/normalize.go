@@ -24,7 +24,7 @@ func (o *optimizer) normalize(query *logical.Query) {
 		}
 		o.normalize(relation.Query)
 	}
-	query.Conditions = factorDisjunctions(query.Conditions)
+	query.Conditions = factorDisjunctions(o.resolveOptionalFilters(query.Conditions))
 	for i := 0; i < len(query.Relations); i++ {
 		// A rewrite adds conditions, which may allow the rewrite of an earlier relation.
 		if rewriteRelation(query, i) {

@@ -13,10 +13,12 @@
 package optimizer
 
 import (
+	"slices"
+
 	"ordex/internal/plan"
 	"ordex/internal/sql/catalog"
+	"ordex/internal/sql/expr"
 	"ordex/internal/sql/planner/logical"
-	"ordex/internal/sql/types"
 )
 
 // Effort counts the pairs of a relation and its conditions that were costed.
@@ -31,20 +33,21 @@ type optimizer struct {
 	options Options
 	slots   *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
-	readSlots logical.SlotSet
-	tables    []*logical.Table
-	effort    int
-	plans     map[planKey]*queryPlan
-	// skewedParameters lists the parameters whose values the estimates have asked for.
-	skewedParameters []SkewedParameter
+	readSlots   logical.SlotSet
+	tables      []*logical.Table
+	effort      int
+	plans       map[planKey]*queryPlan
+	probes      []Probe
+	isSearching bool
 }
 
 // Options are what the optimizer may know beyond the query and the catalog.
 type Options struct {
 	// GetStatistics, if set, replaces the Statistics of each table.
 	GetStatistics func(*catalog.Table) *catalog.Statistics
-	// Parameters, if set, holds typical values of the parameters. The plan is valid for any values.
-	Parameters []types.Datum
+	// Values, if set, is the context of one execution. The plan is then valid for the executions that
+	// have the same classes in the Probes of the plan without Values.
+	Values *expr.Context
 }
 
 // Result is a plan with what its choice rested on.
@@ -52,7 +55,7 @@ type Result struct {
 	Plan *plan.Plan
 	// DependsOnStatistics reports that the query has a choice of indexes or join orders that can matter.
 	DependsOnStatistics bool
-	SkewedParameters    []SkewedParameter
+	Probes              []Probe
 }
 
 type planKey struct {
@@ -64,6 +67,7 @@ type planKey struct {
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
 	o := &optimizer{options: options, slots: slots, plans: map[planKey]*queryPlan{}}
 	o.normalize(query)
+	o.isSearching = true
 	o.readSlots.Add(output...)
 	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
 	best, err := o.planQuery(query, usage{executionCount: 1})
@@ -86,9 +90,12 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		return Result{}, err
 	}
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && len(o.tables[0].Indexes) > 1
+	if hasChoice = hasChoice && emitter.readsManyRows(); !hasChoice {
+		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeNull })
+	}
 	return Result{
 		Plan:                &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names},
-		DependsOnStatistics: hasChoice && emitter.readsManyRows(), SkewedParameters: o.skewedParameters,
+		DependsOnStatistics: hasChoice, Probes: o.probes,
 	}, nil
 }
 
