@@ -73,8 +73,7 @@ func (s *Session) addSavepoint(name string) (err error) {
 // rollBackTo restores target. After an error the block is failed, and it can be called again.
 func (s *Session) rollBackTo(target savepoint) (err error) {
 	t := &s.transaction
-	s.closePortalsAfter(target.lastPortalNumber)
-	s.settings.pending, s.settings.current = target.pendingSettings, target.currentSettings
+	s.restorePortalsAndSettings(target)
 	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
 	if t.writes != nil {
 		if t.writes, err = t.writes.RollBackTo(s.activity.ctx, target.writes); err != nil {
@@ -86,6 +85,13 @@ func (s *Session) rollBackTo(target savepoint) (err error) {
 	}
 	s.setStatus(StatusInBlock)
 	return nil
+}
+
+// restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not
+// apply to ROLLBACK TO.
+func (s *Session) restorePortalsAndSettings(target savepoint) {
+	s.closePortalsAfter(target.lastPortalNumber)
+	s.settings.pending, s.settings.current = target.pendingSettings, target.currentSettings
 }
 
 func (s *Session) restoreSchema(target *ddl.Savepoint) error {

@@ -34,6 +34,8 @@ func testLargeSavepoints(_ *testing.T, client, other *sqltest.Client) {
 
 	client.MustRun("BEGIN;" + insertRows + "; DELETE FROM crates WHERE id > 9000; SAVEPOINT large")
 	client.Expect("INSERT INTO crates SELECT 20000 - n, repeat('y', 1000) FROM generate_series(1, 11000) n", "ERROR 23505")
+	client.Expect("ROLLBACK TO large; DELETE FROM crates WHERE id = 1", "ROLLBACK\nDELETE 1")
+	client.Expect("SET LOCAL statement_timeout = 1; SELECT pg_sleep(600)", "SET\nERROR 57014")
 	client.Expect("ROLLBACK TO large; COMMIT", "ROLLBACK\nCOMMIT")
 	other.Expect("SELECT count(*), max(id) FROM crates", "9000|9000")
 }

@@ -74,7 +74,7 @@ func (s *Session) Close() {
 func (s *Session) FailTransaction(err error) *sqlerror.Error {
 	isBlock := s.GetStatus() != StatusIdle
 	if savepoints := s.transaction.savepoints; len(savepoints) > 0 {
-		s.closePortalsAfter(savepoints[len(savepoints)-1].lastPortalNumber)
+		s.restorePortalsAndSettings(savepoints[len(savepoints)-1])
 	} else {
 		s.endTransaction(false)
 	}
