@@ -164,17 +164,7 @@ func (e *explainer) describeColumn(column plan.Column) string {
 }
 
 func (e *explainer) describeSortKey(key plan.SortKey) string {
-	description := e.describeColumn(key.Column)
-	if key.Descending {
-		description += " DESC"
-	}
-	switch {
-	case key.NullsFirst && !key.Descending:
-		description += " NULLS FIRST"
-	case !key.NullsFirst && key.Descending:
-		description += " NULLS LAST"
-	}
-	return description
+	return expr.OrderKey{Value: expr.NewColumn(key.Slot, e.describeColumn(key.Column), key.Type), Descending: key.Descending, NullsFirst: key.NullsFirst}.String()
 }
 
 func joinDescriptions[Element any](elements []Element, describe func(Element) string) string {

@@ -15,19 +15,7 @@ type sortKey struct {
 }
 
 func (k *sortKey) compareValues(left, right types.Datum) int {
-	if left.IsNull() || right.IsNull() {
-		switch {
-		case left.IsNull() == right.IsNull():
-			return 0
-		case left.IsNull() == k.NullsFirst:
-			return -1
-		}
-		return 1
-	}
-	if k.Descending {
-		return k.compare(right, left)
-	}
-	return k.compare(left, right)
+	return types.CompareInOrder(k.compare, left, right, k.Descending, k.NullsFirst)
 }
 
 // sorter is a stable sort. Under a LIMIT it keeps at most about twice the rows that can be emitted.

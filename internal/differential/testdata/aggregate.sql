@@ -20,6 +20,15 @@ SELECT count(*), sum(quantity) FROM (SELECT quantity FROM sales ORDER BY id LIMI
 SELECT count(*) BETWEEN 100 AND 8900 FROM sales WHERE random() < 0.5;
 SELECT kind, sum(CASE WHEN is_paid THEN region END), avg(region * 0.5), count(region + 1), count(DISTINCT region), min(region - 1), count(*) FILTER (WHERE region > 2), sum(quantity) FROM sales GROUP BY 1 ORDER BY 1;
 SELECT DISTINCT kind, region FROM sales ORDER BY 1, 2;
+SELECT region, array_agg(id ORDER BY kind DESC, id), array_agg(id ORDER BY kind NULLS FIRST, id DESC), string_agg(kind, ', ' ORDER BY id) FROM sales WHERE id < 60 GROUP BY 1 ORDER BY 1;
+SELECT array_agg(DISTINCT kind), array_agg(DISTINCT region + 1 ORDER BY region + 1 DESC), string_agg(DISTINCT kind, '|'), count(DISTINCT kind ORDER BY kind), sum(DISTINCT weight) FROM sales;
+SELECT string_agg(note, kind ORDER BY id) FILTER (WHERE is_paid), string_agg(note::bytea, ',' ORDER BY -id), string_agg(note::varchar(3), NULL ORDER BY id), sum(weight ORDER BY id) FROM sales WHERE id BETWEEN 75 AND 85;
+SELECT string_agg(kind, ','), array_agg(id ORDER BY id), string_agg('a', 'b') FROM sales WHERE id < 0;
+SELECT r.id, (SELECT string_agg(s.id::text, $1 ORDER BY s.id DESC) FROM sales s WHERE s.region = r.id AND s.id < 30) FROM regions r ORDER BY r.id; -- parameters: +
+SELECT array_agg(DISTINCT kind ORDER BY id) FROM sales;
+SELECT string_agg(id, ',') FROM sales;
+SELECT string_agg(kind) FROM sales;
+SELECT array_agg(id ORDER BY count(*)) FROM sales;
 BEGIN;
 DELETE FROM sales WHERE id % 7 = 0;
 UPDATE sales SET region = 1, price = 'NaN' WHERE id = 4001;

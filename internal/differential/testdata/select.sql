@@ -137,7 +137,7 @@ WITH gone AS (DELETE FROM people RETURNING id) SELECT * FROM gone; -- unsupporte
 SELECT id FROM people ORDER BY city FETCH FIRST 1 ROW WITH TIES; -- unsupported
 SELECT * FROM people FOR UPDATE SKIP LOCKED; -- unsupported
 SELECT * FROM people TABLESAMPLE SYSTEM (1); -- unsupported
-SELECT array_agg(id ORDER BY name) FROM people; -- unsupported
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM people; -- unsupported
 SELECT people FROM people; -- unsupported
 SELECT name SIMILAR TO 'A%' FROM people; -- unsupported
 SELECT name COLLATE "en_US" FROM people; -- unsupported

@@ -17,8 +17,11 @@ import (
 // Aggregate is an aggregate function applied to an argument.
 type Aggregate struct {
 	Name string
-	// Argument is nil for count(*).
-	Argument       Expr
+	// Argument is what the accumulator takes. It is nil for count(*).
+	Argument Expr
+	// arguments are those of the call, and prefix and suffix the text around them.
+	arguments      []Expr
+	prefix, suffix string
 	result         types.Type
 	newAccumulator func() Accumulator
 }
@@ -36,8 +39,8 @@ type Accumulator interface {
 }
 
 var (
-	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg")
-	unsupportedAggregates = strings.Fields(`string_agg json_agg jsonb_agg json_object_agg jsonb_object_agg stddev stddev_pop
+	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg string_agg")
+	unsupportedAggregates = strings.Fields(`json_agg jsonb_agg json_object_agg jsonb_object_agg stddev stddev_pop
 		stddev_samp variance var_pop var_samp percentile_cont percentile_disc mode bit_and bit_or any_value corr`)
 )
 
@@ -49,13 +52,15 @@ func IsAggregate(name string) bool {
 // NewAggregate resolves an aggregate function. arguments is empty for count(*). The caller
 // implements DISTINCT and FILTER by choosing which values to add.
 func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
-	aggregate := &Aggregate{Name: name, result: types.Int8}
+	aggregate := &Aggregate{Name: name, arguments: arguments, result: types.Int8}
 	switch {
 	case slices.Contains(unsupportedAggregates, name):
 		return nil, sqlerror.NewUnsupported("aggregate function " + name)
 	case name == "count" && len(arguments) == 0:
 		aggregate.newAccumulator = func() Accumulator { return &counter{countsNull: true} }
 		return aggregate, nil
+	case name == "string_agg":
+		return newStringAggregate(aggregate)
 	case len(arguments) != 1:
 		return nil, newUndefinedFunctionError(name, arguments)
 	}
@@ -75,6 +80,7 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		if aggregate.Argument, err = NewCast(arguments[0], argumentType, Implicit); err != nil {
 			return nil, err
 		}
+		aggregate.arguments = []Expr{aggregate.Argument}
 	}
 
 	switch {
@@ -125,14 +131,7 @@ func (a *Aggregate) String() string {
 	if a.Argument == nil {
 		return a.Name + "(*)"
 	}
-	return a.Name + "(" + a.Argument.String() + ")"
-}
-
-// WithArgument returns a copy of a with another argument of the same type.
-func (a *Aggregate) WithArgument(argument Expr) *Aggregate {
-	result := *a
-	result.Argument = argument
-	return &result
+	return a.Name + "(" + a.prefix + joinStrings(a.arguments, ", ") + a.suffix + ")"
 }
 
 // NewAccumulator returns the state for one group.

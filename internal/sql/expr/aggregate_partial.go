@@ -15,10 +15,10 @@ type PartialAccumulator interface {
 // sum of floats depends on the order of its additions, and one of intervals can overflow midway.
 func (a *Aggregate) GetPartialName() string {
 	switch a.Name {
-	case "array_agg":
+	case "array_agg", "string_agg":
 		return ""
 	case "sum", "avg":
-		if argument := a.Argument.Type().Base(); argument.IsInteger() || argument == types.Numeric {
+		if argument := a.arguments[0].Type().Base(); argument.IsInteger() || argument == types.Numeric {
 			return "sum"
 		}
 		return ""

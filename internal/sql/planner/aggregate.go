@@ -9,18 +9,20 @@ import (
 	"ordex/internal/plan"
 	"ordex/internal/sql/expr"
 	"ordex/internal/sql/planner/logical"
+	"ordex/internal/sql/types"
 )
 
 // bindAggregate adds a call to the level, unless it has an equal one, and returns its slot.
 func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
 	switch {
-	case len(node.AggOrder) > 0 || node.AggWithinGroup:
-		return nil, newUnsupportedError(node.Location, "ORDER BY in an aggregate call")
+	case node.AggWithinGroup:
+		return nil, newUnsupportedError(node.Location, "WITHIN GROUP")
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
 		return nil, newError(node.Location, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	}
 	inner := *s
-	inner.buildGuard = nil
+	// The keys of ORDER BY are compared with the arguments of DISTINCT.
+	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
 	arguments, err := b.bindExpressions(inner.withClause(aggregateClause), node.Args)
 	if err != nil {
 		return nil, err
@@ -32,6 +34,9 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 		}
 	}
 	if call.Function, err = expr.NewAggregate(name, arguments); err != nil {
+		return nil, err
+	}
+	if err := b.bindAggregateOrder(inner.withClause(aggregateClause), node, &call); err != nil {
 		return nil, err
 	}
 	inputs := logical.GetInputSlots(call.Function.Argument, call.Filter)
@@ -56,6 +61,34 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	return column, nil
 }
 
+// bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
+func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.AggregateCall) error {
+	var keys []expr.OrderKey
+	for _, element := range node.AggOrder {
+		item := element.GetSortBy()
+		isDescending, nullsFirst, err := getSortDirection(item)
+		if err != nil {
+			return err
+		}
+		value, err := b.bindExpression(s, item.Node)
+		if err == nil && value.Type() == types.Unknown {
+			value, err = expr.NewCast(value, types.Text, expr.Implicit)
+		}
+		if err != nil {
+			return err
+		}
+		keys = append(keys, expr.OrderKey{Value: value, Descending: isDescending, NullsFirst: nullsFirst})
+	}
+	if len(keys) == 0 && !call.Distinct {
+		return nil
+	}
+	ordered, err := call.Function.WithOrder(keys, call.Distinct)
+	if err == nil && call.Function.DependsOnOrder() {
+		call.Function = ordered
+	}
+	return err
+}
+
 func (s *scope) readsEnclosingLevel(slots logical.SlotSet) bool {
 	for outer := s.parent; outer != nil; outer = outer.parent {
 		if slots.Intersects(outer.ownSlots) {
@@ -69,7 +102,7 @@ func areEqualCalls(left, right plan.AggregateCall) bool {
 	areEqual := func(left, right expr.Expr) bool {
 		return left == nil && right == nil || left != nil && right != nil && expr.AreEqual(left, right) && !logical.IsVolatile(left)
 	}
-	return left.Function.Name == right.Function.Name && left.Distinct == right.Distinct &&
+	return left.Function.String() == right.Function.String() && left.Distinct == right.Distinct &&
 		areEqual(left.Function.Argument, right.Function.Argument) && areEqual(left.Filter, right.Filter)
 }
 

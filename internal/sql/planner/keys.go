@@ -59,17 +59,23 @@ func hasKey(keys []plan.Column, slot int) bool {
 	return slices.ContainsFunc(keys, func(key plan.Column) bool { return key.Slot == slot })
 }
 
-func (k *keyBinder) bindSortKey(node *pg.SortBy) (plan.SortKey, error) {
-	if node.SortbyDir == pg.SortByDir_SORTBY_USING {
-		return plan.SortKey{}, newUnsupportedError(node.Location, "ORDER BY ... USING")
+func (k *keyBinder) bindSortKey(node *pg.SortBy) (key plan.SortKey, err error) {
+	if key.Descending, key.NullsFirst, err = getSortDirection(node); err != nil {
+		return key, err
 	}
 	column, err := k.bindKey(k.scope, node.Node, "ORDER BY")
-	if err != nil {
-		return plan.SortKey{}, err
+	if err == nil {
+		key.Column = logical.ConvertColumn(column)
 	}
-	key := plan.SortKey{Column: logical.ConvertColumn(column), Descending: node.SortbyDir == pg.SortByDir_SORTBY_DESC}
-	key.NullsFirst = node.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || key.Descending && node.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
-	return key, nil
+	return key, err
+}
+
+func getSortDirection(node *pg.SortBy) (isDescending, nullsFirst bool, err error) {
+	if node.SortbyDir == pg.SortByDir_SORTBY_USING {
+		return false, false, newUnsupportedError(node.Location, "ORDER BY ... USING")
+	}
+	isDescending = node.SortbyDir == pg.SortByDir_SORTBY_DESC
+	return isDescending, node.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || isDescending && node.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST, nil
 }
 
 func (k *keyBinder) bindGroupKeys(nodes []*pg.Node) error {

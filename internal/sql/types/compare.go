@@ -28,6 +28,22 @@ func GetComparator(t Type) Comparator {
 	}
 }
 
+// CompareInOrder is compare for a sort key, whose values may be NULL.
+func CompareInOrder(compare Comparator, left, right Datum, isDescending, nullsFirst bool) int {
+	switch {
+	case left.IsNull() && right.IsNull():
+		return 0
+	case left.IsNull() || right.IsNull():
+		if left.IsNull() == nullsFirst {
+			return -1
+		}
+		return 1
+	case isDescending:
+		return compare(right, left)
+	}
+	return compare(left, right)
+}
+
 func compareScalars(left, right Datum) int   { return cmp.Compare(left.Int(), right.Int()) }
 func compareBytes(left, right Datum) int     { return bytes.Compare(left.Bytes(), right.Bytes()) }
 func compareNumerics(left, right Datum) int  { return decimal.Compare(left.Numeric(), right.Numeric()) }

@@ -12,7 +12,7 @@ const (
 	pointCost, smallPointCost, largePointCost = 1, 0.4, 1.1
 	maxSmallRowCount                          = 10_000
 	// An entry that a span reads costs entryCost plus byteCost for each of its bytes.
-	entryCost = 0.1
+	entryCost = 0.15
 	byteCost  = 0.001
 	// transferCost applies to each entry that a store returns.
 	transferCost = 0.1
