@@ -118,7 +118,7 @@ func (a *account) tryGrow(neededBytes int) bool {
 	missingBytes := neededBytes - a.capacityBytes
 	freeBytes := a.budget.limitBytes - a.budget.capacityBytes
 	stepBytes := min(max(missingBytes, capacityStepBytes), freeBytes)
-	if stepBytes < missingBytes || !a.budget.pool.tryReserveForReadAhead(stepBytes) {
+	if stepBytes < missingBytes || !a.budget.pool.TryReserveSpare(stepBytes) {
 		return false
 	}
 	a.addCapacity(stepBytes)

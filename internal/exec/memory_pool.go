@@ -52,8 +52,8 @@ func (p *MemoryPool) Reserve(ctx context.Context, byteCount int) error {
 		WithHint("Retry later, or raise the gateway's --memory-limit.")
 }
 
-// tryReserveForReadAhead takes byteCount bytes if the pool stays at most half full. It never waits.
-func (p *MemoryPool) tryReserveForReadAhead(byteCount int) bool {
+// TryReserveSpare takes byteCount bytes if the pool stays at most half full. It never waits.
+func (p *MemoryPool) TryReserveSpare(byteCount int) bool {
 	return p.GetReservedBytes()+int64(byteCount) <= p.limitBytes/2 && p.TryReserve(byteCount)
 }
 

@@ -35,7 +35,7 @@ func TestReservationIsRefusedAfterTheTimeout(t *testing.T) {
 
 func TestReadAheadLeavesHalfOfThePool(t *testing.T) {
 	pool := NewMemoryPool(100)
-	require.True(t, pool.tryReserveForReadAhead(50))
-	require.False(t, pool.tryReserveForReadAhead(1))
+	require.True(t, pool.TryReserveSpare(50))
+	require.False(t, pool.TryReserveSpare(1))
 	require.NoError(t, pool.Reserve(t.Context(), 50))
 }

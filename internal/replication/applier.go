@@ -133,7 +133,7 @@ func (m *member) applyCommitted() {
 	}
 	m.backlogBytes = 0
 	a.mutex.Lock()
-	if backlogBytes <= maxInlineApplyBytes || m.isApplyingInBackground {
+	if backlogBytes <= maxInlineApplyBytes && !a.isApplySlow() || m.isApplyingInBackground {
 		a.applyAll(committed)
 		a.unlock()
 		return
@@ -148,6 +148,11 @@ func (m *member) applyCommitted() {
 			m.markDirty()
 		})
 	})
+}
+
+func (a *applier) isApplySlow() bool {
+	bulk, isBulk := a.stateMachine.(BulkStateMachine)
+	return isBulk && bulk.IsApplySlow()
 }
 
 // applyForReader applies one batch toward a position that a reader calls committed.

@@ -43,6 +43,12 @@ type StateMachine interface {
 	Wipe() error
 }
 
+// BulkStateMachine is a StateMachine in which a small entry can take long to apply.
+type BulkStateMachine interface {
+	// IsApplySlow reports whether the next entries may. It is called concurrently with the other methods.
+	IsApplySlow() bool
+}
+
 // Snapshot is an immutable view of a state machine.
 type Snapshot interface {
 	// Write streams the view to writer, concurrently with Apply.

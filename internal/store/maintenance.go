@@ -83,7 +83,7 @@ func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*
 	}
 	sweptTransactions.Add(float64(len(request.Resolutions)))
 	for isUnfinished := len(request.Resolutions) > 0; isUnfinished; {
-		outcome, err := s.propose(ctx, groupID, mvcc.CommandResolve, request)
+		outcome, err := s.propose(ctx, groupID, s.engine.GetGroup(groupID).GetResolveKind(), request)
 		if err != nil {
 			return err
 		}

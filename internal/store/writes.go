@@ -73,7 +73,11 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		respond(replication.Position{}, nil, replication.ErrStopped)
 		return
 	}
-	command, group := mvcc.WrapCommand(kind, request), s.engine.GetGroup(groupID)
+	group, loggedKind := s.engine.GetGroup(groupID), kind
+	if kind == mvcc.CommandResolve {
+		loggedKind = group.GetResolveKind()
+	}
+	command := mvcc.WrapCommand(loggedKind, request)
 	size := int64(len(command))
 	// Small resolutions get no round of their own. They still precede every later prepare, and the
 	// sweeper repeats those that are lost.

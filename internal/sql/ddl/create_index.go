@@ -2,16 +2,12 @@ package ddl
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ordex/internal/kv"
 	"ordex/internal/sql/catalog"
-	"ordex/internal/sql/mutation"
 	"ordex/internal/sql/types"
 	"ordex/internal/sqlerror"
 )
@@ -136,32 +132,11 @@ func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, default
 		return err
 	}
 	writes := s.host.GetWrites()
-	return s.writeEntries(s.host.GetReader(), writes, next, index, writes.EndStatement)
-}
-
-// writeEntries writes the entry of every row that reader sees, and then calls finish.
-func (s *statement) writeEntries(reader *kv.Reader, writes *kv.Transaction, table *catalog.Table, index *catalog.Index,
-	finish func(context.Context) error) error {
-	var positions []int
-	for position := range table.Columns {
-		if index.Layout.HasColumn(position) {
-			positions = append(positions, position)
-		}
-	}
-	writer := mutation.Writer{Sink: writes}
-	err := s.scanIndex(reader, table, table.GetPrimaryIndex(), positions, keySpan{}, func(row []types.Datum) error {
-		if err := writer.InsertEntry(index, row); err != nil {
-			return err
-		}
-		return writes.FlushIfFull(s.ctx)
-	})
+	err := s.writeEntries(s.host.GetReader(), writes, next, index, keySpan{})
 	if err == nil {
-		err = finish(s.ctx)
+		err = writes.EndStatement(s.ctx)
 	}
-	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		return newDuplicateEntryError(index, mutation.DescribeKey(table, index, duplicate.Key)+" is duplicated.")
-	}
-	return err
+	return convertDuplicateEntry(next, index, err)
 }
 
 func newDuplicateEntryError(index *catalog.Index, detail string) error {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -21,14 +22,15 @@ func TestSchemaChanges(t *testing.T) {
 	c := sqltest.StartCluster(t)
 	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, c.DSNs[0]) })
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
-		"unenforced constraints are refused":        testRefusals,
-		"a change and a writer cannot both commit":  testChangeRacesWithWriter,
-		"pre-split tables":                          testSplitOptions,
-		"hash buckets":                              testHashBuckets,
-		"uncommitted changes are invisible":         testIsolation,
-		"an older writer cannot miss a new index":   testOlderWriter,
-		"an index is complete despite writes":       testIndexUnderWrites,
-		"a unique index has no duplicates in races": testUniqueIndexUnderWrites,
+		"unenforced constraints are refused":              testRefusals,
+		"a change and a writer cannot both commit":        testChangeRacesWithWriter,
+		"pre-split tables":                                testSplitOptions,
+		"a backfill reports a duplicate in another range": testDistantDuplicate,
+		"hash buckets":                                    testHashBuckets,
+		"uncommitted changes are invisible":               testIsolation,
+		"an older writer cannot miss a new index":         testOlderWriter,
+		"an index is complete despite writes":             testIndexUnderWrites,
+		"a unique index has no duplicates in races":       testUniqueIndexUnderWrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])) })
 	}
@@ -120,6 +122,18 @@ func testHashBuckets(_ *testing.T, first, second *sqltest.Client) {
 	}
 }
 
+func testDistantDuplicate(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE distant (id int PRIMARY KEY, a int) WITH (split_count = 10, split_min = 1, split_max = 1000)")
+	client.MustRun("INSERT INTO distant SELECT n, n % 999 FROM generate_series(1, 1000) n")
+	_, err := client.Exec(t.Context(), "CREATE UNIQUE INDEX ON distant (a)").ReadAll()
+	var violation *pgconn.PgError
+	require.ErrorAs(t, err, &violation)
+	require.Equal(t, "Key (a)=(1) is duplicated.", violation.Detail)
+	client.Expect("DELETE FROM distant WHERE id = 1", "DELETE 1")
+	client.Expect("CREATE UNIQUE INDEX ON distant (a)", "CREATE INDEX")
+	client.Expect("SELECT id FROM distant WHERE a = 1", "1000")
+}
+
 func testIsolation(_ *testing.T, first, second *sqltest.Client) {
 	first.MustRun("BEGIN; CREATE TABLE contested (id int PRIMARY KEY); INSERT INTO contested VALUES (1)")
 	second.Expect("SELECT * FROM contested", "ERROR 42P01")
@@ -176,7 +190,8 @@ func runDuring(write, change func()) {
 
 func testIndexUnderWrites(t *testing.T, writer, builder *sqltest.Client) {
 	const rowCount = 20_000
-	builder.MustRun(fmt.Sprintf("CREATE TABLE busy (id int PRIMARY KEY, a int); INSERT INTO busy SELECT n, n FROM generate_series(1, %d) n", rowCount))
+	builder.MustRun(fmt.Sprintf("CREATE TABLE busy (id int PRIMARY KEY, a int) WITH (split_count = 20, split_min = 1, split_max = %d)", rowCount))
+	builder.MustRun(fmt.Sprintf("INSERT INTO busy SELECT n, n FROM generate_series(1, %d) n", rowCount))
 	random := rand.New(rand.NewPCG(1, 2))
 	runDuring(func() {
 		assert.NotContains(t, writer.Run(fmt.Sprintf([]string{

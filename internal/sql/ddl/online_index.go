@@ -10,7 +10,7 @@ import (
 //
 //  1. The index is added in the building state. Writers of older table versions can no longer commit,
 //     so every later commit maintains the index.
-//  2. The backfill reads the rows at a later snapshot and writes their entries at that timestamp,
+//  2. The backfill reads the rows at later snapshots and writes their entries at those timestamps,
 //     beneath the entries and deletions of later commits.
 //  3. A unique index is validated.
 //  4. The index is published.
@@ -36,12 +36,7 @@ func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index,
 	if err != nil {
 		return err
 	}
-	err = s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error {
-		backfill := reader.BeginBackfill()
-		defer backfill.Rollback()
-		return s.writeEntries(reader, backfill, committed, index, backfill.Commit)
-	})
-	if err == nil && index.Unique {
+	if err = s.backfillIndex(committed, index); err == nil && index.Unique {
 		// The new version stops the writers that found a key absent before the backfill wrote it.
 		if err = editCommitted(tableEdit{apply: func(*catalog.Catalog, *catalog.Table) error { return nil }}); err == nil {
 			err = s.validateUniqueIndex(committed, index)
@@ -67,8 +62,8 @@ func publishIndex(schema *catalog.Catalog, table *catalog.Table, indexID uint32)
 	return nil
 }
 
-// validateUniqueIndex detects a row that was written during the backfill with the key of an older row.
-// Every entry belongs to one row, and two such rows share an entry, so it suffices to count.
+// validateUniqueIndex detects rows with equal keys. Every entry belongs to one row, and two such rows share an
+// entry, so it suffices to count. Only then does a second backfill, with checks, look for the key to report.
 func (s *statement) validateUniqueIndex(table *catalog.Table, index *catalog.Index) error {
 	return s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error {
 		var entryCounts [2]int
@@ -81,9 +76,12 @@ func (s *statement) validateUniqueIndex(table *catalog.Table, index *catalog.Ind
 				return err
 			}
 		}
-		if entryCounts[0] != entryCounts[1] {
-			return newDuplicateEntryError(index, "A concurrent transaction wrote a duplicate key.")
+		if entryCounts[0] == entryCounts[1] {
+			return nil
 		}
-		return nil
+		if err := s.backfillSpan(table, index, keySpan{}, true); err != nil {
+			return err
+		}
+		return newDuplicateEntryError(index, "A concurrent transaction wrote a duplicate key.")
 	})
 }

@@ -87,8 +87,10 @@ func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, e
 	switch kind {
 	case CommandPrepare:
 		return decodeAndRun(request, c.prepare), nil
-	case CommandResolve:
-		return decodeAndRun(request, c.resolve), nil
+	case CommandResolve, CommandResolveInKeyOrder:
+		return decodeAndRun(request, func(decoded *storepb.ResolveRequest) *storepb.Outcome {
+			return c.resolve(decoded, kind == CommandResolveInKeyOrder)
+		}), nil
 	case CommandBackfill:
 		return decodeAndRun(request, c.backfill), nil
 	case CommandCollectGarbage:
@@ -189,6 +191,9 @@ func (c *command) commit() error {
 	engine.mutex.Unlock()
 	for _, resolved := range c.resolved {
 		group.intents.removeResolved(resolved.owner, resolved.remaining)
+	}
+	if group.intents.spilledCount.Load() == 0 {
+		group.spilledKeys = spilledKeys{}
 	}
 	c.effects = effects{}
 	return nil

@@ -275,7 +275,8 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 		for count := 0; timestamp == 2 && count < 3; count++ {
 			readers.Go(runReader)
 		}
-		for len(s.apply(1, CommandResolve, buildResolve(timestamp, timestamp)).Unfinished) > 0 {
+		kind := []CommandKind{CommandResolve, CommandResolveInKeyOrder}[timestamp%2]
+		for len(s.apply(1, kind, buildResolve(timestamp, timestamp)).Unfinished) > 0 {
 		}
 	}
 	readers.Wait()
@@ -322,6 +323,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
+	const generationKeys = generationWords * keysPerFilterWord
 	const keyCount = 3 * generationKeys
 	var recent recentWrites
 	getKey := func(number uint64) []byte { return appendUint64s(nil, number) }

@@ -131,6 +131,8 @@ const (
 	CommandFreeze         CommandKind = 6 // Move
 	CommandImport         CommandKind = 7 // ImportRequest
 	CommandFinishMove     CommandKind = 8 // FinishMoveRequest
+	// CommandResolveInKeyOrder is CommandResolve with another order, and so other steps, for spilled intents.
+	CommandResolveInKeyOrder CommandKind = 9 // ResolveRequest
 )
 
 // EncodeCommand returns the log entry for a request. Its result is an encoded storepb.Outcome.

@@ -44,9 +44,10 @@ type Group struct {
 	isResolving  atomic.Bool
 
 	// applyMutex lets MakeDurable write a checkpoint between entries. It guards the fields below.
-	applyMutex sync.Mutex
-	command    command
-	recent     recentWrites
+	applyMutex  sync.Mutex
+	command     command
+	recent      recentWrites
+	spilledKeys spilledKeys
 	// checkpointed is the applied position on disk. The entries after it changed only memory.
 	checkpointed replication.Position
 	// unstored are the prepares after checkpointed.
@@ -91,6 +92,9 @@ func (g *Group) IsResolving() bool { return g.isResolving.Load() }
 func (g *Group) HasLargePrepares() bool {
 	return g.intents.runCount.Load()+g.intents.spilledCount.Load() > 0
 }
+
+// IsApplySlow implements replication.BulkStateMachine: a resolution of a few bytes can write many keys.
+func (g *Group) IsApplySlow() bool { return g.HasLargePrepares() }
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
@@ -229,6 +233,7 @@ func (g *Group) load() error {
 	// The warmer may have cached the previous contents since clear.
 	g.dropCachedLocked()
 	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
+	g.spilledKeys = spilledKeys{isIncomplete: g.intents.spilledCount.Load() > 0}
 	g.setStateLocked(state)
 	g.markChangedLocked()
 	return nil

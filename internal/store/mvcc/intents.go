@@ -102,15 +102,15 @@ func (t *intentTable) findAll(writes []storepb.Write, recent *recentWrites, visi
 	if len(t.runs) == 0 {
 		return
 	}
-	candidates := recent.listCandidates(writes)
+	candidates := listCandidates(writes, recent.current.keys, recent.previous.keys)
 	var allIndexes []int
 	for _, run := range t.runs {
 		if recent.findGeneration(run.generation) != nil {
 			run.intersect(writes, candidates, visit)
 			continue
 		}
-		for len(allIndexes) < len(writes) {
-			allIndexes = append(allIndexes, len(allIndexes))
+		if allIndexes == nil {
+			allIndexes = listAllIndexes(writes)
 		}
 		run.intersect(writes, allIndexes, visit)
 	}
@@ -230,17 +230,14 @@ func (t *intentTable) removeResolved(owner *Transaction, remaining *storepb.Spil
 	owner.prepares, owner.memoryBytes, owner.spilled = nil, 0, remaining
 }
 
-// hasSpilledIndexLocked reports whether some transaction has spilled intents in an index.
-func (t *intentTable) hasSpilledIndexLocked(indexID uint32) bool {
-	if t.spilledCount.Load() == 0 {
-		return false
-	}
+// countSpilledOwnersLocked returns the number of transactions that have spilled intents in an index.
+func (t *intentTable) countSpilledOwnersLocked(indexID uint32) (count int) {
 	for _, owner := range t.transactions {
 		if slices.Contains(owner.spilled.GetIndexIds(), indexID) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // ListTransactions returns the applied position, and at least the transactions with intents at it.

@@ -258,7 +258,8 @@ func (m *model) decide() {
 }
 
 func (m *model) resolve(x *modelTransaction) {
-	if len(m.apply(m.owner, CommandResolve, buildResolve(x.record.Id, x.commitTimestamp)).Unfinished) == 0 {
+	kind := []CommandKind{CommandResolve, CommandResolveInKeyOrder, CommandResolveInKeyOrder}[m.random.IntN(3)]
+	if len(m.apply(m.owner, kind, buildResolve(x.record.Id, x.commitTimestamp)).Unfinished) == 0 {
 		m.transactions = slices.DeleteFunc(m.transactions, func(other *modelTransaction) bool { return other == x })
 	}
 }

@@ -119,21 +119,7 @@ func (c *command) findIntents() []heldIntent {
 		}
 	}
 	table.findAll(c.writes, &c.group.recent, func(index int, found intent) { note(index, heldIntent{found.owner, found.sequence, found.Kind}) })
-	var indexID uint32
-	var hasSpilled bool
-	for index, write := range c.writes {
-		if id := encoding.GetIndexID(write.Key); index == 0 || id != indexID {
-			indexID, hasSpilled = id, table.hasSpilledIndexLocked(id)
-		}
-		if !hasSpilled {
-			continue
-		}
-		// An ascending scan would step over the tombstones of all resolved intents.
-		if version := c.getCursor().GetVersion(c.group.getSpace(spaceSpilledIntents), write.Key, disk.MaxTimestamp); version.Value != nil {
-			ownerID, spilled := decodeSpilledIntent(version)
-			note(index, heldIntent{table.transactions[ownerID], uint32(version.Timestamp), spilled.Kind})
-		}
-	}
+	c.findSpilledIntents(note)
 	return held
 }
 
@@ -239,50 +225,9 @@ func addBlocker(refusal *storepb.Outcome, key []byte, blocker *storepb.Transacti
 	return refusal
 }
 
-// mustSpill decides where size bytes of intents go. A transaction that has spilled keeps spilling,
-// so its spilled intent on a key is newer than its intents in memory.
-func (c *command) mustSpill(owner *Transaction, size int) bool {
-	limits := &c.group.engine.limits
-	groupLimit, transactionBytes := limits.groupBytes, size
-	if size <= limits.smallPrepareBytes {
-		groupLimit *= 2
-	}
-	if owner != nil {
-		if owner.spilled != nil {
-			return true
-		}
-		transactionBytes += owner.memoryBytes
-	}
-	return transactionBytes > limits.transactionBytes || c.group.intents.memoryBytes+size > groupLimit
-}
-
-// spill stores c.writes as intents on disk. owner is nil for a new transaction.
-func (c *command) spill(owner *Transaction, request *storepb.PrepareRequest) {
-	record := &storepb.SpilledTransaction{Transaction: request.Transaction, FirstIndex: c.position.Index}
-	if owner != nil {
-		record.FirstIndex, record.IndexIds = owner.firstIndex, slices.Clone(owner.spilled.GetIndexIds())
-		record.ResolveIndex = owner.spilled.GetResolveIndex()
-	}
-	for _, write := range c.writes {
-		c.name = appendSpilledHeader(c.name[:0], request.Transaction.Id, write.Kind)
-		c.batch.PutVersion(c.group.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence), c.name, write.Value)
-		if indexID := encoding.GetIndexID(write.Key); !slices.Contains(record.IndexIds, indexID) {
-			record.IndexIds = append(record.IndexIds, indexID)
-		}
-	}
-	c.putPrepareRecord(spaceSpilledPrepares, request, c.position.Index)
-	c.putSpilledRecord(record)
-	c.spilled, c.hasNewData = record, true
-}
-
 func (c *command) putPrepareRecord(kind byte, request *storepb.PrepareRequest, logIndex uint64) {
 	c.name = appendUint64s(c.name[:0], request.Transaction.Id, logIndex)
 	c.batch.PutRecord(c.group.getSpace(kind), c.name, appendMessage(nil, request))
-}
-
-func (c *command) putSpilledRecord(record *storepb.SpilledTransaction) {
-	c.name = appendUint64s(c.name[:0], record.Transaction.Id)
-	c.batch.PutRecord(c.group.getSpace(spaceSpilledTransactions), c.name, appendMessage(nil, record))
 }
 
 func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {

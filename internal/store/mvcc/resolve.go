@@ -1,19 +1,13 @@
 package mvcc
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/store/storepb"
 )
 
-// bytesPerKeyOfWork is the number of bytes that cost a resolve command as much as one key.
-const bytesPerKeyOfWork = 256
-
-func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
+// resolve resolves spilled intents in key order where that is faster, if mayUseKeyOrder.
+func (c *command) resolve(request *storepb.ResolveRequest, mayUseKeyOrder bool) *storepb.Outcome {
 	var unfinished []uint64
 	budget := c.group.engine.limits.commandKeys
 	hasSpilled := false
@@ -32,7 +26,7 @@ func (c *command) resolve(request *storepb.ResolveRequest) *storepb.Outcome {
 		// Spilled intents wait until those in memory are gone: a reader that still saw an earlier
 		// write in memory would prefer it to the version of a later one.
 		if remaining != nil && budget > 0 && len(owner.prepares) == 0 {
-			remaining = c.resolveSpilled(owner.spilled, timestamp, &budget)
+			remaining = c.resolveSpilled(owner.spilled, timestamp, mayUseKeyOrder, &budget)
 		}
 		if remaining != nil {
 			unfinished = append(unfinished, resolution.TransactionId)
@@ -77,50 +71,4 @@ func (c *command) commitRun(run *run, timestamp uint64) {
 		}
 	}
 	c.group.recent.addCommit(run.generation, timestamp)
-}
-
-// resolveSpilled resolves a transaction's spilled prepares in log order, while keys are left in
-// budget. It returns the record with which to continue, or nil at the end. Until the last write of a
-// key is resolved, its intent hides the versions of the earlier ones.
-func (c *command) resolveSpilled(record *storepb.SpilledTransaction, timestamp uint64, budget *int) (remaining *storepb.SpilledTransaction) {
-	group, id := c.group, record.Transaction.Id
-	space := group.getSpace(spaceSpilledPrepares)
-	c.getCursor().ScanRecords(space, appendUint64s(nil, id, record.ResolveIndex), appendUint64s(nil, id, math.MaxUint64), func(name, value []byte) bool {
-		if *budget <= 0 {
-			remaining = proto.CloneOf(record)
-			remaining.ResolveIndex = binary.BigEndian.Uint64(name[8:])
-			return false
-		}
-		request, writes, err := decodePrepareRecord(value)
-		if err != nil {
-			_ = group.engine.db.Fail(err)
-			return false
-		}
-		if timestamp != 0 {
-			group.recent.addCommit(group.recent.addKeys(writes...), timestamp)
-		}
-		for _, write := range writes {
-			if timestamp != 0 && write.Kind != storepb.Lock {
-				c.putVersion(write, timestamp, false)
-			}
-			c.batch.DeleteVersionPutOnce(group.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence))
-		}
-		c.batch.DeleteRecordPutOnce(space, name)
-		*budget -= len(writes) + len(value)/bytesPerKeyOfWork
-		return true
-	})
-	if c.hasNewData = true; remaining != nil {
-		c.putSpilledRecord(remaining)
-		return remaining
-	}
-	c.name = appendUint64s(c.name[:0], id)
-	c.batch.DeleteRecord(group.getSpace(spaceSpilledTransactions), c.name)
-	// Single deletions do not make Pebble compact, so the gigabytes of a large transaction would stay.
-	if record.ResolveIndex != 0 {
-		c.batch.DeleteRecords(space, appendUint64s(nil, id), appendUint64s(nil, id, math.MaxUint64))
-		if group.intents.spilledCount.Load() == 1 {
-			c.batch.DeleteVersions(group.getSpace(spaceSpilledIntents), nil, nil)
-		}
-	}
-	return nil
 }

@@ -20,7 +20,7 @@ func TestRunBlocksAndThenConflictsWhateverItsFilter(t *testing.T) {
 	rotateFilters := func(count int) func(*testStore) {
 		return func(s *testStore) {
 			for recent := &s.getGroup(1).recent; count > 0; count-- {
-				recent.current.keyCount = generationKeys
+				recent.current.keys.keyCount = generationWords * keysPerFilterWord
 				recent.addKeys(newPut(buildKey(2, count), ""))
 			}
 		}

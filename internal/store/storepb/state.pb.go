@@ -287,7 +287,9 @@ type SpilledTransaction struct {
 	// index_ids are the indexes in which it has spilled intents.
 	IndexIds []uint32 `protobuf:"varint,3,rep,packed,name=index_ids,json=indexIds,proto3" json:"index_ids,omitempty"`
 	// resolve_index is the log index of the first of its spilled prepares that is not yet resolved.
-	ResolveIndex  uint64 `protobuf:"varint,5,opt,name=resolve_index,json=resolveIndex,proto3" json:"resolve_index,omitempty"`
+	ResolveIndex uint64 `protobuf:"varint,5,opt,name=resolve_index,json=resolveIndex,proto3" json:"resolve_index,omitempty"`
+	// resolve_key is set instead if its intents are resolved in key order. Those below it are resolved.
+	ResolveKey    []byte `protobuf:"bytes,6,opt,name=resolve_key,json=resolveKey,proto3" json:"resolve_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *SpilledTransaction) GetResolveIndex() uint64 {
 	return 0
 }
 
+func (x *SpilledTransaction) GetResolveKey() []byte {
+	if x != nil {
+		return x.ResolveKey
+	}
+	return nil
+}
+
 var File_internal_store_storepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_state_proto_rawDesc = "" +
@@ -372,13 +381,15 @@ const file_internal_store_storepb_state_proto_rawDesc = "" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
-	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\xb9\x01\n" +
+	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\xda\x01\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tindex_ids\x18\x03 \x03(\rR\bindexIds\x12#\n" +
-	"\rresolve_index\x18\x05 \x01(\x04R\fresolveIndexJ\x04\b\x04\x10\x05B\x1eZ\x1cordex/internal/store/storepbb\x06proto3"
+	"\rresolve_index\x18\x05 \x01(\x04R\fresolveIndex\x12\x1f\n" +
+	"\vresolve_key\x18\x06 \x01(\fR\n" +
+	"resolveKeyJ\x04\b\x04\x10\x05B\x1eZ\x1cordex/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_state_proto_rawDescOnce sync.Once
