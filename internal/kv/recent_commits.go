@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// recentCommitAge covers the time until all replicas have resolved a commit: resolveDelay, the tick
-	// at which a leader logs the resolution, and the one at which its followers apply it.
-	recentCommitAge = 500 * time.Millisecond
+	// recentCommitAge covers the time until all replicas have resolved a commit: resolveDelay, two
+	// ticks until a leader logs the resolution, and one until its followers apply it.
+	recentCommitAge = 700 * time.Millisecond
 	// maxRecentPrefixCount bounds the prefixes of all recent commits, and maxCommitsPerPrefix one lookup.
 	maxRecentPrefixCount = 1 << 15
 	maxCommitsPerPrefix  = 16

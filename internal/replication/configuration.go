@@ -76,6 +76,13 @@ func (c *configuration) getPeer(replicaID uint64) *peer {
 	return nil
 }
 
+// includesNodesOf reports whether each peer of other is on the node of a peer of c.
+func (c *configuration) includesNodesOf(other *configuration) bool {
+	return !slices.ContainsFunc(other.peers, func(required *peer) bool {
+		return !slices.ContainsFunc(c.peers, func(candidate *peer) bool { return candidate.node.ID == required.node.ID })
+	})
+}
+
 // hasQuorum reports whether the replica and the peers that satisfy counts are a
 // majority of the voters other than excludedID.
 func (c *configuration) hasQuorum(excludedID uint64, counts func(*peer) bool) bool {

@@ -82,7 +82,7 @@ func (m *member) handleLeaderTick() {
 	}
 	l := m.leading
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
-	l.needsReconciliation, m.sendsEmptyAppends = true, true
+	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
 	m.handleRoundTick()
 	for _, follower := range m.configuration.peers {
 		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil

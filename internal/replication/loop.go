@@ -111,6 +111,7 @@ func (h *Host) dispatchWork(current work) {
 // processDirtyMembers sends appends and applies committed entries before the
 // fsync, since neither depends on it. Only acknowledgments wait for it.
 func (h *Host) processDirtyMembers() error {
+	h.shareRounds()
 	h.processing, h.dirty = h.dirty, h.processing[:0]
 	h.processing = slices.DeleteFunc(h.processing, func(m *member) bool { return m.isStopped })
 	for _, m := range h.processing {

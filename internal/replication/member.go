@@ -52,8 +52,7 @@ type member struct {
 	// emits one per follower and commit, only to announce the commit index, which
 	// the next append or heartbeat carries anyway.
 	sendsEmptyAppends bool
-	// heldAcknowledgments wait for the next fsync.
-	heldAcknowledgments []*raftpb.Message
+	held              heldAcknowledgments
 
 	// backlogBytes counts the committed entries that have not been handed to the applier.
 	backlogBytes int
@@ -128,14 +127,14 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 	if err != nil {
 		panic(err) // NewRawNode has no failure of its own.
 	}
-	m.node, m.leaderID, m.heldAcknowledgments = node, raft.None, nil
+	m.node, m.leaderID, m.held = node, raft.None, heldAcknowledgments{}
 	m.leaderContactTick.Store(m.host.tick.Load())
 	m.publishStatus()
 	m.markDirty()
 }
 
 func (m *member) stop() {
-	m.isStopped, m.leaderID, m.heldAcknowledgments = true, raft.None, nil
+	m.isStopped, m.leaderID, m.held = true, raft.None, heldAcknowledgments{}
 	m.proposals.failAll(ErrStopped)
 	m.nextRound.fail(ErrStopped)
 	m.publishStatus()
@@ -200,7 +199,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		if m.isRestoring {
 			return
 		}
-		m.host.deferral.recordAppend(message)
+		m.recordAppend(message)
 		fallthrough
 	case raftpb.MsgHeartbeat:
 		if message.GetTerm() >= m.term {

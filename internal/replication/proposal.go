@@ -112,8 +112,8 @@ func (r *Replica) ProposeBuffered(data []byte, done func(position Position, resu
 	r.submit(proposal{replica: r, data: data, done: done, output: output})
 }
 
-// ProposeLazily logs a command that can wait for the next proposal or tick, and
-// that may be lost. It precedes all later proposals in the log.
+// ProposeLazily logs a command that can wait up to two ticks for a round, and that
+// may be lost. It precedes the group's later proposals in the log.
 func (r *Replica) ProposeLazily(data []byte) {
 	r.submit(proposal{replica: r, data: data, done: func(Position, []byte, error) {}, isLazy: true})
 }

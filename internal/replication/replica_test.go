@@ -129,6 +129,27 @@ func TestLazyProposalsShareARound(t *testing.T) {
 	})
 }
 
+func TestSteadyCopysetSharesRoundsAndProbesRarely(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const roundCount = 100
+		time.Sleep(20 * time.Second) // The preferred leader takes over both groups.
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		require.Same(t, leader, c.findLeaderMachine(2))
+		for _, store := range c.listStores() {
+			store.disk.syncCount.Store(0)
+		}
+		for range roundCount {
+			getReplica(leader, 2).ProposeLazily([]byte("lazy"))
+			time.Sleep(150 * time.Millisecond)
+			_, _, err := getReplica(leader, 1).Propose(t.Context(), []byte("prompt"))
+			require.NoError(t, err)
+		}
+		assert.Less(t, leader.disk.syncCount.Load(), int64(roundCount*5/4))
+		// The simulated network delivers each append alone, so the prompt follower syncs twice in a round.
+		assert.Less(t, followers[0].disk.syncCount.Load()+followers[1].disk.syncCount.Load(), int64(2*roundCount+roundCount/2))
+	})
+}
+
 func TestBusyGroupHasOneRoundInFlight(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		const proposalCount = 4000

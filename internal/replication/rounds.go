@@ -6,20 +6,22 @@ import (
 )
 
 // A round of replication costs two fsyncs and three messages, whatever its size.
-// So a leader holds proposals back in two cases: lazy ones until another proposal
-// or a tick starts a round, and those of a busy group until its previous round
-// has committed (journal/replication-rounds.md).
+// So a leader holds proposals back in two cases: lazy ones until a round starts
+// among the same nodes, and those of a busy group until its previous round has
+// committed (journal/replication-rounds.md).
 const (
 	// A store group is busy if it got busyProposalCount proposals in the last tick.
 	busyProposalCount = 100
 	maxHeldBytes      = 64 << 10
+	// maxLazyTicks is the number of ticks after which lazy proposals start a round themselves.
+	maxLazyTicks = 2
 )
 
 // nextRound holds the proposals that Raft has not yet seen, in order of arrival.
 type nextRound struct {
-	proposals []proposal
-	sizeBytes int
-	// isDue is false while all proposals are lazy and no tick has passed.
+	proposals            []proposal
+	sizeBytes, tickCount int
+	// isDue is false while all proposals are lazy and may wait.
 	isDue bool
 }
 
@@ -50,7 +52,25 @@ func (m *member) queueProposal(p proposal) {
 func (m *member) handleRoundTick() {
 	l := m.leading
 	l.isBusy, l.proposalCount = m.groupID != metaGroupID && l.proposalCount >= busyProposalCount, 0
-	m.nextRound.isDue = len(m.nextRound.proposals) > 0
+	if round := &m.nextRound; len(round.proposals) > 0 {
+		round.tickCount++
+		round.isDue = round.isDue || round.tickCount >= maxLazyTicks
+	}
+}
+
+// shareRounds adds lazy proposals to the rounds that other groups start with the same followers.
+func (h *Host) shareRounds() {
+	for _, starter := range h.dirty {
+		if len(starter.nextRound.proposals) == 0 || starter.shouldHoldProposals() {
+			continue
+		}
+		for _, replica := range h.getReplicas() {
+			if m := &replica.member; len(m.nextRound.proposals) > 0 && starter.configuration.includesNodesOf(m.configuration) {
+				m.nextRound.isDue = true
+				m.markDirty()
+			}
+		}
+	}
 }
 
 func (m *member) shouldHoldProposals() bool {

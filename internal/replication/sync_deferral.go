@@ -3,20 +3,24 @@ package replication
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A commit needs only a majority of disks, and an fsync is most of its cost. So
 // the leader marks the appends to its other followers as deferrable. They keep
 // the entries in memory, where reads can use them, and sync and acknowledge when
-// the leader probes them at its next tick. If they then overtake a follower of
-// the majority, which must be slow or dead, they take over its role.
+// the leader probes them. If they then overtake a follower of the majority, which
+// must be slow or dead, they take over its role.
 const (
 	// maxDeferredAppends keeps a follower well below maxInflightAppends.
 	maxDeferredAppends = maxInflightAppends / 4
 	maxDeferredBytes   = 256 << 10
+	// steadyProbeTicks is the interval of probes while nothing depends on their answers.
+	steadyProbeTicks = 5
 )
 
 // deferrableMark is the Context of an append that needs no prompt acknowledgment.
@@ -24,8 +28,7 @@ var deferrableMark = []byte{1}
 
 // syncDeferral belongs to the loop.
 type syncDeferral struct {
-	isSyncRequired      bool
-	deferredAppendCount int
+	isSyncRequired bool
 	// holders lists the members with held acknowledgments.
 	holders []*member
 	// penalties orders nodes by when they were last overtaken. It is shared by all
@@ -34,46 +37,82 @@ type syncDeferral struct {
 	lastPenalty uint64
 }
 
-func (d *syncDeferral) recordAppend(message *raftpb.Message) {
-	if bytes.Equal(message.GetContext(), deferrableMark) {
-		d.deferredAppendCount++
-	} else {
-		d.isSyncRequired = true
+// heldAcknowledgments wait for the next fsync, and deferrable ones for a probe too.
+type heldAcknowledgments struct {
+	messages                           []*raftpb.Message
+	deferredAppendCount, deferredBytes int
+	isDue                              bool
+}
+
+func (m *member) requireAcknowledgment() { m.held.isDue, m.host.deferral.isSyncRequired = true, true }
+
+func (m *member) recordAppend(message *raftpb.Message) {
+	held := &m.held
+	held.deferredAppendCount++
+	for _, entry := range message.GetEntries() {
+		held.deferredBytes += len(entry.GetData())
+	}
+	if !bytes.Equal(message.GetContext(), deferrableMark) || held.deferredAppendCount >= maxDeferredAppends || held.deferredBytes >= maxDeferredBytes {
+		m.requireAcknowledgment()
 	}
 }
 
 func (h *Host) isSyncDue() bool {
 	unsyncedBytes := h.logs.GetUnsyncedBytes()
-	return h.deferral.isSyncRequired || len(h.afterSync) > 0 || unsyncedBytes == 0 ||
-		unsyncedBytes >= maxDeferredBytes || h.deferral.deferredAppendCount >= maxDeferredAppends
+	return h.deferral.isSyncRequired || len(h.afterSync) > 0 || unsyncedBytes == 0 || unsyncedBytes >= maxDeferredBytes
 }
 
 // holdAcknowledgment queues a message until the log is durable. It replaces the
 // previous one if it implies it.
 func (m *member) holdAcknowledgment(message *raftpb.Message) {
-	deferral, held := &m.host.deferral, m.heldAcknowledgments
-	deferral.isSyncRequired = deferral.isSyncRequired || message.GetReject()
-	if len(held) == 0 {
+	deferral, held := &m.host.deferral, m.held.messages
+	if !slices.Contains(deferral.holders, m) {
 		deferral.holders = append(deferral.holders, m)
-	} else if last := held[len(held)-1]; !last.GetReject() && !message.GetReject() && last.GetTo() == message.GetTo() &&
-		last.GetTerm() == message.GetTerm() && last.GetIndex() <= message.GetIndex() {
-		held = held[:len(held)-1]
 	}
-	m.heldAcknowledgments = append(held, message)
+	if len(held) > 0 {
+		if last := held[len(held)-1]; !last.GetReject() && !message.GetReject() && last.GetTo() == message.GetTo() &&
+			last.GetTerm() == message.GetTerm() && last.GetIndex() <= message.GetIndex() {
+			held = held[:len(held)-1]
+		}
+	}
+	if len(held) > 0 || message.GetReject() || m.held.deferredAppendCount == 0 {
+		m.requireAcknowledgment()
+	}
+	m.held.messages = append(held, message)
 }
 
-// releaseAcknowledgments follows an fsync.
+// releaseAcknowledgments follows an fsync, which may have been for another group.
 func (h *Host) releaseAcknowledgments() {
-	deferral := &h.deferral
-	for _, m := range deferral.holders {
-		for _, message := range m.heldAcknowledgments {
+	h.deferral.isSyncRequired = false
+	h.deferral.holders = slices.DeleteFunc(h.deferral.holders, func(m *member) bool {
+		if len(m.held.messages) == 0 {
+			return true
+		}
+		m.evictAppliedEntries()
+		if !m.held.isDue {
+			return false
+		}
+		for _, message := range m.held.messages {
 			m.sendMessage(message)
 		}
-		m.heldAcknowledgments = m.heldAcknowledgments[:0]
-		m.evictAppliedEntries()
-	}
-	clear(deferral.holders)
-	deferral.holders, deferral.isSyncRequired, deferral.deferredAppendCount = deferral.holders[:0], false, 0
+		m.held = heldAcknowledgments{messages: m.held.messages[:0]}
+		return true
+	})
+}
+
+// needsProbe reports whether a leader asks its followers for their acknowledgments
+// at this tick. Commits, changes of members and transfers of leadership wait for them.
+func (m *member) needsProbe() bool {
+	voters := m.assignment.Load().GetVoters()
+	isSteady := m.groupID != metaGroupID && m.committed == getLastPosition(m.log) && len(m.leading.joiners) == 0 &&
+		len(voters) == len(m.configuration.peers)+1 && voters[0].GetId() == m.host.self.ID && !m.host.isDraining.Load()
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if follower := m.configuration.getPeer(id); follower != nil {
+			isSteady = isSteady && progress.State == tracker.StateReplicate && !follower.isLearner && follower.hasLog.Load() &&
+				containsNode(voters, follower.node.ID)
+		}
+	})
+	return !isSteady || m.host.tick.Load()%steadyProbeTicks == 0
 }
 
 // canDefer reports whether message carries the newest entries to a follower that

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex/internal/machine"
 )
 
 const (
-	// While queries read, flushes and compactions alternate between paceSlice of work and pacePause.
+	// While queries read, flushes, compactions and scans alternate between paceSlice of work and pacePause.
 	paceSlice = 500 * time.Microsecond
 	pacePause = time.Millisecond
+	// idleScanSlice replaces paceSlice for a scan while no query reads.
+	idleScanSlice = 8 * time.Millisecond
 	// Queries count as reading for readWindow after every pacedReadCount items.
 	pacedReadCount = 64
 	readWindow     = 100 * time.Millisecond
@@ -34,8 +38,33 @@ func (db *DB) NoteReads(count int) {
 	}
 }
 
-// IsServingReads reports whether queries have read recently.
-func (db *DB) IsServingReads() bool { return time.Now().UnixNano() < db.pacer.pacedUntil.Load() }
+// ScanPacer makes one goroutine's background scan yield an only core.
+type ScanPacer struct {
+	// pacer is nil if there are several cores.
+	pacer     *pacer
+	resumedAt time.Time
+}
+
+// NewScanPacer returns the pacer of a scan that starts now.
+func (db *DB) NewScanPacer() ScanPacer {
+	if machine.GetCoreCount() > 1 {
+		return ScanPacer{}
+	}
+	return ScanPacer{&db.pacer, time.Now()}
+}
+
+// PauseIfDue sleeps if the scan has used its slice. runtime.Gosched would not do: the scheduler polls
+// the network only when no goroutine is runnable.
+func (s *ScanPacer) PauseIfDue() {
+	if s.pacer == nil {
+		return
+	}
+	now := time.Now()
+	if elapsed := now.Sub(s.resumedAt); elapsed >= idleScanSlice || elapsed >= paceSlice && now.UnixNano() < s.pacer.pacedUntil.Load() {
+		time.Sleep(pacePause)
+		s.resumedAt = time.Now()
+	}
+}
 
 // Create paces the tables that Pebble writes.
 func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -15,8 +15,8 @@ import (
 const (
 	// maxSplitKeys bounds the split keys of one span.
 	maxSplitKeys = 1 << 16
-	// cancelCheckKeys is the number of keys between checks of the context.
-	cancelCheckKeys = 4096
+	// pacedKeyCount is the number of keys after which a background scan checks its context and its pacer.
+	pacedKeyCount = 256
 )
 
 // entrySizes yields ascending keys with the lengths of their values.
@@ -26,16 +26,18 @@ type entrySizes = iter.Seq2[[]byte, int]
 // as entries, so that a load is measured in full as soon as it has committed.
 func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
 	reply := &storepb.MeasureReply{}
+	pacer := g.engine.db.NewScanPacer()
 	for _, span := range request.Spans {
+		pacer.PauseIfDue()
 		if !isValidSpan(span.Start, span.End) {
 			return nil, fmt.Errorf("invalid span [%x, %x)", span.Start, span.End)
 		}
-		reply.Sizes = append(reply.Sizes, g.measureSpan(ctx, span, request.SplitBytes))
+		reply.Sizes = append(reply.Sizes, g.measureSpan(ctx, span, request.SplitBytes, &pacer))
 	}
 	return reply, errors.Join(g.engine.db.Err(), ctx.Err())
 }
 
-func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64) *storepb.SpanSize {
+func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64, pacer *disk.ScanPacer) *storepb.SpanSize {
 	// The sources are captured in the order in which a write passes through them, so none is missed.
 	inMemory := g.intents.listInSpan(span)
 	slices.SortFunc(inMemory, func(a, b intent) int { return bytes.Compare(a.Key, b.Key) })
@@ -66,7 +68,10 @@ func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes 
 	})
 	meter := spanMeter{size: &storepb.SpanSize{}, splitBytes: splitBytes}
 	for key, valueBytes := range entries {
-		if meter.add(key, valueBytes); meter.size.KeyCount%cancelCheckKeys == 0 && ctx.Err() != nil {
+		if meter.add(key, valueBytes); meter.size.KeyCount%pacedKeyCount != 0 {
+			continue
+		}
+		if pacer.PauseIfDue(); ctx.Err() != nil {
 			break
 		}
 	}

@@ -32,8 +32,6 @@ const (
 	warmStepKeys     = 512
 	maxWarmAttempts  = 3
 	loadPollInterval = 100 * time.Millisecond
-	// On an only core, a pause follows each slice of work. The slice is short while queries read.
-	warmPause, idleWarmSlice, busyWarmSlice = time.Millisecond, 8 * time.Millisecond, 500 * time.Microsecond
 )
 
 // warmer fills the unused room of the row cache in the background, after a restart or a bulk
@@ -42,7 +40,6 @@ type warmer struct {
 	engine    *Engine
 	missCount int
 	delay     time.Duration
-	isPaced   bool
 	slots     *semaphore.Weighted
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -71,8 +68,7 @@ func newWarmer(engine *Engine) *warmer {
 	coreCount := machine.GetCoreCount()
 	w := &warmer{
 		engine: engine, missCount: defaultWarmMissCount, delay: defaultWarmDelay, states: map[warmTarget]*warmState{},
-		slots:   semaphore.NewWeighted(int64(min(max(coreCount-1, 1), maxWarmWorkers))),
-		isPaced: coreCount == 1,
+		slots: semaphore.NewWeighted(int64(min(max(coreCount-1, 1), maxWarmWorkers))),
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w
@@ -102,16 +98,6 @@ func (w *warmer) noteCold(group *Group, keyCount uint64) {
 	})
 }
 
-// pauseIfDue sleeps once the work since *sliceStart has used its slice. runtime.Gosched would not do:
-// the scheduler polls the network only when no goroutine is runnable.
-func (w *warmer) pauseIfDue(sliceStart *time.Time) {
-	elapsed := time.Since(*sliceStart)
-	if w.isPaced && (elapsed >= idleWarmSlice || elapsed >= busyWarmSlice && w.engine.db.IsServingReads()) {
-		time.Sleep(warmPause)
-		*sliceStart = time.Now()
-	}
-}
-
 // purgeStale removes unreachable records, which would otherwise hide the cache's unused room.
 func (w *warmer) purgeStale() {
 	engine := w.engine
@@ -131,12 +117,12 @@ func (w *warmer) purgeStale() {
 	isStale := func(namespace uint32, key []byte) bool {
 		return isDropped(encoding.GetIndexID(key)) || slices.Contains(namespaces, namespace)
 	}
-	sliceStart := time.Now()
+	pacer := engine.db.NewScanPacer()
 	for next, isDone := 0, len(namespaces)+len(indexIDs) == 0; !isDone; isDone = next == 0 || w.ctx.Err() != nil {
 		engine.mutex.Lock()
 		next = engine.cache.Purge(next, isStale)
 		engine.mutex.Unlock()
-		w.pauseIfDue(&sliceStart)
+		pacer.PauseIfDue()
 	}
 }
 
@@ -200,7 +186,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	}
 	defer w.slots.Release(1)
 	reader := w.engine.NewReader()
-	start, sliceStart := encoding.AppendIndexID(nil, target.indexID), time.Now()
+	start, pacer := encoding.AppendIndexID(nil, target.indexID), w.engine.db.NewScanPacer()
 	for attempt := 1; start != nil && w.ctx.Err() == nil; attempt++ {
 		// A load would invalidate what the pass caches.
 		for w.engine.db.IsOnlyLoading() && w.ctx.Err() == nil {
@@ -212,7 +198,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 		if reader.publishStaged() || attempt == maxWarmAttempts {
 			start, attempt = next, 0
 		}
-		w.pauseIfDue(&sliceStart)
+		pacer.PauseIfDue()
 	}
 	return uint64(reader.Statistics.KeyCount)
 }
