@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -51,7 +52,9 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 
 func callGateway(ctx context.Context, conn *transport.Conn, request []byte) *metapb.SessionsReply {
 	reply := &metapb.SessionsReply{}
-	if encoded, err := conn.Call(ctx, metapb.MethodServeSessions, request); err != nil || proto.Unmarshal(encoded, reply) != nil {
+	encoded, err := conn.Call(ctx, metapb.MethodServeSessions, request)
+	// `ordex admin check` pins a snapshot as a gateway does, but has neither sessions nor this method.
+	if _, lacksMethod := errors.AsType[*transport.RemoteError](err); !lacksMethod && (err != nil || proto.Unmarshal(encoded, reply) != nil) {
 		return &metapb.SessionsReply{SilentGatewayCount: 1}
 	}
 	return reply
