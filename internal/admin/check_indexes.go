@@ -13,7 +13,6 @@ import (
 	"ordex/internal/meta/rangemap"
 	"ordex/internal/sql/catalog"
 	"ordex/internal/sql/types"
-	"ordex/internal/store/readwire"
 	"ordex/internal/transport"
 )
 
@@ -41,7 +40,7 @@ func (c *Client) CheckIndexes(ctx context.Context, tableName string, progress Pr
 		return CheckReport{}, err
 	}
 	defer node.Close()
-	client, err := kv.Open(ctx, node, kv.Config{})
+	client, err := kv.Open(ctx, node, kv.Config{DisableHotCache: true})
 	if err != nil {
 		return CheckReport{}, err
 	}
@@ -152,7 +151,8 @@ func (x *indexChecker) findExamples(ctx context.Context, table *catalog.Table, i
 		for _, key := range keys {
 			batch.AddPoint(key)
 		}
-		err := x.runBatch(ctx, batch, scanPageBytes)
+		batch.Start(kv.ReadOptions{MaxBytes: scanPageBytes, Bulk: true})
+		err := batch.Wait(ctx)
 		for i := 0; err == nil && i < len(keys) && exampleCount < maxExampleCount; i++ {
 			if result := batch.GetResult(i); result.Status == kv.Complete && (!result.Found || !bytes.Equal(result.Data, values[i])) {
 				exampleCount++
@@ -174,46 +174,20 @@ func (x *indexChecker) findExamples(ctx context.Context, table *catalog.Table, i
 }
 
 // scanIndex calls visit with each entry of index, in key order.
-func (x *indexChecker) scanIndex(ctx context.Context, index *catalog.Index, visit func(key, value []byte) error) error {
+func (x *indexChecker) scanIndex(ctx context.Context, index *catalog.Index, visit func(key, value []byte) error) (err error) {
 	stage, rangeStarts := "scanning "+index.Name, x.client.ListRangeStarts(index.ID)
-	start, end := rangemap.GetIndexStart(index.ID), rangemap.GetIndexStart(index.ID+1)
-	for maxBytes := scanPageBytes; ; {
-		doneCount, _ := slices.BinarySearchFunc(rangeStarts, start, bytes.Compare)
+	scan := kv.Scan{Start: rangemap.GetIndexStart(index.ID), End: rangemap.GetIndexStart(index.ID + 1), PageBytes: scanPageBytes}
+	for isComplete := false; !isComplete; {
+		doneCount, _ := slices.BinarySearchFunc(rangeStarts, scan.Start, bytes.Compare)
 		x.progress.report(stage, max(0, doneCount-1), len(rangeStarts))
-		batch := x.reader.NewBatch(1)
-		batch.AddSpan(start, end, 0)
-		var result kv.Result
-		err := x.runBatch(ctx, batch, maxBytes)
-		if err == nil {
-			result = batch.GetResult(0)
-		}
-		for data := result.Data; len(data) > 0 && err == nil; x.report.KeyCount++ {
-			var key, value []byte
-			key, value, data = readwire.NextEntry(data)
-			err = visit(key, value)
-		}
-		if len(result.ResumeKey) > 0 {
-			start = bytes.Clone(result.ResumeKey)
-		}
-		if batch.Release(); err != nil {
-			return err
-		}
-		if result.Status == kv.Complete {
-			x.progress.report(stage, len(rangeStarts), len(rangeStarts))
-			return nil
-		}
-		maxBytes = max(maxBytes, 2*result.NeededBytes)
-	}
-}
-
-func (x *indexChecker) runBatch(ctx context.Context, batch *kv.Batch, maxBytes int) error {
-	batch.Start(kv.ReadOptions{MaxBytes: maxBytes, Bulk: true})
-	for {
-		if done, err := batch.Poll(); done || err != nil {
-			return err
-		}
-		if err := x.reader.Wait(ctx); err != nil {
+		isComplete, err = x.reader.ReadPage(ctx, &scan, nil, func(key, value []byte) error {
+			x.report.KeyCount++
+			return visit(key, value)
+		})
+		if err != nil {
 			return err
 		}
 	}
+	x.progress.report(stage, len(rangeStarts), len(rangeStarts))
+	return nil
 }

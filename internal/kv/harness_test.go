@@ -82,17 +82,6 @@ func commitWrites(ctx context.Context, client *Client, write func(*Transaction))
 	return transaction.Commit(ctx)
 }
 
-func waitForBatch(ctx context.Context, reader *Reader, batch *Batch) error {
-	for {
-		if done, err := batch.Poll(); done {
-			return err
-		}
-		if err := reader.Wait(ctx); err != nil {
-			return err
-		}
-	}
-}
-
 // readValues returns the value of each key, or "" for an absent one.
 func readValues(ctx context.Context, reader *Reader, keys ...[]byte) ([]string, error) {
 	batch := reader.NewBatch(len(keys))
@@ -101,7 +90,7 @@ func readValues(ctx context.Context, reader *Reader, keys ...[]byte) ([]string, 
 		batch.AddPoint(key)
 	}
 	batch.Start(ReadOptions{MaxBytes: 1 << 20})
-	if err := waitForBatch(ctx, reader, batch); err != nil {
+	if err := batch.Wait(ctx); err != nil {
 		return nil, err
 	}
 	values := make([]string, len(keys))
@@ -121,7 +110,7 @@ func scanValues(ctx context.Context, reader *Reader, start, end []byte, rowLimit
 		batch := reader.NewBatch(1)
 		batch.AddSpan(start, end, rowLimit)
 		batch.Start(options)
-		if err := waitForBatch(ctx, reader, batch); err != nil {
+		if err := batch.Wait(ctx); err != nil {
 			batch.Release()
 			return nil, err
 		}

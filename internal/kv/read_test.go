@@ -144,7 +144,7 @@ func (f readFixture) testByteCapHolds(t *testing.T) {
 	reader := beginReader(t, openClient(t, f.cluster, nil, Config{}))
 	for maxBytes := 1; maxBytes < 20000; maxBytes += 1 + maxBytes/3 {
 		batch := f.startAllPoints(reader, maxBytes)
-		require.NoError(t, waitForBatch(t.Context(), reader, batch))
+		require.NoError(t, batch.Wait(t.Context()))
 		dataBytes := 0
 		for row := range rowCount {
 			result := batch.GetResult(row)
@@ -165,7 +165,7 @@ func (f readFixture) testSilentStoreIsAvoidedAndRestored(t *testing.T) {
 		batch := f.startAllPoints(reader, 1<<20)
 		defer batch.Release()
 		usesPausedStore := slices.ContainsFunc(batch.requests, func(r request) bool { return r.store.writePeer.Address() == paused.Address })
-		assert.NoError(t, waitForBatch(t.Context(), reader, batch))
+		assert.NoError(t, batch.Wait(t.Context()))
 		return usesPausedStore
 	}
 	require.Eventually(t, isUsed, waitTimeout, time.Millisecond)
@@ -201,7 +201,7 @@ func (f readFixture) testLateRepliesAreDropped(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 30 {
 		batch := f.startAllPoints(reader, 1<<20)
-		if err := waitForBatch(canceled, reader, batch); err != nil {
+		if err := batch.Wait(canceled); err != nil {
 			require.ErrorIs(t, err, errCanceled)
 		}
 		batch.Release()
@@ -250,7 +250,7 @@ func BenchmarkPoints(b *testing.B) {
 						batch.AddPoint(key)
 					}
 					batch.Start(ReadOptions{MaxBytes: 1 << 20})
-					if err := waitForBatch(b.Context(), reader, batch); err != nil {
+					if err := batch.Wait(b.Context()); err != nil {
 						b.Error(err)
 					}
 					batch.Release()

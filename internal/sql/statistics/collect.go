@@ -6,7 +6,6 @@
 package statistics
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 
@@ -14,7 +13,6 @@ import (
 	"ordex/internal/kv"
 	"ordex/internal/pushdown"
 	"ordex/internal/sql/catalog"
-	"ordex/internal/store/readwire"
 )
 
 const (
@@ -71,36 +69,10 @@ func sampleRangeStarts(ctx context.Context, reader *kv.Reader, table *catalog.Ta
 // sampleSpan adds the entries from start up to end to rows. The stores send only those that it may keep.
 // With a rowLimit other than 0 it reads one reply.
 func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end []byte, rowLimit int) error {
-	for maxBytes := pageBytes; ; {
-		batch := reader.NewBatch(1)
-		batch.AddSpan(start, end, rowLimit)
-		batch.Start(kv.ReadOptions{Program: pushdown.NewSampleProgram(rows.level), MaxBytes: maxBytes, Bulk: true})
-		result, err := waitForResult(ctx, reader, batch)
-		for key, value, rest := readwire.NextEntry(result.Data); key != nil && err == nil; key, value, rest = readwire.NextEntry(rest) {
-			err = rows.addEntry(key, value)
-		}
-		if len(result.ResumeKey) > 0 {
-			start = bytes.Clone(result.ResumeKey)
-		}
-		batch.Release()
-		if err != nil || result.Status == kv.Complete || rowLimit > 0 {
-			return err
-		}
-		maxBytes = max(pageBytes, result.NeededBytes)
-	}
-}
-
-func waitForResult(ctx context.Context, reader *kv.Reader, batch *kv.Batch) (kv.Result, error) {
+	scan := kv.Scan{Start: start, End: end, PageBytes: pageBytes, RowLimit: rowLimit}
 	for {
-		isDone, err := batch.Poll()
-		if isDone && err == nil {
-			return batch.GetResult(0), nil
-		}
-		if err == nil {
-			err = reader.Wait(ctx)
-		}
-		if err != nil {
-			return kv.Result{}, err
+		if isComplete, err := reader.ReadPage(ctx, &scan, pushdown.NewSampleProgram(rows.level), rows.addEntry); isComplete || err != nil || rowLimit > 0 {
+			return err
 		}
 	}
 }
