@@ -11,9 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// location is where an encoded entry is on disk.
-type location struct{ segment, offset, size uint32 }
-
 // termRun gives the term of the entries from firstIndex up to the next run.
 type termRun struct{ firstIndex, term uint64 }
 
@@ -28,7 +25,7 @@ type Log struct {
 	baseIndex uint64
 	// terms covers baseIndex and all entries.
 	terms     []termRun
-	locations []location
+	locations locationList
 	// cache holds the last entries, including all that are not yet synced.
 	cache []*raftpb.Entry
 }
@@ -47,7 +44,7 @@ func (l *Log) PromiseEpoch(epoch uint32) {
 	}
 }
 
-func (l *Log) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.locations)) }
+func (l *Log) getLastIndex() uint64 { return l.baseIndex + uint64(l.locations.count) }
 
 func (l *Log) findRun(index uint64) int {
 	run := len(l.terms) - 1
@@ -64,19 +61,19 @@ func (l *Log) holds(term, index uint64) bool {
 // truncateAfter makes the given position the last one, by a reset if the log does not hold it.
 func (l *Log) truncateAfter(term, index uint64) {
 	if !l.holds(term, index) {
-		l.baseIndex, l.terms, l.locations, l.cache = index, []termRun{{index, term}}, nil, nil
+		l.baseIndex, l.terms, l.locations, l.cache = index, []termRun{{index, term}}, locationList{}, nil
 		return
 	}
 	if removed := int(l.getLastIndex() - index); removed > 0 {
 		// Clipping protects the slices that Entries has returned.
 		l.cache = slices.Clip(l.cache[:max(0, len(l.cache)-removed)])
-		l.locations = l.locations[:len(l.locations)-removed]
+		l.locations.dropLast(removed)
 		l.terms = l.terms[:l.findRun(index)+1]
 	}
 }
 
 func (l *Log) addLocation(term uint64, at location) {
-	l.locations = append(l.locations, at)
+	l.locations.add(at)
 	if l.terms[len(l.terms)-1].term != term {
 		l.terms = append(l.terms, termRun{l.getLastIndex(), term})
 	}
@@ -173,24 +170,24 @@ func (l *Log) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if high > l.getLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	locations := l.locations[low-l.baseIndex-1 : high-l.baseIndex-1]
+	first, entryCount := int(low-l.baseIndex-1), int(high-low)
 	var totalBytes uint64
-	for i, at := range locations {
-		if totalBytes += uint64(at.size); totalBytes > maxBytes && i > 0 {
-			locations = locations[:i]
+	for i := range entryCount {
+		if totalBytes += uint64(l.locations.get(first + i).size); totalBytes > maxBytes && i > 0 {
+			entryCount = i
 			break
 		}
 	}
 	firstCachedIndex := l.getLastIndex() + 1 - uint64(len(l.cache))
 	if low >= firstCachedIndex {
-		return slices.Clip(l.cache[low-firstCachedIndex:][:len(locations)]), nil
+		return slices.Clip(l.cache[low-firstCachedIndex:][:entryCount]), nil
 	}
-	entries := make([]*raftpb.Entry, len(locations))
-	for i, at := range locations {
+	entries := make([]*raftpb.Entry, entryCount)
+	for i := range entries {
 		var err error
 		if index := low + uint64(i); index >= firstCachedIndex {
 			entries[i] = l.cache[index-firstCachedIndex]
-		} else if entries[i], err = l.store.readEntry(at, index); err != nil {
+		} else if entries[i], err = l.store.readEntry(l.locations.get(first+i), index); err != nil {
 			return nil, err
 		}
 	}
@@ -213,7 +210,7 @@ func (s *Store) readEntry(at location, index uint64) (*raftpb.Entry, error) {
 }
 
 func (l *Log) countEntriesUpTo(segmentNumber uint32) uint64 {
-	return uint64(sort.Search(len(l.locations), func(i int) bool { return l.locations[i].segment > segmentNumber }))
+	return uint64(sort.Search(l.locations.count, func(i int) bool { return l.locations.get(i).segment > segmentNumber }))
 }
 
 // GetLastIndexInOldestSegment returns the highest index that DeleteOldestSegment can truncate.
@@ -228,8 +225,8 @@ func (l *Log) vacateSegment(segmentNumber uint32, durableIndex uint64) error {
 	lastInSegment := l.baseIndex + l.countEntriesUpTo(segmentNumber)
 	if newBase := min(lastInSegment, durableIndex); newBase > l.baseIndex {
 		l.terms = l.terms[l.findRun(newBase):]
-		l.locations = l.locations[newBase-l.baseIndex:]
-		l.cache = l.cache[max(0, len(l.cache)-len(l.locations)):]
+		l.locations.dropFirst(int(newBase - l.baseIndex))
+		l.cache = l.cache[max(0, len(l.cache)-l.locations.count):]
 		l.baseIndex = newBase
 	}
 	if lastInSegment == l.baseIndex {

@@ -139,8 +139,8 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 	const entryCount = 18
 	_, layout := writeLog(t, entryCount)
 	require.Greater(t, layout.GetSegmentCount(), 2)
-	lastEntry := layout.logs[1].locations[entryCount-1]
-	previousEntry := layout.logs[1].locations[entryCount-2]
+	lastEntry := layout.logs[1].locations.get(entryCount - 1)
+	previousEntry := layout.logs[1].locations.get(entryCount - 2)
 	require.Equal(t, lastEntry.segment, previousEntry.segment)
 	for _, target := range layout.segments {
 		for offset := range target.length {
@@ -162,7 +162,7 @@ func TestDamageAfterOpenIsDetectedOnRead(t *testing.T) {
 	files, _ := writeLog(t, 2)
 	store, err := Open(files, "/log", testSegmentBytes)
 	require.NoError(t, err)
-	getContent(t, files, store.segments[0])[store.logs[1].locations[0].offset+5] ^= 1
+	getContent(t, files, store.segments[0])[store.logs[1].locations.get(0).offset+5] ^= 1
 	_, err = store.OpenLog(1).Entries(1, 3, math.MaxUint64)
 	require.ErrorIs(t, err, ErrCorrupt)
 }
