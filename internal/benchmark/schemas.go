@@ -48,7 +48,7 @@ func (s *Suite) measureSchemas(ctx context.Context) error {
 		return err
 	}
 	defer postgres.Stop()
-	for _, name := range []string{"tracker", "telemetry", "listings"} {
+	for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk"} {
 		if err := s.measureSchema(ctx, name, filter, ordex, postgres); err != nil {
 			return fmt.Errorf("schema %s: %w", name, err)
 		}
@@ -71,7 +71,7 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 			continue
 		}
 		if !isLoaded {
-			if err := runScript(ctx, ordex, parts[0]+"\nANALYZE"); err != nil {
+			if err := runScript(ctx, ordex, parts[0]); err != nil {
 				return err
 			}
 			if err := runScript(ctx, postgres, parts[0]+"\nVACUUM (FREEZE, ANALYZE)"); err != nil {
@@ -94,7 +94,7 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 	return nil
 }
 
-// waitUntilIdle lets the splits and compactions after a load finish, as VACUUM does for PostgreSQL.
+// waitUntilIdle lets the splits, compactions and samples after a load finish, as VACUUM does for PostgreSQL.
 func waitUntilIdle(ctx context.Context, server *Server) error {
 	meter := cpuMeter{server: server, busyCores: idleCores}
 	for deadline := time.Now().Add(idleTimeout); meter.busyCores >= idleCores && time.Now().Before(deadline) && ctx.Err() == nil; meter.stop() {

@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgerrcode"
 
 	"ordex/internal/kv"
@@ -18,6 +19,8 @@ const (
 	// minSpanPageBytes is the least byte cap of a span that is requested alone, memory permitting.
 	minSpanPageBytes = 32 << 10
 	maxSpanPageBytes = 512 << 10
+	// minSharingPositions is the least page in which looking for repeated points pays.
+	minSharingPositions = 96
 	// maxPageCount is where position.pageCount saturates.
 	maxPageCount = 20
 	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
@@ -62,6 +65,8 @@ type position struct {
 type page struct {
 	batch     readBatch
 	positions []*position
+	// itemIndexes has the item of batch for each position. Positions with the same point can share one.
+	itemIndexes []int32
 	// referenceCount counts the positions and cursors that need the page.
 	referenceCount int
 	reservedBytes  int
@@ -84,6 +89,8 @@ type fetcher struct {
 	// spanByteLimit caps the reply of one position.
 	spanByteLimit int
 	freePages     []*page
+	// lastPositions maps the hash of a point to the index in its page of the last position that had it.
+	lastPositions *[2 * maxSegmentPositions]uint16
 	// profile is nil unless the query is analyzed.
 	profile *stageProfile
 }
@@ -101,7 +108,7 @@ func (f *fetcher) close() {
 	}
 	f.freePages = f.freePages[:min(len(f.freePages), 2)]
 	for _, p := range f.freePages {
-		p.positions = resetSlice(p.positions)
+		p.positions, p.itemIndexes = resetSlice(p.positions), resetSlice(p.itemIndexes)
 	}
 }
 
@@ -193,18 +200,49 @@ func (f *fetcher) startPage(p *page, capBytes int) error {
 		return err
 	}
 	p.batch, p.referenceCount = q.storage.newBatch(len(p.positions)), len(p.positions)
-	for _, member := range p.positions {
-		member.state, member.page = positionRequested, p
-		if member.end == nil {
-			p.batch.AddPoint(member.start)
-		} else {
-			p.batch.AddSpan(member.start, member.end, f.getRowLimit(member))
-		}
-	}
+	f.addItems(p)
 	p.batch.Start(kv.ReadOptions{
 		Reverse: f.step.Reverse, Program: f.program, MaxBytes: capBytes, Bulk: q.receivedBytes > bulkThresholdBytes,
 	})
 	return nil
+}
+
+// addItems adds the positions of p to its batch. The keys of a join often repeat, so a large page reads
+// most of its points once.
+func (f *fetcher) addItems(p *page) {
+	itemCount := int32(0)
+	p.itemIndexes = p.itemIndexes[:0]
+	for index, member := range p.positions {
+		member.state, member.page = positionRequested, p
+		if member.end != nil {
+			p.batch.AddSpan(member.start, member.end, f.getRowLimit(member))
+		} else if earlier := f.findEqualPoint(p, index); earlier >= 0 {
+			p.itemIndexes = append(p.itemIndexes, p.itemIndexes[earlier])
+			continue
+		} else {
+			p.batch.AddPoint(member.start)
+		}
+		p.itemIndexes, itemCount = append(p.itemIndexes, itemCount), itemCount+1
+	}
+}
+
+// findEqualPoint returns an earlier position of p with the point of that at index, or -1. It may miss one.
+func (f *fetcher) findEqualPoint(p *page, index int) int {
+	// The entries of an index refer to different rows.
+	if len(p.positions) < minSharingPositions || f.step.MustExist {
+		return -1
+	}
+	if f.lastPositions == nil {
+		f.lastPositions = new([2 * maxSegmentPositions]uint16)
+	}
+	key := p.positions[index].start
+	last := &f.lastPositions[xxhash.Sum64(key)%uint64(len(f.lastPositions))]
+	// The element may be left from another page, so it is only a candidate.
+	if earlier := int(*last); earlier < index && p.positions[earlier].end == nil && bytes.Equal(p.positions[earlier].start, key) {
+		return earlier
+	}
+	*last = uint16(index)
+	return -1
 }
 
 func (f *fetcher) getRowLimit(span *position) int {
@@ -229,7 +267,7 @@ func (f *fetcher) poll(requested *position) (bool, error) {
 		if member.page != p {
 			continue
 		}
-		result := p.batch.GetResult(i)
+		result := p.batch.GetResult(int(p.itemIndexes[i]))
 		if f.step.MustExist && result.Status == kv.Complete && !result.Found {
 			p.referenceCount--
 			return false, sqlerror.Newf(pgerrcode.InternalError,

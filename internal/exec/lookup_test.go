@@ -54,6 +54,24 @@ func TestPageReadsOnlyItsKeysInTwoRoundTrips(t *testing.T) {
 	require.Equal(t, 2, d.storage.batchCount)
 }
 
+func TestRepeatedJoinKeysAreReadOncePerPage(t *testing.T) {
+	const rowCount = 5000
+	d := newDoubleRead(t, rowCount, getSmallPayload)
+	join, columns := d.newLookup(primaryLayout, d.newOperator("%", d.id, newInt(20)), 1, payloadColumn)
+	steps := []plan.Step{d.scan, join}
+	program := d.compile(steps, d.id, columns[0])
+	var expected []string
+	for _, row := range (&reference{storage: d.storage}).runSteps(steps, make(referenceRow, d.slotCount)) {
+		expected = append(expected, formatRow(referenceRow{row[d.id.Slot], row[columns[0].Slot]}))
+	}
+	for _, budgetBytes := range []int{256 << 10, 16 << 20} {
+		rows, err := d.run(program, Options{BudgetBytes: budgetBytes})
+		require.NoError(t, err)
+		require.Equal(t, expected, rows)
+	}
+	require.Less(t, d.storage.keysRead, rowCount+rowCount/5)
+}
+
 func TestJoinOnAnIndexColumnSharesTheRoundTripOfTheFetch(t *testing.T) {
 	d := newDoubleRead(t, 1000, getSmallPayload)
 	join, columns := d.newLookup(primaryLayout, d.newOperator("/", d.id, newInt(2)), 1, rankColumn)

@@ -81,6 +81,8 @@ type compiledAggregation struct {
 	row      []types.Datum
 	keyCount int
 	calls    []compiledCall
+	// onlyCountsRows marks count(*) without keys, which need not look at an entry.
+	onlyCountsRows bool
 	// maxPartialBytes bounds the length of the partial result of a group.
 	maxPartialBytes int
 	// accumulators holds one for each call of the first groups of a span. Spans reuse them.
@@ -128,5 +130,6 @@ func compileAggregation(values []types.Datum) (_ *compiledAggregation, err error
 			result.maxPartialBytes += expr.MaxPartialBytes
 		}
 	}
+	result.onlyCountsRows = result.keyCount == 0 && len(result.calls) == 1 && result.calls[0].slot < 0
 	return result, nil
 }

@@ -63,6 +63,10 @@ func (c *Combiner) IsActive() bool { return c.aggregation != nil }
 // result, reserve must grant the greatest length of that result.
 func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) (bool, error) {
 	a := c.aggregation
+	if a.onlyCountsRows && len(c.counts) > 0 {
+		c.counts[0]++
+		return true, nil
+	}
 	c.scratch, c.key = c.scratch[:0], c.key[:0]
 	if err := a.decoder.Decode(key, value, a.row, &c.scratch); err != nil {
 		return false, err

@@ -124,6 +124,10 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 		}
 	}
 	plan.owner, plan.declaredTypes = t, parameterTypes
+	if len(s.queryText) > t.entry.unitBytes {
+		// The function would keep a text with far longer literals than the cache has counted.
+		plan.buildWithValues = nil
+	}
 	isParameter := make([]bool, t.endLiteral-t.firstLiteral)
 	for _, literal := range plan.Literals {
 		isParameter[literal.LiteralIndex-t.firstLiteral] = true

@@ -26,7 +26,7 @@ const (
 	minRefreshInterval    = 2 * time.Second
 	refreshIntervalPerRow = 200 * time.Microsecond
 	maxBackoffCount       = 5
-	// changeFraction is the change in the row count, or in the share of a value, that replaces the estimates.
+	// changeFraction is the change in the row count, or in the share of a value or a range, that replaces the estimates.
 	changeFraction = 0.2
 	// A load consists of transactions of at least minLoadRowCount rows, and adds minLoadFraction to a table.
 	minLoadRowCount = 100
@@ -224,11 +224,16 @@ func (e *entry) update(collected, analyzed *catalog.Statistics, now time.Time) {
 
 func areSimilar(previous, next *catalog.Statistics) bool {
 	return math.Abs(next.RowCount-previous.RowCount) <= changeFraction*previous.RowCount &&
-		slices.EqualFunc(previous.Columns, next.Columns, func(a, b catalog.ColumnStatistics) bool {
-			hasMoved := func(value catalog.CommonValue) bool {
-				return math.Abs(a.GetFraction(value.Hash)-b.GetFraction(value.Hash)) > changeFraction
-			}
-			return math.Abs(a.NullFraction-b.NullFraction) <= changeFraction && max(a.DistinctCount, b.DistinctCount) <= 2*min(a.DistinctCount, b.DistinctCount) &&
-				!slices.ContainsFunc(slices.Concat(a.CommonValues, b.CommonValues), hasMoved)
-		})
+		slices.EqualFunc(previous.Columns, next.Columns, areSimilarColumns)
+}
+
+func areSimilarColumns(previous, next catalog.ColumnStatistics) bool {
+	change := math.Abs(previous.NullFraction - next.NullFraction)
+	for _, value := range slices.Concat(previous.CommonValues, next.CommonValues) {
+		change = max(change, math.Abs(previous.GetFraction(value.Hash)-next.GetFraction(value.Hash)))
+	}
+	for _, bound := range next.Histogram {
+		change = max(change, math.Abs(previous.GetFractionBelow(bound)-next.GetFractionBelow(bound)))
+	}
+	return change <= changeFraction && max(previous.DistinctCount, next.DistinctCount) <= 2*min(previous.DistinctCount, next.DistinctCount)
 }

@@ -8,6 +8,7 @@ package statistics
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"ordex/internal/encoding"
 	"ordex/internal/kv"
@@ -18,6 +19,9 @@ import (
 const (
 	// maxScannedRowCount is the number of rows after which no further range is read.
 	maxScannedRowCount = 1_000_000
+	// maxDescribedColumnCount is the number of leading columns that get common values and a histogram
+	// without being in a key. It bounds the size of a table's descriptor.
+	maxDescribedColumnCount = 48
 	// pageBytes is the byte cap of a reply, unless one row is larger.
 	pageBytes = 256 << 10
 )
@@ -49,7 +53,12 @@ func Collect(ctx context.Context, client *kv.Client, reader *kv.Reader, table *c
 		}
 	}
 	for position := range result.Columns {
-		result.Columns[position].Histogram = rows.buildHistogram(position)
+		isKey := func(index *catalog.Index) bool { return slices.Contains(index.ListKeyPositions(), position) }
+		if position < maxDescribedColumnCount || slices.ContainsFunc(table.Indexes, isKey) {
+			result.Columns[position].Histogram = rows.buildHistogram(position)
+		} else {
+			result.Columns[position].CommonValues = nil
+		}
 	}
 	return result, nil
 }
