@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/meta/metapb"
 	"ordex/internal/replication/replicationpb"
@@ -27,12 +27,8 @@ type testCluster struct {
 }
 
 func reserveAddresses(t testing.TB, count int) (addresses []string) {
-	ports := &cluster.Ports{}
-	t.Cleanup(ports.Release)
 	for range count {
-		address, err := ports.ReserveFreeAddress()
-		require.NoError(t, err)
-		addresses = append(addresses, address)
+		addresses = append(addresses, clustertest.ReserveAddress(t))
 	}
 	return addresses
 }

@@ -12,16 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster"
+	"ordex/internal/cluster/clustertest"
 	"ordex/internal/transport"
 )
 
 func newTestConfig(t *testing.T) Config {
-	var ports cluster.Ports
-	t.Cleanup(ports.Release)
-	address, err := ports.ReserveFreeAddress()
-	require.NoError(t, err)
-	return Config{HTTPAddress: address, LogLevel: "error", LogFormat: "text"}
+	return Config{HTTPAddress: clustertest.ReserveAddress(t), LogLevel: "error", LogFormat: "text"}
 }
 
 func getStatusCode(client *http.Client, url string) (int, error) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"ordex/internal/cluster/clustertest"
 	"ordex/internal/meta"
 	"ordex/internal/meta/metaclient"
 	"ordex/internal/meta/metapb"
@@ -42,13 +42,6 @@ type testCluster struct {
 	replies chan []byte
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func parseFlags(t *testing.T, register func(*pflag.FlagSet), arguments ...string) {
 	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
 	register(flags)
@@ -58,11 +51,11 @@ func parseFlags(t *testing.T, register func(*pflag.FlagSet), arguments ...string
 func startTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, replies: make(chan []byte, 16)}
 	var metaConfig meta.Config
-	metaAddress := findFreeAddress(t)
+	metaAddress := clustertest.ReserveAddress(t)
 	parseFlags(t, metaConfig.RegisterFlags, "--listen", metaAddress, "--meta", metaAddress, "--initial-stores=3")
 	for _, zone := range []string{"a", "b", "c"} {
 		var config Config
-		parseFlags(t, config.RegisterFlags, "--listen", findFreeAddress(t), "--meta", metaAddress, "--zone", zone, "--cache-size=4MiB")
+		parseFlags(t, config.RegisterFlags, "--listen", clustertest.ReserveAddress(t), "--meta", metaAddress, "--zone", zone, "--cache-size=4MiB")
 		c.stores = append(c.stores, config)
 	}
 	var processes sync.WaitGroup
@@ -217,7 +210,7 @@ func TestBadRequestsLeaveTheStoreRunning(t *testing.T) {
 	require.Equal(t, readwire.Unavailable, c.read(0, c.buildRead(transaction.Snapshot, unreached, false)).Code)
 
 	duplicate := c.stores[0]
-	duplicate.ListenAddress = findFreeAddress(t)
+	duplicate.ListenAddress = clustertest.ReserveAddress(t)
 	require.ErrorContains(t, Run(context.Background(), duplicate), "lock")
 }
 

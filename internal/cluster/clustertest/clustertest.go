@@ -64,6 +64,17 @@ func StartPostgres(t testing.TB, settings ...string) *postgres.Server {
 	return server
 }
 
+// ReserveAddress returns a loopback address that no other test or outgoing connection takes
+// until the test ends, even while nothing listens on it.
+func ReserveAddress(t testing.TB) string {
+	t.Helper()
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	address, err := ports.ReserveFreeAddress()
+	require.NoError(t, err)
+	return address
+}
+
 // BuildBinary builds the ordex binary, once per test process, and returns its path.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
