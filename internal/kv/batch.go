@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"ordex/internal/store/storepb"
 )
 
 const (
@@ -156,17 +158,20 @@ func (r *Reader) NewBatch(itemCount int) *Batch {
 	return b
 }
 
+// truncateKey returns a key that a store accepts, and that compares with every stored key as key does.
+func truncateKey(key []byte) []byte { return key[:min(len(key), storepb.MaxKeyBytes+1)] }
+
 // AddPoint adds a copy of key.
 func (b *Batch) AddPoint(key []byte) {
 	startOffset := int32(len(b.keys))
-	b.keys = append(b.keys, key...)
+	b.keys = append(b.keys, truncateKey(key)...)
 	b.items = append(b.items, item{startOffset: startOffset, endOffset: int32(len(b.keys))})
 }
 
 // AddSpan adds a copy of [start, end), which lies within one index. rowLimit 0 means none.
 func (b *Batch) AddSpan(start, end []byte, rowLimit int) {
 	b.AddPoint(start)
-	b.keys = append(b.keys, end...)
+	b.keys = append(b.keys, truncateKey(end)...)
 	added := &b.items[len(b.items)-1]
 	added.isSpan, added.limitOffset, added.rowLimit = true, int32(len(b.keys)), int32(min(rowLimit, 1<<30))
 }

@@ -149,4 +149,9 @@ SELECT '{{1},{2}}'::int[]; -- unsupported
 SELECT ARRAY[1] || 2; -- unsupported
 SELECT ln(2.0); -- unsupported
 
+-- The bounds are longer than any stored key.
+CREATE INDEX ON people (city)
+SELECT id FROM people WHERE city < repeat('m', 40000) ORDER BY city DESC, id
+SELECT id FROM people WHERE city > repeat('A', 40000) ORDER BY city, id
+SELECT id FROM people WHERE city = repeat('m', 40000)
 DROP TABLE people, visits
