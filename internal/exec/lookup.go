@@ -288,6 +288,10 @@ func (l *lookup) appendPositions(s *segment, rowIndex int32) error {
 	if len(s.spans.List) == spanCount {
 		s.spans.Keys = s.spans.Keys[:keyBytes]
 	}
+	// Positions are many times the size of their spans, so a list that cannot fit is refused before they exist.
+	if neededBytes := (len(s.spans.List) - spanCount) * positionOverheadBytes; neededBytes > l.account.budget.limitBytes {
+		return newBudgetError(neededBytes, l.account.budget.limitBytes)
+	}
 	if l.step.Reverse {
 		slices.Reverse(s.spans.List[spanCount:])
 	}

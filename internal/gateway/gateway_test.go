@@ -86,6 +86,22 @@ func TestStalledClientsLeaveMemoryForPages(t *testing.T) {
 	require.Less(t, usage.ResidentBytes, int64(limitBytes))
 }
 
+func TestLongKeyListIsRefusedWithinTheMemoryLimit(t *testing.T) {
+	const limitBytes = 192 << 20
+	c := sqltest.StartCluster(t, fmt.Sprint("--memory-limit=", limitBytes), "--hot-cache-mib=1")
+	client := sqltest.Connect(t, c.DSNs[0])
+	client.MustRun("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT * FROM generate_series(1, 10000); ANALYZE t")
+	list := []byte("{0")
+	for id := range 1_000_000 {
+		list = fmt.Append(list, ",", id)
+	}
+	result := client.ExecParams(t.Context(), "SELECT id FROM t WHERE id = ANY ($1)", [][]byte{append(list, '}')}, nil, nil, nil).Read()
+	require.Equal(t, "53200", sqltest.GetCode(result.Err))
+	usage, err := c.Gateways[0].GetUsage()
+	require.NoError(t, err)
+	require.Less(t, usage.ResidentBytes, int64(limitBytes))
+}
+
 // The rows before a paused store's range must reach the client while the query waits.
 func TestRowsAreSentWhileQueryWaits(t *testing.T) {
 	c := sqltest.StartCluster(t)

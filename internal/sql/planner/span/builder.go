@@ -259,29 +259,34 @@ func (e *expansion) expandLevel(depth int, prefix extent, prefixLength int) erro
 		if err != nil {
 			return err
 		}
-		var buffer [16]types.Datum
-		values := buffer[:0]
 		if !operand.isArray {
-			values = append(values, value)
+			err = e.expandValue(depth, operand, value, prefix, prefixLength)
 		} else if !value.IsNull() {
-			values = types.AppendElements(values, value)
+			for element := range value.Elements() {
+				if err = e.expandValue(depth, operand, element, prefix, prefixLength); err != nil {
+					break
+				}
+			}
 		}
-		for _, value := range values {
-			key, ok := operand.convertForEquality(e.ctx, value)
-			if !ok {
-				continue
-			}
-			start := len(e.spans.Keys)
-			if start > maxKeyBytes {
-				return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the keys of one index lookup exceed %d bytes", maxKeyBytes)
-			}
-			e.spans.Keys = level.column.Append(append(e.spans.Keys, e.spans.Keys[prefix.start:prefix.end]...), key)
-			if err := e.expandLevel(depth+1, extent{start, len(e.spans.Keys)}, prefixLength); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// expandValue appends the spans under prefix whose column at depth equals value.
+func (e *expansion) expandValue(depth int, operand *operand, value types.Datum, prefix extent, prefixLength int) error {
+	key, ok := operand.convertForEquality(e.ctx, value)
+	if !ok {
+		return nil
+	}
+	start := len(e.spans.Keys)
+	if start > maxKeyBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the keys of one index lookup exceed %d bytes", maxKeyBytes)
+	}
+	e.spans.Keys = e.term.levels[depth].column.Append(append(e.spans.Keys, e.spans.Keys[prefix.start:prefix.end]...), key)
+	return e.expandLevel(depth+1, extent{start, len(e.spans.Keys)}, prefixLength)
 }
 
 // finishSpan appends the span of the keys that start with Spans.Keys[start:] and satisfy the bounds.
