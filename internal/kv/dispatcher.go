@@ -18,19 +18,21 @@ type queuedRequest struct {
 	ticket ticket
 	// start and end locate the request in requestQueue.data.
 	start, end int
+	isUrgent   bool
 }
 
 // add records the request that data, the queue's data with one request appended, ends with.
 func (q *requestQueue) add(data []byte, destination *lane, t ticket) {
-	q.entries = append(q.entries, queuedRequest{destination, t, len(q.data), len(data)})
+	q.entries = append(q.entries, queuedRequest{lane: destination, ticket: t, start: len(q.data), end: len(data)})
 	q.data = data
 }
 
-func (q *requestQueue) appendAll(other *requestQueue) {
-	offset := len(q.data)
-	q.data = append(q.data, other.data...)
-	for _, entry := range other.entries {
-		entry.start, entry.end = entry.start+offset, entry.end+offset
+// appendBatch copies the requests of one attempt of a batch.
+func (q *requestQueue) appendBatch(batch *requestQueue) {
+	offset, isUrgent := len(q.data), len(batch.entries) <= maxUrgentRequestCount
+	q.data = append(q.data, batch.data...)
+	for _, entry := range batch.entries {
+		entry.start, entry.end, entry.isUrgent = entry.start+offset, entry.end+offset, isUrgent
 		q.entries = append(q.entries, entry)
 	}
 }
@@ -49,12 +51,15 @@ var readPacing = pacingPolicy{intervalUnit: 15 * time.Microsecond, maxInterval: 
 
 // dispatcher merges the read requests of concurrent queries into one write per lane, and their
 // snapshots into one call. A query takes one lock per batch, however many stores it reads. The queue
-// holds only what arrives between two flushes, which the queries' memory budgets bound.
+// holds only what arrives within a few flushes, which the queries' memory budgets bound.
 type dispatcher struct {
 	client           *Client
 	pacer            *pacer
 	queued, flushing requestQueue
-	activeLanes      []*lane
+	// The remaining fields belong to the flush.
+	schedule           laneSchedule
+	dueLanes           []*lane
+	hasSkippedSnapshot bool
 }
 
 func newDispatcher(client *Client, fixedInterval time.Duration) *dispatcher {
@@ -64,45 +69,41 @@ func newDispatcher(client *Client, fixedInterval time.Duration) *dispatcher {
 	return d
 }
 
-// submit copies requests, which may be nil, into the queue. The page dispatcher's next flush also
-// sends the deferred snapshot call.
+// submit copies requests, which may be nil, into the queue. The page dispatcher also sends
+// the deferred snapshot call.
 func (d *dispatcher) submit(lastRound *uint64, requests *requestQueue) {
 	d.pacer.mutex.Lock()
 	defer d.pacer.mutex.Unlock()
 	if requests != nil {
-		d.queued.appendAll(requests)
+		d.queued.appendBatch(requests)
 	}
 	d.pacer.scheduleLocked(lastRound)
 }
 
 func (d *dispatcher) takeQueued() { d.queued, d.flushing = d.flushing, d.queued }
 
-func (d *dispatcher) flush() (writeCount int) {
-	if d == d.client.pageRequests {
-		d.client.mirror.SendDeferred()
-		writeCount = snapshotWriteCount
-	}
-	if len(d.flushing.entries) == 0 {
-		return writeCount
-	}
-	for _, entry := range d.flushing.entries {
-		l := entry.lane
-		if len(l.stagedTickets) == 0 {
-			d.activeLanes = append(d.activeLanes, l)
-		}
-		l.stagedRequests = append(l.stagedRequests, d.flushing.data[entry.start:entry.end])
-		l.stagedTickets = append(l.stagedTickets, entry.ticket)
-	}
-	for _, l := range d.activeLanes {
-		l.send(l.stagedRequests, l.stagedTickets)
-		clear(l.stagedRequests)
-		l.stagedRequests, l.stagedTickets = l.stagedRequests[:0], l.stagedTickets[:0]
-	}
-	writeCount += len(d.activeLanes)
+func (d *dispatcher) flush(isLimited bool) flushOutcome {
+	d.schedule.stage(&d.flushing)
 	readRequests.Add(float64(len(d.flushing.entries)))
-	readWrites.Add(float64(len(d.activeLanes)))
-	d.activeLanes = d.activeLanes[:0]
 	d.flushing.reset()
+	d.dueLanes = d.schedule.takeDueLanes(d.dueLanes[:0], isLimited)
+	outcome := flushOutcome{writeCount: len(d.dueLanes), hasRemainder: len(d.schedule.lanes) > 0}
+	if d == d.client.pageRequests {
+		outcome.writeCount += snapshotWriteCount
+		// During a rotation, a call with every second flush still returns before a wide batch does.
+		if d.hasSkippedSnapshot = outcome.hasRemainder && !d.hasSkippedSnapshot; !d.hasSkippedSnapshot {
+			d.client.mirror.SendDeferred()
+		}
+		outcome.cohort = newCohort(len(d.dueLanes), d.pacer)
+	}
+	if len(d.dueLanes) == 0 {
+		return outcome
+	}
+	for _, l := range d.dueLanes {
+		l.send(l.staged.requests, l.staged.tickets, outcome.cohort)
+		l.staged.reset()
+	}
+	readWrites.Add(float64(len(d.dueLanes)))
 	d.client.monitor.activate()
-	return writeCount
+	return outcome
 }

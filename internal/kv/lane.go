@@ -22,6 +22,7 @@ const (
 type flight struct {
 	ticket    ticket
 	sendTime  instant
+	cohort    *cohort
 	isPending bool
 }
 
@@ -34,9 +35,8 @@ type lane struct {
 	client *Client
 	store  *storeLink
 	peer   *transport.Peer
-	// stagedRequests and stagedTickets belong to the dispatcher's flush.
-	stagedRequests [][]byte
-	stagedTickets  []ticket
+	// staged belongs to the dispatcher's flush.
+	staged stagedRequests
 
 	mutex sync.Mutex
 	conn  *transport.Conn
@@ -46,6 +46,8 @@ type lane struct {
 	// firstUnhedgedID is the first request that was not yet reported overdue.
 	firstUnhedgedID uint64
 	lastReplyTime   instant
+	// answeredCohortTime is the send time of the newest cohort that has had a reply.
+	answeredCohortTime instant
 	// latency is a moving average of the time to a reply.
 	latency time.Duration
 	// replyCount and tailCount are the replies since the monitor's last tick, and the late ones among them.
@@ -56,7 +58,7 @@ type lane struct {
 func (l *lane) getFlight(id uint64) *flight { return &l.flights[id&uint64(len(l.flights)-1)] }
 
 // send writes requests with one system call, after setting their IDs. tickets is parallel to requests.
-func (l *lane) send(requests [][]byte, tickets []ticket) {
+func (l *lane) send(requests [][]byte, tickets []ticket, c *cohort) {
 	conn, err := l.peer.GetConn()
 	now, sentCount := readClock(), 0
 	l.mutex.Lock()
@@ -71,7 +73,7 @@ func (l *lane) send(requests [][]byte, tickets []ticket) {
 		sentCount = conn.AppendAll(readwire.MethodRequest, requests)
 	}
 	for _, sent := range tickets[:sentCount] {
-		l.addFlightLocked(flight{ticket: sent, sendTime: now, isPending: true})
+		l.addFlightLocked(flight{ticket: sent, sendTime: now, cohort: c, isPending: true})
 	}
 	for _, failed := range tickets[sentCount:] {
 		l.avoidStoreLocked(storeUnreachable, now)
@@ -134,6 +136,8 @@ type replyHandler struct {
 	lane    *lane
 	replies [][]byte
 	tickets []ticket
+	// cohorts are those that the burst is the first to answer.
+	cohorts []*cohort
 }
 
 func (c *Client) newReplyHandler(conn *transport.Conn) transport.MessageHandler {
@@ -165,6 +169,9 @@ func (h *replyHandler) EndBurst() {
 	for _, reply := range h.replies {
 		answered := l.takeFlightLocked(binary.LittleEndian.Uint64(reply))
 		h.tickets = append(h.tickets, answered.ticket)
+		if c := answered.cohort; c != nil && c.sendTime > l.answeredCohortTime {
+			h.cohorts, l.answeredCohortTime = append(h.cohorts, c), c.sendTime
+		}
 		switch latency := now - answered.sendTime; {
 		case !answered.isPending:
 		case answered.isProbe():
@@ -186,8 +193,11 @@ func (h *replyHandler) EndBurst() {
 	for i, reply := range h.replies {
 		h.tickets[i].deliver(eventReply, reply)
 	}
+	for _, c := range h.cohorts {
+		c.recordAnswer(now)
+	}
 	clear(h.replies)
-	h.replies, h.tickets = h.replies[:0], h.tickets[:0]
+	h.replies, h.tickets, h.cohorts = h.replies[:0], h.tickets[:0], h.cohorts[:0]
 }
 
 func (h *replyHandler) Close() {}

@@ -22,9 +22,11 @@ const (
 	tailAdaptationRate = 0.1
 	// bulkHedgeDelay is long, because a bulk reply is large and nobody waits for it interactively.
 	bulkHedgeDelay = 500 * time.Millisecond
-	// A request earns hedgeTokensPerRequest and a monitor tick hedgeTokensPerTick. A hedge costs 1.
+	// A request earns hedgeTokensPerRequest and a monitor tick hedgeTokensPerTick. A hedge costs 1,
+	// or stragglerHedgeCost before the hedge delay, so that those never take the last token.
 	hedgeTokensPerRequest = 0.05
 	hedgeTokensPerTick    = 0.3
+	stragglerHedgeCost    = 3
 	maxHedgeTokens        = 1000
 
 	probeInterval = 25 * time.Millisecond
@@ -45,8 +47,8 @@ type probeState struct {
 
 func (p *probeState) recordReply(latency time.Duration) { p.latency = max(latency, 1) }
 
-// monitor watches all lanes while reads are flowing. It hedges overdue requests, marks slow stores
-// and probes them.
+// monitor watches all lanes while reads are flowing. It hedges overdue requests and the stragglers
+// of a cohort, marks slow stores and probes them.
 //
 // Hedges draw on a token budget, so that overload is not amplified. Requests at a store that has
 // gone silent are exempt: they would drain any budget at once, and since the store gets no new
@@ -163,11 +165,18 @@ func (m *monitor) checkFlightsLocked(l *lane, now instant, hedgeDelay time.Durat
 		if !current.isPending || current.isProbe() {
 			continue
 		}
-		if now-current.sendTime <= hedgeDelay || !isExempt && m.hedgeTokens < 1 {
-			break
+		cost := 1.0
+		if age := now - current.sendTime; age <= hedgeDelay {
+			if age <= m.client.config.HedgeDelay || !current.cohort.hasStragglers(now) {
+				break
+			}
+			cost = stragglerHedgeCost
 		}
 		if !isExempt {
-			m.hedgeTokens--
+			if m.hedgeTokens < cost {
+				break
+			}
+			m.hedgeTokens -= cost
 		}
 		current.ticket.deliver(eventOverdue, nil)
 	}
@@ -219,5 +228,5 @@ func (m *monitor) sendProbe(routes *routeTable, store *storeLink) {
 	group.RequiredTerm, group.RequiredIndex = chosen.GetRequired()
 	data := readwire.AppendHeader(nil, &readwire.Header{Timestamp: timestamp, RouteVersion: timestamp})
 	data = readwire.AppendPoint(readwire.AppendGroup(data, group), rangemap.GetIndexStart(0))
-	store.pageLane.send([][]byte{data}, []ticket{{}})
+	store.pageLane.send([][]byte{data}, []ticket{{}}, nil)
 }

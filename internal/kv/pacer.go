@@ -9,11 +9,13 @@ import (
 const (
 	// minPacingInterval is the shortest interval that is worth a timer.
 	minPacingInterval = 300 * time.Microsecond
-	// minIntervalPerWrite caps a loaded pacer at 12,500 writes a second, up to maxWideInterval.
-	minIntervalPerWrite = 80 * time.Microsecond
+	// minIntervalPerWrite caps a loaded pacer at 10,000 writes a second, up to maxWideInterval.
+	minIntervalPerWrite = 100 * time.Microsecond
 	maxWideInterval     = 10 * time.Millisecond
 	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep that cap.
 	quorumPercent = 85
+	// maxCohortCount flushes may be crossing the network at once.
+	maxCohortCount = 3
 	// concurrencyWindow is how long a peak of concurrency is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
 )
@@ -35,8 +37,15 @@ type pacingPolicy struct {
 type pacedQueue interface {
 	// takeQueued runs under the pacer's mutex, and sets aside what the following flush sends.
 	takeQueued()
-	// flush runs without the mutex, on one goroutine at a time, and returns the number of writes.
-	flush() (writeCount int)
+	// flush runs without the mutex, on one goroutine at a time. If isLimited, it may leave a remainder.
+	flush(isLimited bool) flushOutcome
+}
+
+type flushOutcome struct {
+	writeCount int
+	// hasRemainder asks for another flush.
+	hasRemainder bool
+	cohort       *cohort
 }
 
 // pacer decides when a queue is flushed. A write costs about the same for one request as for a
@@ -45,7 +54,8 @@ type pacedQueue interface {
 // Waiting pays only if other sessions will arrive, so the pacer tracks the recent peak of blocked
 // sessions. The interval is proportional to that peak, and ends early once nearly that many are queued.
 // A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load
-// raises the interval to its maximum. See journal/pacing.md.
+// raises the interval to its maximum. If the network cannot carry even that rate, the replies set the
+// pace: a flush waits for the one maxCohortCount before it. See journal/pacing.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
 type pacer struct {
@@ -58,9 +68,11 @@ type pacer struct {
 	// mutex guards the remaining fields, and the queue.
 	mutex sync.Mutex
 	// round numbers the flushes, and sessionCount counts the sessions that wait for the next.
-	round        uint64
-	sessionCount int
-	isFlushing   bool
+	round                    uint64
+	sessionCount             int
+	isFlushing, hasRemainder bool
+	// cohorts holds those of the last flushes, indexed by round.
+	cohorts [maxCohortCount]*cohort
 	// timerTime is when the timer fires, or 0.
 	timerTime     instant
 	lastFlushTime instant
@@ -101,8 +113,25 @@ func (p *pacer) scheduleLocked(lastRound *uint64) {
 	p.flushIfDueLocked()
 }
 
+// reschedule brings the next flush forward if a cohort no longer holds it back.
+func (p *pacer) reschedule() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.setTimerIfWaitingLocked()
+}
+
+// isWaiting reports whether a flush is needed and none is running.
+func (p *pacer) isWaiting() bool { return !p.isFlushing && (p.sessionCount > 0 || p.hasRemainder) }
+
+func (p *pacer) setTimerIfWaitingLocked() {
+	if p.isWaiting() {
+		now := readClock()
+		p.setTimer(now, p.getDelay(now))
+	}
+}
+
 func (p *pacer) flushIfDueLocked() {
-	if p.isFlushing || p.sessionCount == 0 {
+	if !p.isWaiting() {
 		return
 	}
 	now := readClock()
@@ -112,21 +141,25 @@ func (p *pacer) flushIfDueLocked() {
 		return
 	}
 	p.queue.takeQueued()
+	round, isLimited := p.round, p.isLimiting(p.getInterval())
 	p.round, p.sessionCount, p.isFlushing = p.round+1, 0, true
 	if p.timerTime != 0 {
 		p.timerTime = 0
 		p.timer.Stop()
 	}
 	p.mutex.Unlock()
-	writeCount := p.queue.flush()
+	outcome := p.queue.flush(isLimited)
 	p.mutex.Lock()
 	p.isFlushing, p.lastFlushTime = false, now
-	p.writeCount += (float64(writeCount) - p.writeCount) / 8
+	p.hasRemainder, p.cohorts[round%maxCohortCount] = outcome.hasRemainder, outcome.cohort
+	p.writeCount += (float64(outcome.writeCount) - p.writeCount) / 8
 	// What arrived meanwhile goes to the timer even if it is due, so that no session flushes twice in a row.
-	if p.sessionCount > 0 {
-		now = readClock()
-		p.setTimer(now, p.getDelay(now))
-	}
+	p.setTimerIfWaitingLocked()
+}
+
+// isLimiting reports whether the controller, having chosen interval, is holding the write rate down.
+func (p *pacer) isLimiting(interval time.Duration) bool {
+	return interval > 0 && p.policy.fixedInterval == 0
 }
 
 // setTimer makes the timer fire within delay. It rarely moves a timer that is set, since that may
@@ -156,6 +189,8 @@ func (p *pacer) getInterval() time.Duration {
 	switch {
 	case p.sessionCount >= concurrency || interval < minPacingInterval:
 		return 0
+	case p.hasRemainder:
+		return min(interval, ceilingInterval, p.policy.maxInterval)
 	case 100*p.sessionCount >= quorumPercent*concurrency:
 		return min(interval, ceilingInterval)
 	default:
@@ -169,6 +204,9 @@ func (p *pacer) getDelay(now instant) time.Duration {
 	dueTime := p.lastFlushTime + interval
 	if p.policy.isAligned && interval == p.policy.maxInterval {
 		dueTime -= (time.Duration(processStartTime.UnixNano()) + dueTime) % interval
+	}
+	if p.isLimiting(interval) {
+		return max(dueTime-now, p.cohorts[p.round%maxCohortCount].getHoldTime(now))
 	}
 	return max(dueTime-now, 0)
 }

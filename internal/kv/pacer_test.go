@@ -29,12 +29,12 @@ func newSimulatedQueue(policy pacingPolicy, laneCount int) *simulatedQueue {
 
 func (q *simulatedQueue) takeQueued() { q.queued, q.flushing = nil, q.queued }
 
-func (q *simulatedQueue) flush() int {
+func (q *simulatedQueue) flush(bool) flushOutcome {
 	q.flushCount++
 	for _, done := range q.flushing {
 		time.AfterFunc(simulatedRoundTrip, func() { close(done) })
 	}
-	return q.laneCount
+	return flushOutcome{writeCount: q.laneCount}
 }
 
 // performRequest returns the time that one request spent in the queue.

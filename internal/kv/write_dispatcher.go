@@ -45,12 +45,12 @@ func (d *writeDispatcher) submit(conns ...*transport.Conn) {
 
 func (d *writeDispatcher) takeQueued() { d.queued, d.flushing = d.flushing, d.queued }
 
-func (d *writeDispatcher) flush() (writeCount int) {
+func (d *writeDispatcher) flush(bool) flushOutcome {
 	for conn := range d.flushing {
 		conn.Flush()
 	}
 	d.client.meta.SendCommits()
-	writeCount = len(d.flushing) + commitWriteCount
+	writeCount := len(d.flushing) + commitWriteCount
 	clear(d.flushing)
-	return writeCount
+	return flushOutcome{writeCount: writeCount}
 }
