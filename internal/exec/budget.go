@@ -88,6 +88,13 @@ func (b *budget) close() {
 	b.capacityBytes = 0
 }
 
+// allowsRow bounds the one row that is being computed or sent, which no account holds. The minimum admits
+// the old, new and returned values of any stored row.
+func (b *budget) allowsRow(rowBytes int) bool {
+	const minRowLimitBytes = 32 << 20
+	return rowBytes <= max(b.limitBytes, minRowLimitBytes)
+}
+
 // reclaim discards all read-ahead and takes the unused capacity back from the accounts.
 func (b *budget) reclaim() {
 	for _, a := range b.accounts {

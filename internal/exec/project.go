@@ -22,9 +22,13 @@ func (p *project) next(urgent bool) (event, error) {
 }
 
 func (q *Query) evaluateIntoSlots(expressions []expr.Expr, slots []int) (err error) {
+	rowBytes := 0
 	for i, expression := range expressions {
 		if q.row[slots[i]], err = expression.Eval(q.context, q.row); err != nil {
 			return err
+		}
+		if rowBytes += len(q.row[slots[i]].Bytes()); !q.budget.allowsRow(rowBytes) {
+			return newBudgetError(rowBytes, q.budget.limitBytes)
 		}
 	}
 	return nil

@@ -106,10 +106,9 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 		}
 		switch e {
 		case eventRow:
-			for i, slot := range q.program.plan.Output {
-				q.output[i] = q.row[slot]
+			if q.err = q.fillOutput(); q.err == nil {
+				return q.output, nil
 			}
-			return q.output, nil
 		case eventPending:
 			q.err = q.wait()
 		default:
@@ -117,6 +116,18 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 		}
 	}
 	return nil, q.err
+}
+
+func (q *Query) fillOutput() error {
+	rowBytes := 0
+	for i, slot := range q.program.plan.Output {
+		q.output[i] = q.row[slot]
+		rowBytes += len(q.output[i].Bytes())
+	}
+	if !q.budget.allowsRow(rowBytes) {
+		return newBudgetError(rowBytes, q.budget.limitBytes)
+	}
+	return nil
 }
 
 func (q *Query) wait() error {

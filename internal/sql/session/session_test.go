@@ -170,6 +170,9 @@ func testBudgetSweep(t *testing.T, client, _ *sqltest.Client) {
 		require.Positive(t, errorCount)
 		client.Expect(text, expected)
 	}
+	client.Expect("SELECT body, body, body FROM (SELECT repeat('x', 12000000 + id) AS body FROM wide) w", "ERROR 53200")
+	client.Expect("SELECT id FROM (SELECT id, repeat('x', 12000000 + id) a, repeat('y', 12000000 + id) b, repeat('z', 12000000 + id) c FROM wide OFFSET 0) w "+
+		"WHERE a < b AND b < c LIMIT 1", "ERROR 53200")
 }
 
 func testIdentity(_ *testing.T, first, second *sqltest.Client) {
