@@ -13,6 +13,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func Open(config Config) (*DB, error) {
 func (db *DB) buildOptions(config Config) *pebble.Options {
 	memtableBytes := min(max(config.CacheBytes/2, minMemtableBytes), maxMemtableBytes)
 	options := &pebble.Options{
-		FS:                 &db.pacer,
+		FS:                 pacedFS{cmp.Or(config.FS, vfs.Default), db},
 		Comparer:           comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -114,9 +115,6 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 			WriteStallEnd:   func() { db.pacer.urgentCount.Add(-1) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = db.Fail(info.Details) },
 		},
-	}
-	if db.pacer.FS = config.FS; config.FS == nil {
-		db.pacer.FS = vfs.Default
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {

@@ -19,7 +19,7 @@ func buildIntegerKey(value int) []byte {
 func TestCompactionsResumeAfterALoad(t *testing.T) {
 	for name, resume := range map[string]func(*DB){
 		"the load ends": func(db *DB) { db.scheduler.loadingUntil.Store(0) },
-		"queries read":  func(db *DB) { db.pacer.pacedUntil.Store(math.MaxInt64) },
+		"queries read":  func(db *DB) { db.pacer.lastReadTime.Store(math.MaxInt64) },
 		"L0 is deep":    func(db *DB) { db.scheduler.sublevelCount.Store(loadSublevels) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,21 +11,21 @@ import (
 )
 
 const (
-	// While queries read, flushes, compactions and scans alternate between paceSlice of work and pacePause.
-	paceSlice = 500 * time.Microsecond
-	pacePause = time.Millisecond
-	// idleScanSlice replaces paceSlice for a scan while no query reads.
-	idleScanSlice = 8 * time.Millisecond
-	// Queries count as reading for readWindow after every pacedReadCount items.
+	// A background task pauses for pacePause after shortSlice of work while queries read, and otherwise
+	// after longSlice.
+	shortSlice = time.Millisecond
+	longSlice  = 8 * time.Millisecond
+	pacePause  = time.Millisecond
+	// Queries count as reading for pacedWindow after every pacedReadCount items. The window outlasts
+	// the time for which gateways avoid a slow store, which unpaced work would keep slow.
 	pacedReadCount = 64
-	readWindow     = 100 * time.Millisecond
+	pacedWindow    = 5 * time.Second
 )
 
-// pacer makes flushes and compactions yield to queries. The Go scheduler has no priorities, so on
-// one core every read would otherwise wait for a time slice of 10 ms or more.
+// pacer makes background work yield to queries. The Go scheduler has no priorities, and polls the network
+// only when no goroutine is runnable, so on one core a read would otherwise wait 10 to 20 ms.
 type pacer struct {
-	vfs.FS
-	readCount, pacedUntil atomic.Int64
+	readCount, lastReadTime atomic.Int64
 	// urgentCount is the number of writers that wait for flushes or compactions.
 	urgentCount atomic.Int32
 }
@@ -34,59 +34,74 @@ type pacer struct {
 func (db *DB) NoteReads(count int) {
 	if p := &db.pacer; p.readCount.Add(int64(count)) >= pacedReadCount {
 		p.readCount.Store(0)
-		p.pacedUntil.Store(time.Now().Add(readWindow).UnixNano())
+		p.lastReadTime.Store(time.Now().UnixNano())
 	}
 }
 
-// ScanPacer makes one goroutine's background scan yield an only core.
-type ScanPacer struct {
-	// pacer is nil if there are several cores.
+func (p *pacer) hasReadWithin(window time.Duration) bool {
+	return time.Now().Add(-window).UnixNano() < p.lastReadTime.Load()
+}
+
+// TaskPacer paces the work of one goroutine.
+type TaskPacer struct {
+	// pacer is nil for a task that never pauses.
 	pacer     *pacer
 	resumedAt time.Time
 }
 
-// NewScanPacer returns the pacer of a scan that starts now.
-func (db *DB) NewScanPacer() ScanPacer {
+// NewTaskPacer returns the pacer of a scan that starts now. With several cores it never pauses.
+func (db *DB) NewTaskPacer() TaskPacer {
 	if machine.GetCoreCount() > 1 {
-		return ScanPacer{}
+		return TaskPacer{}
 	}
-	return ScanPacer{&db.pacer, time.Now()}
+	return TaskPacer{&db.pacer, time.Now()}
 }
 
-// PauseIfDue sleeps if the scan has used its slice. runtime.Gosched would not do: the scheduler polls
-// the network only when no goroutine is runnable.
-func (s *ScanPacer) PauseIfDue() {
-	if s.pacer == nil {
-		return
+// PauseIfDue sleeps if the task has used its slice.
+func (t *TaskPacer) PauseIfDue() {
+	switch {
+	case t.pacer == nil:
+	case t.pacer.hasReadWithin(pacedWindow):
+		t.pauseAfter(shortSlice)
+	default:
+		t.pauseAfter(longSlice)
 	}
-	now := time.Now()
-	if elapsed := now.Sub(s.resumedAt); elapsed >= idleScanSlice || elapsed >= paceSlice && now.UnixNano() < s.pacer.pacedUntil.Load() {
+}
+
+func (t *TaskPacer) pauseAfter(slice time.Duration) {
+	if time.Since(t.resumedAt) >= slice {
 		time.Sleep(pacePause)
-		s.resumedAt = time.Now()
+		t.resumedAt = time.Now()
 	}
 }
 
-// Create paces the tables that Pebble writes.
-func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := p.FS.Create(name, category)
+// pacedFS paces the tables that flushes and compactions write, on any number of cores.
+type pacedFS struct {
+	vfs.FS
+	db *DB
+}
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: newBufferedFile(file), pacer: p}, nil
+	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	pacer     *pacer
-	resumedAt time.Time
+	db   *DB
+	task TaskPacer
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if now := time.Now(); now.Sub(f.resumedAt) >= paceSlice {
-		if f.pacer.urgentCount.Load() == 0 && now.UnixNano() < f.pacer.pacedUntil.Load() {
-			time.Sleep(pacePause)
-		}
-		f.resumedAt = time.Now()
+	switch p := f.task.pacer; {
+	case p.urgentCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
+	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
+		f.task.pauseAfter(longSlice)
+	default:
+		f.task.pauseAfter(shortSlice)
 	}
 	return f.File.Write(data)
 }

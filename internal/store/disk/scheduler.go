@@ -12,6 +12,8 @@ const (
 	// A store is loading while it writes loadSampleBytes within each loadWindow.
 	loadSampleBytes = 1 << 20
 	loadWindow      = time.Second
+	// loadReadWindow is how long a read suspends the deferral of compactions.
+	loadReadWindow = 100 * time.Millisecond
 	// loadSublevels is the L0 depth up to which a load defers compactions.
 	loadSublevels = 8
 	// loadThrottleSublevels replaces throttleSublevels during a load. A transaction waits for its slowest
@@ -29,7 +31,7 @@ type scheduler struct {
 	db    pebble.DBForCompaction
 
 	writtenBytes, sampledAt, loadingUntil atomic.Int64
-	// sublevelCount is as of the last sample of a load.
+	// sublevelCount is as of the last sample.
 	sublevelCount, runningCount atomic.Int32
 
 	wake, stop chan struct{}
@@ -43,8 +45,8 @@ func (db *DB) noteWrite(byteCount int) {
 		return
 	}
 	s.writtenBytes.Store(0)
+	s.sublevelCount.Store(db.countSublevels())
 	if now := time.Now().UnixNano(); now-s.sampledAt.Swap(now) < int64(loadWindow) {
-		s.sublevelCount.Store(db.countSublevels())
 		s.loadingUntil.Store(now + int64(loadWindow))
 	}
 }
@@ -53,8 +55,7 @@ func (db *DB) noteWrite(byteCount int) {
 func (db *DB) IsOnlyLoading() bool { return db.scheduler.isOnlyLoading() }
 
 func (s *scheduler) isOnlyLoading() bool {
-	now := time.Now().UnixNano()
-	return now < s.loadingUntil.Load() && now >= s.pacer.pacedUntil.Load()
+	return time.Now().UnixNano() < s.loadingUntil.Load() && !s.pacer.hasReadWithin(loadReadWindow)
 }
 
 // getThrottleSublevels returns the L0 depth at which bulk writes wait.

@@ -29,7 +29,7 @@ func (g *Group) Export(move *storepb.Move, isRemainder bool, send func(*storepb.
 
 	request := &storepb.ImportRequest{Move: move, IsRemainder: isRemainder, GcWatermark: state.GcWatermark}
 	var err error
-	pacer, keyCount := g.engine.db.NewScanPacer(), 0
+	pacer, keyCount := g.engine.db.NewTaskPacer(), 0
 	addVersion := func(version disk.Version) bool {
 		// Writers wait for the remainder.
 		if keyCount++; keyCount%pacedKeyCount == 0 && !isRemainder {

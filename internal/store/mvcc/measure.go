@@ -26,7 +26,7 @@ type entrySizes = iter.Seq2[[]byte, int]
 // as entries, so that a load is measured in full as soon as it has committed.
 func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
 	reply := &storepb.MeasureReply{}
-	pacer := g.engine.db.NewScanPacer()
+	pacer := g.engine.db.NewTaskPacer()
 	for _, span := range request.Spans {
 		pacer.PauseIfDue()
 		if !isValidSpan(span.Start, span.End) {
@@ -37,7 +37,7 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 	return reply, errors.Join(g.engine.db.Err(), ctx.Err())
 }
 
-func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64, pacer *disk.ScanPacer) *storepb.SpanSize {
+func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64, pacer *disk.TaskPacer) *storepb.SpanSize {
 	// The sources are captured in the order in which a write passes through them, so none is missed.
 	inMemory := g.intents.listInSpan(span)
 	slices.SortFunc(inMemory, func(a, b intent) int { return bytes.Compare(a.Key, b.Key) })

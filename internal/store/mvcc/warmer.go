@@ -117,7 +117,7 @@ func (w *warmer) purgeStale() {
 	isStale := func(namespace uint32, key []byte) bool {
 		return isDropped(encoding.GetIndexID(key)) || slices.Contains(namespaces, namespace)
 	}
-	pacer := engine.db.NewScanPacer()
+	pacer := engine.db.NewTaskPacer()
 	for next, isDone := 0, len(namespaces)+len(indexIDs) == 0; !isDone; isDone = next == 0 || w.ctx.Err() != nil {
 		engine.mutex.Lock()
 		next = engine.cache.Purge(next, isStale)
@@ -186,7 +186,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 	}
 	defer w.slots.Release(1)
 	reader := w.engine.NewReader()
-	start, pacer := encoding.AppendIndexID(nil, target.indexID), w.engine.db.NewScanPacer()
+	start, pacer := encoding.AppendIndexID(nil, target.indexID), w.engine.db.NewTaskPacer()
 	for attempt := 1; start != nil && w.ctx.Err() == nil; attempt++ {
 		// A load would invalidate what the pass caches.
 		for w.engine.db.IsOnlyLoading() && w.ctx.Err() == nil {
