@@ -2,9 +2,7 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -64,15 +62,7 @@ func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
 // key's writes would have had in the order of their calls.
 func (b *writeBuffer) sortAndCollapse() error {
-	slices.SortFunc(b.writes, func(x, y bufferedWrite) int {
-		if x.keyPrefix[0] != y.keyPrefix[0] {
-			return cmp.Compare(x.keyPrefix[0], y.keyPrefix[0])
-		}
-		if x.keyPrefix[1] != y.keyPrefix[1] {
-			return cmp.Compare(x.keyPrefix[1], y.keyPrefix[1])
-		}
-		return cmp.Or(bytes.Compare(b.getKey(&x), b.getKey(&y)), cmp.Compare(x.offset, y.offset))
-	})
+	b.sortWrites(b.writes, nil)
 	collapsed := b.writes[:0]
 	for _, next := range b.writes {
 		last := len(collapsed) - 1

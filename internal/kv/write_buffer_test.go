@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +52,23 @@ func TestCollapsedWritesEqualSequentialWrites(t *testing.T) {
 			require.Equal(t, expected, initial)
 		}
 	})
+}
+
+func TestRadixSortEqualsComparisonSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var buffer writeBuffer
+		sharedLength, alphabetSize := random.IntN(20), 1+random.IntN(1<<random.IntN(9))
+		for range random.IntN(3000) {
+			key := make([]byte, sharedLength+1+random.IntN(4))
+			for i := sharedLength; i < len(key); i++ {
+				key[i] = byte(random.IntN(alphabetSize))
+			}
+			require.NoError(t, buffer.add(storepb.Put, key, nil))
+		}
+		expected := slices.Clone(buffer.writes)
+		slices.SortStableFunc(expected, func(x, y bufferedWrite) int { return bytes.Compare(buffer.getKey(&x), buffer.getKey(&y)) })
+		buffer.sortWrites(buffer.writes, nil)
+		require.True(t, slices.Equal(expected, buffer.writes))
+	}
 }
