@@ -31,8 +31,22 @@ when it reaches the head, so such groups cost a round trip each.
 
 The first design passed a row count up the chain before every pull, with a learned selectivity per filter. The factors
 compounded across stages. The kept design has one bit, urgent or speculative, and each lookup learns a single factor:
-times 1.2 if an execution needed a second page, times 0.98 if not. In the unit test with a filter that keeps one row in
-20, the first execution needs more than 4 batches and later ones need 2.
+times 1.2 if an execution needed a second page, and a little less than 1 if not.
+
+That second factor was 0.98, so each lookup fell short in one execution of ten. On 300 machines, where a round trip took
+10 ms, about 30% of `seller_page` queries needed further stages. The rate now follows from the query's longest wait and
+the size of the page. In a simulation of 25 rows at a pass rate of 20%, it settles at 10% for 0.3 ms and at 0.5% for 10 ms.
+
+Any reply that stopped early used to count as a shortfall, also at a store's work limit. A larger page then met that limit
+more often, so the factor ran to its maximum: a filtered scan cost the stores 2,100 to 2,600 µs, and 420 µs once only a
+full page counted.
+
+## Repeated join keys
+
+A page of 96 or more points reads a repeated key once. For the shop's export, whose products follow Zipf, three alternated
+runs of 3 million rows took the stores 1.65 to 1.79 s of CPU against 1.87 to 2.11 s. The gateway's 2.7 to 3.0 s did not
+change measurably, nor did the rate of one export, which its one goroutine limits to about 1 µs per row. No function has
+more than 9% of that, so 3 million rows/s would need the stages on separate cores.
 
 ## Mistakes
 

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,32 +23,48 @@ func (u Usage) Add(other Usage) Usage {
 
 // GetUsage reads the resource use of a process from /proc.
 func GetUsage(pid int) (Usage, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
-	}
-	stat, err := process.Stat()
-	if err != nil {
-		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
-	}
-	return convertUsage(stat), nil
+	stat, err := readStat(pid)
+	return convertUsage(stat), err
 }
 
-// GetUsageWithChildren is GetUsage summed over a process and its direct children.
+func readStat(pid int) (stat procfs.ProcStat, err error) {
+	process, err := procfs.NewProc(pid)
+	if err == nil {
+		stat, err = process.Stat()
+	}
+	if err != nil {
+		return stat, fmt.Errorf("read the usage of process %d: %w", pid, err)
+	}
+	return stat, nil
+}
+
+// GetUsageWithChildren is GetUsage summed over a process and its direct children. A child's time moves
+// to its parent when it exits, so a pass during which one did could count it twice, and is repeated.
 func GetUsageWithChildren(pid int) (Usage, error) {
+	const maxPassCount = 100
+	before, err := readStat(pid)
+	for passCount := 0; err == nil && passCount < maxPassCount; passCount++ {
+		children, listError := sumChildUsage(pid)
+		after, statError := readStat(pid)
+		if err = errors.Join(listError, statError); err == nil && after.CUTime == before.CUTime && after.CSTime == before.CSTime {
+			return children.Add(convertUsage(after)), nil
+		}
+		before = after
+	}
+	return Usage{}, cmp.Or(err, fmt.Errorf("children of process %d exited during each of %d readings of its usage", pid, maxPassCount))
+}
+
+func sumChildUsage(pid int) (total Usage, err error) {
 	processes, err := procfs.AllProcs()
 	if err != nil {
-		return Usage{}, fmt.Errorf("list processes: %w", err)
+		return total, fmt.Errorf("list processes: %w", err)
 	}
-	var total Usage
 	for _, process := range processes {
-		// A process that exited since the listing is counted in its parent.
 		if stat, err := process.Stat(); err == nil && stat.PPID == pid {
 			total = total.Add(convertUsage(stat))
 		}
 	}
-	parent, err := GetUsage(pid)
-	return total.Add(parent), err
+	return total, nil
 }
 
 func convertUsage(stat procfs.ProcStat) Usage {

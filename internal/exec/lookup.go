@@ -63,7 +63,7 @@ func (l *lookup) open(demand demand) {
 	l.fetcher.open()
 	l.companions, l.early = l.allCompanions, earlyReads{}
 	l.isLazy, l.hasDemand = demand.totalRows > 0, demand.groupRows > 0
-	l.requiredPageCount, l.wasShort, l.isInputEnded, l.inputError = 0, false, false, nil
+	l.requiredPageCount, l.isFirstPageFull, l.wasShort, l.isInputEnded, l.inputError = 0, false, false, false, nil
 	l.spanRowLimit = l.estimates.scaleDemand(demand.groupRows)
 	l.pagePositions = l.getMaxPositions()
 	if l.isLazy {
@@ -174,10 +174,10 @@ func (l *lookup) requestHead(head *position, urgent bool) (bool, error) {
 		}
 	}
 	switch {
-	case l.requiredPageCount == 0:
-		l.isFirstPageFull = l.isLazy && len(l.getPositionsFromHead()) >= l.pagePositions
 	case head.pageCount > 0:
 		l.wasShort = l.wasShort || l.cursor.entryCount >= l.spanRowLimit
+	case l.requiredPageCount == 0:
+		l.isFirstPageFull = l.isLazy && len(l.getPositionsFromHead()) >= l.pagePositions
 	case head.stallCount == 0:
 		l.wasShort = l.wasShort || l.isFirstPageFull
 	}

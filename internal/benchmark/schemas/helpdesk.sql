@@ -1,7 +1,7 @@
 -- A help desk with tenants of very unequal size: nearly all tickets are closed, and a few tags are on most of them.
 CREATE TABLE tenants (id int PRIMARY KEY, name text NOT NULL UNIQUE, tier text NOT NULL);
-CREATE TABLE agents (id int PRIMARY KEY, tenant_id int NOT NULL, name text NOT NULL);
-CREATE INDEX ON agents (tenant_id);
+CREATE TABLE staff (id int PRIMARY KEY, tenant_id int NOT NULL, name text NOT NULL);
+CREATE INDEX ON staff (tenant_id);
 CREATE TABLE tags (id int PRIMARY KEY, name text NOT NULL);
 CREATE TABLE tickets (
     id bigint PRIMARY KEY, tenant_id int NOT NULL, requester_email text NOT NULL, agent_id int, status text NOT NULL, priority int NOT NULL,
@@ -14,7 +14,7 @@ CREATE INDEX ON tickets (created_at);
 CREATE TABLE ticket_tags (ticket_id bigint, tag_id int, PRIMARY KEY (ticket_id, tag_id));
 CREATE INDEX ON ticket_tags (tag_id);
 INSERT INTO tenants SELECT i, 'tenant-' || i, CASE WHEN i % 25 = 3 THEN 'enterprise' ELSE 'basic' END FROM generate_series(0, 299) i;
-INSERT INTO agents SELECT i, i / 10, 'Agent ' || i FROM generate_series(0, 2999) i;
+INSERT INTO staff SELECT i, i / 10, 'Agent ' || i FROM generate_series(0, 2999) i;
 INSERT INTO tags SELECT i, 'tag-' || i FROM generate_series(0, 199) i;
 INSERT INTO tickets SELECT i, t, 'customer' || i * 31 % 60013 || '@example.com', CASE WHEN i % 53 > 0 THEN t * 10 + i % 10 END,
     CASE WHEN i % 101 = 0 THEN 'open' WHEN i % 499 = 1 THEN 'escalated' ELSE 'closed' END, i * 7 % 11 / 3,
@@ -23,7 +23,7 @@ INSERT INTO tickets SELECT i, t, 'customer' || i * 31 % 60013 || '@example.com',
 INSERT INTO ticket_tags SELECT i / 2, i % 2 * 100 + floor(100 * power((i * 104729::bigint % 400009) / 400009.0::float8, 4)) FROM generate_series(0, 399999) i;
 
 -- page by offset: SELECT tenant_id, id % 10 * 25 FROM tickets WHERE id % 61 = 0
-SELECT t.id, t.subject, a.name FROM tickets t LEFT JOIN agents a ON a.id = t.agent_id WHERE t.tenant_id = $1 ORDER BY t.created_at DESC LIMIT 25 OFFSET $2;
+SELECT t.id, t.subject, a.name FROM tickets t LEFT JOIN staff a ON a.id = t.agent_id WHERE t.tenant_id = $1 ORDER BY t.created_at DESC LIMIT 25 OFFSET $2;
 
 -- tenant by name: SELECT name FROM tenants
 SELECT t.id, t.subject FROM tickets t JOIN tenants n ON n.id = t.tenant_id WHERE n.name = $1 ORDER BY t.created_at DESC LIMIT 25;
@@ -31,7 +31,7 @@ SELECT t.id, t.subject FROM tickets t JOIN tenants n ON n.id = t.tenant_id WHERE
 -- tickets of a requester: SELECT tenant_id, requester_email FROM tickets WHERE id % 61 = 0
 SELECT id, subject FROM tickets WHERE tenant_id = $1 AND requester_email = $2 ORDER BY created_at DESC LIMIT 10;
 
--- closed by an agent: SELECT id FROM agents
+-- closed by an agent: SELECT id FROM staff
 SELECT id, subject FROM tickets WHERE status = 'closed' AND priority = 3 AND agent_id = $1 ORDER BY id DESC LIMIT 10;
 
 -- escalated of a tenant: SELECT tenant_id FROM tickets WHERE id % 61 = 0
@@ -60,7 +60,7 @@ FROM tickets t WHERE t.tenant_id = $1 AND t.created_at < '2025-08-01' ORDER BY t
 SELECT t.id, n.name FROM tickets t JOIN tenants n ON n.id = t.tenant_id WHERE n.tier = 'enterprise' ORDER BY t.created_at DESC LIMIT $1;
 
 -- workload of agents: SELECT id FROM tenants WHERE id > 20
-SELECT a.name, count(t.id), sum(t.minutes_spent) FROM agents a LEFT JOIN tickets t ON t.agent_id = a.id WHERE a.tenant_id = $1 GROUP BY a.id ORDER BY a.id;
+SELECT a.name, count(t.id), sum(t.minutes_spent) FROM staff a LEFT JOIN tickets t ON t.agent_id = a.id WHERE a.tenant_id = $1 GROUP BY a.id ORDER BY a.id;
 
 -- tickets of a week: SELECT timestamptz '2025-01-01 00:00+00' + i * interval '1 day' FROM generate_series(0, 299) i
 SELECT status, count(*), avg(minutes_spent) FROM tickets WHERE created_at >= $1 AND created_at < $1 + interval '7 days' GROUP BY status ORDER BY status;
