@@ -37,14 +37,19 @@ func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
 			}
 		}
 		group, groupContext := errgroup.WithContext(ctx)
+		// The connections stay open while the meter reads the server's processes.
+		metered := make(chan struct{})
 		for i := range min(s.ConnectionCount, cmp.Or(query.MaxConnectionCount, s.ConnectionCount)) {
-			group.Go(func() error { return query.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, record) })
+			group.Go(func() error {
+				return query.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, metered, record)
+			})
 		}
 		meter := cpuMeter{server: server}
 		time.Sleep(time.Until(startTime))
 		meter.start()
 		time.Sleep(time.Until(endTime))
 		meter.stop()
+		close(metered)
 		err := errors.Join(group.Wait(), meter.err)
 		rate := float64(latencies.TotalCount()) / s.Duration.Seconds()
 		return Sample{
@@ -54,7 +59,7 @@ func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
 	}}
 }
 
-func (q Query) repeat(ctx context.Context, dsn string, endTime time.Time, record func(sendTime, replyTime time.Time)) error {
+func (q Query) repeat(ctx context.Context, dsn string, endTime time.Time, metered <-chan struct{}, record func(sendTime, replyTime time.Time)) error {
 	connection, err := pgconn.Connect(ctx, dsn)
 	if err != nil {
 		return err
@@ -77,5 +82,6 @@ func (q Query) repeat(ctx context.Context, dsn string, endTime time.Time, record
 		}
 		record(sendTime, time.Now())
 	}
+	<-metered
 	return nil
 }
