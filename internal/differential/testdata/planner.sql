@@ -38,6 +38,14 @@ SELECT min(posted_at), max(posted_at), max(author) FROM posts WHERE author = 99;
 SELECT max(author) + 1, min(author) FROM posts HAVING max(author) > 3;
 SELECT id FROM posts WHERE editor IS NOT DISTINCT FROM $1 ORDER BY id; -- parameters: NULL
 SELECT count(*) FROM posts WHERE $1::int IS NULL OR author = $1; -- parameters: NULL
+SELECT 1, NULL UNION ALL SELECT 2::bigint, 'b' UNION ALL SELECT id, 'c'::varchar(3) FROM posts WHERE id < 3 UNION ALL SELECT 2.5, NULL UNION ALL SELECT '7', 'e' UNION ALL SELECT 0.25::float8, 'f' ORDER BY 1, 2;
+SELECT 1 UNION ALL SELECT 1 UNION SELECT 2 UNION ALL SELECT 2 UNION ALL SELECT 3 ORDER BY 1;
+SELECT 1 UNION ALL SELECT 1 UNION ALL SELECT 2 UNION SELECT 2.0 ORDER BY 1 LIMIT 1;
+(SELECT 2 UNION ALL SELECT 1 ORDER BY 1 LIMIT 1) UNION ALL SELECT 3 UNION ALL SELECT 4 ORDER BY 1;
+SELECT NULL UNION ALL SELECT NULL UNION ALL SELECT 1;
+SELECT 1 UNION ALL SELECT 2 UNION ALL SELECT 3, 4;
+SELECT 'a'::varchar(2) UNION ALL SELECT 'b'::varchar(2) UNION ALL SELECT 'c'::varchar(2) UNION ALL SELECT 'd'::varchar(5) ORDER BY 1;
+SELECT * FROM (SELECT id, author FROM posts UNION ALL SELECT follower, followee FROM follows UNION ALL SELECT id, editor FROM posts UNION ALL SELECT 5, 2 UNION ALL SELECT $1, 2) u WHERE author = 2 ORDER BY 1; -- parameters: 9
 SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: 3|NULL
 SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: NULL|2
 SELECT id FROM posts WHERE ($1::int IS NULL OR author = $1) AND ($2::int IS NULL OR editor = $2 AND score > 1) ORDER BY id; -- parameters: NULL|NULL

@@ -3,7 +3,6 @@ package planner
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -254,52 +253,6 @@ func getCommonType(values []expr.Expr) types.Type {
 		return result.Base()
 	}
 	return result
-}
-
-func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, error) {
-	if node.Op != pg.SetOperation_SETOP_UNION {
-		return nil, newUnsupportedError(noLocation, strings.TrimPrefix(node.Op.String(), "SETOP_"))
-	}
-	left, err := b.bindSelect(s, node.Larg)
-	if err != nil {
-		return nil, err
-	}
-	right, err := b.bindSelect(s, node.Rarg)
-	if err != nil {
-		return nil, err
-	}
-	if len(left.targets) != len(right.targets) || len(left.targets) == 0 {
-		location := int32(noLocation)
-		if len(right.targets) > 0 {
-			location = right.targets[0].location
-		}
-		return nil, newError(location, pgerrcode.SyntaxError, "each UNION query must have the same number of columns")
-	}
-	branches := []logical.Branch{{Query: left.query}, {Query: right.query}}
-	var names []string
-	for i, item := range left.targets {
-		values, err := expr.UnifyTypes("UNION", []expr.Expr{item.value, right.targets[i].value})
-		if err != nil {
-			return nil, b.locateError(err, right.targets[i].location)
-		}
-		names = append(names, item.name)
-		branches[0].Outputs, branches[1].Outputs = append(branches[0].Outputs, values[0]), append(branches[1].Outputs, values[1])
-	}
-	union, columns, err := b.slots.AddUnionAll(branches, names)
-	if err != nil {
-		return nil, err
-	}
-	s.query.Relations = []*logical.Relation{{Query: union}}
-	item := &source{}
-	for i, column := range columns {
-		item.columns = append(item.columns, target{name: names[i], value: column, location: left.targets[i].location})
-		if !node.All {
-			union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(column))
-		}
-	}
-	s.register(item)
-	s.sources = []*source{item}
-	return slices.Clone(item.columns), nil
 }
 
 func (b *binder) bindLimit(s *scope, node *pg.Node, clause string) (expr.Expr, error) {
