@@ -8,8 +8,8 @@ import (
 
 	"ordex/internal/meta/feed"
 	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/ranges"
 	"ordex/internal/replication/placement"
+	"ordex/internal/wait"
 )
 
 // FindStores returns the ID of each store, which is named by its ID or its address.
@@ -71,7 +71,7 @@ func (c *Client) Decommission(ctx context.Context, storeIDs []uint32, progress P
 		if progress.report("moving replicas", total-replicaCount, total); isRemoved || err != nil {
 			return err
 		}
-		if err := ranges.Sleep(ctx, 4*pollInterval); err != nil {
+		if err := wait.Sleep(ctx, 4*pollInterval); err != nil {
 			return err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 	"ordex/internal/meta/feed"
 	"ordex/internal/meta/metapb"
 	"ordex/internal/meta/rangemap"
-	"ordex/internal/meta/ranges"
 	"ordex/internal/meta/state"
 	"ordex/internal/store/storepb"
+	"ordex/internal/wait"
 )
 
 const (
@@ -150,7 +150,7 @@ func (c *Client) runMoves(ctx context.Context, moves []*storepb.Move, reportEnde
 		return err
 	})
 	for isActive := true; isActive && err == nil; {
-		if err = ranges.Sleep(ctx, pollInterval); err != nil {
+		if err = wait.Sleep(ctx, pollInterval); err != nil {
 			break
 		}
 		err = callMeta(ctx, func(ctx context.Context) (err error) {

@@ -14,6 +14,7 @@ import (
 	"ordex/internal/meta/rangemap"
 	"ordex/internal/meta/ranges"
 	"ordex/internal/store/storepb"
+	"ordex/internal/wait"
 )
 
 const (
@@ -191,7 +192,7 @@ func (c *Client) measureRanges(ctx context.Context, targets []rangemap.Range, sp
 func repeatCall(ctx context.Context, call func() error) error {
 	for start := time.Now(); ; {
 		err := call()
-		if err == nil || time.Since(start) > storeTimeout || ranges.Sleep(ctx, 4*pollInterval) != nil {
+		if err == nil || time.Since(start) > storeTimeout || wait.Sleep(ctx, 4*pollInterval) != nil {
 			return err
 		}
 	}

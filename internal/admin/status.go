@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/ranges"
+	"ordex/internal/wait"
 )
 
 // Status describes a cluster. Its JSON form is the output of `ordex admin status --json`.
@@ -118,7 +118,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 		if err != nil || status.GroupCount > 0 && status.UnderReplicatedGroupCount == 0 {
 			return err
 		}
-		if err := ranges.Sleep(ctx, pollInterval); err != nil {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%d of %d groups are under-replicated: %w", status.UnderReplicatedGroupCount, status.GroupCount, err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"ordex/internal/chaos/history"
+	"ordex/internal/wait"
 )
 
 // documentedSQLStates are the errors that any request may get while the cluster is disturbed.
@@ -205,14 +206,5 @@ func (c *client) commit(ctx context.Context, event *history.Event) error {
 
 // sleepRandomly waits for up to limit, and reports whether ctx is still active.
 func sleepRandomly(ctx context.Context, random *rand.Rand, limit time.Duration) bool {
-	return sleep(ctx, time.Duration(random.Int64N(int64(limit))))
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return wait.Sleep(ctx, time.Duration(random.Int64N(int64(limit)))) == nil
 }

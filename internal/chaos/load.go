@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex/internal/chaos/history"
+	"ordex/internal/wait"
 )
 
 // A client abandons its connection after these timeouts, which makes a commit's outcome unknown.
@@ -115,7 +116,7 @@ func (l *load) run(ctx, stop context.Context) {
 				defer c.disconnect()
 				for sleepRandomly(stop, c.random, kind.maxDelay) {
 					if c.perform(ctx, kind.actions[c.random.IntN(len(kind.actions))]) != nil && c.connection == nil {
-						sleep(stop, 100*time.Millisecond)
+						_ = wait.Sleep(stop, 100*time.Millisecond)
 					}
 				}
 			})

@@ -14,6 +14,7 @@ import (
 
 	"ordex/internal/admin"
 	"ordex/internal/chaos/history"
+	"ordex/internal/wait"
 )
 
 // demandRecovery waits until every process is ready, every group has all its replicas, and the
@@ -88,7 +89,7 @@ func waitUntil(ctx context.Context, promise history.Promise, check func() error)
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if !sleep(ctx, 200*time.Millisecond) {
+		if wait.Sleep(ctx, 200*time.Millisecond) != nil {
 			return history.Violation{Promise: promise, Description: "after all faults had ended: " + lastErr.Error()}
 		}
 	}

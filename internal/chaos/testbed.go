@@ -16,6 +16,7 @@ import (
 	"ordex/internal/chaos/history"
 	"ordex/internal/chaos/network"
 	"ordex/internal/cluster"
+	"ordex/internal/wait"
 )
 
 // testbed is a local cluster under the control of a fault run.
@@ -142,7 +143,7 @@ func (t *testbed) handleExit(process *cluster.Process) error {
 
 // monitor watches for crashes and the gateways' real memory, and tracks meta's leader, until ctx ends.
 func (t *testbed) monitor(ctx context.Context, abort context.CancelCauseFunc) {
-	for sleep(ctx, 250*time.Millisecond) {
+	for wait.Sleep(ctx, 250*time.Millisecond) == nil {
 		if err := t.runExclusively(t.checkGatewayMemory); err != nil {
 			abort(err)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"ordex/internal/wait"
 )
 
 // processStartTime anchors the monotonic clock.
@@ -28,18 +30,7 @@ func (b *backoff) getNextDelay() time.Duration {
 }
 
 // wait sleeps for the next delay.
-func (b *backoff) wait(ctx context.Context) error { return sleep(ctx, b.getNextDelay()) }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
+func (b *backoff) wait(ctx context.Context) error { return wait.Sleep(ctx, b.getNextDelay()) }
 
 // signal wakes the receiver of wake, a channel of capacity 1, without blocking.
 func signal(wake chan<- struct{}) {

@@ -9,6 +9,7 @@ import (
 
 	"ordex/internal/store/storepb"
 	"ordex/internal/transport"
+	"ordex/internal/wait"
 )
 
 const (
@@ -154,7 +155,7 @@ func (c *Client) waitForOtherLeader(ctx context.Context, deadline time.Time, rou
 			route.lastLeaderCheckTime.CompareAndSwap(last, int64(now)) {
 			c.checkLeader(ctx, route, presumed)
 		}
-		if route.leaderStoreID.Load() != presumed.storeID || sleep(ctx, leaderCheckInterval/2) != nil {
+		if route.leaderStoreID.Load() != presumed.storeID || wait.Sleep(ctx, leaderCheckInterval/2) != nil {
 			return
 		}
 	}

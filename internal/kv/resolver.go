@@ -11,6 +11,7 @@ import (
 
 	"ordex/internal/store/storepb"
 	"ordex/internal/transport"
+	"ordex/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ func (r *resolver) run() {
 			return
 		case <-r.wake:
 		}
-		if sleep(ctx, resolveDelay) != nil {
+		if wait.Sleep(ctx, resolveDelay) != nil {
 			return
 		}
 		r.sendQueues()

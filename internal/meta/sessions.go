@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/ranges"
 	"ordex/internal/transport"
+	"ordex/internal/wait"
 )
 
 // relayTimeout is how long a gateway has to answer a relayed request.
@@ -20,7 +20,7 @@ const relayTimeout = 2 * time.Second
 // Gateways listen only for clients, so it uses the connections on which their heartbeats arrive.
 func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
 	// A new leader knows a gateway only after its next heartbeat.
-	if err := ranges.Sleep(ctx, 2*metapb.HeartbeatInterval-time.Since(l.gateways.startedAt)); err != nil {
+	if err := wait.Sleep(ctx, 2*metapb.HeartbeatInterval-time.Since(l.gateways.startedAt)); err != nil {
 		return nil, err
 	}
 	encoded, err := proto.Marshal(request)

@@ -7,7 +7,7 @@ import (
 
 	"ordex/internal/meta/feed"
 	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/ranges"
+	"ordex/internal/wait"
 )
 
 // waitForFirstReports keeps a new leader from reporting groups as unavailable only because it has not
@@ -15,7 +15,7 @@ import (
 func (l *leader) waitForFirstReports(ctx context.Context) {
 	isUnreported := func(group *feed.Group) bool { return l.supervisor.GetGroupStatus(group.Id).LeaderStoreID == 0 }
 	for time.Since(l.stores.startedAt) < 2*metapb.HeartbeatInterval && slices.ContainsFunc(l.machine.GetView().Topology.ListGroups(), isUnreported) {
-		if ranges.Sleep(ctx, readyPollInterval) != nil {
+		if wait.Sleep(ctx, readyPollInterval) != nil {
 			return
 		}
 	}

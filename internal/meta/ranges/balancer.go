@@ -18,6 +18,7 @@ import (
 	"ordex/internal/meta/metapb"
 	"ordex/internal/meta/rangemap"
 	"ordex/internal/store/storepb"
+	"ordex/internal/wait"
 )
 
 const (
@@ -113,7 +114,7 @@ func (b *Balancer) Run(ctx context.Context) {
 	b.followView(&view, time.Now())
 	for last := time.Now(); ; {
 		interval := max(minRoundInterval, time.Duration(b.cluster.Machine.GetView().Ranges.Len())*roundIntervalPerRange)
-		if Sleep(ctx, interval) != nil {
+		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 		now := time.Now()

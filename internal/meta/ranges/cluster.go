@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,14 +104,4 @@ func checkOutcome(groupID uint32, outcome *storepb.Outcome) error {
 		return fmt.Errorf("group %d answered %s %s", groupID, outcome.Code, outcome.Message)
 	}
 	return nil
-}
-
-// Sleep waits for duration, and returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"ordex/internal/meta/state"
 	"ordex/internal/store/storepb"
 	"ordex/internal/transport"
+	"ordex/internal/wait"
 )
 
 const (
@@ -35,7 +36,7 @@ func RunMover(ctx context.Context, cluster Cluster) {
 		ended: make(chan struct{}, 1),
 	}
 	defer scheduler.workers.Wait()
-	for Sleep(ctx, scheduleDelay) == nil {
+	for wait.Sleep(ctx, scheduleDelay) == nil {
 		scheduler.startMoves(ctx)
 		select {
 		case <-ctx.Done():
@@ -125,7 +126,7 @@ func (r *moveRunner) repeatStep(ctx context.Context, step func(context.Context) 
 		if delay < maxRetryDelay {
 			slog.Info("repeating a step of a move", "move_id", r.move.Id, "phase", r.record.Phase.String(), "error", err)
 		}
-		_ = Sleep(ctx, delay)
+		_ = wait.Sleep(ctx, delay)
 	}
 }
 
