@@ -26,6 +26,11 @@ Counting is not enough by itself: a writer can find the key absent before the ba
 version between the two steps refuses those writers. `testUniqueIndexUnderWrites` races one duplicate against the build
 and requires that exactly one of the two fails.
 
+If one of two duplicates is deleted during the build, the other's entry can be backfilled above a committed but unresolved
+deletion. That intent hid the entry, and its resolution overwrote the entry in the row cache. Refusing the backfill as
+blocked would make a build wait for every open transaction that has deleted a row. So the store accepts it and reports the
+deleters, and the gateway resolves the decided ones and repeats the request (`TestBackfillSupersedesOnlyEarlierDeletions`).
+
 ## Dead gateways
 
 An unfinished index holds no name, so the statement can be repeated at once. It records the snapshot that its transaction

@@ -224,13 +224,21 @@ func (f *flush) newCall(request *writeRequest) *leaderCall {
 // finishRequest repeats a request until its group has accepted it, or refused it for good or for a move.
 func (f *flush) finishRequest(ctx context.Context, request *writeRequest, call *leaderCall) error {
 	t := f.transaction
-	for ; ; call.repeat() {
+	for hasResolvedDeleters := false; ; call.repeat() {
 		outcome, err := call.wait(ctx)
 		if err != nil {
 			return err
 		}
 		switch outcome.Code {
 		case storepb.Code_CODE_OK:
+			if len(outcome.Blockers) > 0 && !hasResolvedDeleters {
+				// The repetition has a position after the resolution, and corrects the stores' row caches.
+				if err := t.client.resolveDecided(ctx, request.groupID, outcome.Blockers); err != nil {
+					return err
+				}
+				hasResolvedDeleters = true
+				continue
+			}
 			return t.recordPosition(request.groupID, &metapb.Position{GroupId: request.groupID, Term: outcome.Term, Index: outcome.Index})
 		case storepb.Code_CODE_STALE_ROUTE, storepb.Code_CODE_FROZEN:
 			request.needsRerouting = true

@@ -224,3 +224,27 @@ func (f writeFixture) testTransfersSurviveFaults(t *testing.T) {
 	f.cluster.Stores[1].Kill()
 	waitForCommits()
 }
+
+// Two rows with one unique key share an entry, so one row's deletion can precede the backfill of the other.
+func TestBackfillSupersedesOnlyEarlierDeletions(t *testing.T) {
+	c, proxy := startCluster(t, 3), startFaultProxy(t)
+	client, deleter := openClient(t, c, nil, Config{}), openClient(t, c, proxy, Config{})
+	index := createIndex(t, deleter)
+	earlier, later := index.makeKey(1), index.makeKey(2)
+	proxy.inject(func(_ string, method transport.Method) fault {
+		return fault{isDropped: method == storepb.MethodResolve}
+	})
+	pending := beginReader(t, deleter).BeginTransaction()
+	pending.Delete(later)
+	require.NoError(t, pending.EndStatement(t.Context()))
+	require.NoError(t, commitWrites(t.Context(), deleter, func(writes *Transaction) { writes.Delete(earlier) }))
+
+	backfill := beginReader(t, client).BeginBackfill()
+	backfill.PutNew(earlier, []byte("a"))
+	backfill.PutNew(later, []byte("b"))
+	require.NoError(t, backfill.Commit(t.Context()))
+	requireValues(t, beginReader(t, client), []string{"a", "b"}, earlier, later)
+
+	require.NoError(t, pending.Commit(t.Context()))
+	requireValues(t, beginReader(t, client), []string{"a", ""}, earlier, later)
+}

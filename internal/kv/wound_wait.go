@@ -55,14 +55,31 @@ func (t *Transaction) removeBlockers(ctx context.Context, groupID uint32, blocke
 			resolutions = buildResolutions(younger, statuses)
 		}
 		if len(resolutions) > 0 {
-			resolving := t.client.newResolveCall(groupID, resolutions)
-			resolving.flush()
-			return resolving.finish(ctx)
+			return t.client.applyResolutions(ctx, groupID, resolutions)
 		}
 		if err := delays.wait(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// resolveDecided removes from a group the intents of those transactions that are no longer pending.
+func (c *Client) resolveDecided(ctx context.Context, groupID uint32, transactions []*storepb.Transaction) error {
+	var references []*metapb.TransactionRef
+	for _, transaction := range transactions {
+		references = append(references, getReference(transaction))
+	}
+	statuses, err := c.abortTransactions(ctx, references, true)
+	if resolutions := buildResolutions(references, statuses); err == nil && len(resolutions) > 0 {
+		return c.applyResolutions(ctx, groupID, resolutions)
+	}
+	return err
+}
+
+func (c *Client) applyResolutions(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
+	resolving := c.newResolveCall(groupID, resolutions)
+	resolving.flush()
+	return resolving.finish(ctx)
 }
 
 func (c *Client) abortTransactions(ctx context.Context, references []*metapb.TransactionRef, onlyAbandoned bool) ([]*metapb.TransactionStatus, error) {

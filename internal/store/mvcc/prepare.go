@@ -257,5 +257,16 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 		write.Kind = storepb.Insert
 		c.putVersion(write, request.Timestamp, false)
 	}
-	return nil
+	return &storepb.Outcome{Blockers: c.listDeleters(request.Timestamp)}
+}
+
+// listDeleters returns the transactions that have an intent to delete a key of c.writes, and
+// that may have committed at or before timestamp.
+func (c *command) listDeleters(timestamp uint64) (deleters []*storepb.Transaction) {
+	for _, held := range c.findIntents() {
+		if held.owner != nil && held.kind == storepb.Delete && held.owner.Record.Snapshot < timestamp && !slices.Contains(deleters, held.owner.Record) {
+			deleters = append(deleters, held.owner.Record)
+		}
+	}
+	return deleters
 }

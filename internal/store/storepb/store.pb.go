@@ -179,12 +179,14 @@ type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=ordex.store.Code" json:"code,omitempty"`
 	// term and index are the log position of the applied request.
-	Term          uint64         `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64         `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	LeaderStoreId uint32         `protobuf:"varint,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
-	Key           []byte         `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Blockers      []*Transaction `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	Message       string         `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	LeaderStoreId uint32 `protobuf:"varint,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	Key           []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// With CODE_OK for a backfill, blockers have intents to delete its keys. The caller resolves those
+	// that are decided and repeats the request, because an intent hides every version of its key.
+	Blockers []*Transaction `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	Message  string         `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	// unfinished lists the large transactions of a ResolveRequest that still have intents in the
 	// group, since one request does bounded work. Repeat the request for them.
 	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
