@@ -29,24 +29,38 @@ const exportGatewayLimitBytes = 256 << 20
 type exportFixture struct {
 	*cluster.Cluster
 	admin *admin.Client
+	// gateway and dsns name the one gateway that the fixture uses.
+	gateway *cluster.Process
+	dsns    []string
+}
+
+func (f exportFixture) withGateway(index int) exportFixture {
+	f.gateway, f.dsns = f.Gateways[index], f.DSNs[index:index+1]
+	return f
 }
 
 func TestExportOnOrdex(t *testing.T) {
 	t.Parallel()
-	f := exportFixture{Cluster: clustertest.Start(t, cluster.Options{StoreCount: 6, CoreCount: 8, Flags: map[cluster.Role][]string{
+	options := cluster.Options{StoreCount: 6, GatewayCount: 2, CoreCount: 8, Flags: map[cluster.Role][]string{
 		cluster.RoleMeta:    {"--disable-balancer"},
 		cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", exportGatewayLimitBytes)},
-	}})}
+	}}
+	// A background sample of a table takes several times an export's budget, at any moment, so the
+	// gateway whose heap is compared with that budget takes none.
+	options.GetProcessFlags = func(process cluster.ProcessInfo) []string {
+		return map[string][]string{"gateway-2": {"--disable-sampling"}}[process.Name]
+	}
+	f := exportFixture{Cluster: clustertest.Start(t, options)}.withGateway(0)
 	var err error
 	f.admin, err = admin.Open(f.ClientConfig)
 	require.NoError(t, err)
 	defer f.admin.Close()
-	_, err = Load(t.Context(), LoadOptions{DSNs: f.DSNs, ConnectionCount: 4, RangeCount: 200, Parameters: shop.Parameters{
+	_, err = Load(t.Context(), LoadOptions{DSNs: f.dsns, ConnectionCount: 4, RangeCount: 200, Parameters: shop.Parameters{
 		Seed: 1, OrderCount: *exportOrderCount + 2000, LargestSellerOrderCount: *exportOrderCount,
 	}})
 	require.NoError(t, err)
 
-	t.Run("stalled client and paused store", f.testHeapStaysFlat)
+	t.Run("stalled client and paused store", f.withGateway(1).testHeapStaysFlat)
 	t.Run("range changes and killed stores", f.testRangeChanges)
 	t.Run("paused group", f.testPausedGroup)
 	t.Run("many stalled clients", f.testStalledClients)
@@ -55,7 +69,7 @@ func TestExportOnOrdex(t *testing.T) {
 // export runs one export within 4 MB. It stops reading to call atStep at each tenth of the result.
 func (f exportFixture) export(t *testing.T, atStep func(step int64)) error {
 	var orderCount, nextStep int64
-	result, err := Export(t.Context(), ExportOptions{DSNs: f.DSNs, MemoryBudget: "4MB", OnProgress: func(addedCount int64) {
+	result, err := Export(t.Context(), ExportOptions{DSNs: f.dsns, MemoryBudget: "4MB", OnProgress: func(addedCount int64) {
 		if orderCount += addedCount; nextStep < 10 && orderCount >= nextStep**exportOrderCount/10 {
 			atStep(nextStep)
 			nextStep++
@@ -71,10 +85,10 @@ func (f exportFixture) export(t *testing.T, atStep func(step int64)) error {
 // getLiveHeapBytes collects twice, which also empties the gateway's pools.
 func (f exportFixture) getLiveHeapBytes(t *testing.T) float64 {
 	for range 2 {
-		_, err := f.Fetch(t.Context(), f.Gateways[0], "/debug/pprof/heap?gc=1")
+		_, err := f.Fetch(t.Context(), f.gateway, "/debug/pprof/heap?gc=1")
 		require.NoError(t, err)
 	}
-	metrics, err := f.FetchMetrics(t.Context(), f.Gateways[0])
+	metrics, err := f.FetchMetrics(t.Context(), f.gateway)
 	require.NoError(t, err)
 	return metrics["go_memstats_heap_alloc_bytes"]
 }
@@ -82,13 +96,14 @@ func (f exportFixture) getLiveHeapBytes(t *testing.T) float64 {
 func (f exportFixture) testHeapStaysFlat(t *testing.T) {
 	idleBytes := f.getLiveHeapBytes(t)
 	var growthMebibytes []float64
-	defer f.Stores[0].Resume()
+	nearbyStore := f.Stores[slices.IndexFunc(f.Stores, func(store *cluster.Process) bool { return store.Zone == f.gateway.Zone })]
+	defer nearbyStore.Resume()
 	require.NoError(t, f.export(t, func(step int64) {
 		switch step {
 		case 0:
 			time.Sleep(time.Second)
 		case 1:
-			f.Stores[0].Pause() // in the gateway's zone
+			nearbyStore.Pause()
 		}
 		growthMebibytes = append(growthMebibytes, (f.getLiveHeapBytes(t)-idleBytes)/(1<<20))
 	}))
@@ -132,8 +147,8 @@ func (f exportFixture) testRangeChanges(t *testing.T) {
 func (f exportFixture) testPausedGroup(t *testing.T) {
 	// Row i of probes is alone in range i.
 	const probeCount = 12
-	executeTestSQL(t, f.DSNs[0], "CREATE TABLE probes (id bigint PRIMARY KEY) WITH (split_points = '1,2,3,4,5,6,7,8,9,10,11')")
-	executeTestSQL(t, f.DSNs[0], "INSERT INTO probes VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9), (10), (11)")
+	executeTestSQL(t, f.dsns[0], "CREATE TABLE probes (id bigint PRIMARY KEY) WITH (split_points = '1,2,3,4,5,6,7,8,9,10,11')")
+	executeTestSQL(t, f.dsns[0], "INSERT INTO probes VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9), (10), (11)")
 	require.NoError(t, f.admin.WaitUntilHealthy(t.Context()))
 	probes, err := f.admin.GetLayout(t.Context(), "probes")
 	require.NoError(t, err)
@@ -167,7 +182,7 @@ func (f exportFixture) testPausedGroup(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, id := range unaffectedIDs {
-		require.Len(t, executeTestSQL(t, f.DSNs[0], fmt.Sprintf("SELECT id FROM probes WHERE id = %d", id)), 1)
+		require.Len(t, executeTestSQL(t, f.dsns[0], fmt.Sprintf("SELECT id FROM probes WHERE id = %d", id)), 1)
 	}
 	time.Sleep(2 * time.Second)
 	for _, store := range paused {
@@ -194,11 +209,11 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 	var exports sync.WaitGroup
 	defer exports.Wait()
 	defer cancel()
-	s, err := OpenShop(ctx, f.DSNs[0])
+	s, err := OpenShop(ctx, f.dsns[0])
 	require.NoError(t, err)
 	// A stalled client does not see an error that follows its first row, so the gateway counts them.
 	getErrorCount := func() float64 {
-		metrics, err := f.FetchMetrics(ctx, f.Gateways[0])
+		metrics, err := f.FetchMetrics(ctx, f.gateway)
 		require.NoError(t, err)
 		return metrics["ordex_gateway_errors_total"]
 	}
@@ -207,7 +222,7 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 	for index := range int64(*stalledExportCount) {
 		exports.Go(func() {
 			markAnswered := sync.OnceFunc(func() { answeredCount.Add(1) })
-			_, err := runExport(ctx, s, f.DSNs[0], ExportOptions{Client: StalledClient, OnProgress: func(int64) { markAnswered() }})
+			_, err := runExport(ctx, s, f.dsns[0], ExportOptions{Client: StalledClient, OnProgress: func(int64) { markAnswered() }})
 			if getSQLState(err) != "53000" && ctx.Err() == nil {
 				t.Error(err)
 				cancel()
@@ -220,7 +235,7 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 	var peakBytes int64
 	var previous cluster.Usage
 	for second := 0; second < 60 && sleep(ctx, time.Second); second++ {
-		usage, err := f.Gateways[0].GetUsage()
+		usage, err := f.gateway.GetUsage()
 		require.NoError(t, err)
 		peakBytes = max(peakBytes, usage.ResidentBytes)
 		if usage.CPUTime-previous.CPUTime < 100*time.Millisecond && answeredCount.Load() == int64(*stalledExportCount) {
@@ -228,7 +243,7 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 		}
 		previous = usage
 	}
-	pages, err := Run(ctx, RunOptions{DSNs: f.DSNs, Mix: "history", ConnectionCount: 2, Duration: time.Second})
+	pages, err := Run(ctx, RunOptions{DSNs: f.dsns, Mix: "history", ConnectionCount: 2, Duration: time.Second})
 	require.NoError(t, err)
 	t.Logf("%d exports, %.0f refused, peak gateway RSS %d MiB, live heap %.0f MiB",
 		answeredCount.Load(), getErrorCount()-earlierErrorCount, peakBytes>>20, f.getLiveHeapBytes(t)/(1<<20))
