@@ -75,7 +75,11 @@ func TestLogIsBoundedAndLaggingFollowersSeeAGap(t *testing.T) {
 	for range commitCount {
 		require.NoError(t, followers[0].ApplyReply(s.buildReply(t, followers[0].GetView().Timestamp)))
 		s.commit(hashCount)
-		require.Less(t, len(s.log.data), maxLogBytes+9*hashCount)
+		byteCount := len(s.log.current.data)
+		for _, closed := range s.log.closed {
+			byteCount += len(closed.data)
+		}
+		require.Less(t, byteCount, maxLogBytes+9*hashCount)
 	}
 	group := followers[1].GetView().Topology.GetGroup(1)
 	for _, follower := range followers {
@@ -85,6 +89,27 @@ func TestLogIsBoundedAndLaggingFollowersSeeAGap(t *testing.T) {
 	require.Equal(t, &recordingObserver{gaps: []uint64{1, commitCount + 1}}, lagging)
 	_, index := group.GetRequired()
 	require.EqualValues(t, commitCount+1, index, "a group from an earlier view must see the new required position")
+}
+
+func TestRepliesSpanSegments(t *testing.T) {
+	const commitCount, hashCount = 20, segmentBytes / 8 / 3
+	s := newSource(t)
+	var followers []*Follower
+	var observers []*recordingObserver
+	var timestamps []uint64
+	for range commitCount {
+		observer := &recordingObserver{}
+		follower := NewFollower(observer)
+		require.NoError(t, follower.ApplyReply(s.buildReply(t, 0)))
+		s.commit(hashCount)
+		followers, observers, timestamps = append(followers, follower), append(observers, observer), append(timestamps, s.view.Timestamp)
+	}
+	require.Greater(t, len(s.log.closed), 2)
+	for index, follower := range followers {
+		since := timestamps[index] - 1
+		require.NoError(t, follower.ApplyReply(s.buildReply(t, since)))
+		require.Equal(t, &recordingObserver{commits: timestamps[index:], gaps: []uint64{since}}, observers[index])
+	}
 }
 
 func FuzzApplyReply(f *testing.F) {

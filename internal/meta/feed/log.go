@@ -15,7 +15,7 @@ package feed
 
 import (
 	"encoding/binary"
-	"sort"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,12 +27,25 @@ const (
 	eventUpdate
 )
 
-// maxLogBytes is the size at which a log drops its older half.
-const maxLogBytes = 16 << 20
+const (
+	// maxLogBytes is the size above which a log drops its oldest segments.
+	maxLogBytes = 16 << 20
+	// segmentBytes is the size at which a segment ends. One buffer for the whole log would be copied
+	// whenever it grows, which stops all members at the same commit (journal/soak.md).
+	segmentBytes = 128 << 10
+)
 
 // Log holds the encoded events of the most recent timestamps. Events are added in timestamp order,
 // and every timestamp has at least one.
 type Log struct {
+	// closed precede current, and have closedBytes of data.
+	closed      []segment
+	closedBytes int
+	current     segment
+}
+
+// segment holds the events of consecutive timestamps.
+type segment struct {
 	// base is the timestamp before the first event.
 	base uint64
 	// offsets[i] is the offset in data of the first event of timestamp base+i+1.
@@ -40,13 +53,23 @@ type Log struct {
 	data    []byte
 }
 
+func (s *segment) getLastTimestamp() uint64 { return s.base + uint64(len(s.offsets)) }
+
+// getEventsAfter returns those of the segment's events that follow since.
+func (s *segment) getEventsAfter(since uint64) []byte {
+	if skipped := max(since, s.base) - s.base; skipped < uint64(len(s.offsets)) {
+		return s.data[s.offsets[skipped]:]
+	}
+	return nil
+}
+
 // NewLog returns an empty log whose first event will follow timestamp.
-func NewLog(timestamp uint64) *Log { return &Log{base: timestamp} }
+func NewLog(timestamp uint64) *Log { return &Log{current: segment{base: timestamp}} }
 
 // AddCommit adds the event of a commit.
 func (l *Log) AddCommit(timestamp uint64, commit *metapb.Commit) {
 	l.beginTimestamp(timestamp)
-	data := binary.AppendUvarint(append(l.data, eventCommit), timestamp)
+	data := binary.AppendUvarint(append(l.current.data, eventCommit), timestamp)
 	data = binary.AppendUvarint(data, uint64(len(commit.Positions)))
 	for _, position := range commit.Positions {
 		data = binary.AppendUvarint(data, uint64(position.GroupId))
@@ -61,13 +84,13 @@ func (l *Log) AddCommit(timestamp uint64, commit *metapb.Commit) {
 	for _, hash := range commit.WrittenPrefixHashes {
 		data = binary.LittleEndian.AppendUint64(data, hash)
 	}
-	l.data = data
+	l.current.data = data
 }
 
 // AddUpdate adds the event of an update.
 func (l *Log) AddUpdate(timestamp uint64, update *metapb.Update) (err error) {
 	l.beginTimestamp(timestamp)
-	l.data, err = appendUpdate(l.data, timestamp, update)
+	l.current.data, err = appendUpdate(l.current.data, timestamp, update)
 	return err
 }
 
@@ -78,34 +101,41 @@ func appendUpdate(data []byte, timestamp uint64, update *metapb.Update) ([]byte,
 }
 
 func (l *Log) beginTimestamp(timestamp uint64) {
-	if timestamp <= l.base+uint64(len(l.offsets)) {
+	if timestamp <= l.current.getLastTimestamp() {
 		return
 	}
-	l.offsets = append(l.offsets, len(l.data))
-	if len(l.data) < maxLogBytes {
-		return
+	if len(l.current.data) >= segmentBytes {
+		l.closeSegment()
 	}
-	droppedCount := sort.SearchInts(l.offsets, len(l.data)-maxLogBytes/2)
-	droppedBytes := l.offsets[droppedCount]
-	l.base += uint64(droppedCount)
-	l.data = l.data[:copy(l.data, l.data[droppedBytes:])]
-	l.offsets = l.offsets[:copy(l.offsets, l.offsets[droppedCount:])]
-	for i := range l.offsets {
-		l.offsets[i] -= droppedBytes
+	l.current.offsets = append(l.current.offsets, len(l.current.data))
+}
+
+func (l *Log) closeSegment() {
+	l.closed, l.closedBytes = append(l.closed, l.current), l.closedBytes+len(l.current.data)
+	for l.closedBytes > maxLogBytes-segmentBytes {
+		l.closedBytes -= len(l.closed[0].data)
+		l.closed = slices.Delete(l.closed, 0, 1)
 	}
+	// The last event usually fits in the extra capacity.
+	l.current = segment{base: l.current.getLastTimestamp(), data: make([]byte, 0, segmentBytes+segmentBytes/16)}
 }
 
 // AppendReply appends the reply that brings a gateway from since to view, which is at the end of the
 // log. It returns false if the log does not reach back to since, or if since is 0.
 func (l *Log) AppendReply(buffer []byte, since uint64, view *View, clusterID uint64) ([]byte, bool) {
-	if since == 0 || since < l.base {
+	base, firstIndex := l.current.base, len(l.closed)
+	for since < base && firstIndex > 0 {
+		firstIndex--
+		base = l.closed[firstIndex].base
+	}
+	if since == 0 || since < base {
 		return buffer, false
 	}
 	buffer = appendHeader(buffer, view, clusterID)
-	if skipped := since - l.base; skipped < uint64(len(l.offsets)) {
-		buffer = append(buffer, l.data[l.offsets[skipped]:]...)
+	for _, closed := range l.closed[firstIndex:] {
+		buffer = append(buffer, closed.getEventsAfter(since)...)
 	}
-	return buffer, true
+	return append(buffer, l.current.getEventsAfter(since)...), true
 }
 
 // AppendCompleteReply appends the reply that brings any gateway to view.
