@@ -33,7 +33,7 @@ The three changes of the third row were measured only together. They took `Bench
   check and only proves its answer without the disk.
 - **SST ingest was not built.** An ingest is durable before the memtable that holds the applied position, so a replay would
   meet its own future versions and refuse the prepare. A flush before each ingest would fix that, at 10,000 rows a flush.
-  It remains the way to the aim of 2 million rows a second.
+  Later work is in [bulk loading](bulk-load.md).
 - **Deeper level 0.** On one core with 10 million entries, compacting at 10 sublevels instead of 2 cost 3.5 µs per entry
   against 5.2, but left 9 sublevels for every read. A base level of 64 MB cost 5.3. One run each; nothing was changed.
 

@@ -16,6 +16,9 @@ import (
 	"ordex/internal/store/storepb"
 )
 
+// slowResolveBytes is the size of a group's intents in memory from which resolving them can take tens of milliseconds.
+const slowResolveBytes = 8 << 20
+
 // routeVersionCleared is the minimum route version of a group whose stored state is being replaced.
 const routeVersionCleared = math.MaxUint64
 
@@ -94,7 +97,14 @@ func (g *Group) HasLargePrepares() bool {
 }
 
 // IsApplySlow implements replication.BulkStateMachine: a resolution of a few bytes can write many keys.
-func (g *Group) IsApplySlow() bool { return g.HasLargePrepares() }
+func (g *Group) IsApplySlow() bool {
+	if !g.HasLargePrepares() {
+		return false
+	}
+	g.intents.mutex.RLock()
+	defer g.intents.mutex.RUnlock()
+	return g.intents.spilledCount.Load() > 0 || g.intents.memoryBytes > slowResolveBytes
+}
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {

@@ -14,17 +14,17 @@ func (b *Builder) CrossesBuckets() bool {
 	return b.bucketCount > 0 && slices.ContainsFunc(b.terms, func(t term) bool { return len(t.levels) == 0 })
 }
 
+// hasFixedBucket reports whether the only span has one first-column value, which all its bounds repeat. The
+// bucket is then inserted before the bounds are built, which saves copying them.
+func (b *Builder) hasFixedBucket() bool {
+	return b.isSingleSpan && len(b.terms[0].levels) > 0 && !slices.ContainsFunc(b.terms[0].bounds, func(c bound) bool { return c.startsAtIndexID })
+}
+
 // assignBuckets replaces Spans.List[firstSpan:], whose keys are in Spans.Keys[firstByte:] and have no bucket
 // header, by their parts in the buckets. The spans stay in the order of their columns, so a list of
 // values needs no merge.
 func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
 	endSpan, endByte := len(spans.List), len(spans.Keys)
-	if endSpan == firstSpan+1 && b.IsSinglePoint() {
-		spans.Keys = encoding.InsertBucket(spans.Keys, firstByte, b.bucketCount)
-		span := &spans.List[firstSpan]
-		span.Middle, span.End = int32(len(spans.Keys)), int32(len(spans.Keys))
-		return
-	}
 	// The new keys are appended, and then moved over the old ones.
 	getOffset := func() int32 { return int32(len(spans.Keys) - (endByte - firstByte)) }
 	for _, span := range spans.List[firstSpan:endSpan] {

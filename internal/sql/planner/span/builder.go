@@ -176,7 +176,7 @@ func (b *Builder) AppendSpans(ctx *expr.Context, row []types.Datum, spans *plan.
 	} else {
 		err = b.appendTermSpans(ctx, row, spans)
 	}
-	if b.bucketCount > 0 && err == nil {
+	if b.bucketCount > 0 && err == nil && !b.hasFixedBucket() {
 		b.assignBuckets(spans, firstSpan, firstByte)
 	}
 	return err
@@ -219,7 +219,9 @@ func (b *Builder) appendSingleSpan(ctx *expr.Context, row []types.Datum, spans *
 		}
 		keys = level.column.Append(keys, key)
 	}
-	spans.Keys = keys
+	if spans.Keys = keys; b.bucketCount > 0 && b.hasFixedBucket() {
+		spans.Keys = encoding.InsertBucket(keys, start, b.bucketCount)
+	}
 	return term.finishSpan(ctx, row, spans, start, 0)
 }
 
