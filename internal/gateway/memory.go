@@ -20,8 +20,6 @@ const (
 	// unmanagedBytes is set aside for what the Go runtime does not count: the binary and the C parser.
 	unmanagedBytes    = 48 << 20
 	maxPlanCacheBytes = 64 << 20
-	// garbagePercent makes collections rare while the limit leaves room, since each one delays the queries in flight.
-	garbagePercent = 400
 )
 
 // memoryPlan divides --memory-limit. What it leaves over is for connections, routes and garbage.
@@ -51,14 +49,13 @@ func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 
 // apply limits the runtime and exports the use of pool. It returns the function that undoes both.
 func (m memoryPlan) apply(pool *exec.MemoryPool) (undo func()) {
-	previousLimitBytes, previousPercent := debug.SetMemoryLimit(m.runtimeBytes), debug.SetGCPercent(garbagePercent)
+	previousLimitBytes := debug.SetMemoryLimit(m.runtimeBytes)
 	gauge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ordex_gateway_reserved_bytes", Help: "Memory reserved by queries, transactions and COPY streams.",
 	}, func() float64 { return float64(pool.GetReservedBytes()) })
 	isRegistered := prometheus.Register(gauge) == nil // It fails for a second gateway in one process.
 	return func() {
 		debug.SetMemoryLimit(previousLimitBytes)
-		debug.SetGCPercent(previousPercent)
 		if isRegistered {
 			prometheus.Unregister(gauge)
 		}
