@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A sample holds at most maxSampleRowCount rows and maxSampleValueCount values.
+	// A sample holds at most maxSampleRowCount rows and maxSampleValueCount values, which take 4 MiB.
 	maxSampleRowCount   = 32_000
-	maxSampleValueCount = 1 << 19
+	maxSampleValueCount = 1 << 18
 	// nullHash stands for NULL in a sample.
 	nullHash = 0
 
