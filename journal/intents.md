@@ -61,3 +61,18 @@ one. The single-threaded model test could not see it. It was found by reading th
 A reader that meets an unresolved intent asks meta. With `peak` at 8,000 reads a second on 6 stores, 6 s took 1,238 and 1,327
 calls. Asking about all of the store's unresolved transactions in each call made that 449, 467 and 513. The saving in CPU
 was within the noise.
+
+## Naming commits in the request
+
+Hot keys nearly always have an intent that is committed but unresolved. On 99 one-core stores at 20,000 reads a second, reads
+waited for meta 415 times a second, with a p50 of 4 ms and a p99 of 16 ms. The gateway already has the answer: its snapshots list
+each commit with its key prefixes and its last prepare in each group. A request now names the commits of the last 700 ms on its
+prefixes. With 800 write transactions a second on three stores ([method](store-latency.md#method)), status calls fell from 11.8,
+11.0 and 13.6 a second to 3.5, 5.7 and 2.9. The rest should be undecided transactions that a later prepare has overtaken.
+
+Two designs were rejected without being built:
+
+- **Saying that the list is complete** would settle undecided intents too. A repeated prepare has a log position but no intents,
+  so that needs transaction IDs in the feed, which gateways of the earlier version could not decode. It would also make a missing
+  entry a wrong answer, where now it costs one call.
+- **Pushing statuses from meta** costs a packet per store and batch of commits.

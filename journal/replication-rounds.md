@@ -60,6 +60,39 @@ client, who must not wait, from load. The gateway releases writes on one tick in
 Likewise, asking only a quorum in a ReadIndex round was dropped once the gateway collected that quorum itself
 (`snapshot-confirmation.md`).
 
+## Fewer rounds on a wide cluster
+
+On 99 one-core stores, 1,000 transactions a second caused 8,900 fsyncs and 20,000 socket writes besides read replies. At that width
+nothing shares a round, and half of the rounds carried only resolutions.
+
+A resolution needs no durability: meta has the decision, and the leader's sweeper repeats a lost one. It only has to precede the
+prepares that it unblocks. So the leader answers at once and logs it with the next round of its copyset, as it does garbage
+collection. Flushing these at every tick was the first version, and still left a round per tick. They now wait two ticks. The
+price is that intents live up to 400 ms longer, which [named commits](intents.md#naming-commits-in-the-request) hide from most readers.
+
+One copyset at 8 transactions and 160 reads a second, the write rate of a copyset among 300 stores ([method](store-latency.md#method)).
+Sums over the three stores; the CPU differences are within the noise.
+
+| Version | Fsyncs a second | Cores |
+| --- | --- | --- |
+| Default | 29, 33, 28 | 0.078, 0.085, 0.067 |
+| A round for each resolution | 45, 41, 47 | 0.099, 0.089, 0.078 |
+| The spare follower probed at every tick, not every fifth | 35, 36, 33 | 0.108, 0.089, 0.076 |
+
+The spare follower also keeps its acknowledgment when it syncs for another group. That needs stores in several copysets, and was
+not measured.
+
+Gateways align their writes, but a hot leader still gets them at different times. A group with 500 or more proposals a second now
+has one round in flight. At 800 transactions a second, with three gateways that each flush every 3 ms:
+
+| Rounds in flight | Leader's fsyncs a second | Leader's cores | Checkout p50, ms |
+| --- | --- | --- | --- |
+| Any number | 661, 692, 664 | 0.37, 0.37, 0.37 | 19.3, 19.1, 19.1 |
+| One | 395, 373, 409 | 0.31, 0.29, 0.30 | 24.1, 23.5, 22.4 |
+
+That trades 4 ms of write latency for a fifth of the CPU of a store that many reads wait for. On loopback, pgbench with 1, 4 and 64
+clients showed no difference beyond its noise: 6,700, 6,900 and 6,800 inserts a second with 64, against 6,300, 6,400 and 9,100.
+
 ## Replies
 
 On a fleet of one-core stores, the replicas of the group that took 2,000 checkouts a second made up to 3,000 socket writes a

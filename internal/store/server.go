@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -29,9 +28,6 @@ const (
 	databaseDirectory = "data"
 	logDirectory      = "log"
 	drainTimeout      = 3 * time.Second
-	// At least 1/ballastShare of the cache size, up to maxBallastBytes, is allocated between two collections.
-	ballastShare    = 16
-	maxBallastBytes = 64 << 20
 )
 
 // server holds the parts of a running store.
@@ -58,10 +54,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	s := &server{config: config}
 	cacheBytes := config.getCacheBytes()
 	rowCacheBytes := cacheBytes / 100 * int64(config.RowCachePercent)
-	// The live heap is a few megabytes, so Go would collect every few seconds, and on one core each
-	// collection delays reads by milliseconds. The ballast is never touched, and so is not resident.
-	ballast := make([]byte, min(cacheBytes/ballastShare, maxBallastBytes))
-	defer runtime.KeepAlive(ballast)
 	// Opening the database also locks the directory against a second process.
 	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: cacheBytes - rowCacheBytes})
 	if err != nil {
