@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex/internal/cluster/clustertest"
@@ -42,15 +43,30 @@ func startTestCluster(t testing.TB, memberCount int, template Config) *testClust
 		c.configs = append(c.configs, template)
 		c.startMember(i)
 	}
+	c.registerStores(addresses[memberCount:])
+	return c
+}
+
+// registerStores sends heartbeats until meta has created its first groups. One each is not enough,
+// since a new leader forgets the earlier ones.
+func (c *testCluster) registerStores(addresses []string) {
 	client := c.newClient()
-	for i, address := range addresses[memberCount:] {
+	var heartbeats []*metapb.HeartbeatRequest
+	for i, address := range addresses {
 		request := &metapb.RegisterStoreRequest{DiskId: uint64(i + 1), Address: address, Zone: address}
 		reply, err := client.RegisterStore(c.newContext(), request)
-		require.NoError(t, err)
-		_, err = client.SendHeartbeat(c.newContext(), &metapb.HeartbeatRequest{StoreId: reply.StoreId, DiskId: request.DiskId, Replicas: &replicationpb.StoreReport{}})
-		require.NoError(t, err)
+		require.NoError(c.t, err)
+		heartbeats = append(heartbeats, &metapb.HeartbeatRequest{StoreId: reply.StoreId, DiskId: request.DiskId, Replicas: &replicationpb.StoreReport{}})
 	}
-	return c
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		for _, heartbeat := range heartbeats {
+			_, err := client.SendHeartbeat(c.newContext(), heartbeat)
+			require.NoError(t, err)
+		}
+		status, err := client.GetClusterStatus(c.newContext())
+		require.NoError(t, err)
+		require.NotEmpty(t, status.Groups)
+	}, testTimeout, 20*time.Millisecond)
 }
 
 func (c *testCluster) newContext() context.Context {
