@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -23,11 +24,11 @@ func runRandomSchemas(t *testing.T, both servers) {
 			run := &randomRun{comparer: newComparer(t, both), schemaSource: &schemaSource{source: newSource(seed, 0)}}
 			run.otherGateway = connect(t, both.ordex.DSNs[1])
 			run.createSchema(seed)
-			topologyChanged := run.startTopologyChange(both.ordex.DataDirectory)
+			run.startTopologyChange(both.ordex.DataDirectory)
 			for index := 0; index < *statementCountFlag && !run.hasDiverged; index++ {
 				run.runStep()
 			}
-			require.NoError(t, <-topologyChanged)
+			require.NoError(t, run.waitForTopologyChange())
 			run.finish()
 		})
 	}
@@ -42,6 +43,8 @@ type randomRun struct {
 	*schemaSource
 	// otherGateway takes turns with comparer.ordex, so that each must see the other's writes.
 	otherGateway *pgconn.PgConn
+	// waitForTopologyChange returns the result of startTopologyChange's commands.
+	waitForTopologyChange func() error
 	// hasDiverged is set once a write has left the servers with different data.
 	hasDiverged bool
 	// The counts show that the comparison is not vacuous.
@@ -84,7 +87,7 @@ func (r *randomRun) createSchema(seed uint64) {
 }
 
 // startTopologyChange splits and moves the ranges of a table while the statements run.
-func (r *randomRun) startTopologyChange(dataDirectory string) <-chan error {
+func (r *randomRun) startTopologyChange(dataDirectory string) {
 	binary, tableName, result := clustertest.BuildBinary(r.t), pick(r.source, r.tables...).name, make(chan error, 1)
 	commands := [][]string{{"split", "--count", strconv.Itoa(2 + r.random.IntN(8))}, {"scatter"}}
 	go func() {
@@ -97,7 +100,7 @@ func (r *randomRun) startTopologyChange(dataDirectory string) <-chan error {
 			}
 		}
 	}()
-	return result
+	r.waitForTopologyChange = sync.OnceValue(func() error { return <-result })
 }
 
 func (r *randomRun) runStep() {
@@ -108,6 +111,8 @@ func (r *randomRun) runStep() {
 	r.aliasCount, r.hasGrouping = 0, false
 	switch choice := r.random.IntN(100); {
 	case choice < 3 && r.ordex.TxStatus() == 'I':
+		// An operator's move aborts a transaction that is open for a second, as any can be on a slow machine.
+		require.NoError(r.t, r.waitForTopologyChange())
 		r.runWrite(r.finishStatement("BEGIN"), "")
 	case choice < 15 && r.ordex.TxStatus() != 'I', r.ordex.TxStatus() == 'E':
 		r.runWrite(r.finishStatement(pick(r.source, "COMMIT", "COMMIT", "ROLLBACK")), "")
