@@ -34,6 +34,9 @@ a factor of 2 between runs of one binary, so only the gateway's column is a clea
 
 ## What remains
 
+In the benchmark, with three alternated runs each time, `count(*)` of 500,000 rows cost 2.08 times PostgreSQL and, 15 minutes
+later on the same shared cores, 4.05 times, in runs of 114 to 308 ms whose spread was not explained. The limit of 2 is not met.
+
 Counting costs a store about 170 ns per entry, of which 56% is Pebble's iterator. PostgreSQL
 needs 70 to 100 ns, so Pebble alone is at its level. Comparing versions without a copy of the encoded key took that step
 from about 14% to 8% of the profile. Going much further needs a key schema of our own for Pebble's blocks, which

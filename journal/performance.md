@@ -36,6 +36,14 @@ cold build take 40 s, so none is committed.
 **Tuning the export.** A first export ran at 304,000 rows/s and the next eleven at 1.3 to 1.7 million, so the slowness was the
 stores' cold cache. The warm profile is flat, on one gateway core. Reaching 3 million rows/s would need several cores per query.
 
+## An error in the CPU meter
+
+PostgreSQL's CPU was the sum over its backends and the postmaster, which inherits the time of each backend that exits. A backend
+that exited between the two readings was counted twice, and the `schemas` scenario closed its connections at just that moment. It was
+found when a run showed 14.6 busy cores out of 7. The reading is now repeated if a backend exits meanwhile, and connections stay open.
+For `pages`, three alternated runs gave PostgreSQL's `newest` 151 to 170 µs with the old meter and 141 to 155 with the new one, while
+Ordex took 78 to 85 and 76 to 86.
+
 ## Still missed
 
 With data five times the caches, goodput per core was 0.60 of PostgreSQL's in one run at `44d3291`, and 0.40 in three at `1f1879b`,
