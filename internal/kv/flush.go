@@ -251,6 +251,12 @@ func (f *flush) finishRequest(ctx context.Context, request *writeRequest, call *
 		case storepb.Code_CODE_CONFLICT:
 			return errConflict
 		case storepb.Code_CODE_DUPLICATE_KEY:
+			// An earlier flush may have deleted the key, with an intent that an abort has since removed.
+			if f.sequence > 1 {
+				if err := t.checkStillPending(); err != nil {
+					return err
+				}
+			}
 			return &KeyExistsError{Key: outcome.Key}
 		case storepb.Code_CODE_SNAPSHOT_TOO_OLD:
 			return errSnapshotTooOld

@@ -248,3 +248,20 @@ func TestBackfillSupersedesOnlyEarlierDeletions(t *testing.T) {
 	require.NoError(t, pending.Commit(t.Context()))
 	requireValues(t, beginReader(t, client), []string{"a", ""}, earlier, later)
 }
+
+func TestAbortedTransactionDoesNotReportItsDeletedKeyAsDuplicate(t *testing.T) {
+	client := openClient(t, startCluster(t, 3), nil, Config{})
+	key := createIndex(t, client).makeKey(1)
+	require.NoError(t, commitWrites(t.Context(), client, func(writes *Transaction) { writes.Insert(key, []byte("a")) }))
+	aborted := beginReader(t, client).BeginTransaction()
+	aborted.Delete(key)
+	require.NoError(t, aborted.EndStatement(t.Context()))
+	_, err := client.abortTransactions(t.Context(), []*metapb.TransactionRef{getReference(aborted.identity)}, false)
+	require.NoError(t, err)
+	for groupID := range aborted.positions {
+		require.NoError(t, client.resolveDecided(t.Context(), groupID, []*storepb.Transaction{aborted.identity}))
+	}
+
+	aborted.Insert(key, []byte("b"))
+	requireCode(t, pgerrcode.SerializationFailure, aborted.EndStatement(t.Context()))
+}
