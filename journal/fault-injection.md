@@ -49,6 +49,8 @@ Two patches later stopped compiling unnoticed, so the ordinary tests now compile
 skipped the sync inside the log, and once the log could detect its own missing frames it only made meta refuse to
 start. It now makes meta's event loop go on without syncing for 90% of the time, which is caught with seed 1.
 
+At `03a4cf1` all 11 planted bugs were caught: the dropped key with seed 2 and only two violations, the others with seed 1.
+
 **A real bug that the runs missed.** The store's cache warmer could miss a key that was inserted at the start of a
 prefix between two of its steps ([row cache](row-cache.md)). The insert must hit one prefix within microseconds, so the
 first conclusion was that only a unit test could catch it. That was wrong: the load can aim at every prefix at once.
@@ -85,6 +87,7 @@ Each run has 36 s of load.
 | `c854c2f`; a quarter of the runs with that set | 384 (3.8 hours) | Clean |
 | `e4ae9be`, with descending indexes; a quarter of the runs with that set | 288 (2.9 hours) | Clean |
 | `b3c613f` | 30 | Clean |
+| `ff0bce0` and `4a20a3c`, with feeds and single-core stores | 30 and 24 | Clean: 20 million rows checked, 2,902 range moves |
 | `e7ff407` on 11 separate machines, through `--dsn`: clock jumps of an hour, forward and back, on every node, then a power loss on all | 1 (100 s) | Clean |
 
 The one failure of the two 440-run campaigns came from a narrowed set, which repeats the same kinds of fault on one disk and group

@@ -28,7 +28,7 @@ variation between minutes. A leak below 0.4 MiB a minute would need a longer run
 
 ## Stalls
 
-**Meta copied its event log.** In run 2 all reads stopped for 0.6 s at second 360. In that second every meta member's RSS
+**Meta copied its event log.** In run 2 all reads stopped for 0.6 s at second 360. In that second each sampled meta member's RSS
 rose by 13 MiB or more, and the leader used five times its usual CPU. Some slice was growing, in all members at the same
 commit, and the first touch of fresh memory is slow on this virtual machine.
 
@@ -67,4 +67,4 @@ benchmark. At `fde6128`, on 4 reserved cores at 4,000 reads/s, it had 6 and no d
 | 90 | Its restart | 1: it gets reads while its caches are empty |
 | 180 | SIGSTOP of another | 0 |
 | 210 | SIGCONT | 1: reads wait while it catches up |
-| 195, 198, 206, 226 | Other programs took about one of the cores | 4 |
+| 195, 198, 206, 226 | Other programs took up to one of the cores | 4 |
