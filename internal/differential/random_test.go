@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -24,11 +24,11 @@ func runRandomSchemas(t *testing.T, both servers) {
 			run := &randomRun{comparer: newComparer(t, both), schemaSource: &schemaSource{source: newSource(seed, 0)}}
 			run.otherGateway = connect(t, both.ordex.DSNs[1])
 			run.createSchema(seed)
-			run.startTopologyChange(both.ordex.DataDirectory)
+			topologyChanged := run.startTopologyChange(both.ordex.DataDirectory)
 			for index := 0; index < *statementCountFlag && !run.hasDiverged; index++ {
 				run.runStep()
 			}
-			require.NoError(t, run.waitForTopologyChange())
+			require.NoError(t, <-topologyChanged)
 			run.finish()
 		})
 	}
@@ -43,8 +43,9 @@ type randomRun struct {
 	*schemaSource
 	// otherGateway takes turns with comparer.ordex, so that each must see the other's writes.
 	otherGateway *pgconn.PgConn
-	// waitForTopologyChange returns the result of startTopologyChange's commands.
-	waitForTopologyChange func() error
+	// overlapsTopologyChange reports that an explicit transaction is open and began before isTopologyFinal.
+	overlapsTopologyChange bool
+	isTopologyFinal        atomic.Bool
 	// hasDiverged is set once a write has left the servers with different data.
 	hasDiverged bool
 	// The counts show that the comparison is not vacuous.
@@ -87,11 +88,12 @@ func (r *randomRun) createSchema(seed uint64) {
 }
 
 // startTopologyChange splits and moves the ranges of a table while the statements run.
-func (r *randomRun) startTopologyChange(dataDirectory string) {
+func (r *randomRun) startTopologyChange(dataDirectory string) <-chan error {
 	binary, tableName, result := clustertest.BuildBinary(r.t), pick(r.source, r.tables...).name, make(chan error, 1)
 	commands := [][]string{{"split", "--count", strconv.Itoa(2 + r.random.IntN(8))}, {"scatter"}}
 	go func() {
 		defer close(result)
+		defer r.isTopologyFinal.Store(true)
 		for _, command := range commands {
 			arguments := slices.Concat([]string{"admin"}, command, []string{"--data-dir", dataDirectory, "--table", tableName})
 			if output, err := exec.CommandContext(r.t.Context(), binary, arguments...).CombinedOutput(); err != nil {
@@ -100,7 +102,18 @@ func (r *randomRun) startTopologyChange(dataDirectory string) {
 			}
 		}
 	}()
-	r.waitForTopologyChange = sync.OnceValue(func() error { return <-result })
+	return result
+}
+
+// rollBackIfAborted ends the transaction on both servers if a move has aborted it. An operator's move
+// does that to a transaction that is open for a second, as any can be on a slow machine.
+func (r *randomRun) rollBackIfAborted(actual *outcome) bool {
+	isAborted := r.overlapsTopologyChange && actual.getCode() == pgerrcode.SerializationFailure
+	if isAborted {
+		r.prepareState("ROLLBACK", r.ordex, r.postgres)
+	}
+	r.overlapsTopologyChange = r.overlapsTopologyChange && r.ordex.TxStatus() != 'I'
+	return isAborted
 }
 
 func (r *randomRun) runStep() {
@@ -111,8 +124,7 @@ func (r *randomRun) runStep() {
 	r.aliasCount, r.hasGrouping = 0, false
 	switch choice := r.random.IntN(100); {
 	case choice < 3 && r.ordex.TxStatus() == 'I':
-		// An operator's move aborts a transaction that is open for a second, as any can be on a slow machine.
-		require.NoError(r.t, r.waitForTopologyChange())
+		r.overlapsTopologyChange = !r.isTopologyFinal.Load()
 		r.runWrite(r.finishStatement("BEGIN"), "")
 	case choice < 15 && r.ordex.TxStatus() != 'I', r.ordex.TxStatus() == 'E':
 		r.runWrite(r.finishStatement(pick(r.source, "COMMIT", "COMMIT", "ROLLBACK")), "")
@@ -155,9 +167,13 @@ func (r *randomRun) runStep() {
 
 // runWrite runs a statement that changes state. Only Ordex gets ordexOptions.
 func (r *randomRun) runWrite(write statement, ordexOptions string) {
-	expected := r.executeOn(r.postgres, write)
+	original := write
 	write.sql += ordexOptions
 	actual := r.executeOn(r.ordex, write)
+	if r.rollBackIfAborted(actual) {
+		return
+	}
+	expected := r.executeOn(r.postgres, original)
 	r.history = append(r.history, inlineParameters(write)+";")
 	if write.copyData != "" {
 		r.history = append(r.history, write.copyData+`\.`)
@@ -178,6 +194,8 @@ func (r *randomRun) runQuery(mayExceedBudget bool) {
 	actual, expected := r.executeOnBoth(query)
 	r.queryCount++
 	switch {
+	case r.rollBackIfAborted(actual):
+		return
 	case actual.getCode() == pgerrcode.OutOfMemory && mayExceedBudget:
 		r.refusedCount++
 		return
@@ -199,7 +217,7 @@ func (r *randomRun) runQuery(mayExceedBudget bool) {
 // finish compares the final contents, and drops the tables.
 func (r *randomRun) finish() {
 	r.t.Logf("%d queries: %d with rows, %d over budget, %d invalid", r.queryCount, r.nonEmptyCount, r.refusedCount, r.invalidCount)
-	r.prepareState("COMMIT", r.ordex, r.postgres)
+	r.runWrite(statement{sql: "COMMIT"}, "")
 	r.prepareState("RESET ALL", r.ordex, r.postgres)
 	for _, t := range r.tables {
 		if !r.hasDiverged {

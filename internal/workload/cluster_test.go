@@ -13,8 +13,13 @@ import (
 )
 
 func TestPeakMixOnOrdexThroughFaults(t *testing.T) {
+	t.Run("PlainKeys", func(t *testing.T) { testPeakMixThroughFaults(t, 0) })
+	t.Run("HashBuckets", func(t *testing.T) { testPeakMixThroughFaults(t, 4) })
+}
+
+func testPeakMixThroughFaults(t *testing.T, bucketCount int64) {
 	c := clustertest.Start(t, cluster.Options{StoreCount: 6, GatewayCount: 2})
-	_, err := Load(t.Context(), LoadOptions{DSNs: c.DSNs, Parameters: shop.Parameters{Seed: 1, OrderCount: 10_000}, ConnectionCount: 4, BucketCount: 4})
+	_, err := Load(t.Context(), LoadOptions{DSNs: c.DSNs, Parameters: shop.Parameters{Seed: 1, OrderCount: 10_000}, ConnectionCount: 4, BucketCount: bucketCount})
 	require.NoError(t, err)
 
 	logPath := filepath.Join(t.TempDir(), "writes")
