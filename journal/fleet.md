@@ -3,9 +3,8 @@
 The current figures and the machines are in `docs/capacity.md`. Unless stated, each number here is one run of `peak`, and
 latencies are those of `newest`. The machines are noisy, so only large differences count.
 
-The published 300-store runs used commit `c854c2f`, the 30-store faults `d36c924`, and the 30-store rates `364e41e` on the
-stores. `c854c2f` still had the cache-warming race that the [independent check](independent-check.md) found; the driver's
-checks met no wrong answer.
+The published runs used commit `c587c69` on 300 stores, `b7bf9c9` on 30 and `4a20a3c` on 3. The first 300-store fleet ran
+`c854c2f` with 9 gateways, at a p50 of 43 ms and a p99 of 124 ms. The next three sections are from that time.
 
 ## What broke, in order
 
@@ -34,8 +33,8 @@ A longer interval trades tunnel queueing for waiting, with no net gain. Earlier 
 gateway's own tunnel, so healthy stores look slow. The hedge factor stays at 3.
 
 The limit is the number of stores that one gateway talks to: from 5,000 reads/s on, the nine gateways write about 100,000
-frames a second whatever the load. A relay tier, in which each gateway owns a third of its zone's stores, would cut
-that by three at the price of one more hop. It was not built, and is the next thing to try.
+frames a second whatever the load. A relay tier, in which each gateway owns a third of its zone's stores, looked like the next
+step. The measurements [below](#what-the-network-costs) ruled it out.
 
 ## Each option alone, on 30 stores
 
@@ -51,3 +50,82 @@ each. The stores' caches were still filling, which lowers CPU from run to run, s
 
 Pacing saves a fifth of the gateway's CPU at no cost in latency. Starting before the snapshot saves 3 to 6 ms. The small
 hot cache removed 18% of store requests and no measurable CPU.
+
+## What the network costs
+
+A throwaway program sent frames from one machine to 100 connections on 50 idle one-core machines. The figures are the
+slowest of 50 random replies, p50 / p99 in ms, in one 3 s run on each of two 8-core and two 2-core senders.
+
+| Frames | 8 cores | 2 cores |
+| --- | --- | --- |
+| One, 200 bytes | 1.9 / 2.6, 2.4 / 3.5 | 1.9 / 8, 2.3 / 4.6 |
+| 100 at once every 8 ms, 4,000-byte replies | 6.7 / 15, 7.6 / 19 | 43 / 90, 19 / 60 |
+| The same in 8 parts | 4.0 / 11, 4.8 / 27 | 46 / 85, 31 / 70 |
+| 100 every 6 ms in 6 parts, 3,000 bytes | 17 / 25, 14 / 29 | 66 / 135, 73 / 388 |
+| 33 at once every 4 ms, 6,000 bytes | 3.7 / 8, 3.8 / 9 | 13 / 36, 4.3 / 15 |
+
+An exchange costs the tunnel about 35 µs plus 3.5 µs per KB, and it saturates near 16,000 a second. Small gateway machines
+are throttled by their host long before that, so many small gateways are no way out.
+
+The same costs rule out the relay, on paper. With three gateways per zone it cuts a gateway's frames from 10,000 to 7,400 a
+second, but more than doubles the bytes through its tunnel: 0.6 core against 0.5. Every query would also depend on all the
+gateway machines of its zone, of which one is usually disturbed.
+
+## A one-third model
+
+99 one-core stores at 20,000 reads/s, with gateways patched to read from all zones, put the fleet's load on each machine for a
+third of the price. Gateways recorded where each query waited, and changed their policy every 6 s, so each policy got two
+turns in a run. Latencies are those of two-stage queries inside the gateway, p50 / p99 in ms.
+
+| Policy | 3 gateways, 70 stores each | 6 gateways, 97 stores each |
+| --- | --- | --- |
+| All stores at once, at the old ceiling of 12,500 writes/s | 24 / 84 | |
+| All at once, at a fixed interval | 29 / 49 at 12 ms | 25 / 56 at 10 ms |
+| All at once, when 90% of the previous flush has answered | 24 / 52 | 22 / 53 |
+| A quarter of the stores at a time | 21 / 54 | 23 / 49 |
+| The same every 3.5 ms, with single requests first | | 22 / 46 |
+
+- The old ceiling was above what a slower machine carries: its slow queries spent 41 ms in the network. With the ceiling
+  fixed, their largest avoidable part was one late store, 14 to 21 ms.
+- Hedging those stragglers took whole bursts from 24 / 62 to 23 / 50, and quarters from 23 / 52 to 23 / 50.
+- Reads almost never waited for a log position, and status calls for intents added under 0.2 ms on average.
+- No gain: lowering the priority of the gateway and the driver, pinning them to separate cores, and pacing writes at 20 ms.
+- Two mistakes cost an eighth of the machine time. A garbage collector setting meant for the gateways reached the stores, which
+  ran out of memory during the load. And one trial policy did not send the snapshot call when no read was queued.
+
+The result is the [rotation](pacing.md#wide-clusters).
+
+## The second 300-store fleet
+
+It started with 21 gateways. This is the share of reads over their limit in each policy's two turns of 5 s, at 60,000 reads/s,
+minutes after the load. The second turn is the later one, with warmer stores.
+
+| Policy | All 21 gateways | The 12 fastest |
+| --- | --- | --- |
+| All stores at once at the old ceiling, without straggler hedges | 17.7%, 14.1% | 4.0%, 1.8% |
+| Rotation, as released | 5.5%, 4.5% | 0.10%, 1.4% |
+| The same with `GOGC=400` | 3.0%, 2.1% | 0.05%, 0.05% |
+| Without straggler hedges | 3.8%, 2.3% | 0.21%, 0.07% |
+| Without priority for narrow batches (p50 is 2 to 4 ms higher) | 5.1%, 2.4% | 0.48%, 0.08% |
+| 80 µs per write and not 100 | 5.2%, 2.7% | 0.19%, 0.04% |
+| 125 µs per write | 3.3%, 1.9% | 0.11%, 0.09% |
+
+The rotation is the gain. The other differences are within the noise, so straggler hedges rest on the model's figures. The 1.4%
+is probably a collection on every gateway at once, caused by the switch back from `GOGC=400`. One collection makes about 260 reads
+of a gateway late. Commit `75b47a6` made 400 the default, and the next removed it: at 100 a gateway collects about every
+90 s, which is under 0.1% of its reads, and 400 lets it take 2 GB more.
+
+The p99 of a gateway followed its steal time: 43 to 50 ms below 7% of a core, and 83 to 108 ms above 50%. Seven machines were
+dropped for that reason. That did not help for long, since other machines became the disturbed ones, in each of three later
+attempts. The remedy that was not tried is a balancer that sends clients to the gateways with the fewest open queries. Here
+it would add the clients' packets to the tunnels.
+
+Not explained:
+
+- For about three minutes of the fault run, all gateways had a late second together every 5 to 10 s. A later trace of the
+  meta leader showed no pause over 7 ms, and by then the pattern was gone.
+- During the load, the groups of a few copysets had no leader for over 15 s. Each time it was one copyset, so skew is the
+  likely cause, such as the largest seller's 3 million entries in one range.
+
+The log of the fault run's writes was checked only after later runs had updated the same orders, so that check failed on
+updated orders and shows nothing. Durability at this scale rests on the driver's checks during the run and on the first fleet's power loss.

@@ -33,4 +33,7 @@ which had some between the faults too. In the run at 2,000 reads/s they were 3, 
 
 ## Limit
 
-The delay is three times the 90th percentile. On a network with a long tail, a store that is slower than the others but within that delay is neither hedged nor avoided.
+The delay is three times the 90th percentile, and a lower factor failed: when the gateway's own link is slow, every store
+looks slow ([fleet](fleet.md#attempts-on-the-remaining-tail)). A flush to 8 or more stores gives a better reference, since
+its writes share that link. A request that takes twice as long as three quarters of its flush is hedged, and its store is not
+avoided for that. With fewer stores per flush, a store that is slower than the others but within the delay is neither hedged nor avoided.

@@ -42,6 +42,17 @@ gave 9,000, 7,000 and 8,500 reads/s against 15,600, 10,600 and 13,800 without, f
 - **A 25 ms write interval** saved 8% on `peak` in one run, and doubled the latency of a checkout from 38 to 78 ms. Not taken.
 - **Sessions waiting for a row lock counted as concurrency**, which slowed the lock's holder (`write-conflicts.md`).
 
+## Wide clusters
+
+At 100 stores per zone the controller sent all of them at once every 8 ms. That is more than a slower gateway machine
+carries, and even on a fast one the burst takes 7 ms, which every request pays. [The fleet's runs](fleet.md#a-one-third-model)
+compare the options. Three were kept:
+
+- **A write budget per flush, earliest deadline first.** Fixed quarters of the stores were measured, but a budget needs no
+  threshold for "wide", and a write for an urgent request also carries that store's other requests. Up to 96 stores nothing rotates.
+- **Narrow batches first.** An index scan needs one store, so it need not wait for a rotation.
+- **A window of three flushes.** The replies pace a gateway whose link cannot carry the ceiling, which fell from 12,500 to 10,000 writes a second.
+
 ## Still missed
 
 At 96 stores a query costs about 1.5 to 1.9 times what it does at 12 (149 to 199 µs against 76 to 114, not alternated). A page is then 26 requests
