@@ -54,4 +54,5 @@ SELECT s.id, p.id FROM samples s LEFT JOIN posts p ON p.author = s.id AND ($1::i
 SELECT id FROM posts WHERE id BETWEEN $1 AND $1 + 2 ORDER BY id; -- parameters: 5
 SELECT id, CASE WHEN id = 99 THEN (SELECT id FROM posts WHERE author = s.id) END, coalesce(id, (SELECT id FROM posts)) FROM samples s ORDER BY id;
 SELECT CASE rank WHEN 1 THEN (SELECT count(*) FROM posts WHERE author = rank) ELSE sum((SELECT max(id) FROM posts WHERE editor = s.id)) END FROM samples s GROUP BY rank ORDER BY rank;
+SELECT id, is_even FROM (SELECT id, editor, score, posted_at % 2 = 0 AS is_even FROM posts) p WHERE editor = 2 AND NOT is_even AND (is_even OR score > 1) ORDER BY id;
 DROP TABLE samples, follows, posts;

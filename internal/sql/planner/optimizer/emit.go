@@ -315,9 +315,11 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 		}
 	}
 	fetch := &delayedStep{isReady: func() bool { return true }}
+	// A computed slot can cause the fetch, and the row's Filter can read that slot, so the Filter is added last.
+	var rowFilter []expr.Expr
 	fetch.emit = func() {
 		read := &tableRead{table: table, index: primary, rowSlots: rowSlots}
-		p.addLookup(&plan.Lookup{Spans: span.NewFetchBuilder(table), MustExist: true}, read, path.rowConditions)
+		rowFilter = p.addLookup(&plan.Lookup{Spans: span.NewFetchBuilder(table), MustExist: true}, read, path.rowConditions)
 	}
 	if !rowSlots.IsEmpty() {
 		p.delay(fetch, rowSlots)
@@ -331,19 +333,20 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 			}
 		}
 	}
-	p.addLookup(lookup, &tableRead{table: table, index: path.index}, path.indexConditions)
+	p.addFilter(p.addLookup(lookup, &tableRead{table: table, index: path.index}, path.indexConditions))
 	if len(path.rowConditions) > 0 {
 		fetch.emitOnce()
+		p.addFilter(rowFilter)
 	}
 	return slices.Index(p.steps, plan.Step(lookup))
 }
 
-// addLookup appends lookup with the conditions that the store can evaluate, and a Filter for the others.
-func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []expr.Expr) {
+// addLookup appends lookup with the conditions that the store can evaluate, and returns the others.
+func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []expr.Expr) []expr.Expr {
 	lookup.TableName, lookup.IndexName = read.table.Name, read.index.Name
 	p.reads[lookup] = read
 	// A key that the index entry supplies does not make this Lookup wait for the fetch of that entry's row.
 	p.indexSlots.Add(lookup.Spans.GetInputSlots()...)
 	p.add(lookup)
-	p.addFilter(read.pushConditions(conditions))
+	return read.pushConditions(conditions)
 }
