@@ -13,8 +13,12 @@ some have refused them, and a canceled request can still arrive.
 
 **What it costs.** A transaction block copies its writes, up to its memory budget, since it cannot know whether a savepoint
 will follow. `SAVEPOINT` and `RELEASE` call nothing, and neither does a rollback with no write to undo. Any other rollback
-costs an abort and a prepare of all earlier writes, so many rollbacks in one large transaction take quadratic time. Between
+costs a status call, an abort and a prepare of all earlier writes, so many rollbacks in one large transaction take quadratic time. Between
 the two steps the earlier rows are unlocked, and a waiting writer that commits first turns the rollback into error 40001.
+
+**What was wrong at first.** The rollback also revived a transaction that an older writer had aborted. Such a transaction
+has lost its intents, so it can insert a unique value twice, and the repetition committed both rows. The
+[independent check](independent-check.md) found that. A rollback that keeps writes now fails with 40001 unless the transaction is still pending.
 
 **Found on the way.** Until now an error ended the transaction, which hid two states that must not continue: a cursor whose
 `FETCH` was canceled after it had taken a row, and a query that was canceled while its snapshot was still tentative.

@@ -55,6 +55,12 @@ func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) (*Tra
 	if savepoint.omittedCount > 0 {
 		return t, errHistoryIncomplete
 	}
+	// An abort removes the intents against which later inserts are checked, so their writes must not be repeated.
+	if savepoint.historyBytes > 0 {
+		if err := t.checkStillPending(); err != nil {
+			return t, t.fail(err)
+		}
+	}
 	t.reader.retryAge = t.identity.Age
 	next := t.reader.BeginTransaction()
 	next.tables, next.history = t.tables, history{packed: t.history.packed[:savepoint.historyBytes], maxBytes: t.history.maxBytes}

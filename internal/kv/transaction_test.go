@@ -249,6 +249,37 @@ func TestBackfillSupersedesOnlyEarlierDeletions(t *testing.T) {
 	requireValues(t, beginReader(t, client), []string{"a", ""}, earlier, later)
 }
 
+// abortAndRemoveIntents does to a transaction what an older writer does.
+func abortAndRemoveIntents(t *testing.T, aborted *Transaction) {
+	_, err := aborted.client.abortTransactions(t.Context(), []*metapb.TransactionRef{getReference(aborted.identity)}, false)
+	require.NoError(t, err)
+	for groupID := range aborted.positions {
+		require.NoError(t, aborted.client.resolveDecided(t.Context(), groupID, []*storepb.Transaction{aborted.identity}))
+	}
+}
+
+func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
+	client := openClient(t, startCluster(t, 3), nil, Config{})
+	index := createIndex(t, client)
+	aborted := beginReader(t, client).BeginTransaction()
+	aborted.KeepHistory(1 << 20)
+	aborted.Insert(index.makeKey(1), []byte("a"))
+	require.NoError(t, aborted.EndStatement(t.Context()))
+	abortAndRemoveIntents(t, aborted)
+	// Without the first intent, the store cannot tell that this is a duplicate.
+	aborted.Insert(index.makeKey(1), []byte("b"))
+	require.NoError(t, aborted.EndStatement(t.Context()))
+	savepoint := aborted.GetSavepoint()
+	aborted.Insert(index.makeKey(2), []byte("c"))
+
+	for range 2 {
+		next, err := aborted.RollBackTo(t.Context(), savepoint)
+		requireCode(t, pgerrcode.SerializationFailure, err)
+		aborted = next
+	}
+	requireCode(t, pgerrcode.SerializationFailure, aborted.Commit(t.Context()))
+}
+
 func TestAbortedTransactionDoesNotReportItsDeletedKeyAsDuplicate(t *testing.T) {
 	client := openClient(t, startCluster(t, 3), nil, Config{})
 	key := createIndex(t, client).makeKey(1)
@@ -256,11 +287,7 @@ func TestAbortedTransactionDoesNotReportItsDeletedKeyAsDuplicate(t *testing.T) {
 	aborted := beginReader(t, client).BeginTransaction()
 	aborted.Delete(key)
 	require.NoError(t, aborted.EndStatement(t.Context()))
-	_, err := client.abortTransactions(t.Context(), []*metapb.TransactionRef{getReference(aborted.identity)}, false)
-	require.NoError(t, err)
-	for groupID := range aborted.positions {
-		require.NoError(t, client.resolveDecided(t.Context(), groupID, []*storepb.Transaction{aborted.identity}))
-	}
+	abortAndRemoveIntents(t, aborted)
 
 	aborted.Insert(key, []byte("b"))
 	requireCode(t, pgerrcode.SerializationFailure, aborted.EndStatement(t.Context()))
