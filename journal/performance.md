@@ -44,8 +44,34 @@ found when a run showed 14.6 busy cores out of 7. The reading is now repeated if
 For `pages`, three alternated runs gave PostgreSQL's `newest` 151 to 170 µs with the old meter and 141 to 155 with the new one, while
 Ordex took 78 to 85 and 76 to 86.
 
+## Rotating writes did not slow a cluster of 96 stores
+
+`b7bf9c9` changed pacing and hedging for wide clusters. `ordex bench width --repeats 1 --duration 3s --max-cache-warmup 7s` ran three
+times at its parent and at a later commit, alternately, on an idle machine. Other changes lie between the two.
+
+| Measure | `b1a0f47`: 96 stores | 3 stores | `4a20a3c`: 96 stores | 3 stores |
+| --- | --- | --- | --- | --- |
+| `newest`, CPU µs | 82, 80, 81 | 82, 75, 79 | 81, 83, 79 | 77, 78, 77 |
+| `history`, CPU µs | 144, 132, 117 | 132, 121, 112 | 118, 136, 132 | 124, 123, 130 |
+| Scattered keys, thousand rows/s per core | 617, 644, 657 | 690, 764, 760 | 734, 682, 689 | 790, 748, 698 |
+
+The pages did not change, and scattered keys on 96 stores gained 7%. The gateway's cache was on, and nothing rotates at this
+width ([pacing.md](pacing.md)), so this says nothing about the rotation's own cost.
+
 ## Still missed
 
-With data five times the caches, goodput per core was 0.60 of PostgreSQL's in one run at `44d3291`, and 0.40 in three at `1f1879b`,
-while the host was contended. The second search settled at 1,740 reads/s instead of 4,020, and Ordex's cost per query rises steeply
-as the rate falls (908 µs at 4,020/s, 2,181 µs at 800/s). Whether the code or the host made the difference was not established.
+The figures at `e63b2ed` are from an idle machine, with `--duration 3s --max-cache-warmup 10s`.
+
+**Data five times the caches.** Goodput per core was 0.60 of PostgreSQL's in one run at `44d3291`, and 0.40 in three at `1f1879b`,
+on a contended host. Ordex's cost per query rises steeply as the rate falls (908 µs at 4,020/s, 2,181 µs at 800/s), so the result
+depends on the step at which the search ends. The 0.67 at `b3c613f` (907 against 1,350) was too favorable: it was measured beside other
+load and with the faulty meter. At `e63b2ed` Ordex reached 932, 952 and 1,190, and PostgreSQL 2,010, 1,720 and 2,260, which is 0.47 by
+the medians. How much of PostgreSQL's rise is due to the meter, and how much to the idle machine, was not established.
+
+**Overload.** At `e4ae9be`, goodput at twice the `peak` rate was 1.35 times that at the rate (37,200 against 27,600). A ratio above 1
+means that the search had ended below the capacity, so the offered load was less than twice the capacity. At `e63b2ed` the search
+ended at 54,600 reads/s, and the ratio was 0.86 (44,600 against 51,700). The servers then use 11.1 of their 12 cores, at 220 to 235 µs
+per answer against 185 to 192. The difference was not profiled.
+
+**One export.** It ran at 1.09 to 1.14 million rows/s at `1f1879b`, and at 0.98 to 1.03 million at `e63b2ed`. The two were not alternated,
+so the cause may be the code or the host. CPU per row was still falling over the three later runs (3.9, 2.8 and 2.4 µs).
