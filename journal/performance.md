@@ -73,5 +73,8 @@ means that the search had ended below the capacity, so the offered load was less
 ended at 54,600 reads/s, and the ratio was 0.86 (44,600 against 51,700). The servers then use 11.1 of their 12 cores, at 220 to 235 µs
 per answer against 185 to 192. The difference was not profiled.
 
-**One export.** It ran at 1.09 to 1.14 million rows/s at `1f1879b`, and at 0.98 to 1.03 million at `e63b2ed`. The two were not alternated,
-so the cause may be the code or the host. CPU per row was still falling over the three later runs (3.9, 2.8 and 2.4 µs).
+**One export.** It ran at 1.09 to 1.14 million rows/s at `1f1879b`, and at 0.98 to 1.03 million at `e63b2ed`. CPU per row was still falling over
+the three later runs (3.9, 2.8 and 2.4 µs). Alternated three times on an idle machine, with 500,000 orders and 15 s after the load,
+`581586b` gave 0.98, 1.03 and 1.01 million and `344b12f` 0.86, 0.92 and 0.88 million, so it is a regression of 13%. One run of
+each, side by side on another machine, gave 0.98 and 0.96 million with equal gateway CPU. The compactions that a load now
+postpones may be the difference. The gateway also spends 3% on looking up recent commits for bulk reads, which cannot have any.
