@@ -1,4 +1,4 @@
-module ordex
+module ordex.invalid/ordex.git
 
 go 1.26.0
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Hand-written expectations share their author's misunderstandings. `internal/differential` instead asks PostgreSQL 18.
+Hand-written expectations share their author's misunderstandings. `internal/testing/differential` instead asks PostgreSQL 18.
 
 ## Design
 

@@ -4,7 +4,7 @@
 
 A restarted replica cannot tell whether its disk was rolled back (I10). If it resumes its Raft identity,
 it may vote twice in a term, or vote for a log that lacks an entry it acknowledged. The model in
-`internal/protocolmodel` loses a committed write in eight steps that way. A group in which two
+`internal/testing/protocolmodel` loses a committed write in eight steps that way. A group in which two
 replicas restart has no quorum of trusted voters, so a plain full restart needs a protocol too (I11).
 
 ## Options

@@ -4,7 +4,7 @@
 
 About 90 application queries on three new schemas with skewed data were loaded without `ANALYZE` and compared with an
 analyzed PostgreSQL 18. Every answer was right, and several plans were catastrophic. Two of the schemas are now
-`messaging` and `helpdesk` in `internal/benchmark/schemas`.
+`messaging` and `helpdesk` in `internal/testing/benchmark/schemas`.
 
 The figures are server CPU µs per query from single runs of 0.5 s with 16 clients, 3 stores and 5 cores, on a machine with
 much other load. They show orders of magnitude; differences under a factor of 2 are noise.

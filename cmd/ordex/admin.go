@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ordex/internal/admin"
-	"ordex/internal/cluster"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 // adminTarget holds the flags that name a cluster.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ordex/internal/benchmark"
+	"ordex.invalid/ordex.git/internal/testing/benchmark"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 func newCertsCommand() *cobra.Command {

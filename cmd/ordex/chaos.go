@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ordex/internal/chaos"
+	"ordex.invalid/ordex.git/internal/testing/chaos"
 )
 
 func newChaosCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
 
-	"ordex/internal/cluster"
-	"ordex/internal/workload"
-	"ordex/internal/workload/shop"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/workload"
+	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"ordex/internal/dump"
+	"ordex.invalid/ordex.git/internal/tools/dump"
 )
 
 const (

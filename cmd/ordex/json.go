@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ordex/internal/chaos"
-	"ordex/internal/workload"
+	"ordex.invalid/ordex.git/internal/testing/chaos"
+	"ordex.invalid/ordex.git/internal/tools/workload"
 )
 
 // jsonResult lists the results that --json prints.

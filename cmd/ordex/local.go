@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ordex/internal/admin"
-	"ordex/internal/cluster"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 func newLocalCommand() *cobra.Command {

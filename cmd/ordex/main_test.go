@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster"
-	"ordex/internal/cluster/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 const (

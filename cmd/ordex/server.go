@@ -6,11 +6,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ordex/internal/gateway"
-	"ordex/internal/meta"
-	"ordex/internal/node"
-	"ordex/internal/store"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/node"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway"
+	"ordex.invalid/ordex.git/internal/meta"
+	"ordex.invalid/ordex.git/internal/store"
 )
 
 func newMetaCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ordex/internal/workload"
+	"ordex.invalid/ordex.git/internal/tools/workload"
 )
 
 func newWorkloadCommand() *cobra.Command {

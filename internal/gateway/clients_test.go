@@ -17,11 +17,11 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster"
-	"ordex/internal/cluster/clustertest"
-	"ordex/internal/sql/sqltest"
-	"ordex/internal/workload"
-	"ordex/internal/workload/shop"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/workload"
+	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
 const (

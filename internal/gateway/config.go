@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"ordex/internal/kv"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"sync"
 
-	"ordex/internal/kv"
-	"ordex/internal/machine"
-	"ordex/internal/pgwire"
-	"ordex/internal/sql/session"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/pgwire"
+	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
 // Run serves clients until ctx ends, and then drains.

@@ -13,11 +13,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster"
-	"ordex/internal/cluster/clustertest"
-	"ordex/internal/gateway"
-	"ordex/internal/sql/sqltest"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 // Each configuration is refused before any socket is opened.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state/statetest"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 // runOnGateways calls operation b.N times from callerCount callers on each of gatewayCount gateways.

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/cluster/clustertest"
-	"ordex/internal/meta/metaclient"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 )
 
 const testTimeout = 30 * time.Second

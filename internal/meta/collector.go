@@ -5,8 +5,8 @@ import (
 	"sort"
 	"time"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 // maxPinnedTimestamps bounds the commit records that a pin can retain, at about 100 bytes each.

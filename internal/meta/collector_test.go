@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 func TestResolutionsFollowABusyGroupsReports(t *testing.T) {

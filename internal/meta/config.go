@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"ordex/internal/meta/ranges"
-	"ordex/internal/replication"
-	"ordex/internal/replication/placement"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/ranges"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // Config holds the settings of a meta member. Zero values select the defaults.

@@ -3,10 +3,10 @@ package meta
 import (
 	"context"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication"
-	"ordex/internal/replication/placement"
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // directory implements placement.Directory over the state machine.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
-	"ordex/internal/replication"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // leadershipPollTimeout ends a long poll at a member that has not become the leader.

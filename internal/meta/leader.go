@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/ranges"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/ranges"
 )
 
 // leader is the state of one period of leadership.

@@ -20,11 +20,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
-	"ordex/internal/replication"
-	"ordex/internal/replication/placement"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 // Every snapshot covers all commits acknowledged before it on any gateway (I1), and no two commits

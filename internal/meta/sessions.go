@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/transport"
-	"ordex/internal/wait"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // relayTimeout is how long a gateway has to answer a relayed request.

@@ -3,10 +3,10 @@ package meta
 import (
 	"sync"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // snapshotScratch is the memory for building one reply.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/wait"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // waitForFirstReports keeps a new leader from reporting groups as unavailable only because it has not

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/meta/metapb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
 // storeSilenceTimeout is the silence after which a store is published as not live.

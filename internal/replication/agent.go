@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 )
 
 // BuildReport returns the state of all replicas, for a store's heartbeat to meta.

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 // peer is another member of a replica's group.

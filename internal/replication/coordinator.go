@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (

@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 // counterMachine counts the bytes of its commands. Its snapshot has that many bytes.

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"ordex/internal/replication/logstore"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 // loop is the part of a Host that belongs to whichever goroutine holds turn.

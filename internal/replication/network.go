@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (

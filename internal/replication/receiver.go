@@ -3,9 +3,9 @@ package replication
 import (
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
-	"ordex/internal/varint"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/varint"
 )
 
 // receiver handles the messages of one method on one connection, on its reader goroutine.

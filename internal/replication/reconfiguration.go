@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 )
 
 const learnerSilenceTicks = 4 * followerSilenceTicks

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/replication"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // runScenario runs scenario on a healthy cluster with five meta members, and then

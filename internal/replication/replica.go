@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"ordex/internal/replication/logstore"
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 // Replica is one member of a group. Its methods are safe for concurrent use.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/replication"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 func TestFollowerRefersToTheLeader(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"ordex/internal/replication"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // listState is a state machine's content: the commands that it has applied.

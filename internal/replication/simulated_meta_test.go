@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"sync"
 
-	"ordex/internal/replication"
-	"ordex/internal/replication/placement"
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 var errRefused = errors.New("meta refused the command")

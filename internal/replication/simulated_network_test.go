@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 // simulatedSegmentBytes is small, so that truncation and snapshots are frequent.

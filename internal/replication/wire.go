@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"ordex/internal/replication/logstore"
-	"ordex/internal/varint"
+	"ordex.invalid/ordex.git/internal/base/varint"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 // Raft messages and heartbeats are sequences of varints. Protocol Buffers would

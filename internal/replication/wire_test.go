@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/replication/logstore"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 func FuzzRaftMessageRoundTrip(f *testing.F) {

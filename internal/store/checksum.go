@@ -7,8 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // handleChecksum digests what a query would read, so it does not depend on how far a replica has

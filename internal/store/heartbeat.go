@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication"
-	"ordex/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/store/mvcc"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 func newCounter(name, help string) prometheus.Counter {

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"ordex/internal/machine"
-	"ordex/internal/store/readwire"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 // readConnection handles the read requests of one connection.

@@ -15,13 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/meta/metaclient"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/mvcc"
-	"ordex/internal/store/rowcache"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/cluster/clustertest"
-	"ordex/internal/meta"
-	"ordex/internal/meta/metaclient"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"ordex/internal/meta/metaclient"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 // maxPrefetchedStatuses bounds the transactions that a call includes although no reader has met them.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"ordex/internal/replication"
-	"ordex/internal/store/mvcc"
-	"ordex/internal/store/storepb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (

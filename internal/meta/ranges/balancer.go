@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/store/storepb"
-	"ordex/internal/wait"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/meta/state"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/replication/placement"
-	"ordex/internal/sql/types"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/state"
-	"ordex/internal/replication/placement"
-	"ordex/internal/store/storepb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 // Cluster is what the mover and the balancer use of the meta leader.

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
-	"ordex/internal/store/storepb"
-	"ordex/internal/transport"
-	"ordex/internal/wait"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/replication/placement"
-	"ordex/internal/store/storepb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 const testTimeout = 20 * time.Second

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 const (

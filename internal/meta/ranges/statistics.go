@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
 )
 
 // catalogChange is a metapb.CatalogChange that has passed its checks.

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/replication"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // A checkpoint, as a file or a Raft snapshot, is checkpointMagic, a version byte, a

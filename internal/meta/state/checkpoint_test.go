@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/feed"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/replication"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 func encodeSnapshot(t *testing.T, snapshot replication.Snapshot) []byte {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // groupProgress is described by metapb.GroupProgress.

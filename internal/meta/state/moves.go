@@ -8,9 +8,9 @@ import (
 
 	"github.com/google/btree"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // MaxActiveMoves is the number of unfinished moves at which no further one begins.

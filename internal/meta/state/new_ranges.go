@@ -3,8 +3,8 @@ package state
 import (
 	"cmp"
 
-	"ordex/internal/encoding"
-	"ordex/internal/meta/rangemap"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // placeNewRanges assigns groups, in rotation, to the ranges of new indexes that begin at the sorted starts.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 func TestBucketTailsAreOnDifferentStores(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // editRanges splits and merges. No key changes its owner, so no group is involved.

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/metapb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
 // registerStore gives a disk its store ID. The last disk to register at an address replaces the others.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/state/statetest"
-	"ordex/internal/replication/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 func register(d *statetest.Driver, diskID uint64, address string) uint32 {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"ordex/internal/meta/metapb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
 // decision is the final outcome of a transaction.

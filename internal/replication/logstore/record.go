@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"ordex/internal/varint"
+	"ordex.invalid/ordex.git/internal/base/varint"
 )
 
 // A record is a kind byte and a group ID, followed by varint fields:

@@ -19,7 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"ordex/internal/machine"
+	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"ordex/internal/encoding"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 const (

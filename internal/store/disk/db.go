@@ -31,7 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"ordex/internal/machine"
+	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
 const (

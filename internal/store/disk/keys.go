@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"ordex/internal/encoding"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // Space is the part of the key space that one group uses for one kind of data.

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/sql/types"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 func buildIntegerKey(value int) []byte {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/pushdown"
-	"ordex/internal/sql/expr"
-	"ordex/internal/sql/types"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 // The table is (owner bigint, id bigint, category bigint, amount bigint, price numeric, label text), with the key (owner, id).

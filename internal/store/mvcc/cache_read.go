@@ -1,9 +1,9 @@
 package mvcc
 
 import (
-	"ordex/internal/encoding"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/rowcache"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 func TestMissesWarmTheirIndex(t *testing.T) {

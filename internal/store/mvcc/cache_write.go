@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/rowcache"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 // maxGroupID bounds the table of groups.

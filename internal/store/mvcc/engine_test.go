@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/encoding"
-	"ordex/internal/replication"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 var wholeIndex = []*storepb.Span{{Start: buildKey(1), End: buildKey(2)}}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // exportChunkBytes is the size of the versions in one import request.

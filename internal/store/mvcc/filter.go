@@ -3,8 +3,8 @@ package mvcc
 import (
 	"slices"
 
-	"ordex/internal/store/rowcache"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // garbageKeyShare is the fraction of limits.commandKeys that one GC command handles. Each of its

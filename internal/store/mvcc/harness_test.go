@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/encoding"
-	"ordex/internal/replication"
-	"ordex/internal/sql/types"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/rowcache"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 var testLimits = Limits{KeyCount: 1 << 20, DataBytes: 1 << 20}

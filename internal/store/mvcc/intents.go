@@ -10,10 +10,10 @@ import (
 
 	"github.com/google/btree"
 
-	"ordex/internal/encoding"
-	"ordex/internal/replication"
-	"ordex/internal/store/rowcache"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

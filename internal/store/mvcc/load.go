@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 const (

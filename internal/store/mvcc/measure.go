@@ -8,8 +8,8 @@ import (
 	"iter"
 	"slices"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 const (

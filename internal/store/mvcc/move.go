@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
-	"ordex/internal/varint"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/varint"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // findSpanAtOrAfter returns the first of the sorted spans that ends after key, or nil.

@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"slices"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // These bound the intents that one item examines in each source: the B-tree, a run or the disk.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 const (

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"ordex/internal/encoding"
-	"ordex/internal/pushdown"
-	"ordex/internal/replication"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/readwire"
-	"ordex/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 // Limits bound one request, beyond the limits that it carries.

@@ -1,6 +1,6 @@
 package mvcc
 
-import "ordex/internal/store/storepb"
+import "ordex.invalid/ordex.git/internal/api/storepb"
 
 // generationWords is the size of the filter of one generation.
 const generationWords = 128 << 10

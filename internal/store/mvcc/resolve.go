@@ -3,7 +3,7 @@ package mvcc
 import (
 	"slices"
 
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // resolve resolves spilled intents in key order where that is faster, if mayUseKeyOrder.

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // bytesPerKeyOfWork is the number of bytes that cost a resolve command as much as one key.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // run holds the intents of a large prepare, outside the B-tree. They are sorted already, so they are

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // buildRun returns the writes of a large prepare, with the keys first, first+stride, ...

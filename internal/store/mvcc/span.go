@@ -3,8 +3,8 @@ package mvcc
 import (
 	"encoding/binary"
 
-	"ordex/internal/pushdown"
-	"ordex/internal/store/readwire"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/pushdown"
 )
 
 // spanWriter builds the result of one span from its committed entries and its overlay.

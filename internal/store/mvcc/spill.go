@@ -3,9 +3,9 @@ package mvcc
 import (
 	"slices"
 
-	"ordex/internal/encoding"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
 // spilledFilterWords are the sizes of the filters of spilledKeys, of 1, 8 and 32 MiB.

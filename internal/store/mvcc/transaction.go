@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ordex/internal/store/storepb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // Transaction is the owner of some intents in one group.

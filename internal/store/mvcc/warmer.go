@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ordex/internal/encoding"
-	"ordex/internal/machine"
-	"ordex/internal/store/disk"
-	"ordex/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"ordex/internal/meta/metapb"
-	"ordex/internal/meta/rangemap"
-	"ordex/internal/meta/state"
-	"ordex/internal/replication"
-	"ordex/internal/replication/replicationpb"
-	"ordex/internal/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // Term is a term of the epoch that the groups of a new Driver are in.

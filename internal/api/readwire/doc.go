@@ -1,0 +1,48 @@
+// Package readwire is the allocation-free codec of read requests and replies.
+//
+// A request and its reply are each one transport message, matched by a request ID. Replies may
+// arrive in any order. A request is a header and a sequence of records:
+//
+//	header: id u64 | timestamp | route version | flags u8 | max bytes | [transaction u64 | sequence] | program
+//	commit: 0 | group ID u32 | commit timestamp u64 | prepare index u64
+//	group:  0 | group ID u32 | required term u64 | required index u64
+//	point:  1 | key
+//	span:   2 | start | end | row limit
+//
+// A group record applies to the items after it, so one request can address every group of a store.
+// Commit records precede the first group record. They share its layout, so a store that does not know
+// them takes each for a group without items.
+//
+// A reply is the request ID, one result per item in request order, and the count of keys read:
+//
+//	reply:  id u64 | keys read u32 | result...
+//	result: code u8 | [data] | [resume key | needed bytes]
+//
+// Fixed-width integers are little-endian, the others are uvarints, and byte strings have a uvarint
+// length. Decoded slices are views into the message.
+package readwire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/varint"
+)
+
+// One-way messages. A store sends MethodReply on the connection that carried the MethodRequest.
+const (
+	MethodRequest transport.Method = 80
+	MethodReply   transport.Method = 81
+)
+
+// ErrMalformed reports a message that this package did not encode.
+var ErrMalformed = errors.New("malformed read message")
+
+const maxCount = 1<<31 - 1
+
+func appendCount(buffer []byte, count int) []byte {
+	return binary.AppendUvarint(buffer, uint64(min(max(count, 0), maxCount)))
+}
+
+func readCount(input *varint.Reader) int { return int(input.ReadAtMost(maxCount)) }

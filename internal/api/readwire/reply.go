@@ -1,0 +1,166 @@
+package readwire
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"ordex.invalid/ordex.git/internal/base/varint"
+)
+
+// Code is the explicit outcome of one item (I13).
+type Code uint8
+
+const (
+	// Complete carries a point's value, or all the remaining entries of a span, perhaps none.
+	Complete Code = iota
+	// Absent means that a point's key does not exist.
+	Absent
+	// Filtered means that a point's key exists and the program rejected it.
+	Filtered
+	// Resume means that the byte cap, the row limit or the work limit stopped the item. A span
+	// carries the entries so far. The first item of a request makes progress or sets NeededBytes.
+	Resume
+	// StaleRoute means that the route version predates a move out of the group.
+	StaleRoute
+	// Unavailable means that this replica cannot answer now, and another may: it does not exist,
+	// lags behind the required position, is overloaded, or could not learn an intent's status.
+	Unavailable
+	// SnapshotTooOld means that the timestamp is below the GC watermark.
+	SnapshotTooOld
+	// Failed means that no replica would answer. Data holds the error message.
+	Failed
+)
+
+// Result is the answer to one item.
+type Result struct {
+	Code Code
+	// Data is a point's value, or a span's entries in scan order for NextEntry.
+	Data []byte
+	// ResumeKey is a span's new start, or in reverse its new exclusive end. Empty means no progress.
+	ResumeKey []byte
+	// NeededBytes is the length that the entry which did not fit would add to Data, or 0.
+	NeededBytes int
+}
+
+const replyHeaderBytes = 8 + 4
+
+// AppendReplyHeader begins the reply to request id.
+func AppendReplyHeader(buffer []byte, id uint64) []byte {
+	return append(binary.LittleEndian.AppendUint64(buffer, id), 0, 0, 0, 0)
+}
+
+// SetKeysRead records in reply, which begins with its header, how many keys the store examined.
+func SetKeysRead(reply []byte, count int) {
+	binary.LittleEndian.PutUint32(reply[8:], uint32(count))
+}
+
+// AppendComplete adds a result with code Complete.
+func AppendComplete(buffer, data []byte) []byte {
+	return varint.AppendBytes(append(buffer, byte(Complete)), data)
+}
+
+// AppendResult adds the result of the next item.
+func AppendResult(buffer []byte, result *Result) []byte {
+	buffer = append(buffer, byte(result.Code))
+	switch result.Code {
+	case Complete, Failed:
+		buffer = varint.AppendBytes(buffer, result.Data)
+	case Resume:
+		buffer = appendCount(varint.AppendBytes(varint.AppendBytes(buffer, result.Data), result.ResumeKey), result.NeededBytes)
+	}
+	return buffer
+}
+
+// ReplyReader iterates over the results of a reply.
+type ReplyReader struct {
+	ID       uint64
+	KeysRead int
+	input    varint.Reader
+}
+
+// Reset decodes the header of message and positions the reader before the first result.
+func (r *ReplyReader) Reset(message []byte) error {
+	if len(message) < replyHeaderBytes {
+		r.input.Fail()
+		return ErrMalformed
+	}
+	r.ID = binary.LittleEndian.Uint64(message)
+	r.KeysRead = int(binary.LittleEndian.Uint32(message[8:]))
+	r.input = varint.NewReader(message[replyHeaderBytes:])
+	return nil
+}
+
+// Next decodes the next result. The caller knows the item count, so the end of the reply is an error.
+func (r *ReplyReader) Next(result *Result) error {
+	input := &r.input
+	*result = Result{Code: Code(input.ReadFixed8())}
+	switch result.Code {
+	case Complete, Failed:
+		result.Data = input.ReadBytes()
+	case Resume:
+		result.Data = input.ReadBytes()
+		result.ResumeKey = input.ReadBytes()
+		result.NeededBytes = readCount(input)
+	}
+	if input.Err() != nil || result.Code > Failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// AppendEntry adds one entry to the data of a span.
+func AppendEntry(data, key, value []byte) []byte {
+	return varint.AppendBytes(varint.AppendBytes(data, key), value)
+}
+
+// GetEntrySize returns the length that AppendEntry adds.
+func GetEntrySize(key, value []byte) int {
+	return getFieldSize(len(key)) + getFieldSize(len(value))
+}
+
+func getFieldSize(length int) int {
+	return length + (bits.Len(uint(length)|1)+6)/7
+}
+
+// NextEntry splits the first entry off the data of a span. key is nil if data is empty or malformed.
+func NextEntry(data []byte) (key, value, rest []byte) {
+	input := varint.NewReader(data)
+	key = input.ReadBytes()
+	value = input.ReadBytes()
+	if input.Err() != nil {
+		return nil, nil, nil
+	}
+	return key, value, input.GetRest()
+}
+
+// CutPartial splits off the first entry of data if it is a partial aggregate, which has an empty key.
+func CutPartial(data []byte) (partial, rest []byte) {
+	if len(data) == 0 || data[0] != 0 {
+		return nil, data
+	}
+	_, partial, rest = NextEntry(data)
+	return partial, rest
+}
+
+// AppendRefusal appends a reply that gives every item of request the same code, which carries no data.
+func AppendRefusal(buffer, request []byte, code Code) ([]byte, error) {
+	var reader RequestReader
+	var header Header
+	if err := reader.Reset(request, &header); err != nil {
+		return buffer, err
+	}
+	buffer = AppendReplyHeader(buffer, header.ID)
+	for item := (Item{}); reader.Next(&item); {
+		buffer = append(buffer, byte(code))
+	}
+	return buffer, reader.Err()
+}
+
+var codeNames = [...]string{"complete", "absent", "filtered", "resume", "stale route", "unavailable", "snapshot too old", "failed"}
+
+func (c Code) String() string {
+	if int(c) < len(codeNames) {
+		return codeNames[c]
+	}
+	return "invalid code"
+}

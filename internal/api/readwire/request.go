@@ -1,0 +1,197 @@
+package readwire
+
+import (
+	"encoding/binary"
+
+	"ordex.invalid/ordex.git/internal/base/varint"
+)
+
+const (
+	flagReverse = 1 << iota
+	flagBulk
+	flagTransaction
+	allFlags = flagReverse | flagBulk | flagTransaction
+)
+
+const (
+	tagGroup = iota
+	tagPoint
+	tagSpan
+)
+
+const groupRecordBytes = 1 + 4 + 8 + 8
+
+// Header holds what the items of a request share.
+type Header struct {
+	// ID is opaque to the store, which copies it to the reply.
+	ID           uint64
+	Timestamp    uint64
+	RouteVersion uint64
+	// MaxBytes caps the total length of the Data of all results.
+	MaxBytes int
+	Reverse  bool
+	// Bulk keeps the request off the reader goroutine, where it would delay pages.
+	Bulk bool
+	// TransactionID, unless 0, makes that transaction's intents up to Sequence visible.
+	TransactionID uint64
+	Sequence      uint32
+	// Program is a pushdown program, or empty.
+	Program []byte
+}
+
+// Group names the group that owns some items, and the log position that the replica must have
+// applied: at least the snapshot's required position and the transaction's own last prepare.
+type Group struct {
+	ID                          uint32
+	RequiredTerm, RequiredIndex uint64
+}
+
+// Commit tells the store when the transaction that logged one prepare of a group has committed.
+// PrepareIndex is at most the request's required index.
+type Commit struct {
+	GroupID                 uint32
+	PrepareIndex, Timestamp uint64
+}
+
+// Item is a point, or the span [Start, End) within one range.
+type Item struct {
+	Start []byte
+	// End is nil for a point.
+	End []byte
+	// RowLimit caps the entries that a span returns after filtering. 0 means no cap.
+	RowLimit int
+}
+
+// AppendHeader begins a request.
+func AppendHeader(buffer []byte, header *Header) []byte {
+	var flags byte
+	if header.Reverse {
+		flags |= flagReverse
+	}
+	if header.Bulk {
+		flags |= flagBulk
+	}
+	if header.TransactionID != 0 {
+		flags |= flagTransaction
+	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, header.ID)
+	buffer = binary.AppendUvarint(buffer, header.Timestamp)
+	buffer = binary.AppendUvarint(buffer, header.RouteVersion)
+	buffer = appendCount(append(buffer, flags), header.MaxBytes)
+	if header.TransactionID != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, header.TransactionID)
+		buffer = binary.AppendUvarint(buffer, uint64(header.Sequence))
+	}
+	return varint.AppendBytes(buffer, header.Program)
+}
+
+// AppendCommit names a commit. It follows the header or another commit.
+func AppendCommit(buffer []byte, commit Commit) []byte {
+	return AppendGroup(buffer, Group{commit.GroupID, commit.Timestamp, commit.PrepareIndex})
+}
+
+// AppendGroup sets the group of the items that follow. A group may be set more than once.
+func AppendGroup(buffer []byte, group Group) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, tagGroup), group.ID)
+	buffer = binary.LittleEndian.AppendUint64(buffer, group.RequiredTerm)
+	return binary.LittleEndian.AppendUint64(buffer, group.RequiredIndex)
+}
+
+// AppendPoint adds a read of one key.
+func AppendPoint(buffer, key []byte) []byte {
+	return varint.AppendBytes(append(buffer, tagPoint), key)
+}
+
+// AppendSpan adds a scan of [start, end).
+func AppendSpan(buffer, start, end []byte, rowLimit int) []byte {
+	return appendCount(varint.AppendBytes(varint.AppendBytes(append(buffer, tagSpan), start), end), rowLimit)
+}
+
+// RequestReader iterates over the items of a request.
+type RequestReader struct {
+	// Group is the group of the item that Next returned last.
+	Group    Group
+	input    varint.Reader
+	hasGroup bool
+	// records are all that follow the header.
+	records []byte
+}
+
+// Reset decodes the header of message and positions the reader before the first item.
+func (r *RequestReader) Reset(message []byte, header *Header) error {
+	r.input, r.hasGroup = varint.NewReader(message), false
+	input := &r.input
+	header.ID = input.ReadFixed64()
+	header.Timestamp = input.ReadUint64()
+	header.RouteVersion = input.ReadUint64()
+	flags := input.ReadFixed8()
+	header.Reverse, header.Bulk = flags&flagReverse != 0, flags&flagBulk != 0
+	header.MaxBytes = readCount(input)
+	header.TransactionID, header.Sequence = 0, 0
+	if flags&flagTransaction != 0 {
+		header.TransactionID = input.ReadFixed64()
+		header.Sequence = uint32(input.ReadUint64())
+	}
+	header.Program = input.ReadBytes()
+	r.records = input.GetRest()
+	if flags&^allFlags != 0 {
+		input.Fail()
+	}
+	return r.Err()
+}
+
+func startsWithGroup(records []byte) bool {
+	return len(records) >= groupRecordBytes && records[0] == tagGroup
+}
+
+func decodeGroup(record []byte) Group {
+	return Group{binary.LittleEndian.Uint32(record[1:]), binary.LittleEndian.Uint64(record[5:]), binary.LittleEndian.Uint64(record[13:])}
+}
+
+// FindCommitTimestamp returns the timestamp that the request names for a prepare of the current group, or 0.
+func (r *RequestReader) FindCommitTimestamp(prepareIndex uint64) uint64 {
+	for rest := r.records; startsWithGroup(rest) && startsWithGroup(rest[groupRecordBytes:]); rest = rest[groupRecordBytes:] {
+		if record := decodeGroup(rest); record.ID == r.Group.ID && record.RequiredIndex == prepareIndex {
+			return record.RequiredTerm
+		}
+	}
+	return 0
+}
+
+// Next decodes the next item. It returns false at the end of the request and on an error.
+func (r *RequestReader) Next(item *Item) bool {
+	input := &r.input
+	for startsWithGroup(input.GetRest()) {
+		r.Group, r.hasGroup = decodeGroup(input.ReadFixed(groupRecordBytes)), true
+	}
+	if input.Len() == 0 {
+		return false
+	}
+	tag := input.ReadFixed8()
+	item.Start, item.End, item.RowLimit = input.ReadBytes(), nil, 0
+	if tag == tagSpan {
+		item.End = input.ReadBytes()
+		item.RowLimit = readCount(input)
+	}
+	if !r.hasGroup || (tag != tagPoint && tag != tagSpan) {
+		input.Fail()
+	}
+	return input.Err() == nil
+}
+
+// Err returns ErrMalformed if decoding has failed.
+func (r *RequestReader) Err() error {
+	if r.input.Err() != nil {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// IsBulk reports whether request has Header.Bulk set.
+func IsBulk(request []byte) bool {
+	input := varint.NewReader(request)
+	input.ReadFixed64()
+	input.ReadUint64()
+	input.ReadUint64()
+	return input.ReadFixed8()&flagBulk != 0
+}

@@ -1,0 +1,22 @@
+// Package storepb defines the write and control requests of a store. Package readwire defines reads.
+package storepb
+
+import "ordex.invalid/ordex.git/internal/base/transport"
+
+// Calls that go to the leader of a group. Each is answered with an Outcome.
+const (
+	MethodPrepare  transport.Method = 82 // PrepareRequest
+	MethodResolve  transport.Method = 83 // ResolveRequest
+	MethodBackfill transport.Method = 84 // BackfillRequest
+)
+
+// Control calls.
+const (
+	MethodTransfer   transport.Method = 85 // TransferRequest to the source's leader; TransferReply
+	MethodFinishMove transport.Method = 86 // FinishMoveRequest to a leader; Outcome
+	MethodMeasure    transport.Method = 87 // MeasureRequest to any replica; MeasureReply
+	MethodChecksum   transport.Method = 88 // ChecksumRequest to any replica; ChecksumReply
+)
+
+// MethodImport goes from the source of a move to the destination's leader: ImportRequest; Outcome.
+const MethodImport transport.Method = 89

@@ -1,0 +1,66 @@
+package storepb
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/base/varint"
+)
+
+// Limits of a write request.
+const (
+	// MaxKeyBytes is the length of the longest key.
+	MaxKeyBytes = 16 << 10
+	// MaxWritesBytes is the size of the largest writes field. About 1 MiB is the efficient size.
+	MaxWritesBytes = 32 << 20
+)
+
+// WriteKind says what a write does to its key.
+type WriteKind uint8
+
+// The values are stored on disk.
+const (
+	// Put sets the value.
+	Put WriteKind = 1
+	// Insert sets the value, and is refused if the key exists.
+	Insert WriteKind = 2
+	// Delete removes the key.
+	Delete WriteKind = 3
+	// Lock conflicts with other writers and changes nothing.
+	Lock WriteKind = 4
+	// PutNew is Put of a key that the writer expects to be absent, such as a new entry of a non-unique
+	// index. It is the cheapest write. If the key exists, its old value is only collected later.
+	PutNew WriteKind = 5
+)
+
+// Write is one element of a packed writes field.
+type Write struct {
+	Kind       WriteKind
+	Key, Value []byte
+}
+
+// ErrMalformedWrites reports a writes field that AppendWrite did not produce.
+var ErrMalformedWrites = errors.New("malformed packed writes")
+
+// AppendWrite appends one write to a packed writes field.
+func AppendWrite(writes []byte, kind WriteKind, key, value []byte) []byte {
+	return varint.AppendBytes(varint.AppendBytes(append(writes, byte(kind)), key), value)
+}
+
+// GetFirstKey returns the key of the first write of writes, which NextWrite has accepted.
+func GetFirstKey(writes []byte) []byte {
+	length, size := binary.Uvarint(writes[1:])
+	return writes[1+size:][:length]
+}
+
+// NextWrite returns the first write of writes, as a view into it, and the remaining writes.
+func NextWrite(writes []byte) (write Write, rest []byte, err error) {
+	if len(writes) == 0 || WriteKind(writes[0]) < Put || WriteKind(writes[0]) > PutNew {
+		return Write{}, nil, ErrMalformedWrites
+	}
+	input := varint.NewReader(writes[1:])
+	if write = (Write{Kind: WriteKind(writes[0]), Key: input.ReadBytes(), Value: input.ReadBytes()}); input.Err() != nil {
+		return Write{}, nil, ErrMalformedWrites
+	}
+	return write, input.GetRest(), nil
+}

@@ -1,0 +1,94 @@
+// Package node holds what every server process has regardless of its role: logging, the thread
+// limit, and the HTTP endpoints for metrics, health, readiness and profiles.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/pflag"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+// Config holds the settings that all roles share.
+type Config struct {
+	// HTTPAddress is the HOST:PORT of the HTTP endpoints. Empty disables them.
+	HTTPAddress string
+	LogLevel    string
+	LogFormat   string
+	// MaxProcs overrides GOMAXPROCS if positive. It is a flag so that a command line alone
+	// restarts a process with the same settings.
+	MaxProcs int
+	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
+	// memory and a copy of every written byte (journal/fault-injection.md).
+	DropUnsyncedWrites bool
+	// ForeignComponents belong to other roles. Their metrics, ordex_<component>_..., are registered
+	// because all roles share one binary, and are left out of /metrics.
+	ForeignComponents []string
+}
+
+// RegisterFlags registers the settings as flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.HTTPAddress, "http", "", "HOST:PORT for /metrics, /health, /ready and /debug/pprof (default: none)")
+	flags.StringVar(&c.LogLevel, "log-level", "info", "lowest level to log: debug, info, warn or error")
+	flags.StringVar(&c.LogFormat, "log-format", "text", "format of the log on standard error: text or json")
+	flags.IntVar(&c.MaxProcs, "gomaxprocs", 0, "limit on the cores that run Go code at once (default: all)")
+	flags.BoolVar(&c.DropUnsyncedWrites, "drop-unsynced-writes", false, "for fault tests: keep written data in memory until it is synced")
+	_ = flags.MarkHidden("drop-unsynced-writes")
+}
+
+// Run sets up the process and runs serve until it returns. serve calls markReady once it accepts
+// requests. The process stops being ready when ctx ends, and stays healthy while it drains.
+func Run(ctx context.Context, config Config, network *transport.Config, serve func(markReady func()) error) error {
+	logger, err := newLogger(config)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(logger)
+	if config.MaxProcs > 0 {
+		runtime.GOMAXPROCS(config.MaxProcs)
+	}
+	if config.DropUnsyncedWrites {
+		vfs.Default = volatileFS{vfs.Default}
+	}
+	var hasStarted atomic.Bool
+	if config.HTTPAddress != "" {
+		server, err := startHTTPServer(config, network, func() bool { return hasStarted.Load() && ctx.Err() == nil })
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	slog.Info("starting", "pid", os.Getpid(), "listen", network.ListenAddress, "http", config.HTTPAddress,
+		"zone", network.Zone, "tls", network.CertsDirectory != "")
+	err = serve(func() {
+		hasStarted.Store(true)
+		slog.Info("ready")
+	})
+	if err == nil {
+		slog.Info("stopped")
+	}
+	return err
+}
+
+func newLogger(config Config) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(config.LogLevel)); err != nil {
+		return nil, fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", config.LogLevel)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch config.LogFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	default:
+		return nil, fmt.Errorf("invalid --log-format %q: expected text or json", config.LogFormat)
+	}
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+)
+
+func newTestConfig(t *testing.T) Config {
+	return Config{HTTPAddress: clustertest.ReserveAddress(t), LogLevel: "error", LogFormat: "text"}
+}
+
+func getStatusCode(client *http.Client, url string) (int, error) {
+	response, err := client.Get(url)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return response.StatusCode, err
+}
+
+func TestReadinessFollowsStartAndDrain(t *testing.T) {
+	config := newTestConfig(t)
+	requireStatus := func(path string, expected int) {
+		code, err := getStatusCode(http.DefaultClient, "http://"+config.HTTPAddress+path)
+		require.NoError(t, err)
+		require.Equal(t, expected, code, path)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	require.NoError(t, Run(ctx, config, &transport.Config{}, func(markReady func()) error {
+		requireStatus("/ready", http.StatusServiceUnavailable)
+		markReady()
+		for _, path := range []string{"/ready", "/health", "/metrics", "/debug/pprof/heap"} {
+			requireStatus(path, http.StatusOK)
+		}
+		cancel()
+		requireStatus("/ready", http.StatusServiceUnavailable)
+		requireStatus("/health", http.StatusOK)
+		return nil
+	}))
+}
+
+func TestEndpointsRequireAClientCertificate(t *testing.T) {
+	config, network := newTestConfig(t), &transport.Config{CertsDirectory: t.TempDir()}
+	require.NoError(t, transport.GenerateCertificates(network.CertsDirectory, nil, time.Hour))
+	tlsConfig, err := network.LoadMutualTLSConfig()
+	require.NoError(t, err)
+	anonymousConfig := tlsConfig.Clone()
+	anonymousConfig.Certificates, anonymousConfig.GetClientCertificate = nil, nil
+	require.NoError(t, Run(t.Context(), config, network, func(func()) error {
+		url := "https://" + config.HTTPAddress + "/metrics"
+		_, err := getStatusCode(&http.Client{Transport: &http.Transport{TLSClientConfig: anonymousConfig}}, url)
+		require.Error(t, err)
+		_, err = getStatusCode(&http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}, url)
+		return err
+	}))
+}
+
+func TestInvalidSettings(t *testing.T) {
+	for message, config := range map[string]Config{
+		"--log-level":  {LogLevel: "loud", LogFormat: "text"},
+		"--log-format": {LogLevel: "error", LogFormat: "xml"},
+		"without TLS":  {LogLevel: "error", LogFormat: "text", HTTPAddress: "0.0.0.0:0"},
+	} {
+		require.ErrorContains(t, Run(t.Context(), config, &transport.Config{}, func(func()) error { return nil }), message)
+	}
+}
+
+func TestVolatileFileReachesTheKernelOnlyOnSync(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	file, err := volatileFS{vfs.Default}.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	requireContent := func(expected string) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+	_, err = file.Write([]byte("abc"))
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("X"), 1)
+	require.NoError(t, err)
+	requireContent("")
+	require.NoError(t, file.SyncData())
+	requireContent("aXc")
+}

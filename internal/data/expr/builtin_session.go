@@ -1,0 +1,84 @@
+package expr
+
+import (
+	"context"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// schemaName is the only schema that holds tables.
+const schemaName = "public"
+
+func (r registry) addSessionFunctions() {
+	text := types.Text
+	addGetter := func(names string, result types.Type, get func(Session) types.Datum) {
+		r.addStable(names, result, func(ctx *Context, _ arguments) (types.Datum, error) { return get(ctx.Session), nil })
+	}
+	addGetter("current_user session_user current_role user", types.Name, func(session Session) types.Datum { return types.NewText(session.GetUser()) })
+	addGetter("current_database current_catalog", types.Name, func(session Session) types.Datum { return types.NewText(session.GetDatabase()) })
+	addGetter("pg_backend_pid", types.Int4, func(session Session) types.Datum { return types.NewInt(int64(session.GetBackendPID())) })
+	addGetter("current_schema", types.Name, func(Session) types.Datum { return types.NewText(schemaName) })
+	// Every gateway accepts writes. Drivers ask this to find a primary.
+	addGetter("pg_is_in_recovery", types.Bool, func(Session) types.Datum { return types.NewBool(false) })
+	r.addStable("current_schemas", types.Name.Array(), func(_ *Context, values arguments) (types.Datum, error) {
+		schemas := []types.Datum{types.NewText("pg_catalog"), types.NewText(schemaName)}
+		if !values[0].Bool() {
+			schemas = schemas[1:]
+		}
+		return types.NewArray(schemas), nil
+	}, types.Bool)
+	r.addStable("version", text, func(ctx *Context, _ arguments) (types.Datum, error) {
+		version, err := ctx.Session.GetSetting("server_version")
+		number, _, _ := strings.Cut(version, " ")
+		return types.NewText("PostgreSQL " + number + " (Ordex)"), err
+	})
+	r.addStable("current_setting", text, getSetting, text)
+	r.addStable("current_setting", text, getSetting, text, types.Bool)
+	r.addVolatile("set_config", text, func(ctx *Context, values arguments) (types.Datum, error) {
+		if err := ctx.Session.SetSetting(strings.Clone(values[0].Text()), strings.Clone(values[1].Text()), values[2].Bool()); err != nil {
+			return types.Null, err
+		}
+		return getSetting(ctx, arguments{values[0]})
+	}, text, text, types.Bool)
+	for name, terminates := range map[string]bool{"pg_cancel_backend": false, "pg_terminate_backend": true} {
+		r.addVolatile(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
+			exists, err := ctx.Session.SignalBackend(int32(values[0].Int()), terminates)
+			return types.NewBool(exists), err
+		}, types.Int4)
+	}
+	r.addVolatile("pg_sleep", types.Void, sleepSeconds, types.Float8)
+	for names, generate := range map[string]func() (uuid.UUID, error){"gen_random_uuid uuidv4": uuid.NewRandom, "uuidv7": uuid.NewV7} {
+		r.addVolatile(names, types.UUID, func(*Context, arguments) (types.Datum, error) {
+			value, err := generate()
+			return types.NewBytes(value[:]), err
+		})
+	}
+}
+
+// getSetting implements current_setting(name [, missing_ok]).
+func getSetting(ctx *Context, values arguments) (types.Datum, error) {
+	value, err := ctx.Session.GetSetting(values[0].Text())
+	if values[1].Bool() && sqlerror.HasCode(err, pgerrcode.UndefinedObject) {
+		return types.Null, nil
+	}
+	return types.NewText(value), err
+}
+
+func sleepSeconds(ctx *Context, values arguments) (types.Datum, error) {
+	if seconds := values[0].Float(); seconds > 0 {
+		statement := ctx.Session.GetStatementContext()
+		select {
+		case <-time.After(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))):
+		case <-statement.Done():
+			return types.Null, context.Cause(statement)
+		}
+	}
+	return types.NewText(""), nil
+}

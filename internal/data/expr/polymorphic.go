@@ -1,0 +1,106 @@
+package expr
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// newPolymorphicCall builds a call of a function that takes arguments of any type. It returns nil
+// if no such function has the name and the argument count.
+func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
+	if len(operands) == 0 {
+		return nil, nil
+	}
+	switch {
+	case name == "coalesce":
+		return newCoalesce(operands)
+	case name == "nullif" && len(operands) == 2:
+		return newNullIf(operands[0], operands[1])
+	case name == "greatest":
+		return newExtremum("GREATEST", 1, operands)
+	case name == "least":
+		return newExtremum("LEAST", -1, operands)
+	case name == "concat":
+		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
+	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
+		return newConcat(name, operands)
+	case !operands[0].Type().IsArray:
+		return nil, nil
+	}
+	array := operands[0]
+	if name == "array_position" && len(operands) == 2 {
+		// The array and the element are converted to a common element type.
+		common, err := findCommonType(name, []Expr{NewConstant(types.Null, array.Type().Element()), operands[1]})
+		if err != nil {
+			return nil, newUndefinedFunctionError(name, operands)
+		}
+		array = NewConstant(types.Null, common.Array())
+	}
+	overloads := getArrayFunctions(array.Type().Base())[name]
+	if overloads == nil {
+		return nil, nil
+	}
+	overload, operands, err := resolveFunction(name, overloads, operands)
+	if err != nil {
+		return nil, err
+	}
+	return overload.newCall(operands...), nil
+}
+
+// newConcat joins the text formats of the operands after the first, which is the separator.
+func newConcat(name string, operands []Expr) (_ Expr, err error) {
+	operands = slices.Clone(operands)
+	formats := make([]types.OutputFunc, len(operands))
+	for index, operand := range operands {
+		if operands[index], err = ResolveUnknown(operand); err != nil {
+			return nil, err
+		}
+		formats[index] = types.GetOutputFunc(operand.Type(), types.TextFormat)
+	}
+	implementation := &function{name: name, result: types.Text, volatility: stable, acceptsNull: true,
+		evaluateList: func(ctx *Context, values []types.Datum) (types.Datum, error) {
+			if values[0].IsNull() {
+				return types.Null, nil
+			}
+			return joinValues(ctx, values[1:], values[0].Bytes(), func(index int) types.OutputFunc { return formats[index+1] })
+		}}
+	return implementation.newCall(operands...), nil
+}
+
+// joinValues joins the text formats of the values that are not NULL.
+func joinValues(ctx *Context, values []types.Datum, separator []byte, getFormat func(index int) types.OutputFunc) (types.Datum, error) {
+	var result, nextSeparator []byte
+	for index, value := range values {
+		if value.IsNull() {
+			continue
+		}
+		result, nextSeparator = getFormat(index)(append(result, nextSeparator...), value, &ctx.Environment), separator
+		if err := checkValueSize(int64(len(result))); err != nil {
+			return types.Null, err
+		}
+	}
+	return types.NewBytes(result), nil
+}
+
+// newPolymorphicOperator builds || of text and a value of another type. It returns nil for the
+// operators of the registry.
+func newPolymorphicOperator(name string, left, right Expr) (Expr, error) {
+	operandTypes := []types.Type{left.Type(), right.Type()}
+	isTextual := func(t types.Type) bool { return t.IsText() || t == types.Unknown }
+	switch {
+	case name != "||":
+		return nil, nil
+	case operandTypes[0].IsArray || operandTypes[1].IsArray:
+		return nil, sqlerror.NewUnsupported("concatenation of arrays")
+	case isTextual(operandTypes[0]) == isTextual(operandTypes[1]),
+		slices.Contains(operandTypes, types.Bytea) && slices.Contains(operandTypes, types.Unknown):
+		return nil, nil
+	}
+	operands, err := castAll([]Expr{left, right}, types.Text, Explicit)
+	if err != nil {
+		return nil, err
+	}
+	return NewOperator(name, operands[0], operands[1])
+}

@@ -1,0 +1,152 @@
+package expr
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// Quantified is Left Operator ANY (Array), or ALL (Array). Left and the elements keep their own
+// types, as in Comparison. IN lists become this node, with an ArrayConstructor or a Constant.
+type Quantified struct {
+	predicate
+	Operator    CompareOperator
+	IsAll       bool
+	Left, Array Expr
+	ordering    *ordering
+}
+
+// NewQuantified returns left operator ANY (array), or ALL (array). operator is the name of a
+// comparison or LIKE operator.
+func NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) {
+	compareOperator, isComparison := ParseCompareOperator(operator)
+	likeOperator, isLike := likeOperators[operator]
+	if !isComparison && !isLike {
+		return nil, sqlerror.NewUnsupported("operator " + operator + " with ANY or ALL")
+	}
+	var err error
+	if array.Type() == types.Unknown {
+		if array, err = NewCast(array, getLiteralType(left.Type()).Array(), Implicit); err != nil {
+			return nil, err
+		}
+	}
+	if !array.Type().IsArray {
+		return nil, sqlerror.New(pgerrcode.WrongObjectType, "op ANY/ALL (array) requires array on right side")
+	}
+	if isLike {
+		return newQuantifiedLike(operator, likeOperator, isAll, left, array)
+	}
+	left, _, order, err := resolveComparison(compareOperator, left, NewConstant(types.Null, array.Type().Element()))
+	if err != nil {
+		return nil, err
+	}
+	return &Quantified{Operator: compareOperator, IsAll: isAll, Left: stripRelabel(left), Array: array, ordering: order}, nil
+}
+
+// NewIn returns left [NOT] IN (values): a Quantified, or comparisons if there is one value, values
+// refer to columns or have no common type.
+func NewIn(left Expr, values []Expr, isNegated bool) (Expr, error) {
+	operator, combine := Equal, NewOr
+	if isNegated {
+		operator, combine = NotEqual, NewAnd
+	}
+	var terms []Expr
+	columnFree := slices.DeleteFunc(slices.Clone(values), HasColumn)
+	common, err := findCommonType("IN", append([]Expr{left}, columnFree...))
+	if len(columnFree) > 1 && err == nil && !common.IsArray {
+		array, err := NewArray(columnFree, common.Base())
+		if err != nil {
+			return nil, err
+		}
+		term, err := NewQuantified(operator.String(), isNegated, left, array)
+		if err != nil {
+			return nil, err
+		}
+		terms = append(terms, term)
+		values = slices.DeleteFunc(slices.Clone(values), func(value Expr) bool { return !HasColumn(value) })
+	}
+	if len(terms)+len(values) > 1 {
+		if err := checkRepeatable(left); err != nil {
+			return nil, err
+		}
+	}
+	for _, value := range values {
+		term, err := NewComparison(operator, refreshParameter(left), value)
+		if err != nil {
+			return nil, err
+		}
+		terms = append(terms, term)
+	}
+	return combine(terms...)
+}
+
+// quantifier folds the tests of one value against the elements of an array.
+type quantifier struct {
+	isAll  bool
+	result types.Datum
+}
+
+func newQuantifier(isAll bool) quantifier { return quantifier{isAll, types.NewBool(isAll)} }
+
+// add records the outcome of one test, and reports whether it decides the result.
+func (q *quantifier) add(isNull, isTrue bool) (isDecided bool) {
+	if isNull {
+		q.result = types.Null
+	} else if isDecided = isTrue != q.isAll; isDecided {
+		q.result = types.NewBool(isTrue)
+	}
+	return isDecided
+}
+
+func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
+	left, err := q.Left.Eval(ctx, row)
+	if err != nil {
+		return types.Null, err
+	}
+	state := newQuantifier(q.IsAll)
+	testElement := func(element types.Datum) (isDone bool) {
+		order, isNull := 0, left.IsNull() || element.IsNull()
+		if !isNull && err == nil {
+			order, err = q.ordering.compare(ctx, left, element)
+		}
+		return err != nil || state.add(isNull, q.Operator.accepts(order))
+	}
+	var value types.Datum
+	if constructor, ok := q.Array.(*ArrayConstructor); ok {
+		// Building the array would allocate for every row.
+		for _, element := range constructor.Elements {
+			if value, err = element.Eval(ctx, row); testElement(value) {
+				break
+			}
+		}
+		return state.result, err
+	}
+	if value, err = q.Array.Eval(ctx, row); err != nil || value.IsNull() {
+		return types.Null, err
+	}
+	for element := range value.Elements() {
+		if testElement(element) {
+			break
+		}
+	}
+	return state.result, err
+}
+
+func getQuantifierName(isAll bool) string {
+	if isAll {
+		return "ALL"
+	}
+	return "ANY"
+}
+
+func (q *Quantified) String() string {
+	return fmt.Sprintf("(%s %s %s (%s))", q.Left, q.Operator, getQuantifierName(q.IsAll), q.Array)
+}
+func (q *Quantified) Operands() []Expr { return []Expr{q.Left, q.Array} }
+func (q *Quantified) WithOperands(operands []Expr) Expr {
+	return &Quantified{Operator: q.Operator, IsAll: q.IsAll, Left: operands[0], Array: operands[1], ordering: q.ordering}
+}

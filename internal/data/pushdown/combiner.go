@@ -1,0 +1,173 @@
+package pushdown
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+const (
+	// A span has at most maxGroupCount groups with maxAccumulatorCount accumulators. It sends the
+	// entries of further groups one by one.
+	maxGroupCount       = 8 << 10
+	maxAccumulatorCount = 16 << 10
+	// maxRetainedCount bounds the groups and accumulators that are kept for the next span.
+	maxRetainedCount = 256
+)
+
+// Combiner runs the Aggregation of a program on the entries of one span. Its groups are numbered in
+// the order of their first entries.
+type Combiner struct {
+	// aggregation is nil if the program has none.
+	aggregation *compiledAggregation
+	groups      []group
+	// indexes finds a group by the hash of its key. lastIndex, the group of the last entry, is tried first.
+	indexes   map[uint64]int
+	lastIndex int
+	// keys holds the keys of the groups, and key that of the last entry.
+	keys, key []byte
+	// counts has the number of values that each accumulator has taken.
+	counts  []int64
+	scratch []byte
+}
+
+type group struct {
+	keyStart, keyEnd int
+	// offset is the argument of AddGroup.
+	offset int
+	// firstAccumulator is negative until an entry is combined.
+	firstAccumulator int
+}
+
+// Reset starts a span under the program that evaluator has loaded.
+func (c *Combiner) Reset(evaluator *Evaluator) {
+	if c.aggregation != nil {
+		if len(c.groups) > maxRetainedCount || len(c.counts) > maxRetainedCount {
+			c.aggregation.accumulators, *c = nil, Combiner{}
+		}
+		clear(c.indexes)
+		c.aggregation, c.groups, c.keys, c.counts = nil, c.groups[:0], c.keys[:0], c.counts[:0]
+	}
+	if evaluator.current != nil {
+		c.aggregation = evaluator.current.aggregation
+	}
+}
+
+// IsActive reports whether the program has an Aggregation. Otherwise only Reset may be called.
+func (c *Combiner) IsActive() bool { return c.aggregation != nil }
+
+// Combine adds an entry to its group, and reports whether it could. Before a group gets a partial
+// result, reserve must grant the greatest length of that result.
+func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) (bool, error) {
+	a := c.aggregation
+	if a.onlyCountsRows && len(c.counts) > 0 {
+		c.counts[0]++
+		return true, nil
+	}
+	c.scratch, c.key = c.scratch[:0], c.key[:0]
+	if err := a.decoder.Decode(key, value, a.row, &c.scratch); err != nil {
+		return false, err
+	}
+	for _, column := range a.row[:a.keyCount] {
+		c.key = column.AppendPacked(c.key)
+	}
+	if !c.findGroup() {
+		return false, nil
+	}
+	for _, call := range a.calls {
+		if call.slot >= 0 && !call.function.FitsPartial(a.row[call.slot]) {
+			return false, nil
+		}
+	}
+	current := &c.groups[c.lastIndex]
+	if current.firstAccumulator < 0 && len(a.calls) > 0 {
+		if len(c.counts) >= maxAccumulatorCount || !reserve(a.maxPartialBytes) {
+			return false, nil
+		}
+		current.firstAccumulator = c.addAccumulators()
+	}
+	for i, call := range a.calls {
+		index := current.firstAccumulator + i
+		if call.slot < 0 {
+			c.counts[index]++
+		} else if argument := a.row[call.slot]; !argument.IsNull() {
+			c.counts[index]++
+			if err := a.accumulators[index].Add(argument); err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// findGroup sets lastIndex to the group of c.key, and reports whether there is one.
+func (c *Combiner) findGroup() bool {
+	if len(c.groups) == 0 {
+		return false
+	}
+	if c.hasCurrentKey(c.lastIndex) {
+		return true
+	}
+	index, found := c.indexes[xxhash.Sum64(c.key)]
+	if found = found && c.hasCurrentKey(index); found {
+		c.lastIndex = index
+	}
+	return found
+}
+
+func (c *Combiner) hasCurrentKey(index int) bool {
+	return bytes.Equal(c.keys[c.groups[index].keyStart:c.groups[index].keyEnd], c.key)
+}
+
+// addAccumulators starts the accumulators of a group, and returns the index of the first.
+func (c *Combiner) addAccumulators() int {
+	a, first := c.aggregation, len(c.counts)
+	for i, call := range a.calls {
+		if c.counts = append(c.counts, 0); first+i < len(a.accumulators) {
+			a.accumulators[first+i].Reset()
+		} else {
+			a.accumulators = append(a.accumulators, call.function.NewAccumulator())
+		}
+	}
+	return first
+}
+
+// AddGroup makes the entry that Combine has just refused the first of a group, if there is room.
+func (c *Combiner) AddGroup(offset int) {
+	if len(c.groups) == maxGroupCount {
+		return
+	}
+	c.lastIndex = len(c.groups)
+	c.groups = append(c.groups, group{keyStart: len(c.keys), keyEnd: len(c.keys) + len(c.key), offset: offset, firstAccumulator: -1})
+	if c.keys = append(c.keys, c.key...); len(c.key) == 0 {
+		return
+	}
+	if c.indexes == nil {
+		c.indexes = map[uint64]int{}
+	}
+	c.indexes[xxhash.Sum64(c.key)] = c.lastIndex
+}
+
+// VisitPartials calls visit for each group with a partial result, in order, with its offset.
+func (c *Combiner) VisitPartials(visit func(offset int, partial []byte)) error {
+	a := c.aggregation
+	for _, current := range c.groups {
+		if current.firstAccumulator < 0 {
+			continue
+		}
+		c.scratch = slices.Grow(c.scratch[:0], a.maxPartialBytes)
+		for i := range a.calls {
+			index := current.firstAccumulator + i
+			result, err := a.accumulators[index].GetResult()
+			if err != nil {
+				return err
+			}
+			c.scratch = result.AppendPacked(types.NewInt(c.counts[index]).AppendPacked(c.scratch))
+		}
+		visit(current.offset, c.scratch)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package datetime
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // Time zones must work on machines without a zoneinfo directory.
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// maxZoneOffset is the greatest distance of a time zone from UTC, in seconds.
+const maxZoneOffset = 16*3600 - 1
+
+// abbreviationOffsets holds the minutes east of UTC of the common time zone abbreviations.
+var abbreviationOffsets = map[string]int{
+	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60,
+	"cet": 60, "cest": 120, "met": 60, "eet": 120, "eest": 180, "jst": 540, "kst": 540, "hkt": 480,
+	"awst": 480, "acst": 570, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
+	"nst": -210, "ndt": -150, "ast": -240, "adt": -180, "est": -300, "edt": -240, "cst": -360, "cdt": -300,
+	"mst": -420, "mdt": -360, "pst": -480, "pdt": -420, "akst": -540, "akdt": -480, "hst": -600,
+}
+
+var (
+	zoneNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_+-]*(/[A-Za-z0-9_+-]+){0,2}$`)
+	// posixZonePattern matches a POSIX zone without daylight saving time. Its offset is west of UTC.
+	posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,2})(?::(\d\d))?(?::(\d\d))?$`)
+	zoneWordPattern  = regexp.MustCompile(`[A-Za-z]+`)
+
+	// namedZones caches the database's zones by lower-case name, so its size is bounded.
+	namedZones sync.Map
+)
+
+// LoadSettingZone returns the zone for a value of the TimeZone setting: a name from the time zone
+// database, a number of hours east of UTC, or a POSIX offset.
+func LoadSettingZone(name string) (*time.Location, error) {
+	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours*3600) <= maxZoneOffset {
+		offset := int64(hours * 3600)
+		east, west := appendOffset(nil, offset), appendOffset(nil, -offset)
+		if offset == 0 {
+			west[0] = '-'
+		}
+		return time.FixedZone(fmt.Sprintf("<%s>%s", east, west), int(offset)), nil
+	}
+	if location := findZone(name); location != nil {
+		return location, nil
+	}
+	return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, `invalid value for parameter "TimeZone": %q`, name)
+}
+
+// LoadZone returns the zone that AT TIME ZONE or a timestamp literal names, which may be an abbreviation.
+func LoadZone(name string) (*time.Location, error) {
+	if minutes, ok := abbreviationOffsets[strings.ToLower(name)]; ok {
+		if minutes == 0 {
+			return time.UTC, nil
+		}
+		return time.FixedZone("", minutes*60), nil
+	}
+	if location := findZone(name); location != nil {
+		return location, nil
+	}
+	return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "time zone %q not recognized", name)
+}
+
+func findZone(name string) *time.Location {
+	lowerName := strings.ToLower(name)
+	if cached, ok := namedZones.Load(lowerName); ok {
+		return cached.(*time.Location)
+	}
+	if lowerName != "local" && zoneNamePattern.MatchString(name) {
+		// The database is case-sensitive and cannot be listed, so try the usual spellings.
+		titleName := zoneWordPattern.ReplaceAllStringFunc(lowerName, func(word string) string {
+			if word == "us" || word == "utc" || word == "gmt" {
+				return strings.ToUpper(word)
+			}
+			return strings.ToUpper(word[:1]) + word[1:]
+		})
+		for _, spelling := range []string{titleName, strings.ToUpper(name), strings.Clone(name)} {
+			if location, err := time.LoadLocation(spelling); err == nil {
+				namedZones.Store(strings.Clone(lowerName), location)
+				return location
+			}
+		}
+	}
+	match := posixZonePattern.FindStringSubmatch(name)
+	if match == nil {
+		return nil
+	}
+	offset := 0
+	for _, field := range match[2:] {
+		value, _ := strconv.Atoi(field) // An absent field is zero.
+		offset = offset*60 + value
+	}
+	if offset > maxZoneOffset {
+		return nil
+	}
+	if match[1] != "-" {
+		offset = -offset
+	}
+	return time.FixedZone(strings.Clone(strings.ToUpper(name)), offset)
+}
+
+func getTime(timestamp int64, location *time.Location) time.Time {
+	seconds, _ := divideFloor(timestamp, Second)
+	return time.Unix(seconds-UnixEpoch/Second, 0).In(location)
+}
+
+// GetOffset returns the seconds by which location is ahead of UTC at a finite UTC timestamp.
+func GetOffset(timestamp int64, location *time.Location) int64 {
+	if location == nil || location == time.UTC {
+		return 0
+	}
+	_, offset := getTime(timestamp, location).Zone()
+	return int64(offset)
+}
+
+// ConvertToLocal returns the local time in location at a UTC timestamp, without a range check.
+func ConvertToLocal(timestamp int64, location *time.Location) int64 {
+	if !IsFinite(timestamp) {
+		return timestamp
+	}
+	return timestamp + GetOffset(timestamp, location)*Second
+}
+
+// ConvertToUTC returns the UTC timestamp of a local time in location, without a range check. As in
+// PostgreSQL, a skipped local time takes the offset before the transition and a repeated one the
+// offset after it.
+func ConvertToUTC(local int64, location *time.Location) int64 {
+	if location == nil || location == time.UTC || !IsFinite(local) {
+		return local
+	}
+	earlier := getTime(local-Day, location)
+	_, offset := earlier.Zone()
+	if _, transition := earlier.ZoneBounds(); !transition.IsZero() {
+		_, nextOffset := transition.Zone()
+		if !getTime(local-int64(nextOffset)*Second, location).Before(transition) {
+			offset = nextOffset
+		}
+	}
+	return local - int64(offset)*Second
+}

@@ -1,0 +1,170 @@
+package types
+
+import (
+	"bytes"
+	"encoding/hex"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// CheckText returns an error unless data is valid UTF-8 without NUL. The key encoding of text
+// relies on that.
+func CheckText(data []byte) error {
+	if utf8.Valid(data) && bytes.IndexByte(data, 0) < 0 {
+		return nil
+	}
+	for {
+		character, size := utf8.DecodeRune(data)
+		if character == 0 || character == utf8.RuneError && size == 1 {
+			return sqlerror.Newf(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8": 0x%02x`, data[0])
+		}
+		data = data[size:]
+	}
+}
+
+func parseText(data []byte, _ *Environment) (Datum, error) { return NewBytes(data), CheckText(data) }
+
+// parseBpchar drops trailing spaces, which are insignificant in that type, so that its values
+// compare as text.
+func parseBpchar(data []byte, environment *Environment) (Datum, error) {
+	return parseText(bytes.TrimRight(data, " "), environment)
+}
+
+func parseName(data []byte, _ *Environment) (Datum, error) {
+	const maxNameLength = 63
+	length := min(len(data), maxNameLength)
+	for length > 0 && length < len(data) && !utf8.RuneStart(data[length]) {
+		length--
+	}
+	return NewBytes(data[:length]), CheckText(data)
+}
+
+// GetCharacterOffset returns the byte offset after count characters of text, or len(text).
+func GetCharacterOffset(text string, count int64) int {
+	if count >= int64(len(text)) {
+		return len(text)
+	}
+	for offset := range text {
+		if count--; count < 0 {
+			return offset
+		}
+	}
+	return len(text)
+}
+
+func (t Type) limitLength(value Datum, isExplicit bool) (Datum, error) {
+	text := value.Text()
+	end := GetCharacterOffset(text, int64(t.Modifier()-modifierOffset))
+	if !isExplicit && strings.TrimLeft(text[end:], " ") != "" {
+		return Null, sqlerror.Newf(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s", t)
+	}
+	return NewText(text[:end]), nil
+}
+
+func appendBoolText(buffer []byte, value Datum, _ *Environment) []byte {
+	return append(buffer, "ft"[value.bits&1])
+}
+
+func appendBoolBinary(buffer []byte, value Datum, _ *Environment) []byte {
+	return append(buffer, byte(value.bits))
+}
+
+func parseBoolText(data []byte, _ *Environment) (Datum, error) {
+	switch strings.ToLower(trimSpace(data)) {
+	case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1":
+		return NewBool(true), nil
+	case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0":
+		return NewBool(false), nil
+	}
+	return Null, newSyntaxError(Bool, data)
+}
+
+func parseBoolBinary(data []byte, _ *Environment) (Datum, error) {
+	if len(data) != 1 {
+		return Null, errBinaryFormat
+	}
+	return NewBool(data[0] != 0), nil
+}
+
+func appendByteaText(buffer []byte, value Datum, _ *Environment) []byte {
+	return hex.AppendEncode(append(buffer, `\x`...), value.Bytes())
+}
+
+func parseByteaBinary(data []byte, _ *Environment) (Datum, error) { return NewBytes(data), nil }
+
+// DecodeHex decodes pairs of hexadecimal digits, which spaces may separate.
+func DecodeHex(data []byte) (Datum, error) {
+	result := make([]byte, 0, len(data)/2)
+	for group := range bytes.FieldsSeq(data) {
+		var err error
+		if result, err = hex.AppendDecode(result, group); err != nil {
+			return Null, newInputError(pgerrcode.InvalidParameterValue, "invalid hexadecimal data: %s", data)
+		}
+	}
+	return NewBytes(result), nil
+}
+
+func parseByteaText(data []byte, _ *Environment) (Datum, error) {
+	if digits, ok := bytes.CutPrefix(data, []byte(`\x`)); ok {
+		return DecodeHex(digits)
+	}
+	result := make([]byte, 0, len(data))
+	for rest := data; len(rest) > 0; {
+		switch {
+		case rest[0] != '\\':
+			result, rest = append(result, rest[0]), rest[1:]
+		case len(rest) >= 2 && rest[1] == '\\':
+			result, rest = append(result, '\\'), rest[2:]
+		case len(rest) >= 4 && rest[1]-'0' <= 3 && rest[2]-'0' <= 7 && rest[3]-'0' <= 7:
+			result, rest = append(result, (rest[1]-'0')<<6|(rest[2]-'0')<<3|(rest[3]-'0')), rest[4:]
+		default:
+			return Null, newSyntaxError(Bytea, data)
+		}
+	}
+	return NewBytes(result), CheckText(data)
+}
+
+const uuidLength = 16
+
+func appendUUIDText(buffer []byte, value Datum, _ *Environment) []byte {
+	data := value.Bytes()
+	buffer = hex.AppendEncode(buffer, data[:4])
+	for _, group := range [...][]byte{data[4:6], data[6:8], data[8:10], data[10:]} {
+		buffer = hex.AppendEncode(append(buffer, '-'), group)
+	}
+	return buffer
+}
+
+// parseUUIDText accepts optional braces, and a hyphen after any group of four digits.
+func parseUUIDText(data []byte, _ *Environment) (Datum, error) {
+	rest := data
+	if len(rest) >= 2 && rest[0] == '{' && rest[len(rest)-1] == '}' {
+		rest = rest[1 : len(rest)-1]
+	}
+	result := make([]byte, 0, uuidLength)
+	for len(result) < uuidLength && len(rest) >= 4 {
+		var err error
+		if result, err = hex.AppendDecode(result, rest[:4]); err != nil {
+			break
+		}
+		if rest = rest[4:]; len(result) < uuidLength {
+			rest = bytes.TrimPrefix(rest, []byte("-"))
+		}
+	}
+	if len(result) != uuidLength || len(rest) > 0 {
+		return Null, newSyntaxError(UUID, data)
+	}
+	return NewBytes(result), nil
+}
+
+// parseSixteenBytes parses the binary format of uuid and interval.
+func parseSixteenBytes(data []byte, _ *Environment) (Datum, error) {
+	if len(data) != 16 {
+		return Null, errBinaryFormat
+	}
+	return NewBytes(data), nil
+}

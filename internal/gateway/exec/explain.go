@@ -1,0 +1,180 @@
+package exec
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// Explain describes the steps in the order in which rows pass through them.
+func (p *Program) Explain() []string {
+	e := explainer{plan: p.plan}
+	e.explainStages(p.stages, "")
+	return e.lines
+}
+
+// Explain is Program.Explain with what each step did. It needs Options.Analyze, and its read
+// counters are complete once the query has ended.
+func (q *Query) Explain() []string {
+	e := explainer{plan: q.program.plan, profiles: q.profiles}
+	e.explainStages(q.program.stages, "")
+	return append(e.lines, fmt.Sprintf("Peak Memory: %s of %s", formatBytes(q.budget.peakBytes), formatBytes(q.budget.limitBytes)))
+}
+
+type explainer struct {
+	plan     *plan.Plan
+	profiles map[*stage]*stageProfile
+	lines    []string
+}
+
+func (e *explainer) explainStages(stages []*stage, indent string) {
+	for _, s := range stages {
+		title, details := e.describeStep(s.step)
+		if s.host != nil {
+			details = append(details, "Starts With: "+s.host.step.(*plan.Lookup).IndexName)
+		}
+		if profile := e.profiles[s]; profile != nil {
+			title += fmt.Sprintf(" (rows=%d", profile.rowCount)
+			if profile.account != nil {
+				title += " peak_memory=" + formatBytes(profile.account.peakBytes)
+			}
+			title += ")"
+			if _, isLookup := s.step.(*plan.Lookup); isLookup {
+				details = append(details, describeReads(profile))
+			}
+		}
+		e.lines = append(e.lines, indent+title)
+		for _, detail := range details {
+			e.lines = append(e.lines, indent+"  "+detail)
+		}
+		e.explainStages(s.children, indent+"  | ")
+	}
+}
+
+var nestedKindNames = map[plan.NestedKind]string{
+	plan.Inner: "Lateral Join", plan.Left: "Left Join", plan.Semi: "Semi Join", plan.Anti: "Anti Join",
+	plan.First: "First Row Subquery", plan.Single: "Scalar Subquery",
+}
+
+func (e *explainer) describeStep(step plan.Step) (title string, details []string) {
+	switch step := step.(type) {
+	case *plan.Lookup:
+		return describeLookup(step)
+	case *plan.Filter:
+		return "Filter: " + step.Predicate.String(), nil
+	case *plan.Project:
+		return "Project: " + joinDescriptions(step.Expressions, expr.Expr.String), nil
+	case *plan.Values:
+		return fmt.Sprintf("Values: %d rows", len(step.Rows)), nil
+	case *plan.Generate:
+		return "Function Scan: " + step.Generator.String(), nil
+	case *plan.Limit:
+		return describeLimit(step), nil
+	case *plan.Nested:
+		return nestedKindNames[step.Kind], nil
+	case *plan.HashJoin:
+		if len(step.BuildKeys) == 0 {
+			return "Materialize", nil
+		}
+		return fmt.Sprintf("Hash Join: (%s) = (%s)", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
+	case *plan.Distinct:
+		return "Distinct: " + e.describeColumns(step.Keys), e.describePresorted(step.Keys[:step.PresortedCount])
+	case *plan.Sort:
+		title = "Sort: " + joinDescriptions(step.Keys, e.describeSortKey)
+		if step.PresortedCount > 0 {
+			title = "Incremental " + title
+		}
+		return title, e.describePresorted(getSortColumns(step.Keys[:step.PresortedCount]))
+	case *plan.Aggregate:
+		if len(step.Keys) > 0 {
+			details = append([]string{"Group Key: " + e.describeColumns(step.Keys)}, e.describePresorted(step.Keys[:step.PresortedCount])...)
+		}
+		calls := joinDescriptions(step.Calls, func(call plan.AggregateCall) string { return call.Function.String() })
+		return strings.TrimSuffix("Aggregate: "+calls, ": "), details
+	}
+	return fmt.Sprintf("%T", step), nil
+}
+
+func describeLookup(step *plan.Lookup) (title string, details []string) {
+	switch {
+	case step.MustExist:
+		title = "Fetch"
+	case step.Merge:
+		title = "Merged Index Scan"
+	case len(step.Spans.GetInputSlots()) > 0:
+		title = "Lookup Join"
+	default:
+		title = "Index Scan"
+	}
+	if step.Reverse {
+		title += " Backward"
+	}
+	if condition := step.Spans.String(); condition != "" && !step.MustExist {
+		details = append(details, "Index Cond: "+condition)
+	}
+	if step.BucketCount > 0 {
+		details = append(details, fmt.Sprintf("Hash Buckets: %d", step.BucketCount))
+	}
+	if step.Pushdown != nil && step.Pushdown.HasFilter() {
+		details = append(details, "Store Filter: "+step.Pushdown.String())
+	}
+	if step.Pushdown != nil && step.Pushdown.HasAggregation() {
+		details = append(details, "Store Aggregation")
+	}
+	return fmt.Sprintf("%s using %s on %s", title, step.IndexName, step.TableName), details
+}
+
+func describeLimit(step *plan.Limit) string {
+	title := "Limit:"
+	if step.Count != nil {
+		title += " " + step.Count.String()
+	}
+	if step.Offset != nil {
+		title += " offset " + step.Offset.String()
+	}
+	return title
+}
+
+func describeReads(p *stageProfile) string {
+	return fmt.Sprintf("Reads: keys=%d batches=%d requests=%d stores=%d hedges=%d retries=%d cache_hits=%d head_wait=%.3fms",
+		p.reads.KeysRead, p.pageCount, p.reads.Requests, p.reads.StoresTouched, p.reads.Hedges, p.reads.Retries,
+		p.reads.CacheHits, p.headWait.Seconds()*1000)
+}
+
+func (e *explainer) describePresorted(columns []plan.Column) []string {
+	if len(columns) == 0 {
+		return nil
+	}
+	return []string{"Presorted Key: " + e.describeColumns(columns)}
+}
+
+func (e *explainer) describeColumns(columns []plan.Column) string {
+	return joinDescriptions(columns, e.describeColumn)
+}
+
+func (e *explainer) describeColumn(column plan.Column) string {
+	if names := e.plan.SlotNames; column.Slot < len(names) && names[column.Slot] != "" {
+		return names[column.Slot]
+	}
+	return fmt.Sprintf("column%d", column.Slot)
+}
+
+func (e *explainer) describeSortKey(key plan.SortKey) string {
+	return expr.OrderKey{Value: expr.NewColumn(key.Slot, e.describeColumn(key.Column), key.Type), Descending: key.Descending, NullsFirst: key.NullsFirst}.String()
+}
+
+func joinDescriptions[Element any](elements []Element, describe func(Element) string) string {
+	descriptions := make([]string, len(elements))
+	for i, element := range elements {
+		descriptions[i] = describe(element)
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+func formatBytes(byteCount int) string {
+	return strings.ReplaceAll(humanize.IBytes(uint64(byteCount)), " ", "")
+}

@@ -1,0 +1,113 @@
+package exec
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// groupBegin is the entry of a plan.Nested. It follows each input row with the end of that row's group.
+type groupBegin struct {
+	input operator
+	query *Query
+	// depth is the depth of the groups that it starts.
+	depth    int
+	outerRow heldRow
+	hasGroup bool
+	// outerDemand is the demand on the Nested as a whole, which its groupEnd sets.
+	outerDemand demand
+}
+
+func (b *groupBegin) open(demand) {
+	b.hasGroup = false
+	b.input.open(b.outerDemand)
+}
+
+func (b *groupBegin) next(urgent bool) (event, error) {
+	if b.hasGroup {
+		b.hasGroup = false
+		b.outerRow.restore(b.query.row)
+		return event(b.depth), nil
+	}
+	e, err := b.input.next(urgent)
+	if e == eventRow && err == nil {
+		b.hasGroup = true
+		b.outerRow.save(b.query.row)
+	}
+	return e, err
+}
+
+func (b *groupBegin) skipGroup(depth int) {
+	if depth < b.depth {
+		b.hasGroup = false
+		b.input.skipGroup(depth)
+	}
+}
+
+func (b *groupBegin) close() { clear(b.outerRow.values) }
+
+// groupEnd is the exit of a plan.Nested. It consumes the group ends of its depth and applies the join kind.
+type groupEnd struct {
+	input operator
+	begin *groupBegin
+	query *Query
+	kind  plan.NestedKind
+	// nestedSlots lists the slots that the nested steps write.
+	nestedSlots      []int
+	hasMatch         bool
+	needsInputToSkip bool
+}
+
+func (g *groupEnd) open(demand demand) {
+	g.hasMatch, g.needsInputToSkip = false, false
+	g.begin.outerDemand = demand.toEstimate()
+	if g.kind == plan.First || g.kind == plan.Single {
+		g.begin.outerDemand = demand
+	}
+	demand = demand.toEstimate()
+	switch g.kind {
+	case plan.Semi, plan.Anti, plan.First:
+		demand = demand.applyLimit(g.begin.depth, 1, 0)
+	case plan.Single:
+		demand.groupRows = 0
+		demand = demand.applyLimit(g.begin.depth, 2, 0)
+	}
+	g.input.open(demand)
+}
+
+func (g *groupEnd) next(urgent bool) (event, error) {
+	depth := g.begin.depth
+	for {
+		if g.needsInputToSkip {
+			g.skipGroup(depth)
+		}
+		e, err := g.input.next(urgent)
+		if err != nil || e == eventPending {
+			return e, err
+		}
+		hadMatch := g.hasMatch
+		switch g.hasMatch = e == eventRow; {
+		case e == eventRow:
+			if hadMatch && g.kind == plan.Single {
+				return e, sqlerror.New(pgerrcode.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+			}
+			g.needsInputToSkip = g.kind == plan.Semi || g.kind == plan.Anti || g.kind == plan.First
+			if g.kind != plan.Anti {
+				return eventRow, nil
+			}
+		case int(e) < depth:
+			return e, nil
+		case !hadMatch && g.kind != plan.Inner && g.kind != plan.Semi:
+			clearSlots(g.query.row, g.nestedSlots)
+			return eventRow, nil
+		}
+	}
+}
+
+func (g *groupEnd) skipGroup(depth int) {
+	g.needsInputToSkip = false
+	g.input.skipGroup(depth)
+}
+
+func (g *groupEnd) close() {}

@@ -1,0 +1,175 @@
+package exec
+
+import (
+	"context"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// cancelCheckInterval is the number of units of work between two checks of the context.
+const cancelCheckInterval = 256
+
+// clockOrigin lets a wait read only the monotonic clock.
+var clockOrigin = time.Now()
+
+// Options configure one execution of a program.
+type Options struct {
+	// Reader has begun the snapshot that the query reads.
+	Reader  *kv.Reader
+	Context *expr.Context
+	Pool    *MemoryPool
+	// BudgetBytes limits the memory of the query.
+	BudgetBytes int
+	// MaxBatchRows limits the keys of a request and the entries of a reply. Zero is automatic.
+	MaxBatchRows int
+	// Analyze collects the figures that Query.Explain prints.
+	Analyze bool
+	// OutputBytes is the size of the caller's output buffer, which counts against the budget (I14).
+	OutputBytes int
+	// WaitObserver may be nil.
+	WaitObserver WaitObserver
+}
+
+// WaitObserver is told when Next blocks on a read, so that the caller can flush the rows it holds.
+type WaitObserver interface {
+	BeginWait()
+	EndWait()
+}
+
+// Query is one execution of a program. It is used by one goroutine.
+type Query struct {
+	program *Program
+	options Options
+	storage storage
+	// ctx is the context of the current call of Next.
+	ctx     context.Context
+	context *expr.Context
+	budget  budget
+	// row is the shared row of slots.
+	row       []types.Datum
+	output    []types.Datum
+	root      operator
+	operators []operator
+	// awaited is the lookup whose head the query is waiting for.
+	awaited       *fetcher
+	longestWait   time.Duration
+	receivedBytes int
+	workCount     uint
+	isEnded       bool
+	err           error
+	// profiles is nil unless Options.Analyze is set.
+	profiles map[*stage]*stageProfile
+}
+
+// Start admits a query. The caller must call Close on it, once.
+func (p *Program) Start(ctx context.Context, options Options) (*Query, error) {
+	return p.start(ctx, options, clusterStorage{options.Reader})
+}
+
+func (p *Program) start(ctx context.Context, options Options, storage storage) (*Query, error) {
+	var q *Query
+	if !options.Analyze {
+		q, _ = p.idleQueries.Get().(*Query)
+	}
+	if q == nil {
+		q = p.newQuery(options.Analyze)
+	}
+	if err := q.budget.admit(ctx, options.Pool, options.BudgetBytes, options.OutputBytes); err != nil {
+		return nil, err
+	}
+	q.options, q.storage, q.context = options, storage, options.Context
+	q.receivedBytes, q.longestWait, q.isEnded, q.err = 0, 0, false, nil
+	q.root.open(demand{})
+	return q, nil
+}
+
+func (p *Program) newQuery(isAnalyzed bool) *Query {
+	q := &Query{program: p, row: make([]types.Datum, p.plan.SlotCount), output: make([]types.Datum, len(p.plan.Output))}
+	if isAnalyzed {
+		q.profiles = map[*stage]*stageProfile{}
+	}
+	q.root = q.buildPipeline(&initialRow{}, p.stages)
+	return q
+}
+
+// Next returns the next row, which is valid until the next call. It returns a nil row only after the
+// last row of a complete result. An error is final. If ctx ends, the error is its cause.
+func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
+	q.ctx = ctx
+	for q.err == nil && !q.isEnded {
+		var e event
+		if e, q.err = q.root.next(true); q.err != nil {
+			break
+		}
+		switch e {
+		case eventRow:
+			if q.err = q.fillOutput(); q.err == nil {
+				return q.output, nil
+			}
+		case eventPending:
+			q.err = q.wait()
+		default:
+			q.isEnded = true
+		}
+	}
+	return nil, q.err
+}
+
+func (q *Query) fillOutput() error {
+	rowBytes := 0
+	for i, slot := range q.program.plan.Output {
+		q.output[i] = q.row[slot]
+		rowBytes += len(q.output[i].Bytes())
+	}
+	if !q.budget.allowsRow(rowBytes) {
+		return newBudgetError(rowBytes, q.budget.limitBytes)
+	}
+	return nil
+}
+
+func (q *Query) wait() error {
+	if observer := q.options.WaitObserver; observer != nil {
+		observer.BeginWait()
+		defer observer.EndWait()
+	}
+	start := time.Since(clockOrigin)
+	err := q.storage.Wait(q.ctx)
+	duration := time.Since(clockOrigin) - start
+	if q.longestWait = max(q.longestWait, duration); q.awaited.profile != nil {
+		q.awaited.profile.headWait += duration
+	}
+	return err
+}
+
+// countWork returns the cause of the context's end, but looks at the context only now and then.
+func (q *Query) countWork() error {
+	if q.workCount++; q.workCount%cancelCheckInterval != 0 {
+		return nil
+	}
+	return q.checkCanceled()
+}
+
+func (q *Query) checkCanceled() error {
+	if q.ctx.Err() != nil {
+		return context.Cause(q.ctx)
+	}
+	return nil
+}
+
+// Close abandons the reads in flight and releases the query's memory (I16). Only Explain may follow,
+// and only if Options.Analyze was set.
+func (q *Query) Close() {
+	for _, o := range q.operators {
+		o.close()
+	}
+	q.budget.close()
+	if q.profiles == nil {
+		clear(q.row)
+		clear(q.output)
+		q.options, q.storage, q.ctx, q.context = Options{}, nil, nil, nil
+		q.program.idleQueries.Put(q)
+	}
+}

@@ -1,0 +1,139 @@
+package exec
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// sortKey is a plan.SortKey bound to a column of a rowBuffer.
+type sortKey struct {
+	plan.SortKey
+	columnIndex int
+	compare     types.Comparator
+}
+
+func (k *sortKey) compareValues(left, right types.Datum) int {
+	return types.CompareInOrder(k.compare, left, right, k.Descending, k.NullsFirst)
+}
+
+// sorter is a stable sort. Under a LIMIT it keeps at most about twice the rows that can be emitted.
+type sorter struct {
+	query       *Query
+	account     *account
+	keys        []sortKey
+	isPresorted bool
+	rows, spare rowBuffer
+	// order lists the indexes of rows. It is sorted by finish.
+	order []int32
+	// rowLimit is the number of rows that can be emitted, or 0 for all.
+	rowLimit int
+	// isTruncated reports that the first rowLimit rows are sorted, and no greater row is needed.
+	isTruncated bool
+	// mayTruncate is plan.Sort.MayTruncate. isOverflowed reports that it has set rowLimit for this run.
+	mayTruncate, isOverflowed bool
+}
+
+func (s *sorter) open(output demand) demand {
+	s.rowLimit, s.isOverflowed = output.exactRows, false
+	if !s.isPresorted || output.groupRows == 0 {
+		return demand{}
+	}
+	// One more row shows that the last run is complete.
+	if output.totalRows > 0 {
+		output.totalRows++
+	}
+	return demand{totalRows: output.totalRows, groupRows: output.groupRows + 1}
+}
+
+func (s *sorter) add() error {
+	if s.isTruncated && !s.isBeforeLastRow(s.query.row) {
+		return nil
+	}
+	if err := s.appendRow(&s.rows); err != nil {
+		return err
+	}
+	s.order = append(s.order, int32(len(s.order)))
+	if s.mayTruncate && s.rowLimit == 0 && len(s.order) > 1 && s.account.usedBytes > s.query.budget.limitBytes/4 {
+		s.rowLimit, s.isOverflowed = len(s.order)/2, true
+	}
+	if s.rowLimit > 0 && len(s.order) >= 2*s.rowLimit {
+		return s.truncate()
+	}
+	return nil
+}
+
+func (s *sorter) appendRow(rows *rowBuffer) error {
+	const orderBytes = 4
+	return s.account.reserve(s.query.ctx, rows.appendRow(s.query.row)+orderBytes)
+}
+
+func (s *sorter) isBeforeLastRow(row []types.Datum) bool {
+	last := s.rows.getRow(s.rowLimit - 1)
+	for i := range s.keys {
+		key := &s.keys[i]
+		if comparison := key.compareValues(row[key.Slot], last[key.columnIndex]); comparison != 0 {
+			return comparison < 0
+		}
+	}
+	return false
+}
+
+// truncate keeps only the first rowLimit rows, in order.
+func (s *sorter) truncate() error {
+	s.sortRows()
+	s.order = s.order[:s.rowLimit]
+	oldBytes := s.account.usedBytes
+	for i, index := range s.order {
+		s.rows.restoreRow(int(index), s.query.row)
+		if err := s.appendRow(&s.spare); err != nil {
+			return err
+		}
+		s.order[i] = int32(i)
+	}
+	s.rows, s.spare, s.isTruncated = s.spare, s.rows, true
+	s.spare.close()
+	s.account.release(oldBytes)
+	return nil
+}
+
+func (s *sorter) sortRows() {
+	slices.SortFunc(s.order, func(leftIndex, rightIndex int32) int {
+		left, right := s.rows.getRow(int(leftIndex)), s.rows.getRow(int(rightIndex))
+		for i := range s.keys {
+			key := &s.keys[i]
+			if comparison := key.compareValues(left[key.columnIndex], right[key.columnIndex]); comparison != 0 {
+				return comparison
+			}
+		}
+		return int(leftIndex - rightIndex)
+	})
+}
+
+func (s *sorter) finish(bool) (int, error) {
+	s.sortRows()
+	if s.isOverflowed {
+		return s.rowLimit + 1, nil
+	}
+	return len(s.order), nil
+}
+
+func (s *sorter) emit(index int) error {
+	if s.isOverflowed && index == s.rowLimit {
+		return newBudgetError(2*s.query.budget.limitBytes, s.query.budget.limitBytes)
+	}
+	s.rows.restoreRow(int(s.order[index]), s.query.row)
+	return nil
+}
+
+func (s *sorter) reset() {
+	s.rows.close()
+	s.order, s.isTruncated = resetSlice(s.order), false
+	if s.isOverflowed {
+		s.rowLimit, s.isOverflowed = 0, false
+	}
+	s.account.releaseAll()
+}
+
+func (s *sorter) close() { s.spare.close() }

@@ -1,0 +1,27 @@
+package kv
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+// GetGatewayID returns the number that identifies this client in the cluster.
+func (c *Client) GetGatewayID() uint64 { return c.mirror.GatewayID() }
+
+// ServeSessions makes serve answer the other gateways' calls of CallOtherGateways.
+func (c *Client) ServeSessions(serve func(*metapb.SessionsRequest) *metapb.SessionsReply) {
+	transport.HandleProto(c.node, metapb.MethodServeSessions, func(_ context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+		return serve(request), nil
+	})
+}
+
+// CallOtherGateways returns the merged replies of the other gateways that request concerns.
+func (c *Client) CallOtherGateways(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.config.UnavailableTimeout)
+	defer cancel()
+	request.SenderGatewayId = c.GetGatewayID()
+	reply, err := c.meta.RelaySessionsRequest(callContext, request)
+	return reply, convertMetaError(ctx, err)
+}

@@ -1,0 +1,124 @@
+package pgwire
+
+import (
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ordex.invalid/ordex.git/internal/base/rawsocket"
+)
+
+// expiredDeadline makes blocked and later socket calls return at once.
+var expiredDeadline = time.Unix(1, 0)
+
+// socket is the net.Conn below TLS. It differs from its TCPConn in two ways.
+//
+// A request and its response cost one system call each. net.Conn reads until EAGAIN before it waits,
+// because starting a read discards any readiness notification. Here a coroutine stays inside one
+// RawConn.Read, so no notification is lost, and a socket that is known to be empty is waited on at once.
+//
+// A write can be interrupted without damaging the stream, which TLS requires: the bytes that an expired
+// deadline leaves unsent precede the next write.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+	// descriptor stays open until release, since only release closes it.
+	descriptor uintptr
+	// waitForInput blocks until the socket may be readable.
+	waitForInput func() (error, bool)
+	stopWaiting  func()
+	// isDrained reports that the last read emptied the kernel's buffer. The end of the stream may have
+	// arrived with those bytes and raises no further notification, but a write then does, so hasWritten
+	// must hold as well before a read is skipped.
+	isDrained, hasWritten bool
+	unsent                []byte
+}
+
+func (s *socket) open() (err error) {
+	if s.raw, err = s.SyscallConn(); err != nil {
+		return err
+	}
+	s.waitForInput, s.stopWaiting = iter.Pull(func(yield func(error) bool) {
+		isStopped := false
+		for !isStopped {
+			err := s.raw.Read(func(uintptr) bool {
+				isStopped = !yield(nil)
+				return isStopped
+			})
+			isStopped = isStopped || !yield(err)
+		}
+	})
+	return s.raw.Control(func(descriptor uintptr) { s.descriptor = descriptor })
+}
+
+// release closes the socket. Only the connection's goroutine may call it.
+func (s *socket) release() {
+	if s.stopWaiting != nil {
+		s.stopWaiting()
+	}
+	s.Close()
+}
+
+// shutDown makes blocked and later reads and writes fail. Any goroutine may call it.
+func (s *socket) shutDown() { _, _ = s.CloseRead(), s.CloseWrite() }
+
+func (s *socket) Read(data []byte) (int, error) {
+	for isEmpty := s.isDrained && s.hasWritten; ; isEmpty = true {
+		if isEmpty {
+			if err, _ := s.waitForInput(); err != nil {
+				return 0, err
+			}
+		}
+		byteCount, err := rawsocket.Read(s.descriptor, data)
+		if errors.Is(err, syscall.EAGAIN) {
+			continue
+		}
+		if s.isDrained, s.hasWritten = byteCount < len(data), false; byteCount == 0 && err == nil {
+			return 0, io.EOF
+		}
+		return byteCount, err
+	}
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	remaining, isOwned := data, len(s.unsent) > 0
+	if isOwned {
+		remaining = append(s.unsent, data...)
+	}
+	s.hasWritten, s.unsent = true, nil
+	byteCount, err := rawsocket.Write(s.descriptor, remaining)
+	if remaining = remaining[byteCount:]; len(remaining) > 0 && (err == nil || errors.Is(err, syscall.EAGAIN)) {
+		byteCount, err = s.TCPConn.Write(remaining)
+		remaining = remaining[byteCount:]
+	}
+	switch {
+	case err == nil:
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, err
+	case isOwned:
+		s.unsent = remaining
+	default:
+		s.unsent = append(s.unsent, remaining...)
+	}
+	return len(data), nil
+}
+
+// setDeadline and setReadDeadline fail only on a closed socket, which the next read or write reports.
+func (s *socket) setDeadline(deadline time.Time)     { _ = s.SetDeadline(deadline) }
+func (s *socket) setReadDeadline(deadline time.Time) { _ = s.SetReadDeadline(deadline) }
+
+// isPeerClosed reports, without blocking or consuming input, whether the client has disconnected.
+func (s *socket) isPeerClosed() bool {
+	isClosed := false
+	err := s.raw.Control(func(descriptor uintptr) {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}, 0)
+		isClosed = err == nil && readyCount > 0
+	})
+	return isClosed || err != nil
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// The format version is the first byte of a stored descriptor. JSON follows it.
+const (
+	baseFormatVersion = 1
+	// bucketFormatVersion marks a table with hash buckets, so that a gateway that would ignore them refuses it.
+	bucketFormatVersion = 2
+)
+
+// EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
+func (t *Table) EncodeDescriptor() ([]byte, error) {
+	body, err := json.Marshal(t)
+	if err != nil {
+		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
+	}
+	version := byte(baseFormatVersion)
+	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index.BucketCount > 0 }) {
+		version = bucketFormatVersion
+	}
+	return append([]byte{version}, body...), nil
+}
+
+// DecodeDescriptor returns the table that descriptor describes, with its layouts built.
+func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, error) {
+	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > bucketFormatVersion {
+		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, bucketFormatVersion)
+	}
+	table := &Table{ID: id, Version: version}
+	if err := json.Unmarshal(descriptor[1:], table); err != nil {
+		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
+	}
+	if !table.hasValidIndexes() {
+		return nil, fmt.Errorf("descriptor of table %d has no primary index, or an index with a missing column or an invalid bucket count", id)
+	}
+	table.BuildLayouts()
+	return table, nil
+}
+
+func (t *Table) hasValidIndexes() bool {
+	isMissing := func(position int) bool { return position < 0 || position >= len(t.Columns) }
+	return len(t.Indexes) > 0 && !slices.ContainsFunc(t.Indexes, func(index *Index) bool {
+		return index == nil || len(index.KeyColumns) == 0 || index.BucketCount < 0 || index.BucketCount > encoding.MaxBucketCount ||
+			slices.ContainsFunc(index.ListKeyPositions(), isMissing) || slices.ContainsFunc(index.IncludeColumns, isMissing)
+	})
+}
+
+// BuildLayouts derives the Layout of every index from the other fields of t.
+func (t *Table) BuildLayouts() {
+	primary := t.GetPrimaryIndex()
+	for _, index := range t.Indexes {
+		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
+		keyPositions := index.ListKeyPositions()
+		for _, column := range index.KeyColumns {
+			layout.KeyColumns = append(layout.KeyColumns, t.NewKeyColumn(column))
+		}
+		for _, column := range primary.KeyColumns {
+			if !slices.Contains(keyPositions, column.Position) {
+				layout.SuffixColumns = append(layout.SuffixColumns, t.NewKeyColumn(column))
+				keyPositions = append(keyPositions, column.Position)
+			}
+		}
+		for position, column := range t.Columns {
+			isStored := index == primary || slices.Contains(index.IncludeColumns, position)
+			if isStored && !slices.Contains(keyPositions, position) {
+				layout.StoredColumns = append(layout.StoredColumns,
+					encoding.StoredColumn{Column: position, Type: column.Type, Missing: column.Missing})
+			}
+		}
+		index.Layout = layout
+	}
+}
+
+// NewKeyColumn returns the encoding of a key column of t.
+func (t *Table) NewKeyColumn(column KeyColumn) encoding.KeyColumn {
+	return encoding.KeyColumn{
+		Column: column.Position, Type: t.Columns[column.Position].Type,
+		IsDescending: column.Descending, NullsFirst: column.NullsFirst,
+	}
+}
+
+// columnFields has the fields of Column without its JSON methods.
+type columnFields Column
+
+// storedColumn adds the stored forms of the fields that JSON cannot represent directly.
+type storedColumn struct {
+	columnFields
+	TypeOID      uint32 `json:"type_oid"`
+	TypeModifier int32  `json:"type_modifier"`
+	// MissingValue is in PostgreSQL's binary format. It is absent for NULL.
+	MissingValue *[]byte `json:"missing_value,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c *Column) MarshalJSON() ([]byte, error) {
+	stored := storedColumn{columnFields: columnFields(*c), TypeOID: c.Type.OID(), TypeModifier: c.Type.Modifier()}
+	if !c.Missing.IsNull() {
+		stored.MissingValue = new(types.GetOutputFunc(c.Type, types.BinaryFormat)([]byte{}, c.Missing, &types.Environment{}))
+	}
+	return json.Marshal(stored)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *Column) UnmarshalJSON(data []byte) (err error) {
+	var stored storedColumn
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	*c = Column(stored.columnFields)
+	var isKnown bool
+	if c.Type, isKnown = types.LookupOID(stored.TypeOID, stored.TypeModifier); !isKnown || c.Type.CheckColumnType() != nil {
+		return fmt.Errorf("column %q has unknown type OID %d", c.Name, stored.TypeOID)
+	}
+	if stored.MissingValue != nil {
+		c.Missing, err = types.GetInputFunc(c.Type, types.BinaryFormat)(*stored.MissingValue, &types.Environment{})
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+func newTestTable(t testing.TB) *Table {
+	varchar, err := types.LookupName("varchar", []int32{8})
+	require.NoError(t, err)
+	table := &Table{
+		ID: 7, Version: 3, Name: "Order",
+		Columns: []Column{
+			{Name: "id", Type: types.Int8, NotNull: true, Identity: IdentityAlways, Sequence: Sequence{CounterID: 9, Start: 5, First: 5, Increment: 2}},
+			{Name: "select", Type: varchar, Default: "''", Missing: types.NewText("")},
+			{Name: "total", Type: types.Int4},
+		},
+		Indexes: []*Index{
+			{ID: 8, Name: "order_pkey", Unique: true, IsConstraint: true, KeyColumns: []KeyColumn{{Position: 0}}},
+			{ID: 10, Name: "by_total", KeyColumns: []KeyColumn{{Position: 2, Descending: true}}, IncludeColumns: []int{1}},
+		},
+		Checks: []Check{{Name: "positive", Expression: "total > 0"}},
+	}
+	table.BuildLayouts()
+	return table
+}
+
+func TestDescriptorRoundTrip(t *testing.T) {
+	table := newTestTable(t)
+	descriptor, err := table.EncodeDescriptor()
+	require.NoError(t, err)
+	decoded, err := DecodeDescriptor(table.ID, table.Version, descriptor)
+	require.NoError(t, err)
+	require.Equal(t, table, decoded)
+	require.False(t, decoded.Columns[1].Missing.IsNull())
+	require.EqualValues(t, baseFormatVersion, descriptor[0])
+
+	table.Indexes[1].BucketCount = 16
+	descriptor, err = table.EncodeDescriptor()
+	require.NoError(t, err)
+	require.EqualValues(t, bucketFormatVersion, descriptor[0])
+	decoded, err = DecodeDescriptor(table.ID, table.Version, descriptor)
+	require.NoError(t, err)
+	require.Equal(t, 16, decoded.Indexes[1].Layout.BucketCount)
+
+	descriptor[0]++
+	_, err = DecodeDescriptor(table.ID, table.Version, descriptor)
+	require.ErrorContains(t, err, "format version")
+}
+
+func TestFormatDefinition(t *testing.T) {
+	table := newTestTable(t)
+	require.Equal(t, `CREATE TABLE "Order" (
+    id bigint NOT NULL GENERATED ALWAYS AS IDENTITY (START WITH 5 INCREMENT BY 2),
+    "select" character varying(8) DEFAULT (''),
+    total integer,
+    CONSTRAINT order_pkey PRIMARY KEY (id),
+    CONSTRAINT positive CHECK (total > 0)
+)`, table.FormatDefinition())
+	require.Equal(t, `CREATE INDEX by_total ON public."Order" USING btree (total DESC NULLS LAST) INCLUDE ("select")`, table.FormatIndex(table.Indexes[1]))
+}
+
+func FuzzDecodeDescriptor(f *testing.F) {
+	descriptor, err := newTestTable(f).EncodeDescriptor()
+	require.NoError(f, err)
+	f.Add(descriptor)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if table, err := DecodeDescriptor(1, 1, data); err == nil {
+			require.NotNil(t, table.GetPrimaryIndex().Layout)
+		}
+	})
+}

@@ -1,0 +1,127 @@
+package copyformat
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// field is one value of a row before it is parsed.
+type field struct {
+	data   []byte
+	isNull bool
+}
+
+// Reader parses COPY input.
+type Reader struct {
+	config      *Config
+	environment *types.Environment
+	parsers     []types.InputFunc
+	input       input
+	isStarted   bool
+	// lineEnding is that of the first line, which all lines must share.
+	lineEnding string
+	// lineNumber is the line on which the current row starts, and extraLineCount the number of line
+	// breaks inside its values.
+	lineNumber, extraLineCount int64
+	fields                     []field
+	// scratch holds the unescaped values of the current row.
+	scratch []byte
+}
+
+// NewReader returns a reader of source that refuses rows longer than maxRowBytes. Errors of source
+// other than io.EOF are returned unchanged.
+func NewReader(source io.Reader, config *Config, environment *types.Environment, maxRowBytes int) *Reader {
+	if config.characterSet != nil && !config.IsBinary() {
+		source = config.characterSet.NewDecoder().Reader(source)
+	}
+	reader := &Reader{config: config, environment: environment, input: input{source: source, maxRowBytes: maxRowBytes}}
+	for _, column := range config.columns {
+		parse := types.GetInputFunc(column.Type, config.getWireFormat())
+		if column.Type.IsDateTime() && !config.IsBinary() {
+			parse = newDateOrderParser(parse, config.dateOrder)
+		}
+		reader.parsers = append(reader.parsers, parse)
+	}
+	return reader
+}
+
+// ReadRow sets row, which has one element per column, to values that are valid until the next
+// call. It returns io.EOF after the last row, once source is exhausted.
+func (r *Reader) ReadRow(row []types.Datum) error {
+	if err := r.readFields(); err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, r.input.err) {
+			return err
+		}
+		return r.AddContext(err)
+	}
+	for index, parse := range r.parsers {
+		var err error
+		if r.fields[index].isNull {
+			row[index] = types.Null
+		} else if row[index], err = parse(r.fields[index].data, r.environment); err != nil {
+			return r.explainValueError(err, index)
+		}
+	}
+	return nil
+}
+
+// readFields sets fields to one field per column.
+func (r *Reader) readFields() error {
+	if !r.isStarted {
+		r.isStarted = true
+		readStart := r.readTextStart
+		if r.config.IsBinary() {
+			readStart = r.readBinaryHeader
+		}
+		if err := readStart(); err != nil {
+			return err
+		}
+	}
+	if r.config.IsBinary() {
+		return r.readBinaryFields()
+	}
+	line, err := r.readTextFields()
+	if err != nil {
+		return err
+	}
+	if len(r.fields) != len(r.parsers) {
+		return r.explainFieldCount(line)
+	}
+	return r.checkStrayHeader()
+}
+
+// GetLineNumber returns the line on which the last row starts.
+func (r *Reader) GetLineNumber() int64 { return max(r.lineNumber, 1) }
+
+// AddContext adds the table and line of the last row to err, such as a constraint violation.
+func (r *Reader) AddContext(err error) error { return r.AddLineContext(err, r.GetLineNumber()) }
+
+// AddLineContext adds the table and lineNumber to err.
+func (r *Reader) AddLineContext(err error, lineNumber int64) *sqlerror.Error {
+	result := *sqlerror.Convert(err)
+	result.Where = fmt.Sprintf("COPY %s, line %d", r.config.tableName, lineNumber)
+	return &result
+}
+
+func (r *Reader) explainValueError(err error, index int) error {
+	result := r.AddLineContext(err, r.GetLineNumber())
+	result.Where += ", column " + r.config.columns[index].Name
+	if r.config.IsBinary() {
+		return result
+	}
+	result.Where += ": " + types.QuoteInput(r.fields[index].data)
+	if result.Hint == "" {
+		result.Hint = r.getValueHint(result.Code, index)
+	}
+	return result
+}
+
+// normalizeName drops the differences between a column name and its usual headings.
+func normalizeName(name string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimSpace(name)), " ", "_")
+}

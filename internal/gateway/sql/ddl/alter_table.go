@@ -1,0 +1,204 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+func (s *statement) alterTable(node *pg.AlterTableStmt) error {
+	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
+	}
+	s.isAlone = s.isAlone && len(node.Cmds) == 1 && node.Cmds[0].GetAlterTableCmd().Subtype == pg.AlterTableType_AT_AddConstraint
+	for _, command := range node.Cmds {
+		table, err := s.resolveTable(node.Relation)
+		if err != nil {
+			return s.skipOrFail(err, node.MissingOk)
+		}
+		if err := s.runAlterCommand(table, command.GetAlterTableCmd()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTableCmd) (err error) {
+	next := table.Clone()
+	switch command.Subtype {
+	case pg.AlterTableType_AT_AddColumn:
+		return s.addColumnToRows(table, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_ColumnDefault:
+		err = changeDefault(next, command.Name, command.Def)
+	case pg.AlterTableType_AT_SetIdentity:
+		err = s.restartIdentity(next, command.Name, command.Def.GetList().Items)
+	case pg.AlterTableType_AT_DropConstraint:
+		err = s.dropConstraint(next, command.Name, command.MissingOk)
+	case pg.AlterTableType_AT_AddConstraint:
+		constraint := command.Def.GetConstraint()
+		return s.addConstraintToRows(table, tableConstraint{constraint, listNames(constraint.Keys)})
+	case pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
+		return s.changeNotNull(table, command.Name, command.Subtype == pg.AlterTableType_AT_SetNotNull)
+	default:
+		return sqlerror.NewUnsupported("the ALTER TABLE action " + strings.TrimPrefix(command.Subtype.String(), "AT_"))
+	}
+	if err == nil {
+		s.replaceTable(table, next, false)
+	}
+	return err
+}
+
+// addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value.
+func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, isOptional bool) error {
+	if _, isTaken := table.FindColumn(node.Colname); isTaken {
+		return s.skipOrFail(newDuplicateColumnError(table, node.Colname), isOptional)
+	}
+	next := table.Clone()
+	constraints, err := s.addColumn(next, node)
+	if err != nil {
+		return err
+	}
+	column := &next.Columns[len(next.Columns)-1]
+	if column.Identity != catalog.IdentityNone {
+		return sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
+	}
+	if column.Default != "" {
+		if column.Missing, err = s.evaluateDefault(column); err != nil {
+			return err
+		}
+	}
+	if s.replaceTable(table, next, false); column.NotNull && column.Missing.IsNull() {
+		err = s.validateRows(next)
+	}
+	for i := 0; i < len(constraints) && err == nil; i++ {
+		current, _ := s.schema.GetTable(table.Name)
+		err = s.addConstraintToRows(current, constraints[i])
+	}
+	return err
+}
+
+func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
+	expression, err := mutation.BindDefault(column)
+	if err != nil {
+		return types.Null, err
+	}
+	if expr.IsVolatile(expression) {
+		return types.Null, sqlerror.NewUnsupported("ADD COLUMN with a volatile DEFAULT").
+			WithHint("Add the column, then use ALTER COLUMN ... SET DEFAULT and UPDATE.")
+	}
+	value, err := expression.Eval(s.evaluation, nil)
+	return value.Clone(), err
+}
+
+// validateRows checks the existing rows against the NOT NULL and CHECK constraints of a changed table.
+func (s *statement) validateRows(table *catalog.Table) error {
+	if mayHaveRows, err := s.dependOnRows(table); !mayHaveRows || err != nil {
+		return err
+	}
+	compiled, err := mutation.Compile(table)
+	if err != nil {
+		return err
+	}
+	return s.scanRows(table, keySpan{}, func(row []types.Datum) error { return compiled.CheckRow(s.evaluation, row) })
+}
+
+func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull bool) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	next := table.Clone()
+	column := &next.Columns[positions[0]]
+	if !isNotNull && (column.Identity != catalog.IdentityNone || slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), positions[0])) {
+		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" is in a primary key or is an identity column`, name)
+	}
+	column.NotNull = isNotNull
+	if s.replaceTable(table, next, false); !isNotNull {
+		return nil
+	}
+	return s.validateRows(next)
+}
+
+func changeDefault(table *catalog.Table, name string, node *pg.Node) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	column := &table.Columns[positions[0]]
+	if column.Identity != catalog.IdentityNone {
+		return sqlerror.NewUnsupported("changing the default of an identity or serial column")
+	}
+	if column.Default = ""; node == nil {
+		return nil
+	}
+	return setDefault(column, node)
+}
+
+// restartIdentity runs ALTER COLUMN ... RESTART [WITH value].
+func (s *statement) restartIdentity(table *catalog.Table, name string, options []*pg.Node) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return err
+	}
+	column, option := &table.Columns[positions[0]], options[0].GetDefElem()
+	if column.Identity == catalog.IdentityNone {
+		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not an identity column`, name, table.Name)
+	}
+	if len(options) > 1 || option.Defname != "restart" {
+		return sqlerror.NewUnsupported("changing an identity column other than by RESTART")
+	}
+	first := column.Sequence.Start
+	if option.Arg != nil {
+		if first, err = parseIntegerOption(option); err != nil {
+			return err
+		}
+	}
+	return s.restartSequence(&column.Sequence, first)
+}
+
+func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableConstraint) error {
+	if err := checkConstraintClauses(constraint.Constraint); err != nil {
+		return err
+	}
+	switch {
+	case constraint.Contype == pg.ConstrType_CONSTR_UNIQUE:
+		index, err := newConstraintIndex(table, constraint)
+		if err != nil {
+			return err
+		}
+		return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
+	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
+		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
+	case constraint.SkipValidation:
+		return sqlerror.NewUnsupported("NOT VALID")
+	}
+	next := table.Clone()
+	if err := addCheck(next, constraint.Constraint); err != nil {
+		return err
+	}
+	s.replaceTable(table, next, false)
+	return s.validateRows(next)
+}
+
+func (s *statement) dropConstraint(table *catalog.Table, name string, isOptional bool) error {
+	index, checkCount := table.FindIndex(name), len(table.Checks)
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
+	switch {
+	case index == table.GetPrimaryIndex():
+		return sqlerror.NewUnsupported("dropping a primary key")
+	case index != nil && index.IsConstraint:
+		removeIndex(table, index.ID)
+	case len(table.Checks) == checkCount:
+		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedObject,
+			`constraint "%s" of relation "%s" does not exist`, name, table.Name), isOptional)
+	}
+	return nil
+}

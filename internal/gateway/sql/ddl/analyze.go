@@ -1,0 +1,57 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
+)
+
+// analyzeTables runs ANALYZE, or VACUUM, which has only its ANALYZE option to do: stores collect garbage themselves.
+func (s *statement) analyzeTables(node *pg.VacuumStmt) error {
+	tables := s.schema.ListTables()
+	if len(node.Rels) > 0 {
+		tables = nil
+	}
+	for _, relation := range node.Rels {
+		table, err := s.resolveTable(relation.GetVacuumRelation().Relation)
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(tables, table) {
+			tables = append(tables, table)
+		}
+	}
+	if node.IsVacuumcmd && !slices.ContainsFunc(node.Options, func(option *pg.Node) bool { return option.GetDefElem().Defname == "analyze" }) {
+		return nil
+	}
+	for _, table := range tables {
+		if err := s.analyzeTable(table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *statement) analyzeTable(table *catalog.Table) error {
+	if s.isUnstaged(table.GetPrimaryIndex()) {
+		return nil
+	}
+	collected, err := statistics.Collect(s.ctx, s.manager.client, s.host.GetReader(), table)
+	if err != nil {
+		return err
+	}
+	if s.isAlone {
+		_, err = s.manager.editTable(s.ctx, table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+			current.Statistics = collected
+			return nil
+		}})
+		return err
+	}
+	next := table.Clone()
+	next.Statistics = collected
+	s.replaceTable(table, next, true)
+	return nil
+}

@@ -1,0 +1,146 @@
+package ddl
+
+import (
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+var serialTypes = map[string]types.Type{
+	"smallserial": types.Int2, "serial2": types.Int2,
+	"serial": types.Int4, "serial4": types.Int4,
+	"bigserial": types.Int8, "serial8": types.Int8,
+}
+
+func newDuplicateColumnError(table *catalog.Table, name string) error {
+	return sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" of relation "%s" already exists`, name, table.Name)
+}
+
+// addColumn appends the column to table, and returns its constraints that involve more than the column.
+func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constraints []tableConstraint, err error) {
+	if _, isTaken := table.FindColumn(node.Colname); isTaken {
+		return nil, newDuplicateColumnError(table, node.Colname)
+	}
+	if len(table.Columns) >= catalog.MaxColumnCount {
+		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumnCount)
+	}
+	column := catalog.Column{Name: node.Colname}
+	if err := s.setColumnType(&column, node); err != nil {
+		return nil, err
+	}
+	isDeclaredNullable := false
+	for _, element := range node.Constraints {
+		constraint := element.GetConstraint()
+		if err := checkConstraintClauses(constraint); err != nil {
+			return nil, err
+		}
+		switch constraint.Contype {
+		case pg.ConstrType_CONSTR_NULL:
+			isDeclaredNullable = true
+		case pg.ConstrType_CONSTR_NOTNULL:
+			column.NotNull = true
+		case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
+			err = s.addDefault(&column, constraint)
+		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK:
+			constraints = append(constraints, tableConstraint{constraint, []string{column.Name}})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if isDeclaredNullable && column.NotNull {
+		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `conflicting NULL/NOT NULL declarations for column "%s"`, column.Name)
+	}
+	table.Columns = append(table.Columns, column)
+	return constraints, nil
+}
+
+func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (err error) {
+	if err := checkCollation(node.GetCollClause().GetCollname()); err != nil {
+		return err
+	}
+	if node.Compression != "" || node.StorageName != "" {
+		return sqlerror.NewUnsupported("a column with COMPRESSION or STORAGE")
+	}
+	typeName := node.TypeName
+	if serialType, isSerial := serialTypes[listNames(typeName.Names)[0]]; isSerial && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
+		column.Type = serialType
+		return s.addIdentity(column, catalog.IdentityByDefault, nil)
+	}
+	if column.Type, err = planner.BindType(typeName); err != nil {
+		return err
+	}
+	return column.Type.CheckColumnType()
+}
+
+// checkCollation accepts only the names of byte order.
+func checkCollation(name []*pg.Node) error {
+	if len(name) == 0 {
+		return nil
+	}
+	if last := listNames(name)[len(name)-1]; last != "C" && last != "POSIX" && last != "default" {
+		return sqlerror.NewUnsupported(`collation "` + last + `"`).WithHint("Text is ordered by its bytes.")
+	}
+	return nil
+}
+
+func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint) error {
+	const generatedAlways = "a"
+	switch {
+	case column.Default != "" || column.Identity != catalog.IdentityNone:
+		return sqlerror.Newf(pgerrcode.SyntaxError, `multiple default values specified for column "%s"`, column.Name)
+	case constraint.Contype == pg.ConstrType_CONSTR_DEFAULT:
+		return setDefault(column, constraint.RawExpr)
+	case constraint.GeneratedWhen == generatedAlways:
+		return s.addIdentity(column, catalog.IdentityAlways, constraint.Options)
+	}
+	return s.addIdentity(column, catalog.IdentityByDefault, constraint.Options)
+}
+
+func setDefault(column *catalog.Column, node *pg.Node) (err error) {
+	if _, err = planner.BindDefault(node, column.Name, column.Type); err == nil {
+		column.Default, err = parser.FormatExpression(node)
+	}
+	return err
+}
+
+func (s *statement) addIdentity(column *catalog.Column, identity catalog.Identity, options []*pg.Node) (err error) {
+	if !column.Type.IsInteger() {
+		return sqlerror.New(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+	}
+	column.Identity, column.NotNull, column.Sequence = identity, true, catalog.Sequence{Start: 1, Increment: 1}
+	for _, element := range options {
+		switch option := element.GetDefElem(); option.Defname {
+		case "start":
+			column.Sequence.Start, err = parseIntegerOption(option)
+		case "increment":
+			column.Sequence.Increment, err = parseIntegerOption(option)
+		case "cache":
+			// Gateways size their reservations themselves.
+		default:
+			err = sqlerror.NewUnsupported("the sequence option " + option.Defname)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.restartSequence(&column.Sequence, column.Sequence.Start)
+}
+
+// restartSequence gives sequence a new counter, so that the values that gateways have reserved are not used.
+func (s *statement) restartSequence(sequence *catalog.Sequence, first int64) (err error) {
+	if sequence.Increment < 1 || first < 1 {
+		return sqlerror.NewUnsupported("a sequence whose START or INCREMENT is not positive")
+	}
+	if sequence.CounterID != 0 {
+		s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
+	}
+	sequence.First = first
+	sequence.CounterID, err = s.manager.reserveID(s.ctx)
+	return err
+}

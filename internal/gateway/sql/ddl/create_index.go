@@ -1,0 +1,144 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const maxIndexColumnCount = 32
+
+func checkIndexClauses(node *pg.IndexStmt) error {
+	switch {
+	case node.AccessMethod != "btree":
+		return sqlerror.NewUnsupported("the index method " + node.AccessMethod)
+	case node.WhereClause != nil:
+		return sqlerror.NewUnsupported("a partial index")
+	case node.NullsNotDistinct:
+		return sqlerror.NewUnsupported("NULLS NOT DISTINCT")
+	case node.TableSpace != "":
+		return sqlerror.NewUnsupported("TABLESPACE")
+	}
+	for _, element := range slices.Concat(node.IndexParams, node.IndexIncludingParams) {
+		if column := element.GetIndexElem(); column.Expr != nil {
+			return sqlerror.NewUnsupported("an index on an expression")
+		} else if err := checkCollation(column.Collation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOperatorClass accepts the classes that order text by its bytes, as every index does.
+func checkOperatorClass(qualifiedName []*pg.Node, columnType types.Type) error {
+	if len(qualifiedName) == 0 {
+		return nil
+	}
+	switch name := listNames(qualifiedName)[len(qualifiedName)-1]; {
+	case name != "text_pattern_ops" && name != "varchar_pattern_ops":
+		return sqlerror.NewUnsupported("the operator class " + name)
+	case !columnType.IsText():
+		return sqlerror.Newf(pgerrcode.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, columnType)
+	}
+	return nil
+}
+
+func (s *statement) createIndex(node *pg.IndexStmt) error {
+	if err := checkIndexClauses(node); err != nil {
+		return err
+	}
+	if node.Concurrent && !s.isAlone {
+		return sqlerror.New(pgerrcode.ActiveSQLTransaction, "CREATE INDEX CONCURRENTLY cannot run inside a transaction block")
+	}
+	table, err := s.resolveTable(node.Relation)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, element := range slices.Concat(node.IndexParams, node.IndexIncludingParams) {
+		names = append(names, element.GetIndexElem().Name)
+	}
+	positions, err := findColumns(table, names)
+	if err != nil {
+		return err
+	}
+	index := &catalog.Index{Name: node.Idxname, Unique: node.Unique, IncludeColumns: positions[len(node.IndexParams):]}
+	for i, element := range node.IndexParams {
+		column := element.GetIndexElem()
+		if err := checkOperatorClass(column.Opclass, table.Columns[positions[i]].Type); err != nil {
+			return err
+		}
+		isDescending := column.Ordering == pg.SortByDir_SORTBY_DESC
+		isNullsFirst := column.NullsOrdering == pg.SortByNulls_SORTBY_NULLS_FIRST ||
+			isDescending && column.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_LAST
+		if slices.Contains(positions[:i], positions[i]) {
+			continue // A repeated column changes neither order nor uniqueness.
+		}
+		index.KeyColumns = append(index.KeyColumns, catalog.KeyColumn{Position: positions[i], Descending: isDescending, NullsFirst: isNullsFirst})
+	}
+	err = s.addIndex(table, index, s.chooseIndexName(table, names, "idx"), node.Options)
+	if !node.IfNotExists || !sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
+		return err
+	}
+	if s.isAlone {
+		s.Rollback() // Another session may have taken the name during the backfill.
+	}
+	return s.skipOrFail(err, true)
+}
+
+func (s *statement) isRelationNameTaken(table *catalog.Table, name string) bool {
+	return s.schema.HasRelation(name) || table.Name == name || table.FindIndex(name) != nil
+}
+
+func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, suffix string) string {
+	return chooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
+}
+
+// defineIndex gives index its name, ID and bucket count, and returns the split keys that options ask for.
+func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) (splitKeys [][]byte, err error) {
+	if index.Name = cmp.Or(index.Name, defaultName); s.isRelationNameTaken(table, index.Name) {
+		return nil, newDuplicateRelationError(index.Name)
+	}
+	if len(index.KeyColumns)+len(index.IncludeColumns) > maxIndexColumnCount {
+		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
+	}
+	if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
+		return nil, err
+	}
+	return applyIndexOptions(table, index, options, &s.evaluation.Environment)
+}
+
+// addIndex adds index to a table that may have rows.
+func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) error {
+	if s.isAlone {
+		splitKeys, err := s.defineIndex(table, index, defaultName, options)
+		if err != nil {
+			return err
+		}
+		return s.buildIndexOnline(table, index, splitKeys)
+	}
+	next := table.Clone()
+	if err := s.addNewIndex(next, index, defaultName, options); err != nil {
+		return err
+	}
+	s.replaceTable(table, next, false)
+	if mayHaveRows, err := s.dependOnRows(next); !mayHaveRows || err != nil {
+		return err
+	}
+	writes := s.host.GetWrites()
+	err := s.writeEntries(s.host.GetReader(), writes, next, index, keySpan{})
+	if err == nil {
+		err = writes.EndStatement(s.ctx)
+	}
+	return convertDuplicateEntry(next, index, err)
+}
+
+func newDuplicateEntryError(index *catalog.Index, detail string) error {
+	return sqlerror.Newf(pgerrcode.UniqueViolation, `could not create unique index "%s"`, index.Name).WithDetail(detail)
+}

@@ -1,0 +1,230 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+// hiddenKeyName is the name of the key column of a table without a primary key.
+const hiddenKeyName = "rowid"
+
+// tableConstraint is a PRIMARY KEY, UNIQUE or CHECK constraint, declared on a column or on the table.
+type tableConstraint struct {
+	*pg.Constraint
+	keyNames []string
+}
+
+func checkTableClauses(node *pg.CreateStmt) error {
+	switch {
+	case node.Relation.Schemaname != "" && node.Relation.Schemaname != catalog.SchemaName:
+		return sqlerror.Newf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, node.Relation.Schemaname)
+	case node.Relation.Relpersistence != "p":
+		return sqlerror.NewUnsupported("a temporary or unlogged table")
+	case len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil:
+		return sqlerror.NewUnsupported("an inherited, partitioned or typed table")
+	case node.Tablespacename != "" || node.AccessMethod != "" || node.Oncommit != pg.OnCommitAction_ONCOMMIT_NOOP:
+		return sqlerror.NewUnsupported("CREATE TABLE with TABLESPACE, USING or ON COMMIT")
+	}
+	return nil
+}
+
+func (s *statement) createTable(node *pg.CreateStmt) (err error) {
+	if err := checkTableClauses(node); err != nil {
+		return err
+	}
+	table := &catalog.Table{Name: node.Relation.Relname}
+	if s.schema.HasRelation(table.Name) {
+		return s.skipOrFail(newDuplicateRelationError(table.Name), node.IfNotExists)
+	}
+	if table.ID, err = s.manager.reserveID(s.ctx); err != nil {
+		return err
+	}
+	constraints, err := s.addElements(table, node.TableElts)
+	if err != nil {
+		return err
+	}
+	if err := s.addPrimaryKey(table, constraints, node.Options); err != nil {
+		return err
+	}
+	for _, constraint := range constraints {
+		switch constraint.Contype {
+		case pg.ConstrType_CONSTR_UNIQUE:
+			err = s.addUniqueConstraint(table, constraint)
+		case pg.ConstrType_CONSTR_CHECK:
+			err = addCheck(table, constraint.Constraint)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.replaceTable(nil, table, false)
+	return nil
+}
+
+// addElements adds the columns among elements to table, and returns the constraints.
+func (s *statement) addElements(table *catalog.Table, elements []*pg.Node) (constraints []tableConstraint, err error) {
+	for _, element := range elements {
+		switch element := element.Node.(type) {
+		case *pg.Node_ColumnDef:
+			columnConstraints, err := s.addColumn(table, element.ColumnDef)
+			if err != nil {
+				return nil, err
+			}
+			constraints = append(constraints, columnConstraints...)
+		case *pg.Node_Constraint:
+			if err := checkConstraintClauses(element.Constraint); err != nil {
+				return nil, err
+			}
+			constraints = append(constraints, tableConstraint{element.Constraint, listNames(element.Constraint.Keys)})
+		default:
+			return nil, sqlerror.NewUnsupported("CREATE TABLE ... LIKE")
+		}
+	}
+	return constraints, nil
+}
+
+// checkConstraintClauses refuses every constraint that would not be enforced as declared.
+func checkConstraintClauses(constraint *pg.Constraint) error {
+	switch kind := constraint.Contype; {
+	case kind == pg.ConstrType_CONSTR_FOREIGN:
+		return sqlerror.NewUnsupported("a foreign key constraint")
+	case kind == pg.ConstrType_CONSTR_EXCLUSION:
+		return sqlerror.NewUnsupported("an exclusion constraint")
+	case kind == pg.ConstrType_CONSTR_GENERATED:
+		return sqlerror.NewUnsupported("a generated column")
+	case kind == pg.ConstrType_CONSTR_ATTR_DEFERRABLE || kind == pg.ConstrType_CONSTR_ATTR_DEFERRED || constraint.Deferrable:
+		return sqlerror.NewUnsupported("a deferrable constraint")
+	case constraint.NullsNotDistinct:
+		return sqlerror.NewUnsupported("NULLS NOT DISTINCT")
+	case constraint.Indexname != "" || constraint.Indexspace != "":
+		return sqlerror.NewUnsupported("a constraint with USING INDEX")
+	}
+	return nil
+}
+
+func (s *statement) addPrimaryKey(table *catalog.Table, constraints []tableConstraint, tableOptions []*pg.Node) error {
+	keys := slices.DeleteFunc(slices.Clone(constraints), func(c tableConstraint) bool { return c.Contype != pg.ConstrType_CONSTR_PRIMARY })
+	if len(keys) > 1 {
+		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
+	}
+	if len(keys) == 0 {
+		return s.addHiddenKey(table, tableOptions)
+	}
+	index, err := newConstraintIndex(table, keys[0])
+	if err != nil {
+		return err
+	}
+	index.IncludeColumns = nil // The primary index holds every column.
+	for _, position := range index.ListKeyPositions() {
+		table.Columns[position].NotNull = true
+	}
+	return s.addNewIndex(table, index, s.chooseIndexName(table, nil, "pkey"), slices.Concat(tableOptions, keys[0].Options))
+}
+
+func (s *statement) addHiddenKey(table *catalog.Table, options []*pg.Node) error {
+	column := catalog.Column{Name: hiddenKeyName, Type: types.Int8, Hidden: true}
+	if err := s.addIdentity(&column, catalog.IdentityByDefault, nil); err != nil {
+		return err
+	}
+	index := &catalog.Index{Unique: true, KeyColumns: []catalog.KeyColumn{{Position: len(table.Columns)}}}
+	table.Columns = append(table.Columns, column)
+	return s.addNewIndex(table, index, s.chooseIndexName(table, nil, hiddenKeyName), options)
+}
+
+func (s *statement) addUniqueConstraint(table *catalog.Table, constraint tableConstraint) error {
+	index, err := newConstraintIndex(table, constraint)
+	if err != nil {
+		return err
+	}
+	isRedundant := index.Name == "" && slices.ContainsFunc(table.Indexes, func(other *catalog.Index) bool {
+		return slices.Equal(other.KeyColumns, index.KeyColumns) && slices.Equal(other.IncludeColumns, index.IncludeColumns)
+	})
+	if isRedundant {
+		return nil
+	}
+	return s.addNewIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
+}
+
+func newConstraintIndex(table *catalog.Table, constraint tableConstraint) (index *catalog.Index, err error) {
+	index = &catalog.Index{Name: constraint.Conname, Unique: true, IsConstraint: true}
+	positions, err := findColumns(table, constraint.keyNames)
+	if err != nil {
+		return nil, err
+	}
+	for i, position := range positions {
+		if slices.Contains(positions[:i], position) {
+			return nil, sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" appears twice in a key constraint`, constraint.keyNames[i])
+		}
+		index.KeyColumns = append(index.KeyColumns, catalog.KeyColumn{Position: position})
+	}
+	index.IncludeColumns, err = findColumns(table, listNames(constraint.Including))
+	return index, err
+}
+
+func findColumns(table *catalog.Table, names []string) (positions []int, err error) {
+	for _, name := range names {
+		position, found := table.FindColumn(name)
+		if !found {
+			return nil, sqlerror.Newf(pgerrcode.UndefinedColumn, `column "%s" does not exist`, name)
+		}
+		positions = append(positions, position)
+	}
+	return positions, nil
+}
+
+// addNewIndex adds index to a table that has no rows yet.
+func (s *statement) addNewIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) error {
+	splitKeys, err := s.defineIndex(table, index, defaultName, options)
+	if err == nil {
+		table.Indexes, s.unstagedSplitKeys[index.ID] = append(table.Indexes, index), splitKeys
+	}
+	return err
+}
+
+func addCheck(table *catalog.Table, constraint *pg.Constraint) error {
+	if _, err := planner.BindCheck(constraint.RawExpr, table); err != nil {
+		return err
+	}
+	text, err := parser.FormatExpression(constraint.RawExpr)
+	if err != nil {
+		return err
+	}
+	isTaken := func(name string) bool {
+		return table.FindIndex(name) != nil || slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
+	}
+	name := constraint.Conname
+	if name == "" {
+		parts := []string{table.Name}
+		if columnNames := listReferencedColumns(constraint.RawExpr); len(columnNames) == 1 {
+			parts = append(parts, columnNames[0])
+		}
+		name = chooseName(parts, "check", isTaken)
+	} else if isTaken(name) {
+		return sqlerror.Newf(pgerrcode.DuplicateObject, `constraint "%s" for relation "%s" already exists`, name, table.Name)
+	}
+	// PostgreSQL tests the constraints in name order.
+	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text})
+	slices.SortFunc(table.Checks, func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
+	return nil
+}
+
+func listReferencedColumns(node *pg.Node) (names []string) {
+	syntaxtree.Walk(node, func(node *pg.Node) bool {
+		if fields := listNames(node.GetColumnRef().GetFields()); len(fields) > 0 {
+			names = append(names, fields[len(fields)-1])
+		}
+		return true
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}

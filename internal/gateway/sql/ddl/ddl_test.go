@@ -1,0 +1,223 @@
+package ddl_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func TestSchemaChanges(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, c.DSNs[0]) })
+	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
+		"unenforced constraints are refused":              testRefusals,
+		"a change and a writer cannot both commit":        testChangeRacesWithWriter,
+		"pre-split tables":                                testSplitOptions,
+		"a backfill reports a duplicate in another range": testDistantDuplicate,
+		"hash buckets":                                    testHashBuckets,
+		"uncommitted changes are invisible":               testIsolation,
+		"an older writer cannot miss a new index":         testOlderWriter,
+		"an index is complete despite writes":             testIndexUnderWrites,
+		"a unique index has no duplicates in races":       testUniqueIndexUnderWrites,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])) })
+	}
+}
+
+func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
+	survivor, victim, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
+	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
+
+	// With the stores paused, the build stops after it has added the index.
+	for _, store := range c.Stores {
+		store.Pause()
+	}
+	builder.Exec(context.Background(), "CREATE UNIQUE INDEX kept_by_a ON kept (a)")
+	const buildingQuery = "SELECT sum(building_index_count) FROM ordex_tables"
+	survivor.WaitUntil(buildingQuery, "1")
+	c.Gateways[1].Kill()
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	survivor.Expect("INSERT INTO kept VALUES (2, 2)", "INSERT 0 1")
+	survivor.Expect("CREATE INDEX kept_by_a ON kept (a)", "CREATE INDEX")
+	survivor.Expect("CREATE TABLE lost (id int); SELECT count(*) FROM lost", "CREATE TABLE\n0")
+	survivor.WaitUntil(buildingQuery, "0")
+	survivor.Expect("INSERT INTO kept VALUES (3, 2); SELECT id FROM kept WHERE a = 2 ORDER BY id", "INSERT 0 1\n2\n3")
+}
+
+func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE parent (id int PRIMARY KEY, a int)")
+	for _, text := range []string{
+		"CREATE TABLE child (id int REFERENCES parent)",
+		"CREATE TABLE child (id int, FOREIGN KEY (id) REFERENCES parent)",
+		"CREATE TABLE child (id int UNIQUE DEFERRABLE)",
+		"CREATE TABLE child (id int UNIQUE NULLS NOT DISTINCT)",
+		"CREATE TABLE child (id int, EXCLUDE (id WITH =))",
+		"CREATE TABLE child (id int, twice int GENERATED ALWAYS AS (id * 2) STORED)",
+		`CREATE TABLE child (name text COLLATE "en_US")`,
+		"CREATE TEMPORARY TABLE child (id int)",
+		"CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
+		"CREATE INDEX ON parent ((a + 1))",
+		"ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
+		"ALTER TABLE parent ADD COLUMN b int REFERENCES parent",
+		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
+		"ALTER TABLE parent DROP COLUMN a",
+		"CREATE VIEW everything AS SELECT 1",
+	} {
+		client.Expect(text, "ERROR 0A000")
+	}
+}
+
+func testSplitOptions(_ *testing.T, client, _ *sqltest.Client) {
+	client.MustRun(`CREATE TABLE split (id bigint PRIMARY KEY, name text)
+		WITH (split_count = 16, split_min = -9223372036854775807, split_max = 9223372036854775807)`)
+	client.MustRun("INSERT INTO split SELECT n * 9000000000000000, 'n' || n FROM generate_series(-1000, 1000) n")
+	client.MustRun("CREATE INDEX ON split (name DESC) WITH (split_points = 'n1,n5,n-5,n5')")
+	client.Expect("SELECT count(*), sum(id) FROM split", "2001|0")
+	client.Expect("SELECT count(*) FROM split WHERE name > ''", "2001")
+	for _, options := range []string{"split_count = 4", "split_count = 0, split_min = 1, split_max = 2", "split_points = 'x', colour = 1"} {
+		client.Expect("CREATE INDEX ON split (name) WITH ("+options+")", "ERROR 22023")
+	}
+}
+
+func testHashBuckets(_ *testing.T, first, second *sqltest.Client) {
+	first.MustRun(`CREATE TABLE bucketed (id int PRIMARY KEY, amount numeric, note text, UNIQUE (amount) WITH (hash_buckets = 256))
+		WITH (hash_buckets = 16, split_count = 40, split_min = 1, split_max = 1000)`)
+	first.MustRun("INSERT INTO bucketed SELECT n, n, 'n' || n FROM generate_series(1, 1000) n")
+	first.MustRun("CREATE UNIQUE INDEX bucketed_by_note ON bucketed (note DESC) WITH (hash_buckets = 3, split_points = 'n5')")
+	first.Expect("SELECT id FROM bucketed WHERE id > 500 ORDER BY id LIMIT 3", "501\n502\n503")
+	first.Expect("SELECT note FROM bucketed WHERE note LIKE 'n99%' ORDER BY note LIMIT 2", "n99\nn990")
+	first.Expect("SELECT id FROM bucketed WHERE id = 7::int8 AND amount = 7.00", "7")
+	first.Expect("INSERT INTO bucketed VALUES (1001, 7.0)", "ERROR 23505")
+	first.Expect("INSERT INTO bucketed VALUES (1001, 7.0) ON CONFLICT (amount) DO UPDATE SET id = 2000 RETURNING note", "n7\nINSERT 0 1")
+	first.Expect("SELECT id FROM bucketed WHERE id IN (2000, 8, 7, 6) ORDER BY id DESC", "2000\n8\n6")
+
+	// The lock must name the key that the update writes.
+	first.MustRun("BEGIN; SELECT * FROM bucketed WHERE id = 1")
+	second.MustRun("UPDATE bucketed SET note = NULL WHERE id = 9")
+	first.Expect("SELECT id FROM bucketed WHERE id = 9 FOR UPDATE; COMMIT", "ERROR 40001")
+	first.MustRun("ROLLBACK")
+
+	first.Expect("TRUNCATE bucketed; INSERT INTO bucketed VALUES (1); SELECT max(id) FROM bucketed", "TRUNCATE TABLE\nINSERT 0 1\n1")
+	first.Expect("SELECT indexdef FROM pg_indexes WHERE indexname = 'bucketed_pkey'",
+		"CREATE UNIQUE INDEX bucketed_pkey ON public.bucketed USING btree (id) WITH (hash_buckets='16')")
+	for _, count := range []string{"0", "257", "'many'"} {
+		first.Expect("CREATE INDEX ON bucketed (note) WITH (hash_buckets = "+count+")", "ERROR 22023")
+	}
+}
+
+func testDistantDuplicate(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE distant (id int PRIMARY KEY, a int) WITH (split_count = 10, split_min = 1, split_max = 1000)")
+	client.MustRun("INSERT INTO distant SELECT n, n % 999 FROM generate_series(1, 1000) n")
+	_, err := client.Exec(t.Context(), "CREATE UNIQUE INDEX ON distant (a)").ReadAll()
+	var violation *pgconn.PgError
+	require.ErrorAs(t, err, &violation)
+	require.Equal(t, "Key (a)=(1) is duplicated.", violation.Detail)
+	client.Expect("DELETE FROM distant WHERE id = 1", "DELETE 1")
+	client.Expect("CREATE UNIQUE INDEX ON distant (a)", "CREATE INDEX")
+	client.Expect("SELECT id FROM distant WHERE a = 1", "1000")
+}
+
+func testIsolation(_ *testing.T, first, second *sqltest.Client) {
+	first.MustRun("BEGIN; CREATE TABLE contested (id int PRIMARY KEY); INSERT INTO contested VALUES (1)")
+	second.Expect("SELECT * FROM contested", "ERROR 42P01")
+	second.MustRun("CREATE TABLE contested (id int PRIMARY KEY); INSERT INTO contested VALUES (2)")
+	first.Expect("COMMIT", "ERROR 42P07")
+	first.Expect("BEGIN; SELECT * FROM contested", "BEGIN\n2")
+	second.MustRun("DROP TABLE contested")
+	first.Expect("SELECT * FROM contested; COMMIT", "2\nCOMMIT")
+	first.Expect("SELECT * FROM contested", "ERROR 42P01")
+}
+
+func testOlderWriter(_ *testing.T, writer, builder *sqltest.Client) {
+	builder.MustRun("CREATE TABLE late (id int PRIMARY KEY, a int)")
+	writer.MustRun("BEGIN; INSERT INTO late VALUES (1, 1)")
+	builder.MustRun("ANALYZE late")
+	writer.Expect("COMMIT", "COMMIT")
+	writer.MustRun("BEGIN; INSERT INTO late VALUES (2, 1)")
+	builder.MustRun("CREATE INDEX ON late (a)")
+	writer.Expect("COMMIT", "ERROR 40001")
+	writer.Expect("SELECT id FROM late WHERE a = 1", "1")
+}
+
+func testChangeRacesWithWriter(_ *testing.T, migrator, writer *sqltest.Client) {
+	migrator.MustRun("CREATE TABLE migrated (id serial PRIMARY KEY, a int)")
+	for _, change := range []string{
+		"CREATE INDEX ON migrated (a)", "ALTER TABLE migrated ADD CHECK (a > 0)",
+		"ALTER TABLE migrated ALTER a SET NOT NULL", "ALTER TABLE migrated ADD b int NOT NULL",
+	} {
+		migrator.MustRun("TRUNCATE migrated")
+		migrator.MustRun("BEGIN; " + change)
+		writer.MustRun("INSERT INTO migrated (a) VALUES (0), (NULL)")
+		migrator.Expect("COMMIT", "ERROR 40001")
+	}
+	migrator.MustRun("BEGIN; CREATE INDEX ON migrated (a)")
+	writer.MustRun("BEGIN; INSERT INTO migrated (a) VALUES (1)")
+	migrator.Expect("COMMIT", "COMMIT")
+	writer.Expect("COMMIT", "ERROR 40001")
+}
+
+// runDuring calls write repeatedly, from before change begins until it has ended.
+func runDuring(write, change func()) {
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	write()
+	writer.Go(func() {
+		for !isDone.Load() {
+			write()
+		}
+	})
+	change()
+	isDone.Store(true)
+	writer.Wait()
+}
+
+func testIndexUnderWrites(t *testing.T, writer, builder *sqltest.Client) {
+	const rowCount = 20_000
+	builder.MustRun(fmt.Sprintf("CREATE TABLE busy (id int PRIMARY KEY, a int) WITH (split_count = 20, split_min = 1, split_max = %d)", rowCount))
+	builder.MustRun(fmt.Sprintf("INSERT INTO busy SELECT n, n FROM generate_series(1, %d) n", rowCount))
+	random := rand.New(rand.NewPCG(1, 2))
+	runDuring(func() {
+		assert.NotContains(t, writer.Run(fmt.Sprintf([]string{
+			"UPDATE busy SET a = a + 1 WHERE id = %d", "DELETE FROM busy WHERE id = %d", "INSERT INTO busy VALUES (-%d, 7) ON CONFLICT DO NOTHING",
+		}[random.IntN(3)], random.IntN(rowCount))), "ERROR")
+	}, func() { builder.Expect("CREATE INDEX busy_by_a ON busy (a)", "CREATE INDEX") })
+	const indexQuery = "SELECT a, id FROM busy WHERE a > 0 ORDER BY a, id"
+	require.Contains(t, builder.MustRun("EXPLAIN "+indexQuery), "busy_by_a")
+	require.Equal(t, builder.MustRun("SELECT a, id FROM busy WHERE a + 0 > 0 ORDER BY a + 0, id"), builder.MustRun(indexQuery))
+}
+
+// testUniqueIndexUnderWrites inserts one duplicate at a random point of the build. Exactly one of the two must fail.
+func testUniqueIndexUnderWrites(t *testing.T, writer, builder *sqltest.Client) {
+	builder.MustRun("CREATE TABLE raced (id int PRIMARY KEY, a int); INSERT INTO raced SELECT n, n FROM generate_series(1, 5000) n")
+	for delay := range 12 {
+		var insertResult, buildResult string
+		var inserter sync.WaitGroup
+		inserter.Go(func() {
+			for range delay * delay {
+				writer.Run("SELECT 1")
+			}
+			insertResult = writer.Run("INSERT INTO raced VALUES (0, 5000)")
+		})
+		buildResult = builder.Run("CREATE UNIQUE INDEX raced_by_a ON raced (a)")
+		inserter.Wait()
+		require.Contains(t, []string{"INSERT 0 1, ERROR 23505", "ERROR 23505, CREATE INDEX"}, insertResult+", "+buildResult)
+		builder.MustRun("DROP INDEX IF EXISTS raced_by_a; DELETE FROM raced WHERE id = 0")
+	}
+}

@@ -1,0 +1,100 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+func (s *statement) dropObjects(node *pg.DropStmt) error {
+	if node.RemoveType != pg.ObjectType_OBJECT_TABLE && node.RemoveType != pg.ObjectType_OBJECT_INDEX {
+		return sqlerror.NewUnsupported("DROP " + formatEnumName(node.RemoveType.String(), "OBJECT_"))
+	}
+	var droppedNames []string
+	for _, object := range node.Objects {
+		name := strings.TrimPrefix(strings.Join(listNames(object.GetList().Items), "."), catalog.SchemaName+".")
+		if slices.Contains(droppedNames, name) {
+			continue
+		}
+		droppedNames = append(droppedNames, name)
+		drop := s.dropIndex
+		if node.RemoveType == pg.ObjectType_OBJECT_TABLE {
+			drop = s.dropTable
+		}
+		if err := drop(name, node.MissingOk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *statement) dropTable(name string, isOptional bool) error {
+	table, found := s.schema.GetTable(name)
+	switch {
+	case !found && s.schema.HasRelation(name):
+		return sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not a table`, name)
+	case !found:
+		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedTable, `table "%s" does not exist`, name), isOptional)
+	}
+	for _, column := range table.Columns {
+		if column.Identity != catalog.IdentityNone {
+			s.droppedCounters = append(s.droppedCounters, column.Sequence.GetCounterName())
+		}
+	}
+	s.replaceTable(table, nil, false)
+	return nil
+}
+
+func (s *statement) dropIndex(name string, isOptional bool) error {
+	table, index := s.schema.FindIndex(name)
+	switch {
+	case index == nil && s.schema.HasRelation(name):
+		return sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not an index`, name)
+	case index == nil:
+		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name), isOptional)
+	case index.IsConstraint || index == table.GetPrimaryIndex():
+		return sqlerror.Newf(pgerrcode.DependentObjectsStillExist,
+			"cannot drop index %s because constraint %s on table %s requires it", name, name, table.Name)
+	}
+	next := table.Clone()
+	removeIndex(next, index.ID)
+	s.replaceTable(table, next, false)
+	return nil
+}
+
+func removeIndex(table *catalog.Table, id uint32) {
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.ID == id })
+}
+
+// truncateTables gives every index a new ID. Older snapshots still read the old ones.
+func (s *statement) truncateTables(node *pg.TruncateStmt) error {
+	for _, relation := range node.Relations {
+		table, err := s.resolveTable(relation.GetRangeVar())
+		if err != nil {
+			return err
+		}
+		next := table.Clone()
+		next.Statistics = nil
+		next.Indexes = slices.DeleteFunc(next.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
+		for _, index := range next.Indexes {
+			if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
+				return err
+			}
+			s.unstagedSplitKeys[index.ID] = listSplitKeys(next, index, splitOptions{})
+		}
+		for position := range next.Columns {
+			if column := &next.Columns[position]; node.RestartSeqs && column.Identity != catalog.IdentityNone {
+				if err := s.restartSequence(&column.Sequence, column.Sequence.Start); err != nil {
+					return err
+				}
+			}
+		}
+		s.replaceTable(table, next, false)
+	}
+	return nil
+}

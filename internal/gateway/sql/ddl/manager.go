@@ -1,0 +1,223 @@
+// Package ddl runs the statements that change the catalog.
+//
+// Schema changes are transactional. A Transaction edits a private copy of its snapshot's catalog, and
+// its edits reach meta in the commit record of its writes, as one compare-and-set of table versions.
+// Two things cannot wait for the commit. Both appear to other sessions as building indexes, which no
+// query reads and whose names are not taken:
+//
+//   - A new table needs ranges before its transaction can read or write it. They are created under a
+//     nameless staging table, from which the real table takes them over at the commit.
+//   - CREATE INDEX as a transaction of its own is online: every writer maintains the index while it is
+//     backfilled.
+//
+// Any other change that relies on the rows, such as an index inside a larger transaction or a new
+// constraint, reads them at its snapshot, and its commit is refused if the table was written since.
+//
+// A rollback removes its building indexes. Those of a gateway that died are removed by any other,
+// once the GC watermark has passed the snapshot that their transaction had pinned.
+package ddl
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// idCounterName is the counter of table, index and sequence IDs.
+const idCounterName = "catalog_id"
+
+// Manager decodes and changes the catalog for all sessions of a gateway.
+type Manager struct {
+	client *kv.Client
+	pool   *exec.MemoryPool
+	latest atomic.Pointer[catalog.Catalog]
+	// privateVersionCount numbers the catalogs that hold uncommitted changes.
+	privateVersionCount atomic.Uint64
+}
+
+// NewManager returns a manager whose scans draw on pool.
+func NewManager(client *kv.Client, pool *exec.MemoryPool) *Manager {
+	manager := &Manager{client: client, pool: pool}
+	manager.latest.Store(catalog.New(0, nil))
+	return manager
+}
+
+// LoadCatalog returns the catalog of snapshot. It decodes only the tables that have changed.
+func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
+	latest := m.latest.Load()
+	if latest.Version == snapshot.Catalog.Version {
+		return latest, nil
+	}
+	var tables []*catalog.Table
+	for _, stored := range snapshot.Catalog.Tables {
+		if stored.Name == stagingTableName {
+			continue
+		}
+		table, found := latest.GetTable(stored.Name)
+		if !found || table.ID != stored.Id || table.Version != stored.Version {
+			var err error
+			if table, err = catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition); err != nil {
+				return nil, err
+			}
+		}
+		tables = append(tables, table)
+	}
+	result := catalog.New(snapshot.Catalog.Version, tables)
+	if result.Version > latest.Version {
+		m.latest.CompareAndSwap(latest, result)
+	}
+	return result, nil
+}
+
+// newPrivateCatalog returns a catalog whose version no other has, so that cached plans do not mix them.
+func (m *Manager) newPrivateCatalog(tables []*catalog.Table) *catalog.Catalog {
+	return catalog.New(1<<63|m.privateVersionCount.Add(1), tables)
+}
+
+func (m *Manager) reserveID(ctx context.Context) (uint32, error) {
+	id, err := m.client.ReserveCounter(ctx, idCounterName, 1)
+	return uint32(id), err
+}
+
+// withSnapshot calls use with a reader at a fresh snapshot.
+func (m *Manager) withSnapshot(ctx context.Context, use func(*kv.Reader) error) error {
+	reader := m.client.NewReader()
+	defer reader.End()
+	if err := reader.Begin(ctx); err != nil {
+		return err
+	}
+	return use(reader)
+}
+
+// commitChange commits, on its own, the change that build derives from a fresh snapshot. It starts
+// again if another change comes first. build returns nil if there is nothing to change.
+func (m *Manager) commitChange(ctx context.Context, build func(*kv.Snapshot) (*metapb.CatalogChange, error)) error {
+	for {
+		isConflict := false
+		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
+			change, err := build(reader.Snapshot())
+			if change == nil || err != nil {
+				return err
+			}
+			transaction := reader.BeginTransaction()
+			defer transaction.Rollback()
+			transaction.SetCatalogChange(change)
+			err = transaction.Commit(ctx)
+			isConflict = sqlerror.HasCode(err, pgerrcode.SerializationFailure)
+			return err
+		})
+		if !isConflict {
+			return err
+		}
+	}
+}
+
+// tableEdit describes an immediate change of a committed table.
+type tableEdit struct {
+	// apply changes a copy of the table's current version.
+	apply func(schema *catalog.Catalog, table *catalog.Table) error
+	// keepsWriters lets the transactions that wrote to the previous version commit.
+	keepsWriters bool
+	splitKeys    [][]byte
+}
+
+// editTable commits edit on the current version of target, and returns the new version.
+func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tableEdit) (result *catalog.Table, err error) {
+	err = m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		schema, err := m.LoadCatalog(snapshot)
+		if err != nil {
+			return nil, err
+		}
+		current, found := schema.GetTable(target.Name)
+		if !found || current.ID != target.ID {
+			return nil, newConcurrentChangeError(target)
+		}
+		result = current.Clone()
+		if err := edit.apply(schema, result); err != nil {
+			return nil, err
+		}
+		result.Version++
+		result.BuildLayouts()
+		change, err := newTableChange(current, result, edit.keepsWriters)
+		return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}, SplitKeys: edit.splitKeys}, err
+	})
+	return result, err
+}
+
+func newConcurrentChangeError(table *catalog.Table) error {
+	return sqlerror.Newf(pgerrcode.SerializationFailure, `table "%s" was changed by a concurrent transaction`, table.Name)
+}
+
+// newTableChange returns the change from previous, nil for a new table, to next, nil for a dropped one.
+func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.TableChange, error) {
+	change := &metapb.TableChange{}
+	if previous != nil {
+		change.TableId, change.ExpectedVersion = previous.ID, previous.Version
+	}
+	if next == nil {
+		return change, nil
+	}
+	definition, err := next.EncodeDescriptor()
+	change.TableId = next.ID
+	change.Table = &metapb.Table{Id: next.ID, Name: next.Name, Version: change.ExpectedVersion + 1, Definition: definition}
+	if keepsWriters {
+		change.Table.OldestWritableVersion = change.ExpectedVersion
+	}
+	for _, index := range next.Indexes {
+		stored := &metapb.Index{Id: index.ID}
+		if index.State == catalog.IndexPublic {
+			stored.Name = index.Name
+		}
+		change.Table.Indexes = append(change.Table.Indexes, stored)
+	}
+	return change, err
+}
+
+// RemoveAbandonedIndexes removes the building indexes whose transaction can no longer commit.
+func (m *Manager) RemoveAbandonedIndexes(ctx context.Context) error {
+	return m.removeBuildingIndexes(ctx, func(snapshot *kv.Snapshot, index *catalog.Index) bool {
+		return index.BuilderSnapshot < snapshot.GCWatermark
+	})
+}
+
+// removeBuildingIndexes removes the selected building indexes, and the staging tables that hold them.
+func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv.Snapshot, *catalog.Index) bool) error {
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		var changes []*metapb.TableChange
+		var errs error
+		for _, stored := range snapshot.Catalog.Tables {
+			if !slices.ContainsFunc(stored.Indexes, func(index *metapb.Index) bool { return index.Name == "" }) {
+				continue
+			}
+			previous, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
+			if err != nil {
+				return nil, err
+			}
+			next := previous.Clone()
+			next.Indexes = slices.DeleteFunc(next.Indexes, func(index *catalog.Index) bool {
+				return index.State == catalog.IndexBuilding && isSelected(snapshot, index)
+			})
+			if len(next.Indexes) == len(previous.Indexes) {
+				continue
+			}
+			if len(next.Indexes) == 0 {
+				next = nil
+			}
+			change, err := newTableChange(previous, next, false)
+			changes, errs = append(changes, change), errors.Join(errs, err)
+		}
+		if len(changes) == 0 {
+			return nil, nil
+		}
+		return &metapb.CatalogChange{Tables: changes}, errs
+	})
+}

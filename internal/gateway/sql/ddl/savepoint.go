@@ -1,0 +1,38 @@
+package ddl
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// Savepoint is the state of a Transaction between two statements.
+type Savepoint struct {
+	schema              *catalog.Catalog
+	changes             map[uint32]*pendingChange
+	droppedCounterCount int
+}
+
+// TakeSavepoint stages the new indexes, so that a rollback never has to unstage one, and returns the state.
+func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
+	if err := t.StageIndexes(ctx); err != nil {
+		return nil, err
+	}
+	return &Savepoint{schema: t.schema, changes: cloneChanges(t.changes), droppedCounterCount: len(t.droppedCounters)}, nil
+}
+
+// RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
+// staged since then end with their staging tables.
+func (t *Transaction) RollBackTo(savepoint *Savepoint) {
+	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
+	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
+	clear(t.unstagedSplitKeys)
+}
+
+func cloneChanges(changes map[uint32]*pendingChange) map[uint32]*pendingChange {
+	result := make(map[uint32]*pendingChange, len(changes))
+	for tableID, change := range changes {
+		result[tableID] = new(*change)
+	}
+	return result
+}

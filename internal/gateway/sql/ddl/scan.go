@@ -1,0 +1,80 @@
+package ddl
+
+import (
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// scanBudgetBytes is the memory budget of the scan of a backfill or a validation.
+const scanBudgetBytes = 4 * mutation.MaxRowBytes
+
+// keySpan is the keys from start up to end. A nil bound is that of the index. It is a plan.SpanBuilder.
+type keySpan struct{ start, end []byte }
+
+func (k keySpan) AppendSpans(_ *expr.Context, _ []types.Datum, spans *plan.Spans) error {
+	start := len(spans.Keys)
+	spans.Keys = append(append(spans.Keys, k.start...), k.end...)
+	spans.List = append(spans.List, plan.Span{Start: int32(start), Middle: int32(start + len(k.start)), End: int32(len(spans.Keys))})
+	return nil
+}
+
+func (keySpan) GetInputSlots() []int { return nil }
+func (keySpan) IsSinglePoint() bool  { return false }
+func (keySpan) String() string       { return "" }
+
+// scanRows calls visit for each row in span that the transaction sees.
+func (s *statement) scanRows(table *catalog.Table, span keySpan, visit func(row []types.Datum) error) error {
+	positions := make([]int, len(table.Columns))
+	for position := range positions {
+		positions[position] = position
+	}
+	return s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), positions, span, visit)
+}
+
+// scanIndex calls visit for each entry of index in span, with a table row in which positions are set.
+func (s *statement) scanIndex(reader *kv.Reader, table *catalog.Table, index *catalog.Index, positions []int, span keySpan,
+	visit func(row []types.Datum) error) error {
+	if span.start == nil {
+		span.start = encoding.AppendIndexID(nil, index.ID)
+	}
+	if span.end == nil {
+		span.end = encoding.AppendKeyEnd(encoding.AppendIndexID(nil, index.ID))
+	}
+	slots := make([]encoding.ColumnSlot, len(positions))
+	for i, position := range positions {
+		slots[i] = encoding.ColumnSlot{Column: position, Slot: position}
+	}
+	decoder, err := encoding.NewDecoder(index.Layout, slots)
+	if err != nil {
+		return err
+	}
+	lookup := &plan.Lookup{TableName: table.Name, IndexName: index.Name, Spans: span, Decoder: decoder, Slots: positions}
+	program, err := exec.Compile(&plan.Plan{SlotCount: len(table.Columns), Steps: []plan.Step{lookup}, Output: positions})
+	if err != nil {
+		return err
+	}
+	query, err := program.Start(s.ctx, exec.Options{Reader: reader, Context: s.evaluation, Pool: s.manager.pool, BudgetBytes: scanBudgetBytes})
+	if err != nil {
+		return err
+	}
+	defer query.Close()
+	row := make([]types.Datum, len(table.Columns))
+	for {
+		values, err := query.Next(s.ctx)
+		if values == nil {
+			return err
+		}
+		for i, position := range positions {
+			row[position] = values[i]
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package ddl
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// maxSplitCount limits the initial ranges of one index.
+const maxSplitCount = 1 << 20
+
+// FormatOptionValue returns the argument of a WITH or parenthesized option as text.
+func FormatOptionValue(argument *pg.Node) string {
+	switch value := argument.GetNode().(type) {
+	case *pg.Node_Integer:
+		return strconv.Itoa(int(value.Integer.Ival))
+	case *pg.Node_Float:
+		return value.Float.Fval
+	case *pg.Node_Boolean:
+		return strconv.FormatBool(value.Boolean.Boolval)
+	case *pg.Node_AStar:
+		return "*"
+	case *pg.Node_TypeName: // The parser takes a bare word for a type name.
+		return strings.Join(listNames(value.TypeName.Names), ".")
+	}
+	return argument.GetString_().GetSval()
+}
+
+func parseIntegerOption(option *pg.DefElem) (int64, error) {
+	text := FormatOptionValue(option.Arg)
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, `invalid value for integer option "%s": %s`, option.Defname, text)
+	}
+	return value, nil
+}
+
+// splitOptions say where the first key column of a new index is split.
+type splitOptions struct {
+	points []types.Datum
+	// rangeCount even ranges, over all buckets together, cover the integers from low to high.
+	rangeCount, low, high int64
+}
+
+// applyIndexOptions sets the bucket count of index, and returns its split keys in key order.
+func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node, environment *types.Environment) ([][]byte, error) {
+	keyType := table.Columns[index.KeyColumns[0].Position].Type
+	var split splitOptions
+	integers := map[string]int64{}
+	for _, element := range options {
+		var err error
+		switch option := element.GetDefElem(); option.Defname {
+		case "split_count", "split_min", "split_max":
+			integers[option.Defname], err = parseIntegerOption(option)
+		case "split_points":
+			split.points, err = appendSplitPoints(split.points, FormatOptionValue(option.Arg), keyType, environment)
+		case "hash_buckets":
+			index.BucketCount, err = parseBucketCount(option)
+		case "fillfactor":
+			// It has no meaning for an LSM tree, and no effect on results.
+		default:
+			err = sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"`, option.Defname)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	split.rangeCount, split.low, split.high = integers["split_count"], integers["split_min"], integers["split_max"]
+	if len(integers) > 0 &&
+		(len(integers) != 3 || !keyType.IsInteger() || split.rangeCount < 1 || split.rangeCount > maxSplitCount || split.low > split.high) {
+		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue,
+			"split_count (1 to %d) needs split_min <= split_max and an integer as the first key column", maxSplitCount)
+	}
+	if len(split.points)*max(index.BucketCount, 1)+int(split.rangeCount) > maxSplitCount {
+		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "an index can have at most %d split points", maxSplitCount)
+	}
+	return listSplitKeys(table, index, split), nil
+}
+
+// parseBucketCount returns 0 for a single bucket, which needs no header.
+func parseBucketCount(option *pg.DefElem) (int, error) {
+	count, err := parseIntegerOption(option)
+	switch {
+	case err != nil || count == 1:
+		return 0, err
+	case count < 1 || count > encoding.MaxBucketCount:
+		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "hash_buckets is %d, expected 1 to %d", count, encoding.MaxBucketCount)
+	}
+	return int(count), nil
+}
+
+// listSplitKeys returns the sorted starts of the buckets of index, and the keys at which split divides each bucket.
+func listSplitKeys(table *catalog.Table, index *catalog.Index, split splitOptions) (keys [][]byte) {
+	column, indexStart := table.NewKeyColumn(index.KeyColumns[0]), slices.Clip(encoding.AppendIndexID(nil, index.ID))
+	partCount := max(index.BucketCount, 1)
+	for bucket := range partCount {
+		if bucket > 0 {
+			keys = append(keys, encoding.AppendInBucket(nil, indexStart, bucket))
+		}
+		rangeCount := (int(split.rangeCount) + bucket) / partCount
+		for _, value := range appendEvenSplitPoints(slices.Clip(split.points), uint64(rangeCount), split.low, split.high) {
+			key := column.Append(indexStart, value)
+			if index.BucketCount > 0 {
+				key = encoding.AppendInBucket(nil, key, bucket)
+			}
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+func appendSplitPoints(values []types.Datum, list string, keyType types.Type, environment *types.Environment) ([]types.Datum, error) {
+	for text := range strings.SplitSeq(list, ",") {
+		value, err := types.ParseText(keyType, text, environment)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// appendEvenSplitPoints divides the interval from low to high into count parts.
+func appendEvenSplitPoints(values []types.Datum, count uint64, low, high int64) []types.Datum {
+	for part := uint64(1); part < count; part++ {
+		productHigh, productLow := bits.Mul64(uint64(high-low), part)
+		offset, _ := bits.Div64(productHigh, productLow, count)
+		values = append(values, types.NewInt(low+int64(offset)))
+	}
+	return values
+}

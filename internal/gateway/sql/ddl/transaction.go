@@ -1,0 +1,271 @@
+package ddl
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	// stagingTableName is exempt from meta's check for duplicate names.
+	stagingTableName = ""
+	// rollbackTimeout bounds the removal of a transaction's building indexes.
+	rollbackTimeout = 5 * time.Second
+)
+
+// Host is the SQL transaction to which a Transaction belongs.
+type Host interface {
+	// GetReader returns the reader at the transaction's snapshot.
+	GetReader() *kv.Reader
+	// GetWrites returns the transaction's writes, which it begins if there are none.
+	GetWrites() *kv.Transaction
+	SendNotice(notice *sqlerror.Error)
+}
+
+// Transaction holds the uncommitted schema changes of one SQL transaction.
+type Transaction struct {
+	manager *Manager
+	host    Host
+	schema  *catalog.Catalog
+	changes map[uint32]*pendingChange
+	// unstagedSplitKeys has an entry for each new index that has no ranges yet.
+	unstagedSplitKeys map[uint32][][]byte
+	stagingTables     []*catalog.Table
+	// buildingIndexIDs lists the indexes that this transaction may have added to meta.
+	buildingIndexIDs []uint32
+	droppedCounters  []string
+}
+
+// pendingChange is the uncommitted change of one table.
+type pendingChange struct {
+	// committed is the version that the commit replaces, or nil for a new table.
+	committed *catalog.Table
+	// working is nil for a dropped table.
+	working *catalog.Table
+	// keepsWriters reports that concurrent writers of committed write correctly for working too.
+	keepsWriters bool
+	// requiresNoWrites reports that working was derived from the rows of the transaction's snapshot.
+	requiresNoWrites bool
+}
+
+// Begin returns an empty set of changes to schema, the catalog of the host's snapshot.
+func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
+	return &Transaction{
+		manager: m, host: host, schema: schema,
+		changes: map[uint32]*pendingChange{}, unstagedSplitKeys: map[uint32][][]byte{},
+	}
+}
+
+// GetCatalog returns the catalog with the changes so far.
+func (t *Transaction) GetCatalog() *catalog.Catalog { return t.schema }
+
+// statement is the execution of one schema statement.
+type statement struct {
+	*Transaction
+	ctx        context.Context
+	evaluation *expr.Context
+	// isAlone reports that the transaction has no other statement, so a step may commit by itself.
+	isAlone bool
+}
+
+// GetCommand returns the command tag of node, or "" if it is not a statement of this package.
+func GetCommand(node *pg.Node) string {
+	switch node := node.Node.(type) {
+	case *pg.Node_CreateStmt:
+		return "CREATE TABLE"
+	case *pg.Node_IndexStmt:
+		return "CREATE INDEX"
+	case *pg.Node_AlterTableStmt:
+		return "ALTER TABLE"
+	case *pg.Node_TruncateStmt:
+		return "TRUNCATE TABLE"
+	case *pg.Node_DropStmt:
+		return "DROP " + formatEnumName(node.DropStmt.RemoveType.String(), "OBJECT_")
+	case *pg.Node_VacuumStmt:
+		if node.VacuumStmt.IsVacuumcmd {
+			return "VACUUM"
+		}
+		return "ANALYZE"
+	}
+	return ""
+}
+
+// Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
+func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
+	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
+	switch kind := node.Node.(type) {
+	case *pg.Node_CreateStmt:
+		return s.createTable(kind.CreateStmt)
+	case *pg.Node_IndexStmt:
+		return s.createIndex(kind.IndexStmt)
+	case *pg.Node_AlterTableStmt:
+		return s.alterTable(kind.AlterTableStmt)
+	case *pg.Node_TruncateStmt:
+		return s.truncateTables(kind.TruncateStmt)
+	case *pg.Node_DropStmt:
+		return s.dropObjects(kind.DropStmt)
+	}
+	return s.analyzeTables(node.GetVacuumStmt())
+}
+
+// replaceTable records that next takes the place of previous. Either may be nil.
+func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters bool) {
+	tables := slices.DeleteFunc(t.schema.ListTables(), func(table *catalog.Table) bool { return table == previous })
+	changed := previous
+	if next != nil {
+		next.BuildLayouts()
+		tables, changed = append(tables, next), next
+	}
+	change := t.changes[changed.ID]
+	if change == nil {
+		change = &pendingChange{committed: previous, keepsWriters: true}
+		t.changes[changed.ID] = change
+	}
+	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
+	t.schema = t.manager.newPrivateCatalog(tables)
+}
+
+func (t *Transaction) isUnstaged(index *catalog.Index) bool {
+	_, isUnstaged := t.unstagedSplitKeys[index.ID]
+	return isUnstaged
+}
+
+// HasChanged reports whether the commit checks the version of table as part of the catalog change.
+func (t *Transaction) HasChanged(table *catalog.Table) bool { return t.changes[table.ID] != nil }
+
+// RequiresNoWrites reports whether the commit fails if another transaction writes to a changed table.
+func (t *Transaction) RequiresNoWrites() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.changes)), func(change *pendingChange) bool { return change.requiresNoWrites })
+}
+
+// dependOnRows precedes a scan whose result a change of table relies on. It reports whether there can be rows.
+func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err error) {
+	change := s.changes[table.ID]
+	if s.isUnstaged(table.GetPrimaryIndex()) {
+		return false, nil
+	}
+	// No other transaction sees the rows of a table that this one created or truncated.
+	if change.committed != nil && change.committed.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID {
+		change.requiresNoWrites = true
+	}
+	return true, s.StageIndexes(s.ctx)
+}
+
+// StageIndexes gives ranges to the new indexes. It must precede every read or write of the transaction.
+func (t *Transaction) StageIndexes(ctx context.Context) error {
+	if len(t.unstagedSplitKeys) == 0 {
+		return nil
+	}
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys()}
+	for _, table := range t.schema.ListTables() {
+		staging := table.Clone()
+		staging.Indexes = slices.DeleteFunc(staging.Indexes, func(index *catalog.Index) bool { return !t.isUnstaged(index) })
+		if len(staging.Indexes) == 0 {
+			continue
+		}
+		for _, index := range staging.Indexes {
+			t.markBuilding(index)
+		}
+		id, err := t.manager.reserveID(ctx)
+		if err != nil {
+			return err
+		}
+		staging.ID, staging.Name, staging.Version = id, stagingTableName, 1
+		tableChange, err := newTableChange(nil, staging, false)
+		if err != nil {
+			return err
+		}
+		change.Tables, t.stagingTables = append(change.Tables, tableChange), append(t.stagingTables, staging)
+	}
+	clear(t.unstagedSplitKeys)
+	if len(change.Tables) == 0 {
+		return nil
+	}
+	if err := t.manager.commitChange(ctx, func(*kv.Snapshot) (*metapb.CatalogChange, error) { return change, nil }); err != nil {
+		return err
+	}
+	// A snapshot brings the new ranges to the gateway's routes.
+	return t.manager.withSnapshot(ctx, func(*kv.Reader) error { return nil })
+}
+
+func (t *Transaction) markBuilding(index *catalog.Index) {
+	index.State, index.BuilderSnapshot = catalog.IndexBuilding, t.host.GetReader().Snapshot().Timestamp
+	t.buildingIndexIDs = append(t.buildingIndexIDs, index.ID)
+}
+
+// listSplitKeys returns the split keys of the unstaged indexes that still exist.
+func (t *Transaction) listSplitKeys() (keys [][]byte) {
+	for _, table := range t.schema.ListTables() {
+		for _, index := range table.Indexes {
+			keys = append(keys, t.unstagedSplitKeys[index.ID]...)
+		}
+	}
+	return keys
+}
+
+// PrepareCommit adds the changes to the host's writes, which the caller then commits.
+func (t *Transaction) PrepareCommit() error {
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters}
+	var changes []*pendingChange
+	for _, table := range t.stagingTables {
+		changes = append(changes, &pendingChange{committed: table})
+	}
+	for _, pending := range t.changes {
+		if pending.committed != nil || pending.working != nil {
+			changes = append(changes, pending)
+		}
+	}
+	for _, pending := range changes {
+		tableChange, err := newTableChange(pending.committed, pending.working, pending.keepsWriters)
+		if err != nil {
+			return err
+		}
+		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
+		change.Tables = append(change.Tables, tableChange)
+	}
+	if len(change.Tables) > 0 {
+		t.host.GetWrites().SetCatalogChange(change)
+	}
+	return nil
+}
+
+// Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown
+// outcome: it leaves public indexes alone, and otherwise makes that commit fail.
+func (t *Transaction) Rollback() {
+	if len(t.buildingIndexIDs) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
+	defer cancel()
+	err := t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool {
+		return slices.Contains(t.buildingIndexIDs, index.ID)
+	})
+	if err != nil {
+		slog.Warn("cannot remove the indexes of a failed transaction until the GC watermark passes it", "error", err)
+	}
+}
+
+// skipOrFail turns err into a notice if the statement has IF EXISTS or IF NOT EXISTS.
+func (t *Transaction) skipOrFail(err error, isSkippable bool) error {
+	if !isSkippable {
+		return err
+	}
+	cause := sqlerror.Convert(err)
+	code := pgerrcode.SuccessfulCompletion
+	if cause.Code == pgerrcode.DuplicateTable || cause.Code == pgerrcode.DuplicateColumn {
+		code = cause.Code
+	}
+	t.host.SendNotice(sqlerror.New(code, cause.Message+", skipping"))
+	return nil
+}

@@ -1,0 +1,131 @@
+package mutation
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+const (
+	// keyOverheadBytes estimates the memory of a map entry beyond the bytes of its key.
+	keyOverheadBytes = 48
+	maxReusedBytes   = 4 << 10
+)
+
+// Execution applies the output rows of an INSERT, UPDATE, DELETE or SELECT ... FOR UPDATE. It is reused
+// from statement to statement.
+type Execution struct {
+	Writer
+	statement *planner.Statement
+	table     *Table
+	context   *expr.Context
+	// writtenKeys has the arbiter keys that an INSERT ... ON CONFLICT has written or replaced. The
+	// plan does not see them, since a statement does not read its own writes.
+	writtenKeys     map[string]struct{}
+	writtenKeyBytes int
+}
+
+// Begin starts statement. table is its compiled target, or nil if it has no Mutation.
+func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table, ctx *expr.Context) {
+	e.Sink, e.statement, e.table, e.context = sink, statement, table, ctx
+}
+
+// End drops the references to the statement, and all buffers that have grown large.
+func (e *Execution) End() {
+	writer := e.Writer
+	if writer.Sink, writer.writtenBytes = nil, 0; cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
+		writer = Writer{}
+	}
+	*e = Execution{Writer: writer}
+}
+
+// GetSizeBytes returns the memory that grows with the number of rows.
+func (e *Execution) GetSizeBytes() int { return e.writtenKeyBytes }
+
+// ApplyRow makes the writes of one output row. isAffected is false for a row that ON CONFLICT skips.
+func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
+	for _, lock := range e.statement.Locks {
+		e.lockRow(lock.Table, row[lock.KeyOffset:])
+	}
+	mutation := e.statement.Mutation
+	switch {
+	case mutation == nil:
+		return true, nil
+	case mutation.OnConflict != nil:
+		return e.resolveConflict(mutation, row)
+	case e.statement.Kind == planner.Delete:
+		e.DeleteRow(mutation.Table, row[mutation.OldOffset:])
+		return true, nil
+	}
+	return true, e.writeRow(mutation, row, e.statement.Kind == planner.Update)
+}
+
+func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUpdate bool) error {
+	newRow := row[mutation.NewOffset:]
+	if err := e.table.CheckRow(e.context, newRow); err != nil {
+		return err
+	}
+	if isUpdate {
+		return e.UpdateRow(mutation.Table, row[mutation.OldOffset:], newRow)
+	}
+	return e.InsertRow(mutation.Table, newRow)
+}
+
+func (e *Execution) lockRow(table *catalog.Table, keyValues []types.Datum) {
+	layout := table.GetPrimaryIndex().Layout
+	e.key = encoding.AppendIndexID(e.key[:0], layout.IndexID)
+	for i, column := range layout.KeyColumns {
+		e.key = column.Append(e.key, keyValues[i])
+	}
+	e.key = encoding.InsertBucket(e.key, 0, layout.BucketCount)
+	e.writtenBytes += len(e.key)
+	e.Sink.Lock(e.key)
+}
+
+func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datum) (isAffected bool, err error) {
+	clause := mutation.OnConflict
+	proposedRow := row[clause.ProposedOffset:]
+	if err := e.table.CheckRow(e.context, proposedRow); err != nil {
+		return false, err
+	}
+	action := planner.ConflictAction(row[clause.ActionOffset].Int())
+	isRepeated := e.hasWrittenKey(clause.Arbiters, proposedRow)
+	switch {
+	case isRepeated && clause.IsUpdate:
+		return false, sqlerror.New(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	case isRepeated || action == planner.SkipRow:
+		return false, nil
+	case action == planner.UpdateRow:
+		e.addWrittenKeys(clause.Arbiters, row[mutation.OldOffset:])
+	}
+	e.addWrittenKeys(clause.Arbiters, row[mutation.NewOffset:])
+	return true, e.writeRow(mutation, row, action == planner.UpdateRow)
+}
+
+func (e *Execution) hasWrittenKey(arbiters []*catalog.Index, row []types.Datum) bool {
+	for _, index := range arbiters {
+		var isUnique bool
+		e.key, isUnique = index.Layout.AppendKey(e.key[:0], row)
+		if _, isWritten := e.writtenKeys[string(e.key)]; isUnique && isWritten {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Execution) addWrittenKeys(arbiters []*catalog.Index, row []types.Datum) {
+	if e.writtenKeys == nil {
+		e.writtenKeys = map[string]struct{}{}
+	}
+	for _, index := range arbiters {
+		e.key, _ = index.Layout.AppendKey(e.key[:0], row)
+		e.writtenKeys[string(e.key)] = struct{}{}
+		e.writtenKeyBytes += len(e.key) + keyOverheadBytes
+	}
+}

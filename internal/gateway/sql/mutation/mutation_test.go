@@ -1,0 +1,66 @@
+package mutation_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestWrites(t *testing.T) {
+	dsns := sqltest.StartCluster(t).DSNs
+	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, dsns[0]) })
+
+	t.Run("a unique violation names its key", func(t *testing.T) {
+		client := sqltest.Connect(t, dsns[0])
+		client.MustRun("CREATE TABLE pairs (id int PRIMARY KEY, a int, b text, UNIQUE (a, b)); INSERT INTO pairs VALUES (1, 2, 'x')")
+		var violation *pgconn.PgError
+		require.ErrorAs(t, client.Exec(t.Context(), "INSERT INTO pairs VALUES (2, 2, 'x')").Close(), &violation)
+		require.Equal(t, "pairs_a_b_key", violation.ConstraintName)
+		require.Equal(t, "Key (a, b)=(2, x) already exists.", violation.Detail)
+	})
+
+	t.Run("size limits", func(t *testing.T) {
+		client := sqltest.Connect(t, dsns[0])
+		client.MustRun("CREATE TABLE documents (name text PRIMARY KEY, body text)")
+		insert := func(nameLength, bodyLength int) string {
+			return fmt.Sprintf("INSERT INTO documents VALUES ('%s', '%s')", strings.Repeat("n", nameLength), strings.Repeat("b", bodyLength))
+		}
+		require.Equal(t, "ERROR 54000", client.Run(insert(mutation.MaxKeyBytes, 1)))
+		require.Equal(t, "ERROR 54000", client.Run(insert(1, mutation.MaxRowBytes)))
+		require.Equal(t, "INSERT 0 1", client.Run(insert(mutation.MaxKeyBytes-100, mutation.MaxRowBytes-100)))
+		client.Expect("SELECT length(name || body) FROM documents", fmt.Sprint(mutation.MaxKeyBytes+mutation.MaxRowBytes-200))
+		client.Expect("SET ordex.max_transaction_size = '1kB'; "+insert(1, 600)+"; "+insert(2, 600), "SET\nINSERT 0 1\nERROR 54000")
+	})
+
+	t.Run("shifting a key loses no row", func(t *testing.T) {
+		client := sqltest.Connect(t, dsns[0])
+		client.MustRun("CREATE TABLE slots (id int PRIMARY KEY); INSERT INTO slots VALUES (1), (2), (3)")
+		client.Expect("UPDATE slots SET id = id + 1", "ERROR 23505")
+		client.Expect("UPDATE slots SET id = id - 1", "UPDATE 3")
+		client.Expect("SELECT id FROM slots ORDER BY id", "0\n1\n2")
+	})
+
+	t.Run("concurrent upserts all apply", func(t *testing.T) {
+		const clientCount, keyCount = 4, 20
+		observer := sqltest.Connect(t, dsns[0])
+		observer.MustRun("CREATE TABLE counters (id int PRIMARY KEY, total int NOT NULL)")
+		var writers sync.WaitGroup
+		for i := range clientCount {
+			client := sqltest.Connect(t, dsns[i%len(dsns)])
+			writers.Go(func() {
+				for id := range keyCount {
+					client.Expect(fmt.Sprintf("INSERT INTO counters VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = counters.total + 1", id), "INSERT 0 1")
+				}
+			})
+		}
+		writers.Wait()
+		observer.Expect("SELECT count(*), min(total), max(total) FROM counters", fmt.Sprintf("%d|%d|%[2]d", keyCount, clientCount))
+	})
+}

@@ -1,0 +1,134 @@
+// Package mutation turns changes of rows into writes of index entries, and enforces constraints.
+//
+// NOT NULL, CHECK and size limits are enforced here. Uniqueness is enforced by the stores: the key of
+// a unique entry omits the primary key, so a duplicate is an insert of a key that exists.
+//
+// Every index of the table is maintained, whether or not it is public. The transaction's commit is
+// refused if the table has gained an index since its snapshot, so no index misses a write.
+package mutation
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// maxDetailValueLength limits each value that an error's detail quotes.
+const maxDetailValueLength = 64
+
+// Table is a table with its constraints compiled. It is immutable.
+type Table struct {
+	*catalog.Table
+	notNullPositions []int
+	// checks is parallel to Checks.
+	checks []expr.Expr
+}
+
+// Compile binds the constraints of table.
+func Compile(table *catalog.Table) (*Table, error) {
+	result := &Table{Table: table}
+	for position, column := range table.Columns {
+		if column.NotNull {
+			result.notNullPositions = append(result.notNullPositions, position)
+		}
+	}
+	for _, check := range table.Checks {
+		node, err := parser.ParseExpression(check.Expression)
+		if err != nil {
+			return nil, err
+		}
+		condition, err := planner.BindCheck(node, table)
+		if err != nil {
+			return nil, err
+		}
+		result.checks = append(result.checks, condition)
+	}
+	return result, nil
+}
+
+// BindDefault binds the DEFAULT expression of a column that has one.
+func BindDefault(column *catalog.Column) (expr.Expr, error) {
+	node, err := parser.ParseExpression(column.Default)
+	if err != nil {
+		return nil, err
+	}
+	return planner.BindDefault(node, column.Name, column.Type)
+}
+
+// CheckRow returns the error of the first NOT NULL or CHECK constraint that row violates.
+func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
+	for _, position := range t.notNullPositions {
+		if row[position].IsNull() {
+			name := t.Columns[position].Name
+			return &sqlerror.Error{
+				Code:    pgerrcode.NotNullViolation,
+				Message: fmt.Sprintf(`null value in column "%s" of relation "%s" violates not-null constraint`, name, t.Name),
+				Detail:  t.describeFailingRow(row), TableName: t.Name, ColumnName: name,
+			}
+		}
+	}
+	for i, condition := range t.checks {
+		result, err := condition.Eval(ctx, row)
+		if err != nil {
+			return err
+		}
+		if !result.IsNull() && !result.Bool() {
+			name := t.Checks[i].Name
+			return &sqlerror.Error{
+				Code:    pgerrcode.CheckViolation,
+				Message: fmt.Sprintf(`new row for relation "%s" violates check constraint "%s"`, t.Name, name),
+				Detail:  t.describeFailingRow(row), TableName: t.Name, ConstraintName: name,
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Table) describeFailingRow(row []types.Datum) string {
+	return "Failing row contains (" + formatValues(t.Table, t.ListVisibleColumns(), row) + ")."
+}
+
+func formatValues(table *catalog.Table, positions []int, row []types.Datum) string {
+	values := make([]string, len(positions))
+	for i, position := range positions {
+		values[i] = types.FormatText(table.Columns[position].Type, row[position])
+		if len(values[i]) > maxDetailValueLength {
+			values[i] = strings.ToValidUTF8(values[i][:maxDetailValueLength], "") + "..."
+		}
+	}
+	return strings.Join(values, ", ")
+}
+
+// NewUniqueViolation returns the error for a second entry with key in a unique index of table.
+func NewUniqueViolation(table *catalog.Table, key []byte) *sqlerror.Error {
+	index := table.FindIndexByID(encoding.GetIndexID(key))
+	return &sqlerror.Error{
+		Code:    pgerrcode.UniqueViolation,
+		Message: fmt.Sprintf(`duplicate key value violates unique constraint "%s"`, index.Name),
+		Detail:  DescribeKey(table, index, key) + " already exists.", TableName: table.Name, ConstraintName: index.Name,
+	}
+}
+
+// DescribeKey returns "Key (columns)=(values)". It omits the values if the key alone does not give them.
+func DescribeKey(table *catalog.Table, index *catalog.Index, key []byte) string {
+	positions := index.ListKeyPositions()
+	names, slots := make([]string, len(positions)), make([]encoding.ColumnSlot, len(positions))
+	for i, position := range positions {
+		names[i], slots[i] = table.Columns[position].Name, encoding.ColumnSlot{Column: position, Slot: position}
+	}
+	description := "Key (" + strings.Join(names, ", ") + ")"
+	row := make([]types.Datum, len(table.Columns))
+	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, nil, row, new([]byte)) != nil {
+		return description
+	}
+	return description + "=(" + formatValues(table, positions, row) + ")"
+}

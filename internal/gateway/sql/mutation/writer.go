@@ -1,0 +1,114 @@
+package mutation
+
+import (
+	"bytes"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	// MaxKeyBytes limits the encoded key of an index entry.
+	MaxKeyBytes = 4 << 10
+	// MaxRowBytes limits the encoded value of an index entry.
+	MaxRowBytes = 4 << 20
+)
+
+// Sink receives writes and copies their bytes. *kv.Transaction implements it.
+type Sink interface {
+	Put(key, value []byte)
+	PutNew(key, value []byte)
+	Insert(key, value []byte)
+	Delete(key []byte)
+	Lock(key []byte)
+}
+
+// Writer encodes index entries into Sink. It checks no constraint other than the size limits.
+type Writer struct {
+	Sink Sink
+	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
+	writtenBytes                 int
+	key, value, oldKey, oldValue []byte
+}
+
+// TakeWrittenBytes returns the size of the entries that were written or deleted since the last call.
+func (w *Writer) TakeWrittenBytes() (byteCount int) {
+	byteCount, w.writtenBytes = w.writtenBytes, 0
+	return byteCount
+}
+
+// InsertRow writes the entries of a new row.
+func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
+	for _, index := range table.Indexes {
+		if err := w.InsertEntry(index, row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// InsertEntry writes the entry of row in one index.
+func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
+	isUnique, err := w.encodeEntry(index, row)
+	if err == nil {
+		w.writeNewEntry(isUnique)
+	}
+	return err
+}
+
+// UpdateRow replaces the entries that differ between oldRow and newRow. It always writes the primary
+// entry, so that two updates of a row conflict.
+func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) error {
+	for i, index := range table.Indexes {
+		isUnique, err := w.encodeEntry(index, newRow)
+		if err != nil {
+			return err
+		}
+		if w.oldKey, _ = index.Layout.AppendKey(w.oldKey[:0], oldRow); !bytes.Equal(w.oldKey, w.key) {
+			w.Sink.Delete(w.oldKey)
+			w.writeNewEntry(isUnique)
+		} else if i == 0 || w.isValueChanged(index, oldRow) {
+			w.Sink.Put(w.key, w.value)
+		}
+	}
+	return nil
+}
+
+// DeleteRow deletes the entries of row.
+func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
+	for _, index := range table.Indexes {
+		w.key, _ = index.Layout.AppendKey(w.key[:0], row)
+		w.writtenBytes += len(w.key)
+		w.Sink.Delete(w.key)
+	}
+}
+
+func (w *Writer) isValueChanged(index *catalog.Index, oldRow []types.Datum) bool {
+	w.oldValue = index.Layout.AppendValue(w.oldValue[:0], oldRow)
+	return !bytes.Equal(w.oldValue, w.value)
+}
+
+func (w *Writer) encodeEntry(index *catalog.Index, row []types.Datum) (isUnique bool, err error) {
+	w.key, isUnique = index.Layout.AppendKey(w.key[:0], row)
+	w.value = index.Layout.AppendValue(w.value[:0], row)
+	w.writtenBytes += len(w.key) + len(w.value)
+	switch {
+	case len(w.key) > MaxKeyBytes:
+		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
+			`index row size %d exceeds maximum %d for index "%s"`, len(w.key), MaxKeyBytes, index.Name)
+	case len(w.value) > MaxRowBytes:
+		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(w.value), MaxRowBytes)
+	}
+	return isUnique, err
+}
+
+func (w *Writer) writeNewEntry(isUnique bool) {
+	if isUnique {
+		w.Sink.Insert(w.key, w.value)
+	} else {
+		w.Sink.PutNew(w.key, w.value)
+	}
+}

@@ -1,0 +1,133 @@
+// Package parser turns SQL text into PostgreSQL syntax trees, and finds the literals of a statement
+// without parsing it.
+//
+// The grammar is PostgreSQL's own (pg_query). Its tree serializer recurses on the C stack, where an
+// overflow would end the process, so Scan bounds the depth of the tree before the text reaches it.
+package parser
+
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	pgparser "github.com/pganalyze/pg_query_go/v6/parser"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+const (
+	// MaxTextBytes is the size limit of a query string.
+	MaxTextBytes = 16 << 20
+	// MaxTokenCount is the limit on the tokens of a query string. It bounds the syntax tree's size.
+	MaxTokenCount = 1_000_000
+	// MaxDepth is the limit on nested parentheses plus chained operators and joins.
+	MaxDepth = 1000
+	// MaxParameterCount is the highest parameter number that the wire protocol can carry.
+	MaxParameterCount = 65535
+)
+
+const spaces = " \t\n\v\f\r"
+
+// Statement is one statement of a query string.
+type Statement struct {
+	// Node is the syntax tree. Its locations are byte offsets in the whole query string.
+	Node *pg.Node
+	// Text is the part of the query string that holds the statement, and Offset is where it starts.
+	Text   string
+	Offset int
+}
+
+// Parse returns the statements of text, which are none if it has only spaces, comments and semicolons.
+func Parse(text string) ([]Statement, error) {
+	var scanner Scanner
+	if err := scanner.Scan(text); err != nil {
+		return nil, err
+	}
+	tree, err := pg.Parse(text)
+	if err != nil {
+		return nil, convertError(text, err)
+	}
+	statements := make([]Statement, len(tree.Stmts))
+	for i, raw := range tree.Stmts {
+		statementText := text[raw.StmtLocation:]
+		if raw.StmtLen > 0 {
+			statementText = statementText[:raw.StmtLen]
+		}
+		trimmed := strings.TrimLeft(statementText, spaces)
+		offset := int(raw.StmtLocation) + len(statementText) - len(trimmed)
+		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimRight(trimmed, spaces), Offset: offset}
+	}
+	return statements, nil
+}
+
+// ParseExpression parses the text of one expression, such as a stored DEFAULT or CHECK.
+func ParseExpression(text string) (*pg.Node, error) {
+	statements, err := Parse("SELECT (" + text + "\n)")
+	if err != nil {
+		return nil, err
+	}
+	if len(statements) != 1 || len(statements[0].Node.GetSelectStmt().GetTargetList()) != 1 {
+		return nil, sqlerror.Newf(pgerrcode.SyntaxError, "%q is not a single expression", text)
+	}
+	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
+}
+
+// FormatExpression returns SQL text that ParseExpression turns back into node.
+func FormatExpression(node *pg.Node) (string, error) {
+	tree, err := pg.Parse("SELECT NULL")
+	if err != nil {
+		return "", err
+	}
+	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = node
+	text, err := pg.Deparse(tree)
+	return strings.TrimPrefix(text, "SELECT "), err
+}
+
+// IsPlannable reports whether node is a SELECT, VALUES, INSERT, UPDATE or DELETE.
+func IsPlannable(node *pg.Node) bool {
+	switch node.GetNode().(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
+		return true
+	}
+	return false
+}
+
+// convertError gives a pg_query error a SQLSTATE, and turns its character position into a byte offset.
+func convertError(text string, err error) error {
+	cause, ok := errors.AsType[*pgparser.Error](err)
+	if !ok {
+		// Only the recursion limit of the protobuf decoder fails outside the C parser.
+		return newDepthError()
+	}
+	result := sqlerror.New(getErrorCode(cause.Message), cause.Message)
+	if cause.Cursorpos > 0 {
+		offset := 0
+		for range cause.Cursorpos - 1 {
+			_, size := utf8.DecodeRuneInString(text[offset:])
+			offset += size
+		}
+		result.Position = offset + 1
+	}
+	return result
+}
+
+// getErrorCode recovers the SQLSTATE, which pg_query drops, from the message.
+func getErrorCode(message string) string {
+	switch {
+	case strings.HasPrefix(message, "invalid byte sequence"):
+		return pgerrcode.CharacterNotInRepertoire
+	case strings.HasPrefix(message, "invalid Unicode escape") && !strings.Contains(message, "at or near"):
+		return pgerrcode.InvalidEscapeSequence
+	case strings.HasPrefix(message, "precision for type"):
+		return pgerrcode.InvalidParameterValue
+	case strings.HasPrefix(message, "memory exhausted"):
+		return pgerrcode.StatementTooComplex
+	}
+	return pgerrcode.SyntaxError
+}
+
+func newDepthError() error {
+	return sqlerror.Newf(pgerrcode.StatementTooComplex, "statement is nested more than %d levels deep", MaxDepth)
+}

@@ -1,0 +1,128 @@
+package plancache
+
+import (
+	"slices"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
+	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
+)
+
+// maxSpecializationCount bounds the plans for different classes of the probes of one plan.
+const maxSpecializationCount = 32
+
+// Plan is a planned statement and its compiled form.
+type Plan[C comparable] struct {
+	*planner.Statement
+	Compiled C
+
+	catalogVersion uint64
+	declaredTypes  []types.Type
+	fixedLiterals  []fixedLiteral
+	// references is empty unless other estimates could give another plan.
+	references []statistics.Reference
+	// owner is the cached statement that accounts for the plan, or nil.
+	owner *template[C]
+	// buildWithValues plans the statement again for one execution. It is nil without probes.
+	buildWithValues func(*expr.Context) (*Plan[C], error)
+	// specializations is replaced as a whole.
+	specializations atomic.Pointer[[]specialization[C]]
+}
+
+// specialization is the plan for the executions of some classes.
+type specialization[C comparable] struct {
+	classes [optimizer.MaxProbeCount]optimizer.ValueClass
+	plan    *Plan[C]
+}
+
+// BuildPlan plans a statement without caching it.
+func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options planner.Options) (*Plan[C], error) {
+	plan := &Plan[C]{catalogVersion: schema.Version}
+	// Specializations use the same estimates, so that they agree on the classes.
+	estimates := map[*catalog.Table]*catalog.Statistics{}
+	options.GetStatistics = func(table *catalog.Table) *catalog.Statistics {
+		if _, found := estimates[table]; !found {
+			var reference statistics.Reference
+			estimates[table], reference = c.statistics.Get(table)
+			plan.references = append(plan.references, reference)
+		}
+		return estimates[table]
+	}
+	if err := c.completePlan(plan, schema, node, options); err != nil {
+		return nil, err
+	}
+	if !plan.DependsOnStatistics {
+		plan.references = nil
+	}
+	if len(plan.Probes) > 0 {
+		plan.buildWithValues = func(ctx *expr.Context) (*Plan[C], error) {
+			specialized, options := &Plan[C]{}, options
+			options.Values = ctx
+			return specialized, c.completePlan(specialized, schema, node, options)
+		}
+	}
+	plan.useEstimates()
+	return plan, nil
+}
+
+func (c *Cache[C]) completePlan(plan *Plan[C], schema *catalog.Catalog, node *pg.Node, options planner.Options) (err error) {
+	if plan.Statement, err = planner.Build(schema, node, options); err == nil {
+		plan.Compiled, err = c.compile(plan.Statement)
+	}
+	return err
+}
+
+// IsCurrent reports whether the plan was made with schema and with the newest estimates.
+func (p *Plan[C]) IsCurrent(schema *catalog.Catalog) bool {
+	return p.catalogVersion == schema.Version && p.useEstimates()
+}
+
+// useEstimates keeps the estimates of the plan refreshed, and reports whether they are the newest.
+func (p *Plan[C]) useEstimates() bool {
+	return !slices.ContainsFunc(p.references, func(reference statistics.Reference) bool { return !reference.Use() })
+}
+
+// Specialize returns the plan for the execution in ctx, whose parameters include the literals. It has the
+// same parameters and result columns as p.
+func (p *Plan[C]) Specialize(ctx *expr.Context) (*Plan[C], error) {
+	if p.buildWithValues == nil {
+		return p, nil
+	}
+	var added specialization[C]
+	for i := range p.Probes {
+		added.classes[i] = p.Probes[i].Classify(ctx)
+	}
+	previous := p.specializations.Load()
+	known := p.listSpecializations()
+	for i := range known {
+		if known[i].classes == added.classes {
+			return known[i].plan, nil
+		}
+	}
+	if len(known) >= maxSpecializationCount {
+		return p, nil
+	}
+	planCounter.Inc()
+	var err error
+	if added.plan, err = p.buildWithValues(ctx); err != nil {
+		return nil, err
+	}
+	// If another session came first, a later execution adds the plan.
+	if p.specializations.CompareAndSwap(previous, new(append(slices.Clip(known), added))) && p.owner != nil {
+		p.owner.updateCharge()
+	}
+	return added.plan, nil
+}
+
+func (p *Plan[C]) listSpecializations() []specialization[C] {
+	if specializations := p.specializations.Load(); specializations != nil {
+		return *specializations
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// bindAggregate adds a call to the level, unless it has an equal one, and returns its slot.
+func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
+	switch {
+	case node.AggWithinGroup:
+		return nil, newUnsupportedError(node.Location, "WITHIN GROUP")
+	case len(node.Args) == 0 && !node.AggStar && name == "count":
+		return nil, newError(node.Location, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
+	}
+	inner := *s
+	// The keys of ORDER BY are compared with the arguments of DISTINCT.
+	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
+	arguments, err := b.bindExpressions(inner.withClause(aggregateClause), node.Args)
+	if err != nil {
+		return nil, err
+	}
+	call := plan.AggregateCall{Distinct: node.AggDistinct}
+	if node.AggFilter != nil {
+		if call.Filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER"); err != nil {
+			return nil, err
+		}
+	}
+	if call.Function, err = expr.NewAggregate(name, arguments); err != nil {
+		return nil, err
+	}
+	if err := b.bindAggregateOrder(inner.withClause(aggregateClause), node, &call); err != nil {
+		return nil, err
+	}
+	inputs := logical.GetInputSlots(call.Function.Argument, call.Filter)
+	switch {
+	case !inputs.Intersects(s.ownSlots) && s.readsEnclosingLevel(inputs):
+		return nil, newUnsupportedError(node.Location, "an aggregate over the columns of an outer query")
+	case s.clause == aggregateClause:
+		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate function calls cannot be nested")
+	case s.clause != "":
+		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate functions are not allowed in %s", s.clause)
+	}
+	s.query.IsGrouped = true
+	for _, other := range s.query.Aggregates {
+		if areEqualCalls(call, other) {
+			return expr.NewColumn(other.Slot, b.slots.Names[other.Slot], other.Function.Type()), nil
+		}
+	}
+	column := b.slots.Add(call.Function.String(), call.Function.Type())
+	call.Slot = column.Slot
+	s.query.Aggregates = append(s.query.Aggregates, call)
+	s.ownSlots.Add(call.Slot)
+	return column, nil
+}
+
+// bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
+func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.AggregateCall) error {
+	var keys []expr.OrderKey
+	for _, element := range node.AggOrder {
+		item := element.GetSortBy()
+		isDescending, nullsFirst, err := getSortDirection(item)
+		if err != nil {
+			return err
+		}
+		value, err := b.bindExpression(s, item.Node)
+		if err == nil && value.Type() == types.Unknown {
+			value, err = expr.NewCast(value, types.Text, expr.Implicit)
+		}
+		if err != nil {
+			return err
+		}
+		keys = append(keys, expr.OrderKey{Value: value, Descending: isDescending, NullsFirst: nullsFirst})
+	}
+	if len(keys) == 0 && !call.Distinct {
+		return nil
+	}
+	ordered, err := call.Function.WithOrder(keys, call.Distinct)
+	if err == nil && call.Function.DependsOnOrder() {
+		call.Function = ordered
+	}
+	return err
+}
+
+func (s *scope) readsEnclosingLevel(slots logical.SlotSet) bool {
+	for outer := s.parent; outer != nil; outer = outer.parent {
+		if slots.Intersects(outer.ownSlots) {
+			return true
+		}
+	}
+	return false
+}
+
+func areEqualCalls(left, right plan.AggregateCall) bool {
+	areEqual := func(left, right expr.Expr) bool {
+		return left == nil && right == nil || left != nil && right != nil && expr.AreEqual(left, right) && !logical.IsVolatile(left)
+	}
+	return left.Function.String() == right.Function.String() && left.Distinct == right.Distinct &&
+		areEqual(left.Function.Argument, right.Function.Argument) && areEqual(left.Filter, right.Filter)
+}
+
+// groupChecker verifies that the expressions after an aggregation have one value per group. They
+// need no rewriting, because the executor evaluates them on the group's first row.
+type groupChecker struct {
+	*binder
+	level *level
+	keys  []expr.Expr
+}
+
+func (b *binder) checkGrouping(result *boundSelect) error {
+	query := result.query
+	if !query.IsGrouped {
+		return nil
+	}
+	checker := groupChecker{binder: b, level: result.level}
+	for _, key := range query.GroupKeys {
+		checker.keys = append(checker.keys, result.expandSlot(expr.NewColumn(key.Slot, "", key.Type)))
+	}
+	var values []expr.Expr
+	for _, item := range result.targets {
+		values = append(values, item.value)
+	}
+	for _, column := range result.keyColumns {
+		values = append(values, column)
+	}
+	return checker.checkExpressions(append(values, query.Having...))
+}
+
+func (c groupChecker) checkExpressions(values []expr.Expr) error {
+	for _, value := range values {
+		if slices.ContainsFunc(c.keys, func(key expr.Expr) bool { return expr.AreEqual(key, value) }) {
+			continue
+		}
+		err := c.checkExpressions(value.Operands())
+		if column, ok := value.(*expr.Column); ok {
+			err = c.checkColumn(column, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c groupChecker) checkColumn(column *expr.Column, format string) error {
+	query, slot := c.level.query, column.Slot
+	if hasKey(query.GroupKeys, slot) || slices.ContainsFunc(query.Aggregates, func(call plan.AggregateCall) bool { return call.Slot == slot }) {
+		return nil
+	}
+	if c.level.ownSlots.Has(slot) {
+		if c.isFunctionallyDependent(slot) {
+			return nil
+		}
+		location, ok := c.locations[column]
+		if !ok {
+			location = noLocation
+		}
+		return newError(location, pgerrcode.GroupingError, format, c.level.describeSlot(slot))
+	}
+	if value := c.level.expandSlot(column); value != expr.Expr(column) {
+		return c.checkExpressions([]expr.Expr{value})
+	}
+	for _, relation := range query.Relations {
+		inputs, outputs := relation.GetSlots()
+		if !outputs.Has(slot) {
+			continue
+		}
+		for input := range inputs.All() {
+			if err := c.checkColumn(&expr.Column{Slot: input}, `subquery uses ungrouped column "%s" from outer query`); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isFunctionallyDependent reports whether slot is of a table in FROM whose primary key is grouped.
+func (c groupChecker) isFunctionallyDependent(slot int) bool {
+	table := c.origins[slot].table
+	return table != nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
+		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !hasKey(c.level.query.GroupKeys, key.Slot) })
+}
+
+// describeSlot returns the qualified name under which the level's FROM clause has slot.
+func (l *level) describeSlot(slot int) string {
+	for _, item := range l.allSources {
+		for _, target := range item.columns {
+			if column, ok := target.value.(*expr.Column); ok && column.Slot == slot {
+				return item.name + "." + target.name
+			}
+		}
+	}
+	return anonymousColumnName
+}

@@ -1,0 +1,153 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// A WITH query is bound at each use, so a short text can expand exponentially without these limits.
+const (
+	maxQueryCount      = 2000
+	maxSlotCount       = 50_000
+	maxExpressionCount = 2 * parser.MaxTokenCount
+)
+
+// binder holds the state for one statement.
+type binder struct {
+	catalog    *catalog.Catalog
+	options    Options
+	slots      logical.Slots
+	parameters expr.ParameterTypes
+	// output has the slots of the plan's output.
+	output []int
+	// origins has the table column of each slot that holds one.
+	origins map[int]origin
+	// notNull has the slots that cannot be NULL, given the outer joins bound so far.
+	notNull logical.SlotSet
+	// locations has the offset in the text of each column reference.
+	locations map[*expr.Column]int32
+	// subqueryNames has the column name of each scalar subquery.
+	subqueryNames map[*pg.SubLink]string
+	// quotedLiterals lets an input error point at the literal that it quotes.
+	quotedLiterals    []*pg.A_Const
+	literalParameters []LiteralParameter
+
+	// defaults has the bound defaults of the target table, by position.
+	defaults []expr.Expr
+
+	queryCount, expressionCount int
+}
+
+type origin struct {
+	table    *logical.Table
+	position int
+}
+
+func newBinder(schema *catalog.Catalog, options Options) *binder {
+	return &binder{
+		catalog:       schema,
+		options:       options,
+		parameters:    expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
+		origins:       map[int]origin{},
+		locations:     map[*expr.Column]int32{},
+		subqueryNames: map[*pg.SubLink]string{},
+	}
+}
+
+func (b *binder) checkComplexity() error {
+	if b.queryCount > maxQueryCount || len(b.slots.Names) > maxSlotCount || b.expressionCount > maxExpressionCount {
+		return sqlerror.Newf(pgerrcode.StatementTooComplex,
+			"statement expands to more than %d queries, %d columns or %d expressions", maxQueryCount, maxSlotCount, maxExpressionCount)
+	}
+	return nil
+}
+
+// addOutput appends columns to the plan's output, and returns the offset of the first.
+func (b *binder) addOutput(columns ...*expr.Column) int {
+	offset := len(b.output)
+	for _, column := range columns {
+		b.output = append(b.output, column.Slot)
+	}
+	return offset
+}
+
+// setResult makes targets, whose values are columns, the part of the output that the client sees.
+func (b *binder) setResult(statement *Statement, targets []target) {
+	for _, target := range targets {
+		column := target.value.(*expr.Column)
+		result := ResultColumn{Name: target.name, Type: column.Type()}
+		if origin, ok := b.origins[column.Slot]; ok {
+			result.Table, result.ColumnIndex = origin.table.Table, origin.position
+		}
+		statement.Columns = append(statement.Columns, result)
+		b.addOutput(column)
+	}
+}
+
+func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
+	if node.GetSval() != nil {
+		b.quotedLiterals = append(b.quotedLiterals, node)
+	}
+	if parameter := b.bindLiteral(s, node); parameter != nil {
+		return parameter, nil
+	}
+	switch value := node.Val.(type) {
+	case nil:
+		return expr.NewConstant(types.Null, types.Unknown), nil
+	case *pg.A_Const_Ival:
+		return expr.NewConstant(types.NewInt(int64(value.Ival.Ival)), types.Int4), nil
+	case *pg.A_Const_Fval:
+		return expr.ParseNumberLiteral(value.Fval.Fval)
+	case *pg.A_Const_Boolval:
+		return newBoolean(value.Boolval.Boolval), nil
+	case *pg.A_Const_Sval:
+		return expr.NewConstant(types.NewText(value.Sval.Sval), types.Unknown), nil
+	}
+	return nil, sqlerror.NewUnsupported("a bit string constant")
+}
+
+func newBoolean(value bool) expr.Expr { return expr.NewConstant(types.NewBool(value), types.Bool) }
+
+func (b *binder) bindParameter(node *pg.ParamRef) (expr.Expr, error) {
+	if b.catalog == nil || node.Number < 1 || node.Number > parser.MaxParameterCount {
+		return nil, newError(node.Location, pgerrcode.UndefinedParameter, "there is no parameter $%d", node.Number)
+	}
+	return b.parameters.NewParameter(int(node.Number) - 1), nil
+}
+
+// locateError gives an error from an expression's constructor the position that PostgreSQL reports:
+// the literal for invalid input, none for a failure in constant folding, and otherwise location.
+func (b *binder) locateError(err error, location int32) error {
+	cause := sqlerror.Convert(err)
+	if !pgerrcode.IsDataException(cause.Code) {
+		return addPosition(cause, location)
+	}
+	for _, literal := range slices.Backward(b.quotedLiterals) {
+		if strings.Contains(cause.Message, `"`+literal.GetSval().Sval+`"`) {
+			return addPosition(cause, literal.Location)
+		}
+	}
+	return cause
+}
+
+// castForAssignment converts value to the type of a column. subject names value in the error.
+func (b *binder) castForAssignment(value expr.Expr, columnName string, columnType types.Type, subject string, location int32) (expr.Expr, error) {
+	result, err := expr.NewCast(value, columnType, expr.Assignment)
+	if sqlerror.HasCode(err, pgerrcode.DatatypeMismatch) {
+		return nil, newError(location, pgerrcode.DatatypeMismatch, `column "%s" is of type %s but %s is of type %s`,
+			columnName, columnType.Base(), subject, value.Type().Base()).WithHint("You will need to rewrite or cast the expression.")
+	} else if err != nil {
+		return nil, b.locateError(err, location)
+	}
+	return result, nil
+}

@@ -1,0 +1,125 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// withGuard returns the scope of a branch of CASE or COALESCE. The branch is evaluated unless one of
+// the tests before it is true, and only if its own test, which may be nil, is.
+func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, err error)) *scope {
+	buildOuter := s.buildGuard
+	s.allowsSetFunctions = false
+	s.buildGuard = func() (expr.Expr, error) {
+		earlier, guard, err := listTests()
+		if guard == nil {
+			guard = newBoolean(true)
+		}
+		if len(earlier) > 0 && err == nil {
+			guard, err = expr.NewCase(nil, earlier, slices.Repeat([]expr.Expr{newBoolean(false)}, len(earlier)), guard)
+		}
+		if err != nil || buildOuter == nil {
+			return guard, err
+		}
+		outer, err := buildOuter()
+		if err != nil {
+			return nil, err
+		}
+		return expr.NewCase(nil, []expr.Expr{outer}, []expr.Expr{guard}, nil)
+	}
+	return &s
+}
+
+// guardSubquery keeps a scalar subquery, which is a step before its expression, from running and
+// perhaps failing for a branch that is not taken. An uncorrelated aggregate is left to run once.
+func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
+	relation := &logical.Relation{Query: query}
+	if s.buildGuard == nil {
+		return query, nil
+	}
+	if inputs, _ := relation.GetSlots(); inputs.IsEmpty() && query.IsScalarAggregate() {
+		return query, nil
+	}
+	guard, err := s.buildGuard()
+	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() || logical.IsVolatile(guard) {
+		return query, err
+	}
+	return &logical.Query{Relations: []*logical.Relation{relation}, Conditions: []expr.Expr{b.slots.Define(s.block, "is taken", guard)}}, nil
+}
+
+func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
+	operand, err := b.bindExpression(s, node.Arg)
+	if err != nil {
+		return nil, err
+	}
+	var conditions, results []expr.Expr
+	// getScope returns the scope after earlierCount conditions, and with a further one if hasOwn is set.
+	getScope := func(earlierCount int, hasOwn bool) *scope {
+		return s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
+			for _, test := range conditions {
+				if operand != nil && err == nil {
+					test, err = expr.NewOperator("=", operand, test)
+				}
+				tests = append(tests, test)
+			}
+			if hasOwn {
+				own = tests[earlierCount]
+			}
+			return tests[:earlierCount], own, err
+		})
+	}
+	for i, element := range node.Args {
+		branch := element.GetCaseWhen()
+		var condition expr.Expr
+		if operand == nil {
+			condition, err = b.bindPredicate(getScope(i, false), branch.Expr, "CASE/WHEN")
+		} else {
+			condition, err = b.bindExpression(getScope(i, false), branch.Expr)
+		}
+		if err != nil {
+			return nil, err
+		}
+		conditions = append(conditions, condition)
+		result, err := b.bindExpression(getScope(i, true), branch.Result)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	otherwise, err := b.bindExpression(getScope(len(conditions), false), node.Defresult)
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewCase(operand, conditions, results, otherwise)
+}
+
+func (b *binder) bindCoalesce(s *scope, nodes []*pg.Node) (expr.Expr, error) {
+	var arguments []expr.Expr
+	branchScope := s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
+		for _, argument := range arguments {
+			// A parameter must not get its type from the test.
+			if argument.Type() == types.Unknown {
+				continue
+			}
+			test, err := expr.NewNullTest(argument, true)
+			if err != nil {
+				return nil, nil, err
+			}
+			tests = append(tests, test)
+		}
+		return tests, nil, nil
+	})
+	for _, node := range nodes {
+		argument, err := b.bindExpression(branchScope, node)
+		if err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, argument)
+	}
+	return expr.NewFunction("coalesce", arguments)
+}

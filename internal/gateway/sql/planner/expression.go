@@ -1,0 +1,408 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// bindExpression returns nil for a nil node.
+func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
+	if node == nil {
+		return nil, nil
+	}
+	b.expressionCount++
+	result, err := b.dispatchExpression(s, node)
+	if err != nil {
+		return nil, b.locateError(err, getOwnLocation(node))
+	}
+	return result, nil
+}
+
+func (b *binder) bindExpressions(s *scope, nodes []*pg.Node) ([]expr.Expr, error) {
+	values := make([]expr.Expr, len(nodes))
+	for i, node := range nodes {
+		var err error
+		if values[i], err = b.bindExpression(s, node); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) {
+	switch node := node.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		return b.bindColumnReference(s, node.ColumnRef)
+	case *pg.Node_AConst:
+		return b.bindConstant(s, node.AConst)
+	case *pg.Node_ParamRef:
+		return b.bindParameter(node.ParamRef)
+	case *pg.Node_AExpr:
+		return b.bindOperation(s, node.AExpr)
+	case *pg.Node_BoolExpr:
+		return b.bindBooleanOperation(s, node.BoolExpr, b.bindCondition)
+	case *pg.Node_NullTest:
+		return b.bindNullTest(s, node.NullTest)
+	case *pg.Node_BooleanTest:
+		return b.bindBooleanTest(s, node.BooleanTest)
+	case *pg.Node_TypeCast:
+		return b.bindCast(s, node.TypeCast)
+	case *pg.Node_FuncCall:
+		return b.bindFunctionCall(s, node.FuncCall)
+	case *pg.Node_CoalesceExpr:
+		return b.bindCoalesce(s, node.CoalesceExpr.Args)
+	case *pg.Node_MinMaxExpr:
+		return b.bindFunction(s, getMinMaxName(node.MinMaxExpr), node.MinMaxExpr.Args)
+	case *pg.Node_SqlvalueFunction:
+		return bindValueFunction(node.SqlvalueFunction)
+	case *pg.Node_CaseExpr:
+		return b.bindCase(s, node.CaseExpr)
+	case *pg.Node_AArrayExpr:
+		return b.bindArray(s, node.AArrayExpr, types.Unknown)
+	case *pg.Node_AIndirection:
+		return b.bindSubscript(s, node.AIndirection)
+	case *pg.Node_CollateClause:
+		return b.bindCollation(s, node.CollateClause)
+	case *pg.Node_SubLink:
+		return b.bindSubquery(s, node.SubLink, false, false)
+	case *pg.Node_SetToDefault:
+		return nil, sqlerror.New(pgerrcode.SyntaxError, "DEFAULT is not allowed in this context")
+	}
+	return nil, newUnsupportedNodeError(node)
+}
+
+// bindCondition binds the boolean argument of clause.
+func (b *binder) bindCondition(s *scope, node *pg.Node, clause string) (expr.Expr, error) {
+	value, err := b.bindExpression(s, node)
+	if err != nil {
+		return nil, err
+	}
+	if value, err = expr.NewCondition(value, clause); err != nil {
+		return nil, b.locateError(err, getLocation(node))
+	}
+	return value, nil
+}
+
+// bindPredicate is bindCondition where NULL and FALSE have the same effect, as in WHERE.
+func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Expr, error) {
+	if operation := node.GetBoolExpr(); operation != nil && operation.Boolop != pg.BoolExprType_NOT_EXPR {
+		return b.bindBooleanOperation(s, operation, b.bindPredicate)
+	}
+	if subquery := node.GetSubLink(); isQuantifiedSubquery(subquery) {
+		return b.bindSubquery(s, subquery, false, true)
+	}
+	if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
+		return b.bindNotDistinctPredicate(s, node)
+	}
+	// Without its test, the operand of IS TRUE or IS FALSE can use an index.
+	switch test := node.GetBooleanTest(); test.GetBooltesttype() {
+	case pg.BoolTestType_IS_TRUE:
+		return b.bindPredicate(s, test.Arg, "IS TRUE")
+	case pg.BoolTestType_IS_FALSE:
+		operand, err := b.bindCondition(s, test.Arg, "IS FALSE")
+		if err != nil {
+			return nil, err
+		}
+		return expr.NewNot(operand)
+	}
+	return b.bindCondition(s, node, clause)
+}
+
+// bindNotDistinctPredicate turns column IS NOT DISTINCT FROM value into conditions that an index serves.
+func (b *binder) bindNotDistinctPredicate(s *scope, node *pg.Node) (expr.Expr, error) {
+	test, err := b.bindExpression(s, node)
+	not, isNot := test.(*expr.Not)
+	if !isNot || node.GetAExpr().Lexpr.GetColumnRef() == nil || logical.IsVolatile(test) {
+		return test, err
+	}
+	operands := not.Operand.Operands()
+	areEqual, err := expr.NewComparison(expr.Equal, operands[0], operands[1])
+	if err != nil {
+		return nil, err
+	}
+	areNull, err := combineTerms(2, true, func(i int) (expr.Expr, error) { return expr.NewNullTest(operands[i], false) })
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewOr(areEqual, areNull)
+}
+
+func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func(*scope, *pg.Node, string) (expr.Expr, error)) (expr.Expr, error) {
+	name := strings.TrimSuffix(node.Boolop.String(), "_EXPR")
+	if subquery := node.Args[0].GetSubLink(); name == "NOT" && isQuantifiedSubquery(subquery) {
+		return b.bindSubquery(s, subquery, true, false)
+	}
+	terms := make([]expr.Expr, len(node.Args))
+	for i, argument := range node.Args {
+		var err error
+		if terms[i], err = bindTerm(s, argument, name); err != nil {
+			return nil, err
+		}
+	}
+	switch name {
+	case "AND":
+		return expr.NewAnd(terms...)
+	case "OR":
+		return expr.NewOr(terms...)
+	}
+	return expr.NewNot(terms[0])
+}
+
+// bindFields binds the fields of a row constructor, or any other expression as a single field.
+func (b *binder) bindFields(s *scope, node *pg.Node) ([]expr.Expr, error) {
+	if row := node.GetRowExpr(); row != nil && len(row.Args) > 0 {
+		return b.bindExpressions(s, row.Args)
+	}
+	return b.bindExpressions(s, []*pg.Node{node})
+}
+
+func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
+	name, err := getOperatorName(node.Name)
+	if err != nil {
+		return nil, err
+	}
+	switch node.Kind {
+	case pg.A_Expr_Kind_AEXPR_IN:
+		return b.bindInList(s, node, name)
+	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
+		return b.bindBetween(s, node, name)
+	case pg.A_Expr_Kind_AEXPR_NULLIF:
+		return b.bindFunction(s, "nullif", []*pg.Node{node.Lexpr, node.Rexpr})
+	case pg.A_Expr_Kind_AEXPR_SIMILAR:
+		return nil, sqlerror.NewUnsupported("SIMILAR TO")
+	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
+		operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, node.Rexpr})
+		if err != nil {
+			return nil, err
+		}
+		return expr.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
+	}
+	left, err := b.bindFields(s, node.Lexpr)
+	if err != nil {
+		return nil, err
+	}
+	right, err := b.bindFields(s, node.Rexpr)
+	if err != nil {
+		return nil, err
+	}
+	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
+		return newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
+	}
+	return newOperation(name, left, right)
+}
+
+func (b *binder) bindBetween(s *scope, node *pg.A_Expr, name string) (expr.Expr, error) {
+	bounds := node.Rexpr.GetList().Items
+	operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, bounds[0]})
+	if err != nil {
+		return nil, err
+	}
+	// The first comparison infers the types of its parameters, which the upper bound may use again.
+	if _, err := expr.NewComparison(expr.GreaterOrEqual, operands[0], operands[1]); err != nil {
+		return nil, err
+	}
+	high, err := b.bindExpression(s, bounds[1])
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewBetween(operands[0], operands[1], high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
+}
+
+func checkFieldCounts(left, right []expr.Expr) error {
+	if len(left) != len(right) {
+		return sqlerror.New(pgerrcode.SyntaxError, "unequal number of entries in row expressions")
+	}
+	return nil
+}
+
+// newOperation applies an operator to two values, or a comparison to two rows.
+func newOperation(name string, left, right []expr.Expr) (expr.Expr, error) {
+	if err := checkFieldCounts(left, right); err != nil {
+		return nil, err
+	}
+	if len(left) == 1 {
+		return expr.NewOperator(name, left[0], right[0])
+	}
+	operator, ok := expr.ParseCompareOperator(name)
+	if !ok {
+		return nil, sqlerror.NewUnsupported("operator " + name + " on rows")
+	}
+	return expr.NewRowComparison(operator, left, right)
+}
+
+func newDistinctTest(left, right []expr.Expr, isNegated bool) (expr.Expr, error) {
+	if err := checkFieldCounts(left, right); err != nil {
+		return nil, err
+	}
+	return combineTerms(len(left), isNegated, func(i int) (expr.Expr, error) { return expr.NewDistinctTest(left[i], right[i], isNegated) })
+}
+
+// combineTerms returns the conjunction or the disjunction of count terms.
+func combineTerms(count int, isConjunction bool, buildTerm func(i int) (expr.Expr, error)) (expr.Expr, error) {
+	terms := make([]expr.Expr, count)
+	for i := range terms {
+		var err error
+		if terms[i], err = buildTerm(i); err != nil {
+			return nil, err
+		}
+	}
+	if isConjunction {
+		return expr.NewAnd(terms...)
+	}
+	return expr.NewOr(terms...)
+}
+
+func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Expr, error) {
+	items, isNegated := node.Rexpr.GetList().Items, operator == "<>"
+	left, err := b.bindFields(s, node.Lexpr)
+	if err != nil {
+		return nil, err
+	}
+	if node.Lexpr.GetRowExpr() == nil {
+		if array := b.bindListLiteral(s, left[0], items); array != nil {
+			return expr.NewQuantified(operator, isNegated, left[0], array)
+		}
+		values, err := b.bindExpressions(s, items)
+		if err != nil {
+			return nil, err
+		}
+		return expr.NewIn(left[0], values, isNegated)
+	}
+	return combineTerms(len(items), isNegated, func(i int) (expr.Expr, error) {
+		right, err := b.bindFields(s, items[i])
+		if err != nil {
+			return nil, err
+		}
+		return newOperation(operator, left, right)
+	})
+}
+
+func (b *binder) bindNullTest(s *scope, node *pg.NullTest) (expr.Expr, error) {
+	fields, err := b.bindFields(s, node.Arg)
+	if err != nil {
+		return nil, err
+	}
+	return combineTerms(len(fields), true, func(i int) (expr.Expr, error) {
+		return expr.NewNullTest(fields[i], node.Nulltesttype == pg.NullTestType_IS_NOT_NULL)
+	})
+}
+
+func (b *binder) bindBooleanTest(s *scope, node *pg.BooleanTest) (expr.Expr, error) {
+	name := strings.ReplaceAll(node.Booltesttype.String(), "_", " ")
+	operand, err := b.bindCondition(s, node.Arg, name)
+	if err != nil {
+		return nil, err
+	}
+	expected := types.NewBool(strings.HasSuffix(name, "TRUE"))
+	if strings.HasSuffix(name, "UNKNOWN") {
+		expected = types.Null
+	}
+	return expr.NewBooleanTest(operand, expected, strings.HasPrefix(name, "IS NOT"))
+}
+
+func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
+	target, err := BindType(node.TypeName)
+	if err != nil {
+		return nil, err
+	}
+	var operand expr.Expr
+	if array := node.Arg.GetAArrayExpr(); array != nil && target.IsArray {
+		operand, err = b.bindArray(s, array, target.Element())
+	} else {
+		operand, err = b.bindExpression(s, node.Arg)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewCast(operand, target, expr.Explicit)
+}
+
+func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Type) (expr.Expr, error) {
+	elements, err := b.bindExpressions(s, node.Elements)
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewArray(elements, elementType)
+}
+
+func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, error) {
+	indices := node.Indirection[0].GetAIndices()
+	if len(node.Indirection) > 1 || indices == nil || indices.IsSlice {
+		return nil, newUnsupportedError(getLocation(node.Arg), "a field selection, array slice or second subscript")
+	}
+	operands, err := b.bindExpressions(s, []*pg.Node{node.Arg, indices.Uidx})
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewSubscript(operands[0], operands[1])
+}
+
+// bindCollation accepts the names of byte order, which is the only order of text.
+func (b *binder) bindCollation(s *scope, node *pg.CollateClause) (expr.Expr, error) {
+	if name, _ := getBuiltInName(node.Collname); !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
+		return nil, sqlerror.NewUnsupported(`collation "` + name + `"`)
+	}
+	value, err := b.bindExpression(s, node.Arg)
+	if err == nil && value.Type() != types.Unknown && !value.Type().IsText() {
+		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
+	}
+	return value, err
+}
+
+func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
+	arguments, err := b.bindExpressions(s, nodes)
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewFunction(name, arguments)
+}
+
+func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error) {
+	name, _ := getBuiltInName(node.Funcname)
+	switch {
+	case node.Over != nil:
+		return nil, sqlerror.NewUnsupported("a window function")
+	case node.FuncVariadic:
+		return nil, sqlerror.NewUnsupported("VARIADIC")
+	case expr.IsAggregate(name):
+		return b.bindAggregate(s, node, name)
+	case isSetFunction(node):
+		return b.bindSelectListSetFunction(s, node)
+	}
+	result, err := b.bindFunction(s, name, node.Args)
+	if err == nil {
+		err = checkPlainCall(node, name)
+	}
+	return result, err
+}
+
+func checkPlainCall(node *pg.FuncCall, name string) error {
+	if node.AggStar || node.AggDistinct || node.AggFilter != nil || len(node.AggOrder) > 0 || node.Over != nil || node.FuncVariadic {
+		return newError(node.Location, pgerrcode.WrongObjectType, "*, DISTINCT, FILTER or ORDER BY specified, but %s is not an aggregate function", name)
+	}
+	return nil
+}
+
+func bindValueFunction(node *pg.SQLValueFunction) (expr.Expr, error) {
+	name := getValueFunctionName(node)
+	if name == "user" || name == "current_role" {
+		name = "current_user"
+	}
+	value, err := expr.NewFunction(name, nil)
+	if err != nil || !strings.HasSuffix(node.Op.String(), "_N") {
+		return value, err
+	}
+	target, err := types.LookupName(value.Type().CatalogName(), []int32{node.Typmod})
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewCast(value, target, expr.Explicit)
+}

@@ -1,0 +1,301 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// bindFrom adds the items of a FROM list to s.
+func (b *binder) bindFrom(s *scope, nodes []*pg.Node) error {
+	for _, node := range nodes {
+		sources, err := b.bindFromItem(s, node)
+		if err != nil {
+			return err
+		}
+		if s.sources, err = concatenateSources(s.sources, sources); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func concatenateSources(left, right []*source) ([]*source, error) {
+	for _, item := range right {
+		if item.name != "" && slices.ContainsFunc(left, func(other *source) bool { return other.name == item.name }) {
+			return nil, newError(noLocation, pgerrcode.DuplicateAlias, `table name "%s" specified more than once`, item.name)
+		}
+	}
+	return slices.Concat(left, right), nil
+}
+
+// bindFromItem adds the relations of node to s.block. s.sources is what LATERAL can refer to.
+func (b *binder) bindFromItem(s *scope, node *pg.Node) ([]*source, error) {
+	var item *source
+	var alias *pg.Alias
+	var err error
+	switch typed := node.GetNode().(type) {
+	case *pg.Node_JoinExpr:
+		return b.bindJoin(s, typed.JoinExpr)
+	case *pg.Node_RangeVar:
+		item, err = b.bindRelationName(s, typed.RangeVar)
+		alias = typed.RangeVar.Alias
+	case *pg.Node_RangeSubselect:
+		outer := s
+		if !typed.RangeSubselect.Lateral {
+			outer = s.withSources(nil)
+		}
+		item, err = b.bindDerivedTable(s, outer.withClause("FROM clause of their own query level"), typed.RangeSubselect.Subquery.GetSelectStmt())
+		alias = typed.RangeSubselect.Alias
+	case *pg.Node_RangeFunction:
+		item, err = b.bindFunctionTable(s, typed.RangeFunction)
+		alias = typed.RangeFunction.Alias
+	default:
+		err = newUnsupportedNodeError(node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.register(item)
+	return []*source{item}, applyAlias(item, alias)
+}
+
+func applyAlias(item *source, alias *pg.Alias) error {
+	if alias == nil {
+		return nil
+	}
+	item.name = alias.Aliasname
+	return renameColumns(item, alias.Colnames, fmt.Sprintf(`table "%s"`, item.name))
+}
+
+func renameColumns(item *source, names []*pg.Node, subject string) error {
+	if len(names) > len(item.columns) {
+		return newError(noLocation, pgerrcode.InvalidColumnReference,
+			"%s has %d columns available but %d columns specified", subject, len(item.columns), len(names))
+	}
+	for i, name := range listStrings(names) {
+		item.columns[i].name = name
+	}
+	return nil
+}
+
+func (b *binder) bindRelationName(s *scope, node *pg.RangeVar) (*source, error) {
+	if common := s.findCommonTable(node); common != nil {
+		return b.bindCommonTable(s, common)
+	}
+	table, err := b.bindTable(node)
+	if err != nil {
+		return nil, err
+	}
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Table: table})
+	return newTableSource(table), nil
+}
+
+// bindTable allocates the slots of the table that node names.
+func (b *binder) bindTable(node *pg.RangeVar) (*logical.Table, error) {
+	if node.Catalogname != "" {
+		return nil, newUnsupportedError(node.Location, "a reference with a database name")
+	}
+	descriptor, err := b.catalog.ResolveTable(node.Schemaname, node.Relname)
+	if err != nil {
+		return nil, addPosition(err, node.Location)
+	}
+	alias := node.Relname
+	if node.Alias != nil {
+		alias = node.Alias.Aliasname
+	}
+	table := b.slots.AddTable(descriptor, alias)
+	for position, column := range table.Columns {
+		b.origins[table.FirstSlot+position] = origin{table, position}
+		if column.NotNull {
+			b.notNull.Add(table.FirstSlot + position)
+		}
+	}
+	return table, b.checkComplexity()
+}
+
+// bindDerivedTable adds a subquery, which sees the names of outer, to s.block.
+func (b *binder) bindDerivedTable(s, outer *scope, node *pg.SelectStmt) (*source, error) {
+	result, err := b.bindResolvedSelect(outer, node)
+	if err != nil {
+		return nil, err
+	}
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: result.query})
+	return &source{columns: result.targets}, nil
+}
+
+// bindJoin puts the inner side of an outer join, with the ON clause, into a query of its own.
+func (b *binder) bindJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
+	leftScope, rightScope, inner := s, s, s.block
+	switch node.Jointype {
+	case pg.JoinType_JOIN_INNER:
+	case pg.JoinType_JOIN_LEFT:
+		inner = &logical.Query{}
+		rightScope = s.withBlock(inner)
+	case pg.JoinType_JOIN_RIGHT:
+		inner = &logical.Query{}
+		leftScope = s.withBlock(inner)
+	default:
+		return nil, newUnsupportedError(noLocation, "FULL JOIN")
+	}
+	left, err := b.bindFromItem(leftScope, node.Larg)
+	if err != nil {
+		return nil, err
+	}
+	if node.Jointype != pg.JoinType_JOIN_RIGHT {
+		rightScope = rightScope.withSources(slices.Concat(s.sources, left))
+	}
+	right, err := b.bindFromItem(rightScope, node.Rarg)
+	if err != nil {
+		return nil, err
+	}
+	sources, err := concatenateSources(left, right)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.addConditions(s.withBlock(inner).withSources(sources).withClause("JOIN conditions"), node.Quals, "JOIN/ON"); err != nil {
+		return nil, err
+	}
+	joined, err := mergeJoinColumns(node, inner, left, right)
+	if err != nil {
+		return nil, err
+	}
+	if inner != s.block {
+		b.addOuterJoin(s, inner, sources)
+	}
+	if node.Alias != nil {
+		return []*source{joined}, applyAlias(joined, node.Alias)
+	}
+	for _, item := range sources {
+		item.needsQualifier = true
+	}
+	if node.JoinUsingAlias != nil {
+		merged := &source{name: node.JoinUsingAlias.Aliasname, columns: joined.columns[:len(node.UsingClause)], needsQualifier: true}
+		return concatenateSources(append(sources, joined), []*source{merged})
+	}
+	return append(sources, joined), nil
+}
+
+func (b *binder) addOuterJoin(s *scope, inner *logical.Query, sources []*source) {
+	relation := &logical.Relation{Join: plan.Left, Query: inner}
+	s.block.Relations = append(s.block.Relations, relation)
+	_, outputs := relation.GetSlots()
+	b.notNull.RemoveAll(outputs)
+	for _, item := range sources {
+		item.isNullable = item.isNullable || item.table != nil && outputs.Has(item.table.FirstSlot)
+	}
+}
+
+func listColumns(sources []*source) []target {
+	var columns []target
+	for _, item := range listUnqualified(sources) {
+		columns = append(columns, item.columns...)
+	}
+	return columns
+}
+
+// mergeJoinColumns returns the columns of a join, and adds the conditions of USING or NATURAL to inner.
+func mergeJoinColumns(node *pg.JoinExpr, inner *logical.Query, leftSources, rightSources []*source) (*source, error) {
+	left, right := listColumns(leftSources), listColumns(rightSources)
+	names := listStrings(node.UsingClause)
+	for _, column := range left {
+		if node.IsNatural && slices.ContainsFunc(right, func(other target) bool { return other.name == column.name }) {
+			names = append(names, column.name)
+		}
+	}
+	var merged []target
+	for i, name := range names {
+		if slices.Contains(names[:i], name) {
+			return nil, newError(noLocation, pgerrcode.DuplicateColumn, `column name "%s" appears more than once in USING clause`, name)
+		}
+		leftValue, err := takeUsingColumn(&left, name, "left")
+		if err != nil {
+			return nil, err
+		}
+		rightValue, err := takeUsingColumn(&right, name, "right")
+		if err != nil {
+			return nil, err
+		}
+		values, err := expr.UnifyTypes("JOIN/USING", []expr.Expr{leftValue, rightValue})
+		if err != nil {
+			return nil, err
+		}
+		condition, err := expr.NewComparison(expr.Equal, leftValue, rightValue)
+		if err != nil {
+			return nil, err
+		}
+		inner.Conditions = append(inner.Conditions, condition)
+		if node.Jointype == pg.JoinType_JOIN_RIGHT || node.Jointype == pg.JoinType_JOIN_INNER && values[0] != leftValue && values[1] == rightValue {
+			values[0] = values[1]
+		}
+		merged = append(merged, target{name: name, value: values[0]})
+	}
+	return &source{columns: slices.Concat(merged, left, right)}, nil
+}
+
+// takeUsingColumn removes the column called name from the columns of one side of a join.
+func takeUsingColumn(columns *[]target, name, side string) (expr.Expr, error) {
+	isMatch := func(column target) bool { return column.name == name }
+	index := slices.IndexFunc(*columns, isMatch)
+	if index < 0 {
+		return nil, newError(noLocation, pgerrcode.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side)
+	}
+	value := (*columns)[index].value
+	if *columns = slices.Delete(*columns, index, index+1); slices.ContainsFunc(*columns, isMatch) {
+		return nil, newError(noLocation, pgerrcode.AmbiguousColumn, `common column name "%s" appears more than once in %s table`, name, side)
+	}
+	return value, nil
+}
+
+func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, error) {
+	item, functions := &source{isFunction: true}, &generator{ordinalitySlot: -1}
+	for _, element := range node.Functions {
+		parts := element.GetList().Items
+		if len(node.Coldeflist) > 0 || parts[1].GetList() != nil {
+			return nil, newUnsupportedError(getLocation(parts[0]), "a column definition list")
+		}
+		columns, err := b.bindTableFunction(s.withClause("functions in FROM"), parts[0], functions)
+		if err != nil {
+			return nil, err
+		}
+		name, _ := b.deriveColumnName(parts[0])
+		if item.name == "" {
+			item.name = name
+		}
+		if node.Alias != nil && len(node.Functions) == 1 && len(columns) == 1 {
+			name = node.Alias.Aliasname
+		}
+		for _, column := range columns {
+			item.columns = append(item.columns, target{name: name, value: column})
+		}
+	}
+	if node.Ordinality {
+		column := b.slots.Add("ordinality", types.Int8)
+		functions.ordinalitySlot = column.Slot
+		item.columns = append(item.columns, target{name: column.Name, value: column})
+	}
+	s.block.Relations = append(s.block.Relations, functions.newRelation())
+	return item, nil
+}
+
+// bindTableFunction adds a call in FROM to functions. A scalar function gives one row.
+func (b *binder) bindTableFunction(s *scope, node *pg.Node, functions *generator) ([]*expr.Column, error) {
+	if call := node.GetFuncCall(); call != nil && isSetFunction(call) {
+		return b.bindSetFunction(s, call, functions)
+	}
+	value, err := b.bindExpression(s, node)
+	if err == nil {
+		value, err = expr.ResolveUnknown(value)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []*expr.Column{functions.add(&b.slots, scalarFunction{value})}, nil
+}

@@ -1,0 +1,223 @@
+// Package logical defines a query after name resolution and before the choice of indexes and join order.
+//
+// Every value of a statement has one slot number, which is the same in all its nested queries and in
+// the physical plan. So a query needs no output list, a correlated reference is an ordinary column,
+// and a condition moves between queries without being rewritten.
+package logical
+
+import (
+	"iter"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// Query joins Relations and then applies its other clauses in the order of SQL.
+type Query struct {
+	// Relations is unordered. Without any, the query starts from one row.
+	Relations []*Relation
+	// Conditions are the conjuncts of WHERE and of the ON clauses of inner joins.
+	Conditions []expr.Expr
+	// Definitions are the computed slots of all clauses. The optimizer decides when to evaluate each.
+	Definitions []Definition
+
+	// IsGrouped is set by GROUP BY, HAVING or an aggregate call.
+	IsGrouped  bool
+	GroupKeys  []plan.Column
+	Aggregates []plan.AggregateCall
+	Having     []expr.Expr
+
+	DistinctKeys []plan.Column
+	// IsDistinctOn makes Order decide which row of each distinct key is kept.
+	IsDistinctOn  bool
+	Order         []plan.SortKey
+	Limit, Offset expr.Expr
+
+	// UnionColumns is set if the query is a union. It has the slots of the columns.
+	UnionColumns []int
+}
+
+// Definition gives a slot the value of an expression.
+type Definition struct {
+	Slot  int
+	Value expr.Expr
+	// IsMarker reports that the slot only tells whether the query has a row, in one test of its parent.
+	IsMarker bool
+}
+
+// Relation is a source of rows. Exactly one of Table, Query, Values and Generate is set.
+type Relation struct {
+	// Join is plan.Inner unless Query is set. The ON clause of an outer join, or the correlation of
+	// a subquery, is among the Conditions of Query.
+	Join     plan.NestedKind
+	Table    *Table
+	Query    *Query
+	Values   *plan.Values
+	Generate *plan.Generate
+	// UnionOutputs is set for a branch of a union, which runs once in each execution of its parent.
+	// It has the branch's value for each of the parent's UnionColumns.
+	UnionOutputs []expr.Expr
+	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
+	IsDriver bool
+}
+
+// Table is one use of a table. Its column at position i has slot FirstSlot+i.
+type Table struct {
+	*catalog.Table
+	Alias     string
+	FirstSlot int
+	// Estimates is what the optimizer knows of the rows, or nil. It may be newer than the Statistics of the catalog.
+	Estimates *catalog.Statistics
+}
+
+// GetPosition returns the position of the column in slot, if slot belongs to t.
+func (t *Table) GetPosition(slot int) (position int, ok bool) {
+	position = slot - t.FirstSlot
+	return position, position >= 0 && position < len(t.Columns)
+}
+
+// GetColumn returns a new reference to the column at position.
+func (t *Table) GetColumn(position int) *expr.Column {
+	column := &t.Columns[position]
+	return expr.NewColumn(t.FirstSlot+position, t.Alias+"."+column.Name, column.Type)
+}
+
+// ListPrimaryKey returns references to the columns of the primary key.
+func (t *Table) ListPrimaryKey() []*expr.Column {
+	var columns []*expr.Column
+	for _, key := range t.GetPrimaryIndex().KeyColumns {
+		columns = append(columns, t.GetColumn(key.Position))
+	}
+	return columns
+}
+
+// HasUniqueKey reports whether isFixed holds for all columns of some unique index, so that at most
+// one row has given values in them. With allowsNull the values may be NULL.
+func (t *Table) HasUniqueKey(isFixed func(position int) bool, allowsNull bool) bool {
+	for i, index := range t.Indexes {
+		isCovered := (i == 0 || index.Unique) && index.State == catalog.IndexPublic
+		for _, key := range index.KeyColumns {
+			isCovered = isCovered && isFixed(key.Position) && (!allowsNull || t.Columns[key.Position].NotNull)
+		}
+		if isCovered {
+			return true
+		}
+	}
+	return false
+}
+
+// HasLimit reports whether q has a LIMIT or an OFFSET.
+func (q *Query) HasLimit() bool { return q.Limit != nil || q.Offset != nil }
+
+// IsScalarAggregate reports whether q aggregates all its input into one row.
+func (q *Query) IsScalarAggregate() bool { return q.IsGrouped && len(q.GroupKeys) == 0 }
+
+// ListExpressions yields the expressions of the clauses of q, without those of its relations.
+func (q *Query) ListExpressions() iter.Seq[expr.Expr] {
+	return func(yield func(expr.Expr) bool) {
+		expressions := append(append([]expr.Expr{q.Limit, q.Offset}, q.Conditions...), q.Having...)
+		for _, definition := range q.Definitions {
+			expressions = append(expressions, definition.Value)
+		}
+		for _, call := range q.Aggregates {
+			expressions = append(expressions, call.Function.Argument, call.Filter)
+		}
+		for _, expression := range expressions {
+			if expression != nil && !yield(expression) {
+				return
+			}
+		}
+	}
+}
+
+// CollectSlots adds the slots that q and its nested queries read and write to the two sets.
+func (q *Query) CollectSlots(read, written *SlotSet) {
+	for expression := range q.ListExpressions() {
+		read.AddExpression(expression)
+	}
+	read.AddColumns(q.GroupKeys)
+	read.AddColumns(q.DistinctKeys)
+	for _, key := range q.Order {
+		read.Add(key.Slot)
+	}
+	for _, definition := range q.Definitions {
+		written.Add(definition.Slot)
+	}
+	for _, call := range q.Aggregates {
+		written.Add(call.Slot)
+	}
+	for _, relation := range q.Relations {
+		relation.CollectSlots(read, written)
+	}
+}
+
+// CollectSlots adds the slots that r reads and writes to the two sets.
+func (r *Relation) CollectSlots(read, written *SlotSet) {
+	switch {
+	case r.Table != nil:
+		for position := range r.Table.Columns {
+			written.Add(r.Table.FirstSlot + position)
+		}
+	case r.Query != nil:
+		r.Query.CollectSlots(read, written)
+	case r.Values != nil:
+		written.Add(r.Values.Slots...)
+		for _, row := range r.Values.Rows {
+			read.AddExpression(row...)
+		}
+	default:
+		written.Add(r.Generate.Slots...)
+		read.Add(r.Generate.Generator.GetInputSlots()...)
+	}
+}
+
+// GetSlots returns the slots that r reads from outside itself, and those that it writes.
+func (r *Relation) GetSlots() (inputs, outputs SlotSet) {
+	r.CollectSlots(&inputs, &outputs)
+	inputs.RemoveAll(outputs)
+	return inputs, outputs
+}
+
+// IsVolatile reports whether evaluating r twice can give different rows.
+func (r *Relation) IsVolatile() bool {
+	switch {
+	case r.Query != nil:
+		return r.Query.IsVolatile()
+	case r.Values != nil:
+		for _, row := range r.Values.Rows {
+			if IsVolatile(row...) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// IsVolatile reports whether q or a query nested in it has a volatile expression.
+func (q *Query) IsVolatile() bool {
+	for expression := range q.ListExpressions() {
+		if IsVolatile(expression) {
+			return true
+		}
+	}
+	for _, relation := range q.Relations {
+		if relation.IsVolatile() {
+			return true
+		}
+	}
+	return false
+}
+
+// SideEffect marks an expression node from outside package expr that is volatile.
+type SideEffect interface{ HasSideEffect() }
+
+// IsVolatile reports whether one of expressions can differ between two evaluations on one row.
+func IsVolatile(expressions ...expr.Expr) bool {
+	for _, expression := range expressions {
+		if _, hasSideEffect := expression.(SideEffect); hasSideEffect || expr.IsVolatile(expression) {
+			return true
+		}
+	}
+	return false
+}

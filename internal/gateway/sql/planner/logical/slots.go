@@ -1,0 +1,128 @@
+package logical
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// Slots allocates the slots of one statement.
+type Slots struct {
+	// Names has the display name of each slot.
+	Names []string
+}
+
+// Add allocates a slot and returns a reference to it.
+func (s *Slots) Add(name string, dataType types.Type) *expr.Column {
+	s.Names = append(s.Names, name)
+	return expr.NewColumn(len(s.Names)-1, name, dataType)
+}
+
+// AddTable allocates a slot for each column of descriptor.
+func (s *Slots) AddTable(descriptor *catalog.Table, alias string) *Table {
+	table := &Table{Table: descriptor, Alias: alias, FirstSlot: len(s.Names)}
+	for _, column := range descriptor.Columns {
+		s.Names = append(s.Names, alias+"."+column.Name)
+	}
+	return table
+}
+
+// Define allocates a slot that query computes from value.
+func (s *Slots) Define(query *Query, name string, value expr.Expr) *expr.Column {
+	column := s.Add(name, value.Type())
+	query.Definitions = append(query.Definitions, Definition{Slot: column.Slot, Value: value})
+	return column
+}
+
+// DefineMarker allocates a slot that is TRUE in every row of query.
+func (s *Slots) DefineMarker(query *Query, name string) *expr.Column {
+	column := s.Define(query, name, expr.NewConstant(types.NewBool(true), types.Bool))
+	query.Definitions[len(query.Definitions)-1].IsMarker = true
+	return column
+}
+
+// ConvertColumn returns the slot and type of column in the form that plan steps take.
+func ConvertColumn(column *expr.Column) plan.Column {
+	return plan.Column{Slot: column.Slot, Type: column.Type()}
+}
+
+// SlotSet is a set of slots. The zero value is empty.
+type SlotSet []uint64
+
+// GetInputSlots returns the slots that expressions read.
+func GetInputSlots(expressions ...expr.Expr) SlotSet {
+	var set SlotSet
+	set.AddExpression(expressions...)
+	return set
+}
+
+// Add adds slots.
+func (s *SlotSet) Add(slots ...int) {
+	for _, slot := range slots {
+		for len(*s) <= slot/64 {
+			*s = append(*s, 0)
+		}
+		(*s)[slot/64] |= 1 << (slot % 64)
+	}
+}
+
+// AddColumns adds the slots of columns.
+func (s *SlotSet) AddColumns(columns []plan.Column) {
+	for _, column := range columns {
+		s.Add(column.Slot)
+	}
+}
+
+// AddExpression adds the slots that expressions read. It skips a nil expression.
+func (s *SlotSet) AddExpression(expressions ...expr.Expr) {
+	for _, expression := range expressions {
+		if column, ok := expression.(*expr.Column); ok {
+			s.Add(column.Slot)
+		} else if expression != nil {
+			s.AddExpression(expression.Operands()...)
+		}
+	}
+}
+
+// RemoveAll removes the slots of other.
+func (s SlotSet) RemoveAll(other SlotSet) {
+	for i := range min(len(s), len(other)) {
+		s[i] &^= other[i]
+	}
+}
+
+// Has reports whether slot is in the set.
+func (s SlotSet) Has(slot int) bool { return slot/64 < len(s) && s[slot/64]&(1<<(slot%64)) != 0 }
+
+// Intersects reports whether the sets have a slot in common.
+func (s SlotSet) Intersects(other SlotSet) bool {
+	for i := range min(len(s), len(other)) {
+		if s[i]&other[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsEmpty reports whether the set has no slot.
+func (s SlotSet) IsEmpty() bool {
+	return !slices.ContainsFunc(s, func(word uint64) bool { return word != 0 })
+}
+
+// All yields the slots in ascending order.
+func (s SlotSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(i*64 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package logical
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// Branch is one input of a union.
+type Branch struct {
+	Query *Query
+	// Outputs are expressions over the slots of Query. They have the same types in every branch.
+	Outputs []expr.Expr
+}
+
+// AddUnionAll returns a query with the rows of all branches, and its columns.
+//
+// A pipeline has no forks, so the query starts from one row per branch and left-joins each branch
+// to its own row. A marker slot tells a branch's rows from the row that an empty branch leaves.
+func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.Column, error) {
+	selector := s.Add("branch", types.Int4)
+	values := &plan.Values{Slots: []int{selector.Slot}}
+	union := &Query{Relations: []*Relation{{Values: values}}}
+	var markers []expr.Expr
+	for i, branch := range branches {
+		number := expr.NewConstant(types.NewInt(int64(i+1)), types.Int4)
+		values.Rows = append(values.Rows, []expr.Expr{number})
+		isSelected, err := expr.NewComparison(expr.Equal, selector, number)
+		if err != nil {
+			return nil, nil, err
+		}
+		selected := &Query{Relations: []*Relation{{Query: branch.Query}}, Conditions: []expr.Expr{isSelected}}
+		markers = append(markers, s.DefineMarker(selected, "in branch "+number.String()))
+		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, UnionOutputs: branch.Outputs})
+	}
+	hasRow, err := expr.NewOr(markers...)
+	if err != nil {
+		return nil, nil, err
+	}
+	union.Conditions = []expr.Expr{hasRow}
+
+	columns := make([]*expr.Column, len(names))
+	for i, name := range names {
+		results := make([]expr.Expr, len(branches))
+		for j, branch := range branches {
+			results[j] = branch.Outputs[i]
+		}
+		value, err := expr.NewCase(nil, markers, results, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		columns[i] = s.Define(union, name, value)
+		union.UnionColumns = append(union.UnionColumns, columns[i].Slot)
+	}
+	return union, columns, nil
+}
+
+// PushIntoBranches returns the relations of the union q with condition, which reads no slots of q but
+// its UnionColumns, applied in each branch.
+func (q *Query) PushIntoBranches(condition expr.Expr) []*Relation {
+	relations := slices.Clone(q.Relations)
+	for i, relation := range relations {
+		if relation.UnionOutputs == nil {
+			continue
+		}
+		translated := expr.Rewrite(condition, func(node expr.Expr) expr.Expr {
+			if column, ok := node.(*expr.Column); ok && slices.Contains(q.UnionColumns, column.Slot) {
+				return relation.UnionOutputs[slices.Index(q.UnionColumns, column.Slot)]
+			}
+			return nil
+		})
+		if comparison, ok := translated.(*expr.Comparison); ok {
+			// The constructor removes a widening cast, which would hide the column from an index.
+			if rebuilt, err := expr.NewComparison(comparison.Operator, comparison.Left, comparison.Right); err == nil {
+				translated = rebuilt
+			}
+		}
+		branch, query := *relation, *relation.Query
+		query.Conditions = append(slices.Clone(query.Conditions), translated)
+		branch.Query, relations[i] = &query, &branch
+	}
+	return relations
+}

@@ -1,0 +1,282 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/span"
+)
+
+const noMerge = -1
+
+// accessPath is one way to read a table.
+type accessPath struct {
+	table *logical.Table
+	index *catalog.Index
+	spans *span.Builder
+	// mergeDepth is the number of key columns after which the spans are merged, or noMerge.
+	mergeDepth int
+	isReverse  bool
+	// indexConditions read only columns of the index entry. rowConditions need the row.
+	indexConditions, rowConditions []expr.Expr
+	// needsFetch reports that the statement reads a column that the index lacks.
+	needsFetch bool
+	// isKeyLookup reports that the only conditions are join equalities that the index serves.
+	isKeyLookup bool
+	// entryCount estimates the entries in the spans.
+	entryCount float64
+}
+
+// tableFacts is what the conditions on a table say about its rows, whichever index is read.
+type tableFacts struct {
+	node       *joinNode
+	predicates []span.Predicate
+	// fixed has the positions of the columns with a single value.
+	fixed       logical.SlotSet
+	isSingleRow bool
+	rowCount    float64
+}
+
+// listAccessChoices returns the ways to read the table of node under conditions.
+func (g *joinGraph) listAccessChoices(node *joinNode, conditions []expr.Expr) []*joinChoice {
+	facts := g.collectTableFacts(node, conditions)
+	var constrained, unconstrained []*joinChoice
+	for _, index := range node.Table.Indexes {
+		if index.State != catalog.IndexPublic {
+			continue
+		}
+		for _, scan := range span.Derive(node.Table, index.Layout, facts.predicates) {
+			if choices := g.listScanChoices(facts, index, scan); scan.IsConstrained() {
+				constrained = append(constrained, choices...)
+			} else {
+				unconstrained = append(unconstrained, choices...)
+			}
+		}
+	}
+	if len(constrained) == 0 {
+		return unconstrained
+	}
+	// A needless scan costs the size of the table, so a condition that an index serves is only given up
+	// for an order, or if it gives none and is known to keep much of a large table.
+	hasUsefulOrder := func(choice *joinChoice) bool {
+		return g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful()
+	}
+	isUnselective := isKnownLarge(node.Table) && !slices.ContainsFunc(constrained, func(choice *joinChoice) bool {
+		return choice.path.entryCount < minScannedFraction*estimateRowCount(node.Table) || hasUsefulOrder(choice)
+	})
+	for _, choice := range unconstrained {
+		if !facts.isSingleRow && (isUnselective || hasUsefulOrder(choice)) {
+			constrained = append(constrained, choice)
+		}
+	}
+	return constrained
+}
+
+func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *tableFacts {
+	facts := &tableFacts{node: node, predicates: g.analyzeConditions(node, conditions)}
+	var fixedNotNull logical.SlotSet
+	for i := range facts.predicates {
+		if position, mayBeNull, ok := facts.predicates[i].GetFixedColumn(); ok {
+			facts.fixed.Add(position)
+			if !mayBeNull {
+				fixedNotNull.Add(position)
+			}
+		}
+	}
+	facts.isSingleRow = node.Table.HasUniqueKey(fixedNotNull.Has, false)
+	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(conditions, node.outputs), getMinMatchCount(node.Table))
+	if facts.isSingleRow {
+		facts.rowCount = min(facts.rowCount, 1)
+	} else {
+		// Selectivities multiply as if columns were independent, which they rarely are.
+		facts.rowCount = max(facts.rowCount, 1)
+	}
+	return facts
+}
+
+// minMatchCount is the lowest guess of the rows that match one input row, and minMeasuredMatchCount
+// the lowest estimate from statistics.
+const minMatchCount, minMeasuredMatchCount = 0.05, 0.001
+
+// getMinMatchCount accepts a nil table.
+func getMinMatchCount(table *logical.Table) float64 {
+	if table != nil && hasStatistics(table) {
+		return minMeasuredMatchCount
+	}
+	return minMatchCount
+}
+
+// listScanChoices returns the directions and merges of scan that can matter to the query.
+func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, scan *span.Scan) []*joinChoice {
+	table := facts.node.Table
+	base := accessPath{table: table, index: index, spans: scan.Builder, needsFetch: !isCovered(table, index, g.readSlots)}
+	for _, condition := range scan.Residual {
+		if isCovered(table, index, logical.GetInputSlots(condition)) {
+			base.indexConditions = append(base.indexConditions, condition)
+		} else {
+			base.rowConditions = append(base.rowConditions, condition)
+		}
+	}
+	base.isKeyLookup = len(scan.Residual) == 0 && scan.IsConstrained() && !slices.ContainsFunc(facts.predicates, func(p span.Predicate) bool {
+		_, _, isEquality := p.GetFixedColumn()
+		return !isEquality || g.getExpressionDependencies(p.Condition) == facts.node.bit
+	})
+	baseEstimate := g.estimateScan(facts, &base, scan)
+
+	var choices []*joinChoice
+	for _, mergeDepth := range append([]int{noMerge}, scan.Builder.ListMergeDepths()...) {
+		for _, isReverse := range []bool{false, true} {
+			path := base
+			path.mergeDepth, path.isReverse = mergeDepth, isReverse
+			choice := &joinChoice{node: facts.node, path: &path, estimate: baseEstimate, ordering: facts.deriveOrdering(&path)}
+			if (isReverse || mergeDepth != noMerge) && !g.mayServeOrder(choice.ordering, isReverse) {
+				continue
+			}
+			if mergeDepth != noMerge {
+				// A merge reads from every span before it passes on the first entry.
+				mergeCost := float64(scan.SpanCount) * spanCost
+				choice.startup, choice.total = choice.startup+mergeCost, choice.total+mergeCost
+			}
+			choices = append(choices, choice)
+		}
+	}
+	return choices
+}
+
+// mayServeOrder reports whether the first key of inner is one that the query sorts or groups by.
+func (g *joinGraph) mayServeOrder(inner ordering, isReverse bool) bool {
+	if len(inner.keys) == 0 {
+		return false
+	}
+	slots := listSlots(g.query.Order)
+	if !isReverse {
+		slots.AddColumns(g.query.GroupKeys)
+		slots.AddColumns(g.query.DistinctKeys)
+	}
+	for slot := range slots.All() {
+		if g.areEquivalent(slot, inner.keys[0].slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCovered reports whether the entries of index hold all columns of table among slots.
+func isCovered(table *logical.Table, index *catalog.Index, slots logical.SlotSet) bool {
+	for position := range table.Columns {
+		if slots.Has(table.FirstSlot+position) && !index.Layout.HasColumn(position) {
+			return false
+		}
+	}
+	return true
+}
+
+// isAvailableInIndex reports whether reading slots needs no fetch of the row of node.
+func (g *joinGraph) isAvailableInIndex(node *joinNode, index *catalog.Index, slots logical.SlotSet) bool {
+	for slot := range slots.All() {
+		if g.dependencies[slot]&node.bit != 0 && !node.outputs.Has(slot) {
+			return index == node.Table.GetPrimaryIndex()
+		}
+	}
+	return isCovered(node.Table, index, slots)
+}
+
+func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span.Scan) estimate {
+	own, tableRowCount := facts.node.outputs, estimateRowCount(path.table)
+	entryCount := 0.0
+	for _, conditions := range scan.Terms {
+		entryCount += tableRowCount * g.estimateSelectivity(conditions, own)
+	}
+	entryCount = min(entryCount, tableRowCount)
+	result := estimate{cost: cost{once: stageCost, startup: spanCost}, rowCount: facts.rowCount}
+	if scan.IsPoints {
+		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), getPointCost(path.table)
+	}
+	path.entryCount = entryCount
+	result.total = result.startup*float64(scan.SpanCount) + entryCount*(entryCost+byteCost*estimateEntryBytes(path.index.Layout))
+	if !scan.IsConstrained() {
+		if !isKnownLarge(path.table) {
+			result.total *= fullScanRiskFactor
+		}
+		result.growthRisk = estimateMaxRowCount(path.table) / tableRowCount
+		result.isGuessed = len(scan.Residual) > 0 && !hasStatistics(path.table)
+	}
+
+	passedCount := min(max(entryCount*g.estimateSelectivity(path.indexConditions, own), facts.rowCount), entryCount)
+	if len(path.rowConditions) > 0 {
+		result.once += stageCost
+		result.total += passedCount * (transferCost + getPointCost(path.table))
+	}
+	result.total += facts.rowCount * transferCost
+	return result
+}
+
+func isKnownLarge(table *logical.Table) bool {
+	return hasStatistics(table) && estimateRowCount(table) > maxSmallRowCount
+}
+
+// getPointCost returns the cost of reading one key of table. Those of a small table are found in caches.
+func getPointCost(table *logical.Table) float64 {
+	switch {
+	case !hasStatistics(table):
+		return pointCost
+	case isKnownLarge(table):
+		return largePointCost
+	}
+	return smallPointCost
+}
+
+func estimateEntryBytes(layout *encoding.IndexLayout) float64 {
+	byteCount := 0.0
+	for _, column := range slices.Concat(layout.KeyColumns, layout.SuffixColumns) {
+		byteCount += estimateColumnBytes(column.Type)
+	}
+	for _, column := range layout.StoredColumns {
+		byteCount += estimateColumnBytes(column.Type)
+	}
+	return byteCount
+}
+
+// hasDelayedFetch reports whether the path leaves the fetch of its rows to a later step.
+func (p *accessPath) hasDelayedFetch() bool { return p.needsFetch && len(p.rowConditions) == 0 }
+
+// deriveOrdering returns the order of the rows that path gives for one input row.
+func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
+	if f.isSingleRow {
+		return singleRow
+	}
+	if path.mergeDepth == noMerge && path.spans.CrossesBuckets() {
+		return ordering{}
+	}
+	layout, table := path.index.Layout, path.table
+	columns := slices.Concat(layout.KeyColumns, layout.SuffixColumns)
+	if path.mergeDepth > 0 {
+		columns = span.ListKeyColumns(layout)[path.mergeDepth:]
+	}
+	var result ordering
+	known := slices.Clone(f.fixed)
+	for _, column := range columns {
+		if known.Has(column.Column) {
+			continue
+		}
+		known.Add(column.Column)
+		result.keys = append(result.keys, orderKey{
+			slot:       table.FirstSlot + column.Column,
+			descending: column.IsDescending != path.isReverse,
+			nullsFirst: column.NullsFirst != path.isReverse,
+			isNotNull:  f.isNotNull(column.Column),
+		})
+		if result.isUnique = table.HasUniqueKey(known.Has, true); result.isUnique {
+			break
+		}
+	}
+	return result
+}
+
+func (f *tableFacts) isNotNull(position int) bool {
+	return f.node.Table.Columns[position].NotNull ||
+		slices.ContainsFunc(f.predicates, func(p span.Predicate) bool { return p.RejectsNull(position) })
+}

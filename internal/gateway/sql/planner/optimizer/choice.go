@@ -1,0 +1,227 @@
+package optimizer
+
+import (
+	"math"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// joinChoice is one way to join a node. Its estimate and ordering are for one input row.
+type joinChoice struct {
+	node *joinNode
+	estimate
+	ordering ordering
+	// path is set for a table, and child for a subquery. Both are nil for VALUES and functions.
+	path  *accessPath
+	child *queryPlan
+	// isHashed makes child the build side of a hash join on hashKeys.
+	isHashed bool
+	hashKeys []hashKey
+	// filters are the conditions that path or child leaves to a Filter step.
+	filters []expr.Expr
+	// matchLimit, if set, is the number of matches of each input row that can reach the result.
+	matchLimit expr.Expr
+}
+
+// hashKey is an equality between an expression over the hashed relation and one over the input row.
+type hashKey struct{ build, probe expr.Expr }
+
+// choiceKey has all that the choices of a node depend on.
+type choiceKey struct {
+	joined  relationSet
+	isFirst bool
+	// magnitude is the rounded logarithm of the number of input rows.
+	magnitude int
+}
+
+// listChoices returns the ways to join node to the nodes of joined, for inputCount input rows.
+func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount float64) ([]*joinChoice, error) {
+	key := choiceKey{joined: joined & node.neighbors, isFirst: joined == 0}
+	if node.Query != nil {
+		key.magnitude = int(math.Round(math.Log10(max(inputCount, 1))))
+		inputCount = math.Pow10(key.magnitude)
+	}
+	if choices, ok := node.choices[key]; ok {
+		return choices, nil
+	}
+	g.effort++
+	conditions := g.listConditions(node, joined)
+	var choices []*joinChoice
+	switch {
+	case node.Table != nil:
+		choices = g.listAccessChoices(node, conditions)
+	case node.Query != nil:
+		choice, err := g.chooseSubqueryPlan(node, conditions, inputCount)
+		if err != nil {
+			return nil, err
+		}
+		choices = []*joinChoice{choice}
+	default:
+		choices = []*joinChoice{g.chooseGeneratedRows(node, conditions)}
+	}
+	if g.canHash(node, key.isFirst, choices) {
+		choice, err := g.chooseHashJoin(node, conditions)
+		if err != nil {
+			return nil, err
+		}
+		if node.IsVolatile() {
+			// Running it for each input row would give each its own values.
+			choices = nil
+		}
+		choices = append(choices, choice)
+	}
+	if node.choices == nil {
+		node.choices = map[choiceKey][]*joinChoice{}
+	}
+	node.choices[key] = choices
+	return choices, nil
+}
+
+func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) *joinChoice {
+	choice := &joinChoice{node: node, filters: conditions}
+	choice.rowCount = defaultGeneratedRowCount
+	if node.Values != nil {
+		choice.rowCount = float64(len(node.Values.Rows))
+		choice.ordering.isUnique = len(node.Values.Rows) == 1
+	}
+	choice.total = choice.rowCount * rowCost
+	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
+	return choice
+}
+
+// chooseSubqueryPlan plans the subquery of node to run for each input row.
+func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, inputCount float64) (*joinChoice, error) {
+	query, filters := node.Query, conditions
+	if node.UnionOutputs != nil {
+		inputCount = g.usage.executionCount
+	}
+	if node.Join == plan.Inner {
+		query, filters = g.pushConditions(node, conditions)
+	}
+	isExistenceTest := node.Join == plan.Semi || node.Join == plan.Anti || node.Join == plan.First
+	child, err := g.planQuery(query, usage{executionCount: inputCount, needsOneRow: isExistenceTest})
+	if err != nil {
+		return nil, err
+	}
+	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.ordering, filters: filters}
+	switch node.Join {
+	case plan.Left:
+		choice.rowCount = max(choice.rowCount, 1)
+	case plan.Semi:
+		choice.rowCount, choice.ordering = min(choice.rowCount, defaultSelectivity), singleRow
+	case plan.Anti:
+		choice.rowCount, choice.ordering = defaultSelectivity, singleRow
+	}
+	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(filters, node.outputs), min(choice.rowCount, 1)*minMatchCount)
+	return choice, nil
+}
+
+// pushConditions returns a copy of the subquery of node with those conditions that commute with its
+// clauses, and the other conditions.
+func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*logical.Query, []expr.Expr) {
+	query := *node.Query
+	if query.HasLimit() || query.IsScalarAggregate() || query.IsVolatile() {
+		return node.Query, conditions
+	}
+	isAmong := func(keys []plan.Column, slot int) bool {
+		return len(keys) == 0 || slices.ContainsFunc(keys, func(key plan.Column) bool { return key.Slot == slot })
+	}
+	query.Conditions = slices.Clone(query.Conditions)
+	var remaining []expr.Expr
+	for _, condition := range conditions {
+		canPush := g.getExpressionDependencies(condition)&afterJoins == 0
+		for slot := range logical.GetInputSlots(condition).All() {
+			if g.dependencies[slot]&node.bit != 0 {
+				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot)
+			}
+		}
+		switch {
+		case !canPush:
+			remaining = append(remaining, condition)
+		case query.UnionColumns != nil:
+			query.Relations = query.PushIntoBranches(condition)
+		default:
+			query.Conditions = append(query.Conditions, condition)
+		}
+	}
+	if len(remaining) == len(conditions) {
+		return node.Query, conditions
+	}
+	return &query, remaining
+}
+
+// canHash reports whether node may be read once into a hash table, as an alternative to choices.
+func (g *joinGraph) canHash(node *joinNode, isFirst bool, choices []*joinChoice) bool {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() || isFirst && g.usage.executionCount <= 1 {
+		return false
+	}
+	if node.Table == nil || estimateMaxRowCount(node.Table) <= maxOptionalHashRowCount {
+		return true
+	}
+	return !slices.ContainsFunc(choices, func(choice *joinChoice) bool { return len(choice.path.spans.GetInputSlots()) > 0 })
+}
+
+func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joinChoice, error) {
+	isLocal := func(expression expr.Expr) bool {
+		slots := logical.GetInputSlots(expression)
+		slots.RemoveAll(node.outputs)
+		return slots.IsEmpty() && !logical.IsVolatile(expression)
+	}
+	choice := &joinChoice{node: node, isHashed: true}
+	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}
+	var keyConditions []expr.Expr
+	for _, condition := range conditions {
+		if isLocal(condition) {
+			build.Conditions = append(build.Conditions, condition)
+		} else if key, ok := g.matchHashKey(node, condition, isLocal); ok {
+			choice.hashKeys, keyConditions = append(choice.hashKeys, key), append(keyConditions, condition)
+		} else {
+			choice.filters = append(choice.filters, condition)
+		}
+	}
+	child, err := g.planQuery(build, usage{executionCount: 1})
+	if err != nil {
+		return nil, err
+	}
+	choice.child = child
+	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), getMinMatchCount(node.Table))
+	choice.once = child.once + child.total + child.rowCount*hashInsertCost + getOverflowCost(child.rowCount*child.getGrowthRisk())
+	choice.total = (1 + matchCount) * rowCost
+	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), getMinMatchCount(node.Table))
+	var unknown logical.SlotSet
+	node.CollectSlots(new(logical.SlotSet), &unknown)
+	if choice.ordering.isUnique = isDetermined(node.Relation, slices.Concat(keyConditions, build.Conditions), unknown); choice.ordering.isUnique {
+		choice.rowCount = min(choice.rowCount, 1)
+	}
+	return choice, nil
+}
+
+func (g *joinGraph) matchHashKey(node *joinNode, condition expr.Expr, isLocal func(expr.Expr) bool) (hashKey, bool) {
+	comparison, ok := condition.(*expr.Comparison)
+	if !ok || comparison.Operator != expr.Equal {
+		return hashKey{}, false
+	}
+	operands := []expr.Expr{comparison.Left, comparison.Right}
+	if !isLocal(operands[0]) {
+		slices.Reverse(operands)
+	}
+	if !isLocal(operands[0]) || g.getExpressionDependencies(operands[1])&(node.bit|afterJoins) != 0 {
+		return hashKey{}, false
+	}
+	// Conversion to the common type is how the comparison works, except between real and double
+	// precision or times of different types, which stay filters.
+	left, right := operands[0].Type(), operands[1].Type()
+	if !haveSameEquality(left, right) && (!left.IsNumber() || !right.IsNumber() || left.IsFloat() || right.IsFloat()) {
+		return hashKey{}, false
+	}
+	if left != right {
+		var err error
+		if operands, err = expr.UnifyTypes("JOIN", operands); err != nil {
+			return hashKey{}, false
+		}
+	}
+	return hashKey{build: operands[0], probe: operands[1]}, true
+}

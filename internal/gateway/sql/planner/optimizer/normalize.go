@@ -1,0 +1,222 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// normalize rewrites query and the queries in it, so that as many relations as possible take part
+// in one join search.
+func (o *optimizer) normalize(query *logical.Query) {
+	for _, relation := range query.Relations {
+		if relation.Table != nil {
+			o.addTable(relation.Table)
+		}
+		if relation.Query == nil {
+			continue
+		}
+		if relation.Join == plan.First {
+			simplifyExistenceTest(relation.Query)
+		}
+		o.normalize(relation.Query)
+	}
+	query.Conditions = factorDisjunctions(o.resolveOptionalFilters(query.Conditions))
+	for i := 0; i < len(query.Relations); i++ {
+		// A rewrite adds conditions, which may allow the rewrite of an earlier relation.
+		if rewriteRelation(query, i) {
+			i = -1
+		}
+	}
+}
+
+// simplifyExistenceTest drops the clauses that cannot change whether query has a row.
+func simplifyExistenceTest(query *logical.Query) {
+	if query.Offset != nil {
+		return
+	}
+	if count, ok := getConstantCount(query.Limit); ok && count > 0 {
+		query.Limit = nil
+	}
+	query.Order, query.DistinctKeys, query.IsDistinctOn = nil, nil, false
+}
+
+func getConstantCount(count expr.Expr) (int64, bool) {
+	constant, ok := count.(*expr.Constant)
+	if !ok || constant.Value.IsNull() {
+		return 0, false
+	}
+	return constant.Value.Int(), true
+}
+
+// rewriteRelation simplifies the join of the relation at index, and reports whether it did.
+func rewriteRelation(query *logical.Query, index int) bool {
+	relation := query.Relations[index]
+	child := relation.Query
+	switch {
+	case child == nil:
+		return false
+	case relation.Join == plan.Inner && canFlatten(query, child):
+		query.Relations = slices.Replace(query.Relations, index, index+1, child.Relations...)
+		query.Conditions = append(query.Conditions, child.Conditions...)
+		query.Definitions = append(query.Definitions, child.Definitions...)
+		return true
+	case relation.Join == plan.Left:
+		_, outputs := relation.GetSlots()
+		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return rejectsNullRow(c, outputs) }) {
+			relation.Join = plan.Inner
+			return true
+		}
+		// When only rows without a match pass, the first match decides.
+		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return rejectsMatches(c, child) }) {
+			relation.Join = plan.First
+		}
+	case relation.Join == plan.First:
+		return convertToSemiJoin(query, relation)
+	}
+	return false
+}
+
+// canFlatten keeps the ORDER BY of child in effect unless parent replaces that order, because
+// applications rely on it.
+func canFlatten(parent, child *logical.Query) bool {
+	if child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
+		return false
+	}
+	for expression := range child.ListExpressions() {
+		if logical.IsVolatile(expression) {
+			return false
+		}
+	}
+	return len(parent.Relations)+len(child.Relations) <= maxRelationCount
+}
+
+// convertToSemiJoin turns an EXISTS test that is a whole condition into a semi-join or an anti-join.
+func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
+	_, outputs := relation.GetSlots()
+	for i, condition := range query.Conditions {
+		test, ok := condition.(*expr.NullTest)
+		if !ok {
+			continue
+		}
+		marker, ok := test.Operand.(*expr.Column)
+		if !ok || !slices.ContainsFunc(relation.Query.Definitions, func(d logical.Definition) bool { return d.IsMarker && d.Slot == marker.Slot }) {
+			continue
+		}
+		others := *query
+		others.Conditions = slices.Delete(slices.Clone(query.Conditions), i, i+1)
+		others.Relations = slices.DeleteFunc(slices.Clone(query.Relations), func(r *logical.Relation) bool { return r == relation })
+		var read logical.SlotSet
+		if others.CollectSlots(&read, new(logical.SlotSet)); read.Intersects(outputs) {
+			return false
+		}
+		query.Conditions, relation.Join = others.Conditions, plan.Anti
+		if test.IsNegated {
+			relation.Join = plan.Semi
+		}
+		return true
+	}
+	return false
+}
+
+// rejectsMatches reports whether condition is IS NULL on a column that no row of child has NULL in.
+func rejectsMatches(condition expr.Expr, child *logical.Query) bool {
+	test, ok := condition.(*expr.NullTest)
+	if !ok || test.IsNegated {
+		return false
+	}
+	column, ok := test.Operand.(*expr.Column)
+	return ok && slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
+		if relation.Table == nil {
+			return false
+		}
+		position, isOwn := relation.Table.GetPosition(column.Slot)
+		slots := logical.GetInputSlots(column)
+		return isOwn && (relation.Table.Columns[position].NotNull ||
+			slices.ContainsFunc(child.Conditions, func(c expr.Expr) bool { return rejectsNullRow(c, slots) }))
+	})
+}
+
+// rejectsNullRow reports whether condition cannot be true when all of slots are NULL.
+func rejectsNullRow(condition expr.Expr, slots logical.SlotSet) bool {
+	isNull := func(operand expr.Expr) bool {
+		column, ok := operand.(*expr.Column)
+		return ok && slots.Has(column.Slot)
+	}
+	rejects := func(term expr.Expr) bool { return rejectsNullRow(term, slots) }
+	switch node := condition.(type) {
+	case *expr.Column:
+		return isNull(node)
+	case *expr.Not:
+		return isNull(node.Operand)
+	case *expr.Comparison, *expr.Like:
+		return slices.ContainsFunc(node.Operands(), isNull)
+	case *expr.RowComparison:
+		return isNull(node.Left[0]) || isNull(node.Right[0])
+	case *expr.Quantified:
+		return !node.IsAll && isNull(node.Left)
+	case *expr.NullTest:
+		return node.IsNegated && isNull(node.Operand)
+	case *expr.And:
+		return slices.ContainsFunc(node.Terms, rejects)
+	case *expr.Or:
+		return !slices.ContainsFunc(node.Terms, func(term expr.Expr) bool { return !rejects(term) })
+	}
+	return false
+}
+
+// factorDisjunctions turns (a AND b) OR (a AND c) into a AND (b OR c), so that a can choose an index or a join.
+func factorDisjunctions(conditions []expr.Expr) []expr.Expr {
+	var result []expr.Expr
+	for _, condition := range conditions {
+		if or, ok := condition.(*expr.Or); ok && !logical.IsVolatile(or) {
+			result = append(result, factorDisjunction(or)...)
+		} else if constant, ok := condition.(*expr.Constant); !ok || !constant.Value.Bool() {
+			result = append(result, condition)
+		}
+	}
+	return result
+}
+
+func factorDisjunction(or *expr.Or) []expr.Expr {
+	isIn := func(list []expr.Expr, term expr.Expr) bool {
+		return slices.ContainsFunc(list, func(other expr.Expr) bool { return expr.AreEqual(term, other) })
+	}
+	common := slices.Clone(expr.SplitConjunction(or.Terms[0]))
+	for _, branch := range or.Terms[1:] {
+		common = slices.DeleteFunc(common, func(term expr.Expr) bool { return !isIn(expr.SplitConjunction(branch), term) })
+	}
+	if len(common) == 0 {
+		return []expr.Expr{or}
+	}
+	var branches []expr.Expr
+	for _, branch := range or.Terms {
+		rest := slices.DeleteFunc(slices.Clone(expr.SplitConjunction(branch)), func(term expr.Expr) bool { return isIn(common, term) })
+		if len(rest) == 0 {
+			return common
+		}
+		branches = append(branches, joinConditions(rest))
+	}
+	return append(common, requireBuilt(expr.NewOr(branches...)))
+}
+
+// joinConditions returns the conjunction of conditions, or nil for none.
+func joinConditions(conditions []expr.Expr) expr.Expr {
+	if len(conditions) == 0 {
+		return nil
+	}
+	return requireBuilt(expr.NewAnd(conditions...))
+}
+
+// requireBuilt unwraps the result of a constructor whose operands are known to have valid types.
+func requireBuilt(expression expr.Expr, err error) expr.Expr {
+	if err != nil {
+		panic("optimizer: expression over bound operands is invalid: " + err.Error())
+	}
+	return expression
+}
+
+func newCount(count int64) expr.Expr { return expr.NewConstant(types.NewInt(count), types.Int8) }

@@ -1,0 +1,295 @@
+package optimizer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// beamWidth is the number of partial join orders, per kind of ordering, that the search extends at
+// each length. It makes the search exhaustive up to six relations.
+const beamWidth = 20
+
+// usage describes how the enclosing query uses a query.
+type usage struct {
+	executionCount float64
+	needsOneRow    bool
+}
+
+// joinState is a partial join order.
+type joinState struct {
+	previous *joinState
+	choice   *joinChoice
+	joined   relationSet
+	estimate
+	ordering ordering
+	score    orderScore
+	// sort is set if the rows are sorted after choice.
+	sort *plan.Sort
+	// rank is the cost by which the state is compared with others of the same score.
+	rank float64
+}
+
+// orderScore summarizes how much of the sorting and grouping of a query an ordering does.
+type orderScore struct {
+	presortedCount int
+	isGrouped      bool
+	// canExtend reports that all keys were of use, so that the next relation may add more.
+	canExtend bool
+	// isSortedEarly reports that a sort before the remaining joins gave the order.
+	isSortedEarly bool
+}
+
+func (s orderScore) isUseful() bool { return s.presortedCount > 0 || s.isGrouped }
+
+// queryPlan is the chosen way to run a query.
+type queryPlan struct {
+	graph *joinGraph
+	joins *joinState
+	estimate
+	ordering ordering
+	group    grouping
+	distinct grouping
+	sort     *plan.Sort
+}
+
+// getRank returns the cost of all executions of the plan.
+func (p *queryPlan) getRank() float64 { return p.once + p.graph.usage.executionCount*p.total }
+
+// planQuery returns the cheapest plan of query or of a query that is equivalent to it.
+func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, error) {
+	if best, ok := o.plans[planKey{query, usage}]; ok {
+		return best, nil
+	}
+	if o.effort > maxEffort {
+		return nil, sqlerror.New(pgerrcode.StatementTooComplex, "statement has too many nested subqueries and joins to plan")
+	}
+	best, err := o.searchJoins(query, usage)
+	if err != nil {
+		return nil, err
+	}
+	// Each accepted rewrite removes what it matched, so this ends.
+	for hasImproved := true; hasImproved && o.effort < thoroughEffort; {
+		hasImproved = false
+		for _, alternative := range best.graph.listAlternatives() {
+			candidate, err := o.searchJoins(alternative, usage)
+			if err == nil && candidate.getRank() < best.getRank() {
+				best, hasImproved = candidate, true
+			}
+		}
+	}
+	o.plans[planKey{query, usage}] = best
+	return best, nil
+}
+
+func (o *optimizer) searchJoins(query *logical.Query, usage usage) (*queryPlan, error) {
+	g, err := o.newJoinGraph(query, usage)
+	if err != nil {
+		return nil, err
+	}
+	states := []*joinState{{estimate: estimate{rowCount: 1}, ordering: singleRow}}
+	for range g.nodes {
+		if states, err = g.extendStates(pruneStates(states, o.effort < thoroughEffort)); err != nil {
+			return nil, err
+		}
+	}
+	var best *queryPlan
+	for _, state := range states {
+		if candidate := g.finishPlan(state); best == nil || candidate.getRank() < best.getRank() {
+			best = candidate
+		}
+	}
+	if best == nil {
+		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "LATERAL references between the sides of an outer join form a cycle")
+	}
+	return best, nil
+}
+
+// extendStates joins one more node to each state in every possible way.
+func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
+	var extended []*joinState
+	for _, state := range states {
+		inputCount := g.usage.executionCount * min(state.rowCount, limitRiskFactor*g.getDemand(state))
+		for _, node := range g.nodes {
+			if state.joined&node.bit != 0 || !state.joined.contains(node.required) || node.IsDriver && !state.ordering.isSingleRow() {
+				continue
+			}
+			choices, err := g.listChoices(node, state.joined, inputCount)
+			if err != nil {
+				return nil, err
+			}
+			for _, choice := range choices {
+				if state.score.isSortedEarly && !choice.keepsMostRows() {
+					continue
+				}
+				next := g.applyChoice(state, choice)
+				extended = append(extended, next)
+				if limited := g.limitMatches(state, choice); limited != nil {
+					extended = append(extended, g.applyChoice(state, limited))
+				}
+				if sorted := g.sortEarly(next); sorted != nil {
+					extended = append(extended, sorted)
+				}
+			}
+		}
+	}
+	return extended, nil
+}
+
+func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState {
+	next := &joinState{
+		previous: state,
+		choice:   choice,
+		joined:   state.joined | choice.node.bit,
+		estimate: state.join(choice.estimate),
+		ordering: state.ordering.extend(choice.ordering, choice.node.bit),
+	}
+	if choice.node.UnionOutputs != nil {
+		next.estimate = state.add(choice.estimate)
+	}
+	next.rowCount = max(next.rowCount, 1)
+	if g.isFetchedBeforeLimit(choice) {
+		next.estimate = addFetchCost(next.estimate, choice.path.table)
+	}
+	g.rankState(next, state.score.isSortedEarly)
+	return next
+}
+
+func (g *joinGraph) rankState(state *joinState, isSortedEarly bool) {
+	state.score = g.scoreOrdering(state.ordering)
+	state.score.isSortedEarly = isSortedEarly
+	state.rank = state.once + g.usage.executionCount*state.limit(g.getDemand(state)).total
+}
+
+// isFetchedBeforeLimit reports whether choice has a delayed fetch that every joined row pays for.
+func (g *joinGraph) isFetchedBeforeLimit(choice *joinChoice) bool {
+	if choice.path == nil || !choice.path.hasDelayedFetch() {
+		return false
+	}
+	keys := listSlots(g.query.Order)
+	keys.AddColumns(g.query.DistinctKeys)
+	return len(g.nodes) > 1 || g.query.IsGrouped || !g.isAvailableInIndex(choice.node, choice.path.index, keys)
+}
+
+func addFetchCost(e estimate, table *logical.Table) estimate {
+	e.once += stageCost
+	e.total += e.rowCount * (getPointCost(table) + transferCost)
+	return e
+}
+
+// getDemand returns the number of rows of state that will be read, if a limit stops the query early.
+func (g *joinGraph) getDemand(state *joinState) float64 {
+	query := g.query
+	if query.IsGrouped && !state.score.isGrouped || len(query.Order) > 0 && state.score.presortedCount == 0 {
+		return math.Inf(1)
+	}
+	if g.usage.needsOneRow {
+		return 1
+	}
+	return estimateDemand(query)
+}
+
+func (g *joinGraph) scoreOrdering(provided ordering) orderScore {
+	var score orderScore
+	if len(g.query.Order) > 0 {
+		_, score.presortedCount = g.matchOrder(provided, g.query.Order)
+		score.canExtend = provided.isUnique && score.presortedCount >= len(provided.keys)
+	}
+	keys := g.query.GroupKeys
+	if !g.query.IsGrouped && g.needsDistinct {
+		keys = g.query.DistinctKeys
+	}
+	if len(keys) > 0 {
+		score.isGrouped = g.matchGrouping(provided, keys).hasRuns
+		score.canExtend = score.canExtend || provided.isSingleRow()
+	}
+	return score
+}
+
+// pruneStates keeps the cheapest state for each set of nodes and score, and a limited number per score.
+func pruneStates(states []*joinState, isThorough bool) []*joinState {
+	width := 1
+	if isThorough {
+		width = beamWidth
+	}
+	// Each row will cost at least a point lookup in the next relation.
+	getPriority := func(s *joinState) float64 { return s.rank * (1 + s.rowCount*pointCost/max(s.total, 1)) }
+	slices.SortStableFunc(states, func(a, b *joinState) int { return cmp.Compare(getPriority(a), getPriority(b)) })
+	kept := map[orderScore][]relationSet{}
+	return slices.DeleteFunc(states, func(state *joinState) bool {
+		sets := kept[state.score]
+		if len(sets) == width || slices.Contains(sets, state.joined) {
+			return true
+		}
+		kept[state.score] = append(sets, state.joined)
+		return false
+	})
+}
+
+// finishPlan adds the clauses after the joins.
+func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
+	query := g.query
+	p := &queryPlan{graph: g, joins: state, estimate: state.estimate, ordering: state.ordering}
+	demand := estimateDemand(query)
+	if query.IsGrouped {
+		p.group = p.addGrouping(query.GroupKeys, true)
+		p.rowCount = max(p.rowCount*math.Pow(defaultSelectivity, float64(len(query.Having))), 1)
+	}
+	sortsFirst := query.IsDistinctOn && g.needsDistinct
+	if sortsFirst {
+		p.addSort(math.Inf(1))
+	}
+	if g.needsDistinct {
+		p.distinct = p.addGrouping(query.DistinctKeys, false)
+	}
+	if !sortsFirst {
+		p.addSort(demand)
+	}
+	if g.usage.needsOneRow {
+		demand = min(demand, 1)
+	}
+	p.estimate = p.limit(max(demand, minMatchCount))
+	if count, ok := getConstantCount(query.Limit); ok && count <= 1 {
+		p.ordering = singleRow
+	}
+	if choice := state.choice; choice != nil && choice.path != nil && choice.path.hasDelayedFetch() && !g.isFetchedBeforeLimit(choice) {
+		p.estimate = addFetchCost(p.estimate, choice.path.table)
+	}
+	return p
+}
+
+// addGrouping accounts for an Aggregate, which emits a group at the end of its run, or a Distinct.
+// Both keep the order of the first row of each group.
+func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
+	g := p.graph
+	result := g.matchGrouping(p.ordering, keys)
+	var presorted, all logical.SlotSet
+	presorted.AddColumns(result.keys[:result.presortedCount])
+	all.AddColumns(keys)
+	groupCount, runCount := g.estimateGroupCount(all, p.rowCount), 1.0
+	if result.hasRuns {
+		runCount = g.estimateGroupCount(presorted, p.rowCount)
+	}
+	p.total += p.rowCount * rowCost
+	if !result.isStreaming() {
+		p.total += p.rowCount*rowCost + groupCount*hashInsertCost + getOverflowCost(groupCount/runCount)
+	}
+	if isBlocking {
+		p.estimate = p.block(p.rowCount / runCount)
+	}
+	p.rowCount = groupCount
+	if len(keys) == 0 {
+		p.ordering = singleRow
+	}
+	return result
+}
+
+func (p *queryPlan) addSort(demand float64) {
+	p.sort, p.estimate, p.ordering = p.graph.planSort(p.estimate, p.ordering, demand)
+}

@@ -1,0 +1,104 @@
+package optimizer
+
+import (
+	"math"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// planSort returns the step that gives input the query's order, or nil if it has that order, and
+// the stream after it. At most demand rows of that stream are read.
+func (g *joinGraph) planSort(input estimate, provided ordering, demand float64) (*plan.Sort, estimate, ordering) {
+	keys, presortedCount := g.matchOrder(provided, g.query.Order)
+	if presortedCount == len(keys) {
+		return nil, input, provided
+	}
+	runLength := input.rowCount / g.estimateGroupCount(listSlots(keys[:presortedCount]), input.rowCount)
+	sorted := newSortedOrdering(keys)
+	sorted.constant = provided.constant
+	return &plan.Sort{Keys: keys, PresortedCount: presortedCount}, input.addSort(runLength, demand), sorted
+}
+
+// ordersJoinedRows reports whether ORDER BY and LIMIT apply directly to the rows of the joins.
+func (g *joinGraph) ordersJoinedRows() bool {
+	return len(g.query.Order) > 0 && !g.query.IsGrouped && !g.needsDistinct
+}
+
+// sortEarly returns state followed by the query's sort, or nil. Later joins keep that order, so the
+// sort holds fewer and narrower rows, and a LIMIT stops those joins.
+func (g *joinGraph) sortEarly(state *joinState) *joinState {
+	if !g.ordersJoinedRows() || state.joined == g.all || !state.joined.contains(g.getDependencies(listSlots(g.query.Order))) {
+		return nil
+	}
+	// The sort does not know how many rows the joins will need, but it can drop the last ones when it is full.
+	demand := math.Inf(1)
+	if estimateDemand(g.query) <= maxEarlySortDemand {
+		demand = maxBufferedRowCount
+	} else if g.query.Limit != nil {
+		return nil
+	}
+	sorted := *state
+	if sorted.sort, sorted.estimate, sorted.ordering = g.planSort(state.estimate, state.ordering, demand); sorted.sort == nil {
+		return nil
+	}
+	sorted.sort.MayTruncate = g.query.Limit != nil
+	g.rankState(&sorted, true)
+	return &sorted
+}
+
+// maxEarlySortDemand is the largest LIMIT for which a truncated sort is sure to keep far more rows.
+const maxEarlySortDemand = 1000
+
+// keepsMostRows reports whether the choice is an outer join, or looks like that along a foreign key.
+func (c *joinChoice) keepsMostRows() bool {
+	if len(c.filters) > 0 {
+		return false
+	}
+	if c.isHashed {
+		return len(c.hashKeys) > 0 && len(c.child.graph.query.Conditions) == 0 && c.node.Table != nil
+	}
+	return c.node.Join == plan.Left || c.path != nil && c.path.isKeyLookup
+}
+
+// limitMatches returns choice with a limit on the matches of each row of state, or nil. That applies
+// to the last join, if its matches come in the query's order but the rows of state do not.
+func (g *joinGraph) limitMatches(state *joinState, choice *joinChoice) *joinChoice {
+	count, isKnown := g.getLimitWithOffset()
+	if !isKnown || !g.ordersJoinedRows() || choice.path == nil || state.joined|choice.node.bit != g.all || state.ordering.isSingleRow() {
+		return nil
+	}
+	conditions := slices.Concat(choice.path.indexConditions, choice.path.rowConditions)
+	for slot := range logical.GetInputSlots(conditions...).All() {
+		// A delayed step for such a slot would be emitted inside the limit's scope.
+		if !choice.node.outputs.Has(slot) {
+			return nil
+		}
+	}
+	provided := ordering{isUnique: true, constant: state.joined}.extend(choice.ordering, choice.node.bit)
+	if keys, presortedCount := g.matchOrder(provided, g.query.Order); len(keys) == 0 || presortedCount < len(keys) {
+		return nil
+	}
+	limited := *choice
+	limited.matchLimit = count
+	limited.estimate = choice.limit(estimateDemand(g.query))
+	// Some input rows have far more matches than the average, so the limit pays even if it looks idle.
+	limited.total *= skewedLimitFactor
+	return &limited
+}
+
+// skewedLimitFactor is the share of a join's cost that remains under a limit above its average fan-out.
+const skewedLimitFactor = 0.8
+
+// getLimitWithOffset returns the sum of LIMIT and OFFSET, if computing it cannot fail.
+func (g *joinGraph) getLimitWithOffset() (expr.Expr, bool) {
+	query := g.query
+	if query.Limit == nil || query.Offset == nil {
+		return query.Limit, query.Limit != nil && !logical.IsVolatile(query.Limit)
+	}
+	count, isCountKnown := getConstantCount(query.Limit)
+	offset, isOffsetKnown := getConstantCount(query.Offset)
+	return newCount(count + offset), isCountKnown && isOffsetKnown && min(count, offset, count+offset) >= 0
+}

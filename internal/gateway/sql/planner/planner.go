@@ -1,0 +1,131 @@
+// Package planner turns the syntax tree of a statement into a physical plan.
+//
+// This package is the binder: it resolves names and types with PostgreSQL's rules and errors, and
+// builds a logical.Query. Package optimizer chooses its plan, and package span derives index keys.
+// Every clause of the tree is either bound or refused with SQLSTATE 0A000; none is ignored.
+package planner
+
+import (
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
+)
+
+// Options are the inputs of Build other than the statement and the catalog.
+type Options struct {
+	optimizer.Options
+	// ParameterTypes has the types that the client declared. An unknown or missing type is inferred.
+	ParameterTypes []types.Type
+	// Literals, if set, are the literals of the query string Text, which has no parameters. The plan
+	// reads as parameters those whose values do not affect it.
+	Literals []parser.Literal
+	Text     string
+}
+
+// Build plans a statement for which parser.IsPlannable is true.
+func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement, error) {
+	b := newBinder(schema, options)
+	statement := &Statement{}
+	query, err := b.bindStatement(node, statement)
+	if err != nil {
+		return nil, err
+	}
+	for i, parameterType := range b.parameters.Types {
+		if parameterType == types.Unknown {
+			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
+		}
+	}
+	if statement.Literals = b.listLiteralParameters(); len(statement.Literals) == 0 {
+		statement.ParameterTypes = b.parameters.Types
+	}
+	if statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}
+
+func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Query, error) {
+	switch node := node.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		return b.bindTopSelect(node.SelectStmt, statement)
+	case *pg.Node_InsertStmt:
+		statement.Kind = Insert
+		return b.bindInsert(node.InsertStmt, statement)
+	case *pg.Node_UpdateStmt:
+		statement.Kind = Update
+		return b.bindUpdate(node.UpdateStmt, statement)
+	case *pg.Node_DeleteStmt:
+		statement.Kind = Delete
+		return b.bindDelete(node.DeleteStmt, statement)
+	}
+	return nil, newUnsupportedNodeError(node)
+}
+
+// BindDefault binds the DEFAULT expression of a column, and casts it to the column's type.
+func BindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
+	b := newBinder(nil, Options{})
+	value, err := b.bindExpression(newScope(nil).withClause(defaultClause), node)
+	if err != nil {
+		return nil, err
+	}
+	return b.castForAssignment(value, columnName, columnType, "default expression", noLocation)
+}
+
+// BindColumnDefault returns the value that the column at position takes when none is given: the
+// next of its sequence, its DEFAULT expression, or NULL.
+func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
+	column := &table.Columns[position]
+	switch {
+	case column.Identity != catalog.IdentityNone:
+		return &nextValue{table: table, position: position}, nil
+	case column.Default == "":
+		return expr.NewConstant(types.Null, column.Type), nil
+	}
+	node, err := parser.ParseExpression(column.Default)
+	if err != nil {
+		return nil, err
+	}
+	return BindDefault(node, column.Name, column.Type)
+}
+
+// BindCheck binds a CHECK expression of table. Slot i is the table's column i.
+func BindCheck(node *pg.Node, table *catalog.Table) (expr.Expr, error) {
+	b := newBinder(nil, Options{})
+	s := newScope(nil).withClause(checkClause)
+	s.sources = []*source{newTableSource(b.slots.AddTable(table, table.Name))}
+	return b.bindCondition(s, node, "CHECK")
+}
+
+// BindType resolves a type name with its modifiers.
+func BindType(name *pg.TypeName) (types.Type, error) {
+	typeName, isBuiltIn := getBuiltInName(name.Names)
+	if !isBuiltIn {
+		return types.Unknown, newError(name.Location, pgerrcode.UndefinedObject, `type "%s" does not exist`, typeName)
+	}
+	if name.Setof || name.PctType || len(name.ArrayBounds) > 1 {
+		return types.Unknown, newUnsupportedError(name.Location, "SETOF, %TYPE or a multidimensional array type")
+	}
+	modifiers := make([]int32, len(name.Typmods))
+	for i, node := range name.Typmods {
+		integer := node.GetAConst().GetIval()
+		if integer == nil {
+			return types.Unknown, newError(name.Location, pgerrcode.SyntaxError, "type modifiers must be integer constants")
+		}
+		modifiers[i] = integer.Ival
+	}
+	result, err := types.LookupName(typeName, modifiers)
+	if err != nil {
+		return types.Unknown, addPosition(err, name.Location)
+	}
+	if len(name.ArrayBounds) > 0 {
+		result = result.Array()
+	}
+	return result, nil
+}

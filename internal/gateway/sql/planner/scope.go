@@ -1,0 +1,257 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// Names of clauses, as PostgreSQL's messages have them, that the binder treats specially.
+const (
+	defaultClause   = "DEFAULT expressions"
+	checkClause     = "check constraints"
+	aggregateClause = "aggregate arguments"
+)
+
+// level is the state of one SELECT, or of the implicit one in a data-modifying statement.
+type level struct {
+	query *logical.Query
+	// ownSlots has the slots of the FROM items and of the aggregates.
+	ownSlots logical.SlotSet
+	// allSources has every FROM item, also those that a clause cannot see.
+	allSources []*source
+	// setFunctions collects the set-returning functions of the select list.
+	setFunctions *generator
+	// keyColumns has the keys of ORDER BY, GROUP BY and DISTINCT ON that are not in the select list.
+	keyColumns []*expr.Column
+}
+
+// scope is what an expression can refer to. The with methods return changed copies.
+type scope struct {
+	*level
+	parent *scope
+	// block receives subqueries and definitions. It is level.query, or the inner side of an outer join.
+	block        *logical.Query
+	sources      []*source
+	commonTables []*commonTable
+	// clause names the clause if it forbids aggregates, and is empty otherwise.
+	clause string
+	// allowsSetFunctions is set in the select list.
+	allowsSetFunctions bool
+	// keepsLiterals binds literals as constants, because the plan depends on their values.
+	keepsLiterals bool
+	// buildGuard returns the condition under which the enclosing CASE or COALESCE evaluates the
+	// expression. It is nil outside those.
+	buildGuard func() (expr.Expr, error)
+}
+
+// source is a FROM item.
+type source struct {
+	// name is empty if the item cannot qualify a column.
+	name    string
+	columns []target
+	// needsQualifier hides the columns behind those of a join that the item is part of.
+	needsQualifier bool
+	table          *logical.Table
+	// isNullable marks the inner side of an outer join.
+	isNullable bool
+	isFunction bool
+}
+
+// target is a named value: a column of a FROM item, or an item of a select list.
+type target struct {
+	name     string
+	value    expr.Expr
+	location int32
+}
+
+func newScope(parent *scope) *scope {
+	query := &logical.Query{}
+	return &scope{level: &level{query: query}, parent: parent, block: query}
+}
+
+func (s scope) withClause(clause string) *scope {
+	s.clause, s.allowsSetFunctions = clause, false
+	return &s
+}
+
+func (s scope) withSources(sources []*source) *scope {
+	s.sources = sources
+	return &s
+}
+
+func (s scope) withBlock(block *logical.Query) *scope {
+	s.block = block
+	return &s
+}
+
+func newTableSource(table *logical.Table) *source {
+	result := &source{name: table.Alias, table: table}
+	for _, position := range table.ListVisibleColumns() {
+		result.columns = append(result.columns, target{name: table.Columns[position].Name, value: table.GetColumn(position)})
+	}
+	return result
+}
+
+// register makes the level the owner of the columns of item.
+func (l *level) register(item *source) {
+	l.allSources = append(l.allSources, item)
+	for _, column := range item.columns {
+		l.ownSlots.AddExpression(column.value)
+	}
+}
+
+// findColumn returns the value of the column called name in sources, or nil.
+func findColumn(sources []*source, name string, location int32) (expr.Expr, error) {
+	var found expr.Expr
+	for _, item := range sources {
+		for _, column := range item.columns {
+			if column.name != name {
+				continue
+			}
+			if found != nil {
+				return nil, newError(location, pgerrcode.AmbiguousColumn, `column reference "%s" is ambiguous`, name)
+			}
+			found = column.value
+		}
+	}
+	return found, nil
+}
+
+// listUnqualified returns the sources whose columns can be named alone, and that * expands to.
+func listUnqualified(sources []*source) []*source {
+	return slices.DeleteFunc(slices.Clone(sources), func(item *source) bool { return item.needsQualifier })
+}
+
+// findSource resolves the qualifier of a column reference: a table name, perhaps after a schema.
+func (s *scope) findSource(qualifier []string, location int32) (*source, error) {
+	name := qualifier[len(qualifier)-1]
+	if len(qualifier) > 2 {
+		return nil, newUnsupportedError(location, "a reference with a database name")
+	}
+	isMatch := func(item *source) bool {
+		return item.name == name && (len(qualifier) == 1 || qualifier[0] == catalog.SchemaName && item.table != nil)
+	}
+	isHidden := false
+	for ; s != nil; s = s.parent {
+		if index := slices.IndexFunc(s.sources, isMatch); index >= 0 {
+			return s.sources[index], nil
+		}
+		isHidden = isHidden || slices.ContainsFunc(s.allSources, func(item *source) bool {
+			return item.name == name || item.table != nil && item.table.Name == name
+		})
+	}
+	if isHidden {
+		return nil, newError(location, pgerrcode.UndefinedTable, `invalid reference to FROM-clause entry for table "%s"`, name)
+	}
+	return nil, newError(location, pgerrcode.UndefinedTable, `missing FROM-clause entry for table "%s"`, name)
+}
+
+func isStar(node *pg.ColumnRef) bool { return node.Fields[len(node.Fields)-1].GetAStar() != nil }
+
+func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, error) {
+	if s.clause == defaultClause {
+		return nil, newError(node.Location, pgerrcode.FeatureNotSupported, "cannot use column reference in DEFAULT expression")
+	}
+	if isStar(node) {
+		return nil, newUnsupportedError(node.Location, "a whole-row reference")
+	}
+	names := listStrings(node.Fields)
+	value, err := s.resolveColumn(names, node.Location)
+	if err != nil {
+		return nil, err
+	}
+	if value != nil {
+		return b.markLocation(value, node.Location), nil
+	}
+	if len(names) > 1 {
+		return nil, newError(node.Location, pgerrcode.UndefinedColumn, "column %s does not exist", strings.Join(names[len(names)-2:], "."))
+	}
+	if _, err := s.findSource(names, node.Location); err == nil {
+		return nil, newUnsupportedError(node.Location, "a whole-row reference")
+	}
+	return nil, newError(node.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, names[0])
+}
+
+func (s *scope) resolveColumn(names []string, location int32) (expr.Expr, error) {
+	name := names[len(names)-1]
+	if len(names) > 1 {
+		item, err := s.findSource(names[:len(names)-1], location)
+		if err != nil {
+			return nil, err
+		}
+		return findColumn([]*source{item}, name, location)
+	}
+	for ; s != nil; s = s.parent {
+		if value, err := findColumn(listUnqualified(s.sources), name, location); value != nil || err != nil {
+			return value, err
+		}
+	}
+	return nil, nil
+}
+
+// markLocation returns a copy of a column that remembers where it was written.
+func (b *binder) markLocation(value expr.Expr, location int32) expr.Expr {
+	column, ok := value.(*expr.Column)
+	if !ok {
+		return value
+	}
+	column = expr.NewColumn(column.Slot, column.Name, column.Type())
+	b.locations[column] = location
+	return column
+}
+
+// expandStar returns the columns that * or name.* stands for.
+func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
+	sources := listUnqualified(s.sources)
+	if qualifier := node.Fields[:len(node.Fields)-1]; len(qualifier) > 0 {
+		item, err := s.findSource(listStrings(qualifier), node.Location)
+		if err != nil {
+			return nil, err
+		}
+		sources = []*source{item}
+	} else if len(sources) == 0 {
+		return nil, newError(node.Location, pgerrcode.SyntaxError, "SELECT * with no tables specified is not valid")
+	}
+	var targets []target
+	for _, item := range sources {
+		for _, column := range item.columns {
+			targets = append(targets, target{name: column.name, value: b.markLocation(column.value, node.Location), location: node.Location})
+		}
+	}
+	return targets, nil
+}
+
+// assignSlot returns value as a slot that the level of s writes. A slot from elsewhere is copied,
+// so that an outer join around the level sets the result to NULL.
+func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Column, error) {
+	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) {
+		return column, nil
+	}
+	value, err := expr.ResolveUnknown(value)
+	if err != nil {
+		return nil, err
+	}
+	if name == anonymousColumnName {
+		name = value.String()
+	}
+	column := b.slots.Define(s.block, name, value)
+	if b.isNotNull(value) {
+		b.notNull.Add(column.Slot)
+	}
+	return column, nil
+}
+
+func (b *binder) isNotNull(value expr.Expr) bool {
+	if constant, ok := value.(*expr.Constant); ok {
+		return !constant.Value.IsNull()
+	}
+	column, ok := value.(*expr.Column)
+	return ok && b.notNull.Has(column.Slot)
+}

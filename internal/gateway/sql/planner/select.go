@@ -1,0 +1,325 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// maxTargetCount is PostgreSQL's limit on the length of a select list.
+const maxTargetCount = 1664
+
+// boundSelect is a query and its select list. Each target is a slot of the query, except for a
+// literal or parameter of unknown type, which the consumer may still give a type.
+type boundSelect struct {
+	*scope
+	targets []target
+}
+
+func (b *binder) bindTopSelect(node *pg.SelectStmt, statement *Statement) (*logical.Query, error) {
+	result, err := b.bindSelectClauses(nil, node)
+	if err == nil {
+		err = b.resolveTargets(result.scope, result.targets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.setResult(statement, result.targets)
+	for _, clause := range node.LockingClause {
+		if err := b.bindLocking(result.scope, node, clause.GetLockingClause(), statement); err != nil {
+			return nil, err
+		}
+	}
+	return result.query, nil
+}
+
+// bindSelect binds a query inside another statement.
+func (b *binder) bindSelect(parent *scope, node *pg.SelectStmt) (*boundSelect, error) {
+	if len(node.LockingClause) > 0 {
+		return nil, newUnsupportedError(noLocation, "FOR UPDATE or FOR SHARE in a subquery")
+	}
+	return b.bindSelectClauses(parent, node)
+}
+
+// bindResolvedSelect is bindSelect with a slot for every target.
+func (b *binder) bindResolvedSelect(parent *scope, node *pg.SelectStmt) (*boundSelect, error) {
+	result, err := b.bindSelect(parent, node)
+	if err != nil {
+		return nil, err
+	}
+	return result, b.resolveTargets(result.scope, result.targets)
+}
+
+// resolveTargets gives a slot, of type text, to the targets of unknown type.
+func (b *binder) resolveTargets(s *scope, targets []target) error {
+	for i := range targets {
+		if _, err := b.resolveTarget(s, &targets[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *binder) resolveTarget(s *scope, item *target) (*expr.Column, error) {
+	if column, ok := item.value.(*expr.Column); ok {
+		return column, nil
+	}
+	column, err := b.assignSlot(s, item.name, item.value)
+	if err != nil {
+		return nil, b.locateError(err, item.location)
+	}
+	item.value = column
+	return column, nil
+}
+
+func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSelect, error) {
+	switch {
+	case node.IntoClause != nil:
+		return nil, newUnsupportedError(node.IntoClause.Rel.GetLocation(), "SELECT INTO")
+	case len(node.WindowClause) > 0:
+		return nil, newUnsupportedError(getLocation(node.WindowClause[0]), "WINDOW")
+	case node.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
+		return nil, newUnsupportedError(noLocation, "FETCH FIRST ... WITH TIES")
+	}
+	s, err := b.newStatementScope(parent, node.WithClause)
+	if err != nil {
+		return nil, err
+	}
+	result := &boundSelect{scope: s}
+	switch {
+	case node.Op != pg.SetOperation_SETOP_NONE:
+		result.targets, err = b.bindSetOperation(s, node)
+	case len(node.ValuesLists) > 0:
+		result.targets, err = b.bindValues(s, node.ValuesLists)
+	default:
+		result.targets, err = b.bindSimpleSelect(s, node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := b.bindKeyClauses(result, node); err != nil {
+		return nil, err
+	}
+	if s.query.Offset, err = b.bindLimit(s, node.LimitOffset, "OFFSET"); err != nil {
+		return nil, err
+	}
+	// The optimizer needs the number in LIMIT, which rarely varies.
+	limitScope := *s
+	limitScope.keepsLiterals = true
+	if s.query.Limit, err = b.bindLimit(&limitScope, node.LimitCount, "LIMIT"); err != nil {
+		return nil, err
+	}
+	if s.setFunctions != nil {
+		if s.query.IsGrouped {
+			return nil, newUnsupportedError(noLocation, "a set-returning function in the select list of an aggregate query")
+		}
+		s.query.Relations = append(s.query.Relations, s.setFunctions.newRelation())
+	}
+	if err := b.checkGrouping(result); err != nil {
+		return nil, err
+	}
+	return result, b.checkUnusedCommonTables(s)
+}
+
+// getKeyScope returns the scope for the clauses after WHERE. GROUP BY and DISTINCT compare their
+// expressions with each other, so literals in them must stay constants.
+func getKeyScope(s *scope, node *pg.SelectStmt) *scope {
+	result := s.withClause("")
+	result.keepsLiterals = len(node.GroupClause) > 0 || len(node.DistinctClause) > 0
+	return result
+}
+
+func (b *binder) bindSimpleSelect(s *scope, node *pg.SelectStmt) ([]target, error) {
+	if err := b.bindFrom(s, node.FromClause); err != nil {
+		return nil, err
+	}
+	listScope := getKeyScope(s, node)
+	listScope.allowsSetFunctions = true
+	targets, err := b.bindTargets(listScope, node.TargetList)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.addConditions(s.withClause("WHERE"), node.WhereClause, "WHERE"); err != nil {
+		return nil, err
+	}
+	if node.HavingClause != nil {
+		condition, err := b.bindPredicate(getKeyScope(s, node), node.HavingClause, "HAVING")
+		if err != nil {
+			return nil, err
+		}
+		s.query.IsGrouped, s.query.Having = true, expr.SplitConjunction(condition)
+	}
+	return targets, nil
+}
+
+// bindTargets binds a select list or a RETURNING list.
+func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
+	var targets []target
+	for _, node := range nodes {
+		item := node.GetResTarget()
+		if reference := item.Val.GetColumnRef(); reference != nil && isStar(reference) {
+			expanded, err := b.expandStar(s, reference)
+			if err != nil {
+				return nil, err
+			}
+			targets = append(targets, expanded...)
+			continue
+		}
+		value, err := b.bindExpression(s, item.Val)
+		if err != nil {
+			return nil, err
+		}
+		targets = append(targets, target{name: b.getTargetName(item), value: value, location: item.Location})
+	}
+	if len(targets) > maxTargetCount {
+		return nil, newError(noLocation, pgerrcode.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
+	}
+	for i, item := range targets {
+		if item.value.Type() == types.Unknown {
+			continue
+		}
+		column, err := b.assignSlot(s, item.name, item.value)
+		if err != nil {
+			return nil, err
+		}
+		targets[i].value = column
+	}
+	return targets, nil
+}
+
+// addConditions adds the conjuncts of a WHERE or ON clause, which may be nil, to s.block.
+func (b *binder) addConditions(s *scope, node *pg.Node, clause string) error {
+	if node == nil {
+		return nil
+	}
+	condition, err := b.bindPredicate(s, node, clause)
+	if err == nil {
+		s.block.Conditions = append(s.block.Conditions, expr.SplitConjunction(condition)...)
+	}
+	return err
+}
+
+func (b *binder) bindValues(s *scope, lists []*pg.Node) ([]target, error) {
+	values := &plan.Values{}
+	for _, list := range lists {
+		items := list.GetList().Items
+		if len(items) != len(lists[0].GetList().Items) {
+			return nil, newValuesLengthError(items)
+		}
+		row, err := b.bindExpressions(s.withClause("VALUES"), items)
+		if err != nil {
+			return nil, err
+		}
+		values.Rows = append(values.Rows, row)
+	}
+	item := &source{name: "*VALUES*"}
+	for i := range values.Rows[0] {
+		cells := make([]expr.Expr, len(values.Rows))
+		for j, row := range values.Rows {
+			cells[j] = row[i]
+		}
+		cells, err := expr.UnifyTypes("VALUES", cells)
+		if err != nil {
+			return nil, b.locateError(err, getLocation(lists[len(lists)-1].GetList().Items[i]))
+		}
+		for j, row := range values.Rows {
+			row[i] = cells[j]
+		}
+		column := b.slots.Add(fmt.Sprintf("column%d", i+1), getCommonType(cells))
+		values.Slots = append(values.Slots, column.Slot)
+		item.columns = append(item.columns, target{name: column.Name, value: column})
+	}
+	s.query.Relations = append(s.query.Relations, &logical.Relation{Values: values})
+	s.register(item)
+	s.sources = []*source{item}
+	return slices.Clone(item.columns), nil
+}
+
+func newValuesLengthError(items []*pg.Node) error {
+	return newError(getLocation(items[0]), pgerrcode.SyntaxError, "VALUES lists must all be the same length")
+}
+
+// getCommonType returns the type of unified values, with its modifier only if all have the same.
+func getCommonType(values []expr.Expr) types.Type {
+	result := values[0].Type()
+	if slices.ContainsFunc(values, func(value expr.Expr) bool { return value.Type() != result }) {
+		return result.Base()
+	}
+	return result
+}
+
+func (b *binder) bindLimit(s *scope, node *pg.Node, clause string) (expr.Expr, error) {
+	if node == nil {
+		return nil, nil
+	}
+	relationCount := len(s.block.Relations)
+	value, err := b.bindExpression(s.withClause(clause), node)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.block.Relations) > relationCount {
+		return nil, newUnsupportedError(getLocation(node), "a subquery in "+clause)
+	}
+	if logical.GetInputSlots(value).Intersects(s.ownSlots) {
+		return nil, newError(getLocation(node), pgerrcode.InvalidColumnReference, "argument of %s must not contain variables", clause)
+	}
+	if valueType := value.Type(); valueType != types.Unknown && !valueType.IsNumber() {
+		return nil, newError(getLocation(node), pgerrcode.DatatypeMismatch, "argument of %s must be type bigint, not type %s", clause, valueType.Base())
+	}
+	if value, err = expr.NewCast(value, types.Int8, expr.Assignment); err != nil {
+		return nil, b.locateError(err, getLocation(node))
+	}
+	if constant, ok := value.(*expr.Constant); ok && constant.Value.IsNull() {
+		return nil, nil
+	}
+	return value, nil
+}
+
+var lockNames = map[pg.LockClauseStrength]string{
+	pg.LockClauseStrength_LCS_FORKEYSHARE:    "FOR KEY SHARE",
+	pg.LockClauseStrength_LCS_FORSHARE:       "FOR SHARE",
+	pg.LockClauseStrength_LCS_FORNOKEYUPDATE: "FOR NO KEY UPDATE",
+	pg.LockClauseStrength_LCS_FORUPDATE:      "FOR UPDATE",
+}
+
+// bindLocking outputs the primary keys of the rows to lock. Every strength takes the same lock.
+func (b *binder) bindLocking(s *scope, query *pg.SelectStmt, node *pg.LockingClause, statement *Statement) error {
+	name := lockNames[node.Strength]
+	switch {
+	case node.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock:
+		return newUnsupportedError(noLocation, "NOWAIT or SKIP LOCKED")
+	case s.query.IsGrouped || len(query.DistinctClause) > 0 || query.Op != pg.SetOperation_SETOP_NONE:
+		return newError(noLocation, pgerrcode.FeatureNotSupported, "%s is not allowed with aggregates, GROUP BY, DISTINCT or UNION", name)
+	}
+	sources := s.allSources
+	if len(node.LockedRels) > 0 {
+		sources = nil
+	}
+	for _, element := range node.LockedRels {
+		relation := element.GetRangeVar()
+		index := slices.IndexFunc(s.allSources, func(item *source) bool { return item.name == relation.Relname })
+		if index < 0 {
+			return newError(relation.Location, pgerrcode.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, relation.Relname, name)
+		}
+		sources = append(sources, s.allSources[index])
+	}
+	for _, item := range sources {
+		switch {
+		case item.isFunction:
+		case item.table == nil:
+			return newUnsupportedError(noLocation, name+" of a subquery")
+		case item.isNullable:
+			return newError(noLocation, pgerrcode.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name)
+		default:
+			statement.Locks = append(statement.Locks, RowLock{Table: item.table.Table, KeyOffset: b.addOutput(item.table.ListPrimaryKey()...)})
+		}
+	}
+	return nil
+}

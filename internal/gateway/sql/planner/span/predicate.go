@@ -1,0 +1,230 @@
+package span
+
+import (
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// predicateKind says how a condition can narrow a scan.
+type predicateKind uint8
+
+const (
+	// The zero kind cannot narrow a scan.
+	_ predicateKind = iota
+	// equality holds when the column equals one of the operands.
+	equality
+	// inequality compares the columns, as a row, with the operands.
+	inequality
+	// notNull is IS NOT NULL.
+	notNull
+	// likePrefix is LIKE with the operand as pattern.
+	likePrefix
+	// disjunction is an OR of branches, other than one that is an equality.
+	disjunction
+	// guard does not read the table, so it holds for all its rows or for none.
+	guard
+)
+
+// Predicate is a condition, analyzed for use in the keys of one table.
+type Predicate struct {
+	Condition expr.Expr
+	kind      predicateKind
+	// columns are table positions. Only a row comparison has more than one.
+	columns  []int
+	operator expr.CompareOperator
+	operands []operand
+	// isTruncated marks a row comparison that has more fields than columns.
+	isTruncated bool
+	branches    [][]Predicate
+}
+
+// Analyzer classifies the conditions on one table.
+type Analyzer struct {
+	Table *logical.Table
+	// IsKnown reports whether an expression can be evaluated before the table is read.
+	IsKnown func(expr.Expr) bool
+}
+
+// Analyze returns a predicate for each of conditions.
+func (a Analyzer) Analyze(conditions []expr.Expr) []Predicate {
+	predicates := make([]Predicate, len(conditions))
+	for i, condition := range conditions {
+		predicates[i] = a.analyzeCondition(condition)
+		predicates[i].Condition = condition
+	}
+	return predicates
+}
+
+// GetFixedColumn returns the position of the column that the predicate limits to one value.
+// mayBeNull reports that the value can be NULL, which does not make a unique index select one row.
+func (p *Predicate) GetFixedColumn() (position int, mayBeNull, ok bool) {
+	if p.kind != equality || len(p.operands) != 1 || p.operands[0].isArray {
+		return 0, false, false
+	}
+	return p.columns[0], p.operands[0].matchesNull, true
+}
+
+// RejectsNull reports whether the predicate is never true when the column at position is NULL.
+func (p *Predicate) RejectsNull(position int) bool {
+	if len(p.columns) == 0 || p.columns[0] != position {
+		return false
+	}
+	for i := range p.operands {
+		if p.operands[i].matchesNull {
+			return false
+		}
+	}
+	return true
+}
+
+func (a Analyzer) analyzeCondition(condition expr.Expr) Predicate {
+	if a.IsKnown(condition) {
+		return Predicate{kind: guard}
+	}
+	switch node := condition.(type) {
+	case *expr.Column:
+		return a.analyzeComparison(expr.Equal, []expr.Expr{node}, []expr.Expr{newBoolean(true)})
+	case *expr.Not:
+		return a.analyzeComparison(expr.Equal, []expr.Expr{node.Operand}, []expr.Expr{newBoolean(false)})
+	case *expr.Comparison:
+		return a.analyzeComparison(node.Operator, []expr.Expr{node.Left}, []expr.Expr{node.Right})
+	case *expr.RowComparison:
+		return a.analyzeComparison(node.Operator, node.Left, node.Right)
+	case *expr.Quantified:
+		if node.Operator == expr.Equal && !node.IsAll {
+			return a.analyzeAny(node)
+		}
+	case *expr.NullTest:
+		return a.analyzeNullTest(node)
+	case *expr.Like:
+		if position, ok := a.findColumn(node.Operand); ok && !node.IgnoreCase && a.IsKnown(node.Pattern) && mayHavePrefix(node.Pattern) {
+			return Predicate{kind: likePrefix, columns: []int{position}, operands: []operand{newOperand(node.Pattern, nil)}}
+		}
+	case *expr.Or:
+		return a.analyzeDisjunction(node)
+	}
+	return Predicate{}
+}
+
+func newBoolean(value bool) expr.Expr { return expr.NewConstant(types.NewBool(value), types.Bool) }
+
+func mayHavePrefix(pattern expr.Expr) bool {
+	constant, ok := pattern.(*expr.Constant)
+	return !ok || len(expr.AppendLikePrefix(nil, constant.Value.Bytes())) > 0
+}
+
+func (a Analyzer) findColumn(expression expr.Expr) (position int, ok bool) {
+	column, ok := expression.(*expr.Column)
+	if !ok {
+		return 0, false
+	}
+	return a.Table.GetPosition(column.Slot)
+}
+
+// matchOperand matches a column of the table and a known value that a key of the column can express.
+func (a Analyzer) matchOperand(column, value expr.Expr, valueType types.Type) (position int, result operand, ok bool) {
+	position, ok = a.findColumn(column)
+	if !ok || !a.IsKnown(value) {
+		return 0, operand{}, false
+	}
+	convert, ok := types.GetKeyConverter(valueType, a.Table.Columns[position].Type)
+	return position, newOperand(value, convert), ok
+}
+
+func (a Analyzer) analyzeComparison(operator expr.CompareOperator, left, right []expr.Expr) Predicate {
+	if _, ok := a.findColumn(left[0]); !ok {
+		operator, left, right = operator.Commute(), right, left
+	}
+	result := Predicate{kind: inequality, operator: operator}
+	if operator == expr.Equal {
+		result.kind = equality
+	}
+	for i := range left {
+		position, value, ok := a.matchOperand(left[i], right[i], right[i].Type())
+		if !ok {
+			result.isTruncated = true
+			break
+		}
+		result.columns, result.operands = append(result.columns, position), append(result.operands, value)
+	}
+	if len(result.columns) == 0 || operator == expr.NotEqual {
+		return Predicate{}
+	}
+	return result
+}
+
+func (a Analyzer) analyzeAny(node *expr.Quantified) Predicate {
+	position, array, ok := a.matchOperand(node.Left, node.Array, node.Array.Type().Element())
+	if !ok {
+		return Predicate{}
+	}
+	result := Predicate{kind: equality, columns: []int{position}}
+	elements, isList := ListElements(node.Array)
+	if !isList {
+		array.isArray = true
+		result.operands = []operand{array}
+	}
+	for _, element := range elements {
+		result.operands = append(result.operands, newOperand(element, array.convert))
+	}
+	return result
+}
+
+// ListElements returns the elements of an array whose length is known and not zero.
+func ListElements(array expr.Expr) (elements []expr.Expr, ok bool) {
+	switch array := array.(type) {
+	case *expr.ArrayConstructor:
+		elements = array.Elements
+	case *expr.Constant:
+		for value := range array.Value.Elements() {
+			elements = append(elements, expr.NewConstant(value, array.Type().Element()))
+		}
+	}
+	return elements, len(elements) > 0
+}
+
+func (a Analyzer) analyzeNullTest(node *expr.NullTest) Predicate {
+	position, ok := a.findColumn(node.Operand)
+	switch {
+	case !ok:
+		return Predicate{}
+	case node.IsNegated:
+		return Predicate{kind: notNull, columns: []int{position}}
+	}
+	null := newOperand(expr.NewConstant(types.Null, node.Operand.Type()), nil)
+	null.matchesNull = true
+	return Predicate{kind: equality, columns: []int{position}, operands: []operand{null}}
+}
+
+// analyzeDisjunction merges equalities on one column into a single predicate.
+func (a Analyzer) analyzeDisjunction(node *expr.Or) Predicate {
+	branches := make([][]Predicate, len(node.Terms))
+	for i, term := range node.Terms {
+		branches[i] = a.Analyze(expr.SplitConjunction(term))
+	}
+	merged := Predicate{kind: equality, columns: branches[0][0].columns}
+	for _, branch := range branches {
+		if len(branch) != 1 || branch[0].kind != equality || branch[0].columns[0] != merged.columns[0] {
+			return Predicate{kind: disjunction, branches: branches}
+		}
+		merged.operands = append(merged.operands, branch[0].operands...)
+	}
+	return merged
+}
+
+// assumedArrayLength stands for the length of an array that is unknown until execution.
+const assumedArrayLength = 10
+
+// estimateValueCount returns the number of values of an equality, and whether that is certain.
+func (p *Predicate) estimateValueCount() (count int, isCertain bool) {
+	isCertain = true
+	for i := range p.operands {
+		if p.operands[i].isArray {
+			count, isCertain = count+assumedArrayLength, false
+		} else {
+			count++
+		}
+	}
+	return count, isCertain
+}

@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
+)
+
+// Kind is the command of a statement.
+type Kind uint8
+
+// The commands that have a plan. VALUES is a Select.
+const (
+	Select Kind = iota
+	Insert
+	Update
+	Delete
+)
+
+// Statement is a planned statement. It is immutable and is shared between sessions.
+//
+// A row of Plan's output starts with the values of Columns. Mutation and Locks give the offsets of
+// the values after them, which the client does not see.
+type Statement struct {
+	Kind Kind
+	optimizer.Result
+	// Columns describes the select list or the RETURNING list.
+	Columns []ResultColumn
+	// ParameterTypes has the declared or inferred type of $1, $2 and so on.
+	ParameterTypes []types.Type
+	// Literals lists the literals that the plan reads as parameters, after those of ParameterTypes.
+	Literals []LiteralParameter
+	// Mutation is nil for a Select.
+	Mutation *Mutation
+	// Locks lists the rows to lock for each output row of a SELECT ... FOR UPDATE or FOR SHARE.
+	Locks []RowLock
+}
+
+// ResultColumn describes one column of the result.
+type ResultColumn struct {
+	Name string
+	Type types.Type
+	// Table is the table whose column at ColumnIndex this is, or nil for a computed column.
+	Table       *catalog.Table
+	ColumnIndex int
+}
+
+// NoOffset is the offset of a value that the plan does not output.
+const NoOffset = -1
+
+// Mutation says how each output row of an INSERT, UPDATE or DELETE changes Table. An offset of a
+// table row is the index of the first of len(Table.Columns) consecutive output values. Defaults and
+// assignment casts are applied; constraints are not checked. No existing row is output twice.
+type Mutation struct {
+	Table *catalog.Table
+	// OldOffset locates the existing row: for Update, Delete and ON CONFLICT DO UPDATE.
+	OldOffset int
+	// NewOffset locates the row to write: for Insert and Update.
+	NewOffset int
+	// OnConflict is set for an Insert with that clause.
+	OnConflict *OnConflict
+}
+
+// OnConflict describes the output of INSERT ... ON CONFLICT. The plan finds conflicts with the rows
+// that existed before the statement. The writer finds those between rows of the statement: when the
+// proposed row has the non-NULL key, in one of Arbiters, of a row that the statement already wrote,
+// DO NOTHING skips it and DO UPDATE fails with a cardinality violation.
+type OnConflict struct {
+	Arbiters []*catalog.Index
+	IsUpdate bool
+	// ProposedOffset locates the row proposed for insertion, which must satisfy the NOT NULL and
+	// CHECK constraints whatever the action.
+	ProposedOffset int
+	// ActionOffset locates an integer ConflictAction.
+	ActionOffset int
+}
+
+// ConflictAction says what to do with one row of an INSERT ... ON CONFLICT.
+type ConflictAction int64
+
+const (
+	// InsertRow inserts the new row.
+	InsertRow ConflictAction = iota
+	// UpdateRow replaces the old row by the new row.
+	UpdateRow
+	// SkipRow neither writes, counts nor returns the row.
+	SkipRow
+)
+
+// RowLock locates the primary key of a row to lock.
+type RowLock struct {
+	Table *catalog.Table
+	// KeyOffset is the index of the first output value of the primary key's columns, in key order.
+	KeyOffset int
+}
+
+// SequenceSource generates the values of identity, serial and hidden key columns. The Session of the
+// expr.Context implements it when a plan that inserts or updates such a column runs.
+type SequenceSource interface {
+	// GetNextValue returns the next value of the column at position in table, or an error if it does
+	// not fit the column's type.
+	GetNextValue(table *catalog.Table, position int) (int64, error)
+}

@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+func isQuantifiedSubquery(node *pg.SubLink) bool {
+	return node.GetSubLinkType() == pg.SubLinkType_ANY_SUBLINK || node.GetSubLinkType() == pg.SubLinkType_ALL_SUBLINK
+}
+
+// bindSubquery adds a subquery to s.block as a relation, and returns an expression over its slots.
+// isNegated and treatsNullAsFalse apply to IN, ANY and ALL.
+func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullAsFalse bool) (expr.Expr, error) {
+	if b.catalog == nil {
+		return nil, newError(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in %s", s.clause)
+	}
+	if isQuantifiedSubquery(node) {
+		result, err := b.bindQuantifiedSubquery(s, node, isNegated, treatsNullAsFalse)
+		if err != nil {
+			return nil, b.locateError(err, node.Location)
+		}
+		return result, nil
+	}
+	if node.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK && node.SubLinkType != pg.SubLinkType_EXPR_SUBLINK {
+		return nil, newUnsupportedError(node.Location, "ARRAY(subquery)")
+	}
+	result, err := b.bindResolvedSelect(s, node.Subselect.GetSelectStmt())
+	switch {
+	case err != nil:
+		return nil, err
+	case node.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK:
+		return b.addExistenceTest(s, result.query, nil, false)
+	case len(result.targets) != 1:
+		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
+	}
+	b.subqueryNames[node] = result.targets[0].name
+	if result.query, err = b.guardSubquery(s, result.query); err != nil {
+		return nil, err
+	}
+	return b.addScalarSubquery(s, result)[0], nil
+}
+
+// addScalarSubquery returns the values of the single row of result, which are NULL if it has none.
+func (b *binder) addScalarSubquery(s *scope, result *boundSelect) []expr.Expr {
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Join: plan.Single, Query: result.query})
+	values := listValues(result.targets)
+	b.notNull.RemoveAll(logical.GetInputSlots(values...))
+	return values
+}
+
+func listValues(targets []target) []expr.Expr {
+	values := make([]expr.Expr, len(targets))
+	for i, item := range targets {
+		values[i] = item.value
+	}
+	return values
+}
+
+// addExistenceTest returns whether some row of query satisfies condition, which may be nil. The
+// test is on a marker slot, which lets the optimizer recognize a semi-join or an anti-join.
+func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr.Expr, isNegated bool) (expr.Expr, error) {
+	if condition != nil {
+		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
+	}
+	marker := b.slots.DefineMarker(query, "match")
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Join: plan.First, Query: query})
+	return expr.NewNullTest(marker, !isNegated)
+}
+
+// quantifiedBinder binds left operator ANY (subquery). ALL is the negation of ANY with the
+// comparison negated.
+type quantifiedBinder struct {
+	*binder
+	scope    *scope
+	node     *pg.SubLink
+	operator string
+	left     []expr.Expr
+}
+
+func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullAsFalse bool) (expr.Expr, error) {
+	q := &quantifiedBinder{binder: b, scope: s, node: node, operator: "="}
+	var err error
+	if len(node.OperName) > 0 {
+		if q.operator, err = getOperatorName(node.OperName); err != nil {
+			return nil, err
+		}
+	}
+	if q.left, err = b.bindFields(s, node.Testexpr); err != nil {
+		return nil, err
+	}
+	for i, value := range q.left {
+		if len(value.Operands()) > 0 {
+			q.left[i] = b.slots.Define(s.block, value.String(), value)
+		}
+	}
+	isNegated = isNegated != (node.SubLinkType == pg.SubLinkType_ALL_SUBLINK)
+
+	query, right, comparison, err := q.bindComparison()
+	if err != nil {
+		return nil, err
+	}
+	mayBeNull := false
+	for i := range right {
+		mayBeNull = mayBeNull || !b.isNotNull(q.left[i]) || !b.isNotNull(right[i])
+	}
+	match, err := b.addExistenceTest(s, query, comparison, isNegated)
+	if err != nil || !mayBeNull || treatsNullAsFalse && !isNegated {
+		return match, err
+	}
+	return q.addNullCase(match, right, isNegated)
+}
+
+// bindComparison binds the subquery anew, and returns it, its outputs and the condition of a match.
+func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.Expr, comparison expr.Expr, err error) {
+	result, err := q.bindResolvedSelect(q.scope, q.node.Subselect.GetSelectStmt())
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	right = listValues(result.targets)
+	if len(right) != len(q.left) {
+		amount := "many"
+		if len(right) < len(q.left) {
+			amount = "few"
+		}
+		return nil, nil, nil, newError(q.node.Location, pgerrcode.SyntaxError, "subquery has too %s columns", amount)
+	}
+	if comparison, err = newOperation(q.operator, q.left, right); err != nil {
+		return nil, nil, nil, err
+	}
+	if comparison, err = expr.NewCondition(comparison, "ANY"); err == nil && q.node.SubLinkType == pg.SubLinkType_ALL_SUBLINK {
+		comparison, err = expr.NewNot(comparison)
+	}
+	return result.query, right, comparison, err
+}
+
+// addNullCase makes the result NULL if nothing matches and some comparison is NULL.
+func (q *quantifiedBinder) addNullCase(match expr.Expr, right []expr.Expr, isNegated bool) (expr.Expr, error) {
+	hasNull, err := q.bindNullComparisonTest(right)
+	if err != nil {
+		return nil, err
+	}
+	null := expr.NewConstant(types.Null, types.Bool)
+	nullCase, err := expr.NewCase(nil, []expr.Expr{hasNull}, []expr.Expr{null}, newBoolean(isNegated))
+	if err != nil {
+		return nil, err
+	}
+	if isNegated {
+		return expr.NewAnd(match, nullCase)
+	}
+	return expr.NewOr(match, nullCase)
+}
+
+// bindNullComparisonTest returns whether the comparison is NULL for some row. For a single field
+// that takes two tests that do not depend on the left side, so each can run once.
+func (q *quantifiedBinder) bindNullComparisonTest(right []expr.Expr) (expr.Expr, error) {
+	var terms []expr.Expr
+	if len(right) > 1 || !q.isNotNull(right[0]) {
+		query, right, operand, err := q.bindComparison()
+		if err != nil {
+			return nil, err
+		}
+		if len(right) == 1 {
+			operand = right[0]
+		}
+		isNull, err := expr.NewNullTest(operand, false)
+		if err != nil {
+			return nil, err
+		}
+		hasNull, err := q.addExistenceTest(q.scope, query, isNull, false)
+		if err != nil {
+			return nil, err
+		}
+		terms = append(terms, hasNull)
+	}
+	if len(right) == 1 && !q.isNotNull(q.left[0]) {
+		query, _, _, err := q.bindComparison()
+		if err != nil {
+			return nil, err
+		}
+		hasRow, err := q.addExistenceTest(q.scope, query, nil, false)
+		if err != nil {
+			return nil, err
+		}
+		isNull, err := expr.NewNullTest(q.left[0], false)
+		if err != nil {
+			return nil, err
+		}
+		term, err := expr.NewAnd(isNull, hasRow)
+		if err != nil {
+			return nil, err
+		}
+		terms = append(terms, term)
+	}
+	return expr.NewOr(terms...)
+}

@@ -1,0 +1,112 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, error) {
+	if node.Op != pg.SetOperation_SETOP_UNION {
+		return nil, newUnsupportedError(noLocation, strings.TrimPrefix(node.Op.String(), "SETOP_"))
+	}
+	var branches []logical.Branch
+	var firstTargets []target
+	for _, operand := range listUnionOperands(node) {
+		bound, err := b.bindSelect(s, operand)
+		if err != nil {
+			return nil, err
+		}
+		branch := logical.Branch{Query: bound.query}
+		for _, item := range bound.targets {
+			branch.Outputs = append(branch.Outputs, item.value)
+		}
+		if branches = append(branches, branch); len(branches) == 1 {
+			firstTargets = bound.targets
+		} else if err := b.unifyLastBranch(branches, bound.targets); err != nil {
+			return nil, err
+		}
+	}
+	var names []string
+	for _, item := range firstTargets {
+		names = append(names, item.name)
+	}
+	union, columns, err := b.buildUnion(branches, names)
+	if err != nil {
+		return nil, err
+	}
+	s.query.Relations = []*logical.Relation{{Query: union}}
+	item := &source{}
+	for i, column := range columns {
+		item.columns = append(item.columns, target{name: names[i], value: column, location: firstTargets[i].location})
+		if !node.All {
+			union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(column))
+		}
+	}
+	s.register(item)
+	s.sources = []*source{item}
+	return slices.Clone(item.columns), nil
+}
+
+// listUnionOperands returns the queries of a chain of UNION ALL, or the two of any other union.
+func listUnionOperands(node *pg.SelectStmt) []*pg.SelectStmt {
+	left := node.Larg
+	hasOwnClauses := left.WithClause != nil || left.LimitCount != nil || left.LimitOffset != nil || len(left.SortClause)+len(left.LockingClause) > 0
+	if left.Op == pg.SetOperation_SETOP_UNION && left.All && !hasOwnClauses {
+		return append(listUnionOperands(left), node.Rarg)
+	}
+	return []*pg.SelectStmt{left, node.Rarg}
+}
+
+// unifyLastBranch gives the last branch, whose select list is targets, and the others common types.
+// PostgreSQL also resolves the types of a chain pair by pair, from the left.
+func (b *binder) unifyLastBranch(branches []logical.Branch, targets []target) error {
+	earlier, last := branches[:len(branches)-1], branches[len(branches)-1]
+	if len(earlier[0].Outputs) != len(targets) || len(targets) == 0 {
+		location := int32(noLocation)
+		if len(targets) > 0 {
+			location = targets[0].location
+		}
+		return newError(location, pgerrcode.SyntaxError, "each UNION query must have the same number of columns")
+	}
+	for i, item := range targets {
+		for _, branch := range earlier {
+			previousType := branch.Outputs[i].Type()
+			values, err := expr.UnifyTypes("UNION", []expr.Expr{branch.Outputs[i], last.Outputs[i]})
+			if err != nil {
+				return b.locateError(err, item.location)
+			}
+			// The earlier branches have one base type, so if the first keeps it, all do.
+			if branch.Outputs[i], last.Outputs[i] = values[0], values[1]; values[0].Type().Base() == previousType.Base() {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// buildUnion joins branches in a balanced tree, since the time to plan one grows with the cube of its depth.
+func (b *binder) buildUnion(branches []logical.Branch, names []string) (*logical.Query, []*expr.Column, error) {
+	middle := (len(branches) + 1) / 2
+	var halves []logical.Branch
+	for _, part := range [][]logical.Branch{branches[:middle], branches[middle:]} {
+		half := part[0]
+		if len(part) > 1 {
+			union, columns, err := b.buildUnion(part, names)
+			if err != nil {
+				return nil, nil, err
+			}
+			half = logical.Branch{Query: union}
+			for _, column := range columns {
+				half.Outputs = append(half.Outputs, column)
+			}
+		}
+		halves = append(halves, half)
+	}
+	return b.slots.AddUnionAll(halves, names)
+}

@@ -1,0 +1,117 @@
+package session
+
+import (
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+)
+
+// getCopyQuery returns the query whose rows a COPY TO sends, or nil for COPY FROM.
+func getCopyQuery(node *pg.CopyStmt) *pg.Node {
+	if node.IsFrom || node.Query != nil {
+		return node.Query
+	}
+	const noLocation = -1
+	columns := node.Attlist
+	if len(columns) == 0 {
+		columns = []*pg.Node{pg.MakeAStarNode()}
+	}
+	query := &pg.SelectStmt{
+		FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: node.Relation}}},
+		Op:         pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+	}
+	for _, column := range columns {
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{column}, noLocation), noLocation))
+	}
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
+}
+
+func (s *Session) runCopy(p *portal, prepared *preparedStatement, node *pg.CopyStmt) (err error) {
+	switch {
+	case node.Filename != "":
+		return sqlerror.NewUnsupported("COPY with a file or program on the server").WithHint(`Use STDIN or STDOUT, or psql's \copy.`)
+	case node.WhereClause != nil:
+		return sqlerror.NewUnsupported("COPY FROM with WHERE")
+	case node.IsFrom:
+		err = s.runCopyFrom(p, node)
+	default:
+		err = s.runCopyTo(p, prepared, node)
+	}
+	p.kind, p.command, p.columns = kindCopy, "COPY", nil
+	return err
+}
+
+func newCopyConfig(node *pg.CopyStmt, columns []copyformat.Column) (*copyformat.Config, types.Format, error) {
+	options := make([]copyformat.Option, len(node.Options))
+	for i, element := range node.Options {
+		option := element.GetDefElem()
+		options[i] = copyformat.Option{Name: option.Defname, Value: ddl.FormatOptionValue(option.Arg), HasValue: option.Arg != nil}
+		for _, name := range option.Arg.GetList().GetItems() {
+			options[i].Columns = append(options[i].Columns, name.GetString_().GetSval())
+		}
+	}
+	config, err := copyformat.NewConfig(node.Relation.GetRelname(), columns, options, node.IsFrom)
+	if err == nil && config.IsBinary() {
+		return config, types.BinaryFormat, nil
+	}
+	return config, types.TextFormat, err
+}
+
+func (s *Session) runCopyTo(p *portal, prepared *preparedStatement, node *pg.CopyStmt) error {
+	plan, err := s.getExecutablePlan(p, prepared)
+	if err != nil {
+		return err
+	}
+	if getResultColumns(plan.Statement) == nil {
+		return sqlerror.New(pgerrcode.FeatureNotSupported, "COPY query must have a RETURNING clause")
+	}
+	columns := make([]copyformat.Column, len(plan.Columns))
+	for i, column := range plan.Columns {
+		columns[i] = copyformat.Column{Name: column.Name, Type: column.Type}
+	}
+	config, format, err := newCopyConfig(node, columns)
+	if err != nil {
+		return err
+	}
+	if err := s.startQuery(p, plan, false); err != nil {
+		return err
+	}
+	p.isFinal = true
+	s.client.BeginCopyOut(format, len(columns))
+	if err := s.sendCopyRows(p, copyformat.NewWriter(config, &p.context.Environment)); err != nil {
+		return err
+	}
+	s.client.EndCopyOut()
+	return nil
+}
+
+// sendCopyRows sends one message per row, as clients expect.
+func (s *Session) sendCopyRows(p *portal, writer *copyformat.Writer) error {
+	send := func(data []byte, err error) error {
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		if err := s.GetCancellation(); err != nil {
+			return err
+		}
+		if s.client.SendCopyData(data) {
+			return s.flushRows(p)
+		}
+		return nil
+	}
+	buffer, err := writer.AppendHeader(nil)
+	for p.rowCount = 0; ; p.rowCount++ {
+		if err := send(buffer, err); err != nil {
+			return err
+		}
+		var row []types.Datum
+		if row, err = s.readRow(&p.result); row == nil {
+			return send(writer.AppendTrailer(buffer[:0]), err)
+		}
+		buffer, err = writer.AppendRow(buffer[:0], row[:len(p.columns)])
+	}
+}

@@ -1,0 +1,170 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"io"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// copyInputBytes is the reservation for the input buffer of a COPY FROM.
+const copyInputBytes = 256 << 10
+
+// copyTarget turns the rows of a COPY FROM into table rows.
+type copyTarget struct {
+	table *mutation.Table
+	// positions has the table position of each input column.
+	positions []int
+	columns   []copyformat.Column
+	// defaults and identityPositions cover the columns that the input lacks.
+	defaults          []columnDefault
+	identityPositions []int
+}
+
+type columnDefault struct {
+	position   int
+	expression expr.Expr
+}
+
+func newCopyTarget(table *catalog.Table, columnNames []*pg.Node) (*copyTarget, error) {
+	compiled, err := mutation.Compile(table)
+	if err != nil {
+		return nil, err
+	}
+	target := &copyTarget{table: compiled}
+	for _, node := range columnNames {
+		name := node.GetString_().GetSval()
+		position, found := table.FindColumn(name)
+		if !found {
+			return nil, sqlerror.Newf(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, table.Name)
+		}
+		if slices.Contains(target.positions, position) {
+			return nil, sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, name)
+		}
+		target.positions = append(target.positions, position)
+	}
+	if len(columnNames) == 0 {
+		target.positions = table.ListVisibleColumns()
+	}
+	for _, position := range target.positions {
+		target.columns = append(target.columns, copyformat.Column{Name: table.Columns[position].Name, Type: table.Columns[position].Type})
+	}
+	for position := range table.Columns {
+		switch column := &table.Columns[position]; {
+		case slices.Contains(target.positions, position):
+		case column.Identity != catalog.IdentityNone:
+			target.identityPositions = append(target.identityPositions, position)
+		case column.Default != "":
+			expression, err := mutation.BindDefault(column)
+			if err != nil {
+				return nil, err
+			}
+			target.defaults = append(target.defaults, columnDefault{position, expression})
+		}
+	}
+	return target, nil
+}
+
+// buildRow sets row from values and the defaults, and checks it.
+func (t *copyTarget) buildRow(ctx *expr.Context, values, row []types.Datum) (err error) {
+	for i, position := range t.positions {
+		row[position] = values[i]
+	}
+	for _, column := range t.defaults {
+		if row[column.position], err = column.expression.Eval(ctx, nil); err != nil {
+			return err
+		}
+	}
+	for _, position := range t.identityPositions {
+		value, err := ctx.Session.(planner.SequenceSource).GetNextValue(t.table.Table, position)
+		if err != nil {
+			return err
+		}
+		row[position] = types.NewInt(value)
+	}
+	return t.table.CheckRow(ctx, row)
+}
+
+func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt) error {
+	if err := s.checkWritable("COPY FROM"); err != nil {
+		return err
+	}
+	schema, err := s.getCatalog()
+	if err != nil {
+		return err
+	}
+	table, err := schema.ResolveTable(node.Relation.Schemaname, node.Relation.Relname)
+	if err != nil {
+		return err
+	}
+	target, err := newCopyTarget(table, node.Attlist)
+	if err != nil {
+		return err
+	}
+	config, format, err := newCopyConfig(node, target.columns)
+	if err != nil {
+		return err
+	}
+	s.detachPortals(p)
+	s.useTable(table)
+	if err := cmp.Or(s.useSnapshot(), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
+		return err
+	}
+	defer p.held.release(s.engine.pool)
+	p.isFinal = true
+	source, err := s.client.BeginCopyIn(format, len(target.columns))
+	if err != nil {
+		return err
+	}
+	reader := copyformat.NewReader(source, config, &p.context.Environment, 2*mutation.MaxRowBytes)
+	tracker := &lineTracker{Sink: s.transaction.writes, reader: reader, seed: maphash.MakeSeed()}
+	err = s.insertCopyRows(p, target, tracker)
+	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
+		if lineNumber := tracker.findDuplicateLine(duplicate.Key); lineNumber > 0 {
+			return reader.AddLineContext(s.convertWriteError(err), lineNumber)
+		}
+	}
+	return s.convertWriteError(err)
+}
+
+// insertCopyRows writes and prepares every row of the tracker's reader.
+func (s *Session) insertCopyRows(p *portal, target *copyTarget, tracker *lineTracker) error {
+	ctx, reader, writer := s.activity.ctx, tracker.reader, mutation.Writer{Sink: tracker}
+	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
+	for p.rowCount = 0; ; p.rowCount++ {
+		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {
+			return s.transaction.writes.EndStatement(ctx)
+		} else if err != nil {
+			return err
+		}
+		err := target.buildRow(&p.context, values, row)
+		if err == nil {
+			err = writer.InsertRow(target.table.Table, row)
+		}
+		if err != nil {
+			return reader.AddContext(err)
+		}
+		if err := p.held.memory.growTo(ctx, s.engine.pool, copyInputBytes+tracker.getSizeBytes()); err != nil {
+			return err
+		}
+		if err := s.accountWrites(writer.TakeWrittenBytes()); err != nil {
+			return err
+		}
+		if err := s.GetCancellation(); err != nil {
+			return err
+		}
+	}
+}

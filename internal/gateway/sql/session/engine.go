@@ -1,0 +1,169 @@
+// Package session runs the statements of one client: transactions, prepared statements, portals and
+// settings. It knows no sockets; results go to a Client.
+//
+// A Session is driven by one goroutine, which also runs its queries. Only Cancel and the activity
+// listing reach it from others. Executing a prepared query creates no goroutine, timer or context.
+//
+// A transaction takes one snapshot, at its first statement that needs one, and every statement is
+// planned with that snapshot's catalog (I1, I2). Statements outside BEGIN form an implicit transaction
+// that lasts until Sync, or until the end of a query string. A transaction's first statement is
+// retried after a write conflict, since the client has seen nothing of its snapshot.
+//
+// Any error fails the transaction: the caller passes it to FailTransaction.
+package session
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
+)
+
+const (
+	// UserName is the only user, and DatabaseName the only database.
+	UserName     = "ordex"
+	DatabaseName = "ordex"
+	// MaxOutputBytes is the most output that a Client buffers before it blocks.
+	MaxOutputBytes = 32 << 10
+	// NoRowCount is the row count of a command whose tag has none.
+	NoRowCount = -1
+	// CancelKeyBytes is the size of the secret in a cancel request.
+	CancelKeyBytes = 4
+
+	cleanupInterval = 5 * time.Second
+)
+
+// Client receives the results of a session. Its methods run on the session's goroutine unless they
+// say otherwise. The errors that they return are passed back unchanged.
+type Client interface {
+	exec.WaitObserver
+	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
+	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
+	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.
+	SendRow(row []types.Datum) (isFull bool)
+	// Flush blocks while the client does not read.
+	Flush() error
+	// SendCompletion ends a statement. command is empty for an empty statement.
+	SendCompletion(command string, rowCount int64) error
+	// SendSuspension ends an execution that reached its row limit.
+	SendSuspension()
+	SendNotice(severity string, notice *sqlerror.Error)
+	// SendSetting reports the new value of a setting that drivers track.
+	SendSetting(name, value string)
+
+	// BeginCopyIn asks the client for COPY data, and returns it as a stream.
+	BeginCopyIn(format types.Format, columnCount int) (io.Reader, error)
+	BeginCopyOut(format types.Format, columnCount int)
+	SendCopyData(data []byte) (isFull bool)
+	EndCopyOut()
+
+	// SetInterrupted, while true, keeps the other methods from blocking. Any goroutine may call it.
+	SetInterrupted(isInterrupted bool)
+	// Disconnect ends the connection. Any goroutine may call it.
+	Disconnect()
+}
+
+// GetFormat returns the format of value index under the protocol's rule: no formats mean text, and a
+// single one applies to all values.
+func GetFormat(formats []types.Format, index int) types.Format {
+	switch len(formats) {
+	case 0:
+		return types.TextFormat
+	case 1:
+		return formats[0]
+	}
+	return formats[index]
+}
+
+// Config holds the settings of an Engine.
+type Config struct {
+	// PoolBytes is the memory that all queries, transactions and COPY streams share (P4).
+	PoolBytes      int64
+	PlanCacheBytes int
+	// MaxActiveQueryCount is the concurrency above which a lasting load is refused. Zero or less refuses none.
+	MaxActiveQueryCount int
+	// SlowQueryThreshold is the duration above which a statement is logged. Zero or less logs none.
+	SlowQueryThreshold time.Duration
+}
+
+// Engine holds what the sessions of a gateway share.
+type Engine struct {
+	config    Config
+	client    *kv.Client
+	pool      *exec.MemoryPool
+	plans     *plancache.Cache[*compiledPlan]
+	schemas   *ddl.Manager
+	estimates *statistics.Cache
+	sequences sequenceCache
+	admission admission
+	startTime time.Time
+
+	mutex             sync.Mutex
+	sessions          map[int32]*Session
+	lastSessionNumber int32
+}
+
+// compiledPlan is what the plan cache keeps beside a planned statement.
+type compiledPlan struct {
+	program *exec.Program
+	// target is the table of an INSERT, UPDATE or DELETE, and otherwise nil.
+	target *mutation.Table
+}
+
+type cachedPlan = plancache.Plan[*compiledPlan]
+
+func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err error) {
+	compiled = &compiledPlan{}
+	if compiled.program, err = exec.Compile(statement.Plan); err == nil && statement.Mutation != nil {
+		compiled.target, err = mutation.Compile(statement.Mutation.Table)
+	}
+	return compiled, err
+}
+
+// NewEngine returns an engine that reads and writes through client.
+func NewEngine(client *kv.Client, config Config) *Engine {
+	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
+	engine := &Engine{
+		config: config, client: client, pool: pool, estimates: estimates,
+		plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan), schemas: ddl.NewManager(client, pool),
+		sequences: sequenceCache{client: client}, sessions: map[int32]*Session{},
+		admission: admission{limit: max(config.MaxActiveQueryCount, 0)}, startTime: time.Now(),
+	}
+	client.ServeSessions(engine.serveSessions)
+	return engine
+}
+
+// GetMemoryPool returns the pool in which a Client reserves large messages.
+func (e *Engine) GetMemoryPool() *exec.MemoryPool { return e.pool }
+
+// RunCleanup removes what the schema changes of dead gateways left, until ctx ends.
+func (e *Engine) RunCleanup(ctx context.Context) {
+	ticker := time.NewTicker(cleanupInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := e.schemas.RemoveAbandonedIndexes(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot remove abandoned indexes", "error", err)
+		}
+	}
+}
+
+// RunSampling keeps the planner's estimates current, until ctx ends.
+func (e *Engine) RunSampling(ctx context.Context) {
+	e.estimates.Run(ctx, e.client, e.schemas.LoadCatalog)
+}

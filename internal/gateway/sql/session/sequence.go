@@ -1,0 +1,79 @@
+package session
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	// A gateway reserves counter values in blocks. A block that is used up within blockGrowthInterval
+	// is followed by one of twice the size, and any other by a single value. A slow writer therefore
+	// gets consecutive values across gateways, and a bulk load seldom calls meta.
+	blockGrowthInterval = 100 * time.Millisecond
+	maxBlockSize        = 1 << 16
+)
+
+// sequenceCache holds the reserved values of every sequence that the gateway has used.
+type sequenceCache struct {
+	client *kv.Client
+	// blocks maps a counter ID to its *sequenceBlock.
+	blocks sync.Map
+}
+
+type sequenceBlock struct {
+	// lock is a mutex for which a canceled statement can stop waiting.
+	lock            chan struct{}
+	next, end, size uint64
+	reserveTime     time.Time
+}
+
+func (c *sequenceCache) takeCounterValue(ctx context.Context, sequence catalog.Sequence) (uint64, error) {
+	entry, found := c.blocks.Load(sequence.CounterID)
+	if !found {
+		entry, _ = c.blocks.LoadOrStore(sequence.CounterID, &sequenceBlock{lock: make(chan struct{}, 1)})
+	}
+	block := entry.(*sequenceBlock)
+	select {
+	case block.lock <- struct{}{}:
+		defer func() { <-block.lock }()
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	if block.next == block.end {
+		size := uint64(1)
+		if time.Since(block.reserveTime) < blockGrowthInterval {
+			size = min(2*block.size, maxBlockSize)
+		}
+		first, err := c.client.ReserveCounter(ctx, sequence.GetCounterName(), size)
+		if err != nil {
+			return 0, err
+		}
+		block.next, block.end, block.size, block.reserveTime = first, first+size, size, time.Now()
+	}
+	block.next++
+	return block.next - 1, nil
+}
+
+// GetNextValue implements planner.SequenceSource.
+func (s *Session) GetNextValue(table *catalog.Table, position int) (int64, error) {
+	column := &table.Columns[position]
+	counterValue, err := s.engine.sequences.takeCounterValue(s.activity.ctx, column.Sequence)
+	if err != nil {
+		return 0, err
+	}
+	start, increment, stepCount := column.Sequence.First, column.Sequence.Increment, int64(counterValue-1)
+	maxValue := int64(math.MaxInt64) >> (64 - 8*column.Type.Size())
+	if start > maxValue || stepCount > (maxValue-start)/increment {
+		return 0, sqlerror.Newf(pgerrcode.SequenceGeneratorLimitExceeded,
+			`nextval: reached maximum value of sequence "%s_%s_seq" (%d)`, table.Name, column.Name, maxValue)
+	}
+	return start + stepCount*increment, nil
+}

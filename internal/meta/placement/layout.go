@@ -1,0 +1,192 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+const (
+	// zoneOutageDelayFactor multiplies the repair delay while most of a zone is
+	// silent, since a zone usually returns, and replacing it would copy a third of all data.
+	zoneOutageDelayFactor = 15
+	// settleTime is how long a store must be live before balancing uses it.
+	settleTime = 5 * time.Second
+)
+
+// layout is the view of the cluster from which one round plans.
+type layout struct {
+	// stores and groups are in order of ID.
+	stores     []*storeState
+	storesByID map[uint32]*storeState
+	groups     []*groupState
+	moveCount  int
+	updates    []*replicationpb.GroupRecord
+}
+
+type storeState struct {
+	Store
+	isLive, isSettled bool
+	// isLost is set if the store's replicas must be replaced.
+	isLost bool
+	// The counts describe the layout once all moves have finished.
+	replicaCount, leaderCount int
+	incomingMoveCount         int
+	// sharedGroupCounts counts the groups shared with each other store. Only
+	// planning fills it, on demand.
+	sharedGroupCounts map[*storeState]int
+}
+
+func (s *storeState) canReceive() bool { return s.isLive && !s.isLost && !s.Decommissioning }
+
+func (s *storeState) getNode() replication.Node {
+	return replication.Node{ID: s.ID, Address: s.Address}
+}
+
+type groupState struct {
+	record   *replicationpb.GroupRecord
+	observed *observedGroup
+	// leader is the leader's report if it has seen record, or nil.
+	leader *replicationpb.ReplicaReport
+	// assigned lists the stores that the group has once its move has finished.
+	assigned  []*storeState
+	isUpdated bool
+}
+
+func (g *groupState) isMoving() bool { return len(g.record.GetTargetStoreIds()) > 0 }
+
+// isHealthy reports whether the group's voters are its recorded stores, and all respond.
+func (g *groupState) isHealthy() bool {
+	return !g.isMoving() && hasSameElements(g.leader.GetVoterNodeIds(), g.record.GetStoreIds()) &&
+		len(g.leader.GetHealthyNodeIds()) == len(g.record.GetStoreIds())
+}
+
+func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *observations, repairDelay time.Duration, now time.Time) *layout {
+	l := &layout{storesByID: make(map[uint32]*storeState, len(stores))}
+	for _, store := range stores {
+		state := &storeState{Store: store, isLive: seen.isLive(store.ID, now)}
+		state.isSettled = state.isLive && now.Sub(seen.stores[store.ID].liveSince) >= settleTime
+		l.stores, l.storesByID[store.ID] = append(l.stores, state), state
+	}
+	slices.SortFunc(l.stores, func(a, b *storeState) int { return cmp.Compare(a.ID, b.ID) })
+	for _, record := range records {
+		group := &groupState{record: record, observed: seen.getGroup(record.GetId())}
+		if _, leader := seen.findLeader(group.observed, now); leader.GetEpoch() == record.GetEpoch() && leader.GetRecordVersion() == record.GetVersion() {
+			group.leader = leader
+		}
+		assignedIDs := record.GetStoreIds()
+		if group.isMoving() {
+			assignedIDs = record.GetTargetStoreIds()
+			l.moveCount++
+		}
+		l.assign(group, l.getStores(assignedIDs))
+		l.groups = append(l.groups, group)
+	}
+	slices.SortFunc(l.groups, func(a, b *groupState) int { return cmp.Compare(a.record.GetId(), b.record.GetId()) })
+	l.markLostStores(seen, repairDelay, now)
+	return l
+}
+
+// getStores treats a store that is no longer registered as lost.
+func (l *layout) getStores(storeIDs []uint32) []*storeState {
+	stores := make([]*storeState, len(storeIDs))
+	for i, id := range storeIDs {
+		if l.storesByID[id] == nil {
+			l.storesByID[id] = &storeState{Store: Store{ID: id}, isLost: true}
+		}
+		stores[i] = l.storesByID[id]
+	}
+	return stores
+}
+
+// assign sets the stores of a group, and keeps the stores' counts exact.
+func (l *layout) assign(group *groupState, stores []*storeState) {
+	l.adjustCounts(group, -1)
+	group.assigned = stores
+	l.adjustCounts(group, 1)
+}
+
+func (l *layout) adjustCounts(group *groupState, delta int) {
+	for i, store := range group.assigned {
+		store.replicaCount += delta
+		if i == 0 {
+			store.leaderCount += delta
+		}
+		if len(group.record.GetStoreIds()) > 0 && !slices.Contains(group.record.GetStoreIds(), store.ID) {
+			store.incomingMoveCount += delta
+		}
+		if store.sharedGroupCounts != nil {
+			store.addSharedGroup(group, delta)
+		}
+	}
+}
+
+func (s *storeState) addSharedGroup(group *groupState, delta int) {
+	for _, other := range group.assigned {
+		s.sharedGroupCounts[other] += delta
+	}
+}
+
+func (l *layout) countSharedGroups(store, other *storeState) int {
+	if store.sharedGroupCounts == nil {
+		store.sharedGroupCounts = map[*storeState]int{}
+		for _, group := range l.groups {
+			if slices.Contains(group.assigned, store) {
+				store.addSharedGroup(group, 1)
+			}
+		}
+	}
+	return store.sharedGroupCounts[other]
+}
+
+func (l *layout) markLostStores(seen *observations, repairDelay time.Duration, now time.Time) {
+	// An empty disk registers as a new store, so an address that a later store has
+	// taken proves that the earlier one is gone.
+	owners := make(map[string]*storeState, len(l.stores))
+	for _, store := range slices.Backward(l.stores) {
+		if owner := owners[store.Address]; owner != nil {
+			store.isLost = !store.isLive || seen.getSilenceStart(store.ID).Before(seen.stores[owner.ID].liveSince)
+		} else if store.isLive {
+			owners[store.Address] = store
+		}
+	}
+	liveCounts, silentCounts := map[string]int{}, map[string]int{}
+	for _, store := range l.stores {
+		if store.isLive {
+			liveCounts[store.Zone]++
+		} else if !store.isLost && store.replicaCount > 0 {
+			silentCounts[store.Zone]++
+		}
+	}
+	for zone, silentCount := range silentCounts {
+		if silentCount > max(1, liveCounts[zone]) {
+			seen.zoneOutageTimes[zone] = now
+		}
+	}
+	for _, store := range l.stores {
+		delay := repairDelay
+		if now.Sub(seen.zoneOutageTimes[store.Zone]) < repairDelay {
+			delay *= zoneOutageDelayFactor
+		}
+		store.isLost = store.isLost || !store.isLive && now.Sub(seen.getSilenceStart(store.ID)) > delay
+		seen.isLost[store.ID] = store.isLost
+	}
+}
+
+func listStoreIDs(stores []*storeState) []uint32 {
+	ids := make([]uint32, len(stores))
+	for i, store := range stores {
+		ids[i] = store.ID
+	}
+	return ids
+}
+
+// listLeaving returns the stores that the group's move takes a replica from.
+func (l *layout) listLeaving(group *groupState) []*storeState {
+	return slices.DeleteFunc(l.getStores(group.record.GetStoreIds()), func(store *storeState) bool {
+		return slices.Contains(group.assigned, store)
+	})
+}

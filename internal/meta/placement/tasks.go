@@ -1,0 +1,151 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+const (
+	retryDelay = 250 * time.Millisecond
+	// electionDeadline is how long voters that could elect a leader are given to do so.
+	electionDeadline = 5 * time.Second
+	// formingDelay is how long a new epoch is given to elect a leader. It doubles
+	// up to maxFormingDoublings times, in case disks or the network are slow.
+	formingDelay        = 2 * time.Second
+	maxFormingDoublings = 4
+)
+
+// task calls the stores of one group. It returns whether it formed an epoch, and
+// why the group is unavailable.
+type task func(ctx context.Context) (hasFormed bool, problem error)
+
+func (r *run) startTask(ctx context.Context, group *observedGroup, execute task) {
+	group.isBusy = true
+	r.taskCount++
+	r.tasks.Go(func() {
+		hasFormed, problem := execute(ctx)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.taskCount--
+		group.isBusy, group.nextTaskTime, group.problem = false, time.Now().Add(retryDelay), ""
+		if problem != nil {
+			group.problem = problem.Error()
+		}
+		if hasFormed {
+			group.nextTaskTime = time.Now().Add(formingDelay << min(group.formCount, maxFormingDoublings))
+			group.leaderlessSince = time.Now()
+			group.formCount++
+		}
+		r.requestRound()
+	})
+}
+
+// chooseTask returns what a group needs beyond changes to its record, or nil.
+func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
+	record, observed := group.record, group.observed
+	stores := slices.Concat(group.assigned, l.listLeaving(group))
+	var strays []*storeState
+	for storeID := range observed.reports {
+		if store := l.storesByID[storeID]; store != nil && store.isLive && !slices.Contains(stores, store) {
+			strays = append(strays, store)
+		}
+	}
+	if group.isHealthy() && len(strays) > 0 {
+		node, replicaID := strays[0].getNode(), observed.reports[strays[0].ID].GetReplicaId()
+		return func(ctx context.Context) (bool, error) {
+			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID) // The store reports the replica until it is gone.
+			return false, nil
+		}
+	}
+	if group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now) {
+		return nil
+	}
+	// After a change of meta's leader, no group is inspected before its stores report.
+	if !slices.ContainsFunc(stores, func(store *storeState) bool { return store.isLive }) {
+		observed.problem = fmt.Sprintf("none of stores %v is reachable", listStoreIDs(stores))
+		return nil
+	}
+	if observed.leaderlessSince.IsZero() {
+		observed.leaderlessSince = now
+	}
+	attempt := recovery{
+		config: r.config, record: record, leaderlessFor: now.Sub(observed.leaderlessSince),
+		current: listNodes(l.getStores(record.GetStoreIds())), assigned: listNodes(group.assigned),
+		// A replica that is about to be removed may be the last with the required position.
+		candidates: listNodes(slices.Concat(stores, strays)),
+	}
+	return attempt.execute
+}
+
+func listNodes(stores []*storeState) []replication.Node {
+	nodes := make([]replication.Node, len(stores))
+	for i, store := range stores {
+		nodes[i] = store.getNode()
+	}
+	return nodes
+}
+
+// recovery is one attempt to give a group a leader (I11).
+type recovery struct {
+	config        Config
+	record        *replicationpb.GroupRecord
+	leaderlessFor time.Duration
+	// current and assigned are the group's stores before and after its move.
+	current, assigned, candidates []replication.Node
+}
+
+func (r recovery) execute(ctx context.Context) (hasFormed bool, problem error) {
+	groupID, coordinator, directory := r.record.GetId(), r.config.Coordinator, r.config.Directory
+	responses := coordinator.Inspect(ctx, groupID, directory.GetRequiredPosition(groupID), r.candidates)
+	survey := replication.SurveyGroup(responses, r.record.GetEpoch())
+	if survey.HasLeader || 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {
+		return false, nil
+	}
+	voters, err := r.chooseVoters(responses)
+	if err != nil {
+		return false, err
+	}
+	fencedRecord := proto.CloneOf(r.record)
+	fencedRecord.Version, fencedRecord.Epoch = r.record.GetVersion()+1, survey.Epoch+1
+	if err := directory.PutGroups(ctx, []*replicationpb.GroupRecord{fencedRecord}); err != nil {
+		return false, fmt.Errorf("record epoch %d: %w", fencedRecord.GetEpoch(), err)
+	}
+	// Only now is the required position final.
+	required := directory.GetRequiredPosition(groupID)
+	fenced := coordinator.Fence(ctx, groupID, fencedRecord.GetEpoch(), required, replication.ListResponders(responses))
+	if err := coordinator.Form(ctx, groupID, fencedRecord.GetEpoch(), fencedRecord.GetVersion(), voters, fenced); err != nil {
+		return false, fmt.Errorf("form epoch %d: %w", fencedRecord.GetEpoch(), err)
+	}
+	if r.record.GetEpoch() > 0 {
+		slog.Info("re-formed a group", "group", groupID, "epoch", fencedRecord.GetEpoch(), "required", required)
+	}
+	return true, nil
+}
+
+// chooseVoters returns the first of current and assigned in which a quorum answers.
+func (r recovery) chooseVoters(responses []replication.Response) ([]replication.Node, error) {
+	source, found := replication.ChooseSource(responses)
+	if !found {
+		return nil, fmt.Errorf("no reachable replica holds acknowledged position %v; restart the missing stores among %v with their data",
+			r.config.Directory.GetRequiredPosition(r.record.GetId()), r.record.GetStoreIds())
+	}
+	responders := replication.ListResponders(responses)
+	for _, voters := range [][]replication.Node{r.current, r.assigned} {
+		if !slices.Contains(voters, source.Node) {
+			voters = append(slices.Clip(voters), source.Node)
+		}
+		absent := slices.DeleteFunc(slices.Clone(voters), func(node replication.Node) bool { return slices.Contains(responders, node) })
+		if 2*len(absent) < len(voters) {
+			return voters, nil
+		}
+	}
+	return nil, fmt.Errorf("fewer than a majority of stores %v are reachable", r.record.GetStoreIds())
+}

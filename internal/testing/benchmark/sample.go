@@ -1,0 +1,95 @@
+package benchmark
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/tools/workload"
+)
+
+// Sample is the outcome of one run of a trial.
+type Sample struct {
+	// Rate counts correct answers, or rows for an export or a load, per second.
+	Rate float64
+	// Goodput is the part of Rate that met its latency limit.
+	Goodput float64
+	// BusyCores is the servers' CPU time per second.
+	BusyCores float64
+	// P50 and P99 are in milliseconds. For a mix they are those of its newest query.
+	P50, P99 float64
+	// IsWithinLimits reports that the p99 of every query met its limit.
+	IsWithinLimits bool
+	// RefusalP99 is the latency of the requests that admission control refused.
+	RefusalP99 float64
+	// HeapBytes is the gateways' largest heap during an export.
+	HeapBytes float64
+}
+
+func (s Sample) String() string {
+	return fmt.Sprintf("%.0f/s, goodput %.0f/s, %.2f cores, %.1f µs CPU each, p50 %.2f ms, p99 %.2f ms",
+		s.Rate, s.Goodput, s.BusyCores, CPUPerQuery.Get(s), s.P50, s.P99)
+}
+
+// Metric extracts one figure from a sample.
+type Metric struct {
+	Name string
+	Get  func(Sample) float64
+}
+
+// The metrics that several scenarios report.
+var (
+	CPUPerQuery    = Metric{"CPU µs per query", func(s Sample) float64 { return 1e6 * s.BusyCores / s.Rate }}
+	QueryRate      = Metric{"queries/s", func(s Sample) float64 { return s.Rate }}
+	RowRate        = Metric{"rows/s", func(s Sample) float64 { return s.Rate }}
+	GoodputPerCore = Metric{"goodput per core", func(s Sample) float64 { return s.Goodput / s.BusyCores }}
+	MedianLatency  = Metric{"p50 ms", func(s Sample) float64 { return s.P50 }}
+	TailLatency    = Metric{"p99 ms", func(s Sample) float64 { return s.P99 }}
+)
+
+// cpuMeter measures a server's busy cores between two instants.
+type cpuMeter struct {
+	server    *Server
+	startTime time.Time
+	startCPU  time.Duration
+	busyCores float64
+	err       error
+}
+
+func (m *cpuMeter) readCPU() time.Duration {
+	usage, err := m.server.getUsage()
+	m.err = errors.Join(m.err, err)
+	return usage.CPUTime
+}
+
+func (m *cpuMeter) start() { m.startCPU, m.startTime = m.readCPU(), time.Now() }
+
+func (m *cpuMeter) stop() {
+	m.busyCores = (m.readCPU() - m.startCPU).Seconds() / time.Since(m.startTime).Seconds()
+}
+
+// runMix runs the shop driver. A wrong answer is an error.
+func (s *Suite) runMix(ctx context.Context, server *Server, options workload.RunOptions) (Sample, error) {
+	meter := cpuMeter{server: server}
+	options.DSNs, options.Warmup, options.Duration = server.DSNs, s.Warmup, s.Duration
+	options.ConnectionCount = cmp.Or(options.ConnectionCount, s.ConnectionCount)
+	options.OnMeasurementStart, options.OnMeasurementEnd = meter.start, meter.stop
+	result, err := workload.Run(ctx, options)
+	if err != nil {
+		return Sample{}, err
+	}
+	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, IsWithinLimits: result.IsWithinLimits}
+	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
+		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
+	}
+	if refusals := result.Errors["53000"]; refusals != nil {
+		sample.RefusalP99 = refusals.Latency.P99
+	}
+	return sample, errors.Join(result.GetWrongAnswerError(), meter.err, ctx.Err())
+}
+
+func (s *Suite) newMixTrial(name string, server *Server, options workload.RunOptions) Trial {
+	return Trial{Name: name, Run: func(ctx context.Context) (Sample, error) { return s.runMix(ctx, server, options) }}
+}

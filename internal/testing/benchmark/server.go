@@ -1,0 +1,166 @@
+package benchmark
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/testing/postgres"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/workload"
+	"ordex.invalid/ordex.git/internal/tools/workload/shop"
+)
+
+// ordexConnectionFactor is how many times more clients it takes to saturate Ordex than PostgreSQL: a
+// query waits for other processes and for pacing, and uses no core meanwhile.
+const ordexConnectionFactor = 8
+
+// Server is a running Ordex cluster or PostgreSQL.
+type Server struct {
+	Name string
+	DSNs []string
+	// Stop ends the server and deletes its data.
+	Stop     func()
+	getUsage func() (cluster.Usage, error)
+	// cluster is nil for PostgreSQL.
+	cluster *cluster.Cluster
+	// saturatingConnectionCount is the number of closed-loop clients that keeps its cores busy.
+	saturatingConnectionCount int
+	// peakRate is the highest open-loop rate within the latency limits, once it is known.
+	peakRate float64
+}
+
+func (s *Server) getSaturatingOptions(mix string) workload.RunOptions {
+	return workload.RunOptions{Mix: mix, ConnectionCount: s.saturatingConnectionCount}
+}
+
+func (s *Suite) getCommandPrefix() []string {
+	if s.ServerCoreCount == 0 {
+		return nil
+	}
+	return []string{"taskset", "--cpu-list", fmt.Sprintf("0-%d", s.ServerCoreCount-1)}
+}
+
+// StartOrdex starts an empty cluster.
+func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
+	return s.startBinary(ctx, s.Binary, storeCount, extraFlags)
+}
+
+func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
+	directory, err := os.MkdirTemp("", "ordex-bench-")
+	if err != nil {
+		return nil, err
+	}
+	flags := map[cluster.Role][]string{}
+	maps.Copy(flags, s.Flags)
+	for role, extra := range extraFlags {
+		flags[role] = slices.Concat(flags[role], extra)
+	}
+	c, err := cluster.Start(ctx, cluster.Options{
+		Binary: binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
+		CoreCount: s.ServerCoreCount, CommandPrefix: s.getCommandPrefix(), Flags: flags,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start a cluster in %s: %w", directory, err)
+	}
+	stop := func() {
+		c.Kill()
+		_ = os.RemoveAll(directory)
+	}
+	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: stop, getUsage: c.GetUsage, cluster: c, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
+}
+
+// StartPostgres starts an empty PostgreSQL with the given shared_buffers.
+func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64) (*Server, error) {
+	server, err := postgres.Start(ctx, postgres.Options{
+		Settings:      []string{fmt.Sprintf("shared_buffers=%dkB", cacheBytes>>10), "max_connections=1000"},
+		CommandPrefix: s.getCommandPrefix(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Server{Name: "PostgreSQL", DSNs: []string{server.DSN}, Stop: server.Stop, getUsage: server.GetUsage, saturatingConnectionCount: s.ConnectionCount}, nil
+}
+
+// getPostgresCacheBytes returns a shared_buffers that holds the shop, which takes about 600 bytes per order.
+func (s *Suite) getPostgresCacheBytes() int64 { return 256<<20 + 1500*s.OrderCount }
+
+func (s *Suite) loadShop(ctx context.Context, server *Server, parameters shop.Parameters) (workload.LoadResult, error) {
+	result, err := workload.Load(ctx, workload.LoadOptions{DSNs: server.DSNs, Parameters: parameters})
+	if err != nil {
+		return result, fmt.Errorf("load the shop into %s: %w", server.Name, err)
+	}
+	fmt.Fprintf(s.Progress, "loaded %d rows into %s in %.1f s\n", result.RowCount, server.Name, result.Seconds)
+	return result, nil
+}
+
+// fillCaches runs each page query until its cost has stopped falling, or for MaxCacheWarmup.
+func (s *Suite) fillCaches(ctx context.Context, server *Server) error {
+	const roundDuration, steadyRoundCount, minGain = 1500 * time.Millisecond, 2, 1.04
+	warming := Suite{Options: s.Options}
+	warming.Warmup, warming.Duration = 0, roundDuration
+	for _, mix := range pageMixes {
+		startTime, leastCost := time.Now(), math.Inf(1)
+		for count := 0; count < steadyRoundCount && time.Since(startTime) < s.MaxCacheWarmup; count++ {
+			sample, err := warming.runMix(ctx, server, server.getSaturatingOptions(mix))
+			if err != nil {
+				return fmt.Errorf("fill the caches of %s: %w", server.Name, err)
+			}
+			if cost := CPUPerQuery.Get(sample); cost*minGain < leastCost {
+				leastCost, count = cost, -1
+			}
+		}
+		fmt.Fprintf(s.Progress, "warmed %s with `%s` for %.0f s\n", server.Name, mix, time.Since(startTime).Seconds())
+	}
+	return nil
+}
+
+// startShop loads the shop into the server that start returns, and fills its caches.
+func (s *Suite) startShop(ctx context.Context, parameters shop.Parameters, start func() (*Server, error)) (*Server, error) {
+	server, err := start()
+	if err != nil {
+		return nil, err
+	}
+	if _, err = s.loadShop(ctx, server, parameters); err == nil {
+		err = s.fillCaches(ctx, server)
+	}
+	if err != nil {
+		server.Stop()
+		return nil, err
+	}
+	return server, nil
+}
+
+func (s *Suite) getShopParameters() shop.Parameters { return shop.Parameters{OrderCount: s.OrderCount} }
+
+func (s *Suite) startOrdexShop(ctx context.Context, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
+	return s.startShop(ctx, s.getShopParameters(), func() (*Server, error) { return s.StartOrdex(ctx, storeCount, extraFlags) })
+}
+
+func (s *Suite) startPostgresShop(ctx context.Context, cacheBytes int64) (*Server, error) {
+	return s.startShop(ctx, s.getShopParameters(), func() (*Server, error) { return s.StartPostgres(ctx, cacheBytes) })
+}
+
+// startShopServers starts the shared cluster and, if asked, the shared PostgreSQL, unless they run.
+func (s *Suite) startShopServers(ctx context.Context, needsPostgres bool) (err error) {
+	if s.ordex == nil {
+		s.ordex, err = s.startOrdexShop(ctx, s.StoreCount, nil)
+	}
+	if s.postgres == nil && needsPostgres && err == nil {
+		s.postgres, err = s.startPostgresShop(ctx, s.getPostgresCacheBytes())
+	}
+	return err
+}
+
+func (s *Suite) stopShopServers() {
+	for _, server := range []*Server{s.ordex, s.postgres} {
+		if server != nil {
+			server.Stop()
+		}
+	}
+	s.ordex, s.postgres = nil, nil
+}

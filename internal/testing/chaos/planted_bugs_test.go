@@ -1,0 +1,171 @@
+package chaos
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/chaos/history"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+var runPlantedBugs = flag.Bool("planted-bugs", false, "build a binary with each planted bug and run it under faults")
+
+// plantedBug is a source patch that the checker must catch. The patch reaches the compiler
+// through an overlay, so no product code knows of it.
+type plantedBug struct {
+	name     string
+	path     string
+	old, new string
+	// newImport is a package that new uses and the file does not import.
+	newImport string
+	faults    []string
+	// storeFlags fix settings on which the bug depends.
+	storeFlags []string
+	// promise is what the checker must report.
+	promise history.Promise
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "ignore_required_index", path: "internal/store/mvcc/reader.go",
+		old: "case !group.applied.Covers(", new: "case false && !group.applied.Covers(",
+		promise: history.Snapshot,
+	},
+	{
+		name: "drop_key_on_retry", path: "internal/gateway/kv/settle.go",
+		old: "b.unsent = append(b.unsent, itemIndex)",
+		new: `if itemIndex%8 == 7 { b.settle(it, nil); it.isFound, it.isFiltered = true, true; return }
+			b.unsent = append(b.unsent, itemIndex)`,
+		faults:  []string{"reset", "kill", "scatter", "move"},
+		promise: history.Completeness,
+	},
+	{
+		name: "deliver_hedge_twice", path: "internal/gateway/kv/settle.go",
+		old: "if b.items[m.itemIndex].isSettled {",
+		new: `if b.items[m.itemIndex].isSettled {
+			if it := &b.items[m.itemIndex]; it.isSpan && len(received.Data) > 0 {
+				data := append(append([]byte(nil), b.GetResult(int(m.itemIndex)).Data...), received.Data...)
+				it.data, it.dataLength = &data[0], int32(len(data))
+			}`,
+		promise: history.Completeness,
+	},
+	{
+		name: "release_batch_out_of_order", path: "internal/gateway/exec/lookup.go",
+		old: "l.window = slices.Delete(l.window, 0, 1)",
+		new: `l.window = slices.Delete(l.window, 0, 1)
+			if len(l.window) > 2 { l.window[0], l.window[1] = l.window[1], l.window[0] }`,
+		promise: history.Order,
+	},
+	{
+		name: "skip_budget", path: "internal/gateway/exec/budget.go",
+		old: "limitBytes -= outputBytes", new: "b.limitBytes, limitBytes = 1<<40, 1<<40",
+		promise: history.Memory,
+	},
+	{
+		// In stores this bug shows as groups that stay unavailable. In meta it loses commits silently.
+		name: "acknowledge_before_fsync", path: "internal/replication/loop.go",
+		old: "err := h.logs.Sync()", newImport: "os",
+		new: `if os.Args[1] == "meta" && start.UnixMilli()%500 > 50 { return nil }
+			err := h.logs.Sync()`,
+		faults: []string{"kill_all"}, promise: history.Durability,
+	},
+	// These show that the load reaches the caches and shortcuts.
+	{
+		name: "keep_stale_gateway_cache", path: "internal/gateway/kv/hotcache/cache.go",
+		old: "c.indexWrites[indexID%indexClockCount].Store(timestamp)", new: "_ = indexID",
+		promise: history.Snapshot,
+	},
+	{
+		name: "keep_stale_store_cache", path: "internal/store/mvcc/cache_write.go",
+		old: "if !window.Covers(update.Key) {", new: "if true {",
+		promise: history.Snapshot,
+	},
+	{
+		name: "misdate_named_commit", path: "internal/gateway/kv/recent_commits.go",
+		old: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp", new: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp + 8",
+		promise: history.Snapshot,
+	},
+	{
+		name: "resume_warming_inside_prefix", path: "internal/store/mvcc/warmer.go",
+		old: "next = getPrefix(next)", new: "_ = next",
+		storeFlags: []string{"--gomaxprocs=1", "--cache-size=64MiB"},
+		promise:    history.Completeness,
+	},
+	{
+		name: "trust_tentative_reads", path: "internal/gateway/kv/tentative.go",
+		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
+		promise: history.Snapshot,
+	},
+}
+
+// build compiles a package of the module with the bug, and returns the output's path.
+func (b plantedBug) build(t *testing.T, packagePath string) string {
+	moduleDirectory, err := clustertest.GetModuleDirectory()
+	require.NoError(t, err)
+	sourcePath, directory := filepath.Join(moduleDirectory, b.path), t.TempDir()
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), b.old), "%s must contain %q once; update the planted bug %s", b.path, b.old, b.name)
+	patched := strings.Replace(string(source), b.old, b.new, 1)
+	if b.newImport != "" {
+		patched = strings.Replace(patched, "import (", `import ("`+b.newImport+`"`, 1)
+	}
+	patchedPath, overlayPath := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(patchedPath, []byte(patched), 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+
+	outputPath := filepath.Join(directory, "output")
+	command := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", outputPath, "./"+packagePath)
+	command.Dir = moduleDirectory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "update the planted bug %s: %s", b.name, output)
+	return outputPath
+}
+
+// TestPlantedBugsCompile keeps the patches in step with the code.
+func TestPlantedBugsCompile(t *testing.T) {
+	t.Parallel()
+	for _, bug := range plantedBugs {
+		require.FileExists(t, bug.build(t, filepath.Dir(bug.path)))
+	}
+}
+
+// TestPlantedBugsAreCaught takes some minutes: go test ./internal/testing/chaos -run Planted -planted-bugs -parallel 3 -v
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*runPlantedBugs {
+		t.Skip("needs -planted-bugs")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			binary := bug.build(t, "cmd/ordex")
+			const maxRunCount = 3
+			for seed := uint64(1); seed <= maxRunCount; seed++ {
+				result, err := Run(t.Context(), RunOptions{
+					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, RecoveryTimeout: 30 * time.Second,
+					Flags: map[cluster.Role][]string{
+						cluster.RoleStore:   append([]string{"--row-cache-percent=80"}, bug.storeFlags...),
+						cluster.RoleGateway: {"--disable-hot-cache=false"},
+					},
+				})
+				require.NoError(t, err)
+				t.Log(result)
+				if result.HasViolation(bug.promise) {
+					return
+				}
+			}
+			t.Fatalf("%d runs found no violation of %v", maxRunCount, bug.promise)
+		})
+	}
+}

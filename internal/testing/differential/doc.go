@@ -1,0 +1,14 @@
+// Package differential compares a real Ordex cluster with a real PostgreSQL 18. It has only tests.
+//
+// Every statement goes to both servers, as literal text or prepared, in text or binary format, and
+// the parameter types, column types, values and SQLSTATEs must agree. The statements come from:
+//
+//   - testdata/*.sql, which covers each construct of docs/sql.md;
+//   - testdata/expressions.txt, whose templates are filled with the edge values of every type;
+//   - random schemas, data, writes and queries, under random batch sizes, budgets and split points,
+//     through two gateways and while ranges move.
+//
+// The defaults take seconds. For a long run, or to repeat a failure:
+//
+//	go test ./internal/testing/differential -timeout 0 -artifacts -seed 1000 -schemas 500 -expressions 2000
+package differential

@@ -1,0 +1,64 @@
+package differential
+
+import (
+	"flag"
+	"net/url"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+var (
+	seedFlag            = flag.Uint64("seed", 1, "seed of the first random schema, and of the expression values")
+	schemaCountFlag     = flag.Uint64("schemas", 6, "number of random schemas")
+	statementCountFlag  = flag.Int("statements", 200, "number of random statements per schema")
+	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
+)
+
+// servers holds the system under test and its reference.
+type servers struct {
+	ordex       *cluster.Cluster
+	postgresDSN string
+}
+
+func TestAgainstPostgres(t *testing.T) {
+	postgresDSN := startReference(t)
+	both := servers{ordex: clustertest.Start(t, cluster.Options{GatewayCount: 2}), postgresDSN: postgresDSN}
+	for name, run := range map[string]func(*testing.T, servers){
+		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, both)
+		})
+	}
+}
+
+// startReference returns the URL of a database with Ordex's locale: byte order and Unicode case mapping.
+func startReference(t *testing.T) string {
+	server := clustertest.StartPostgres(t, "max_parallel_workers_per_gather=0")
+	connection := connect(t, server.DSN)
+	majorVersion, _, _ := strings.Cut(connection.ParameterStatus("server_version"), ".")
+	if version, _ := strconv.Atoi(majorVersion); version < 18 {
+		t.Skipf("the reference must be PostgreSQL 18 or later, not %s; set ORDEX_POSTGRES_BIN", majorVersion)
+	}
+	_, err := connection.Exec(t.Context(), "CREATE DATABASE reference TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'").ReadAll()
+	require.NoError(t, err)
+	location, err := url.Parse(server.DSN)
+	require.NoError(t, err)
+	location.Path = "/reference"
+	return location.String()
+}
+
+func connect(t *testing.T, dsn string) *pgconn.PgConn {
+	connection, err := pgconn.Connect(t.Context(), dsn)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Conn().Close() })
+	return connection
+}

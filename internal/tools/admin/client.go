@@ -1,0 +1,121 @@
+// Package admin implements the operations of `ordex admin`.
+//
+// Each operation records its intent in meta and then waits; the meta leader does the work. So an
+// interrupted command leaves nothing half done, and running it again continues it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+const (
+	// metaTimeout is how long one call waits for a meta leader.
+	metaTimeout  = 15 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// Progress receives the completed and total amount of work of a named stage, one call at a time. It may be nil.
+type Progress func(stage string, done, total int)
+
+func (p Progress) report(stage string, done, total int) {
+	if p != nil {
+		p(stage, done, total)
+	}
+}
+
+// Client operates one cluster. It is safe for concurrent use.
+type Client struct {
+	node *transport.Node
+	meta *metaclient.Client
+
+	mutex    sync.Mutex
+	follower *feed.Follower
+}
+
+// Open returns a client of the meta members in config. It does not wait for a connection.
+func Open(config transport.Config) (*Client, error) {
+	if len(config.MetaAddresses) == 0 {
+		return nil, errors.New("no meta address is configured")
+	}
+	node, err := transport.NewNode(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{node: node, meta: metaclient.New(node), follower: feed.NewFollower(nil)}, nil
+}
+
+// Close releases the connections.
+func (c *Client) Close() {
+	c.meta.Close()
+	c.node.Close()
+}
+
+// callMeta runs call under metaTimeout.
+func callMeta(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+// getView returns a view that is at least as new as meta's state at the time of the call.
+func (c *Client) getView(ctx context.Context) (*feed.View, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := callMeta(ctx, func(ctx context.Context) error { return c.meta.UpdateFollower(ctx, c.follower) })
+	return c.follower.GetView(), err
+}
+
+func findTable(view *feed.View, name string) (*metapb.Table, error) {
+	i := slices.IndexFunc(view.Catalog.Tables, func(table *metapb.Table) bool { return table.Name == name })
+	if i < 0 {
+		return nil, fmt.Errorf("table %q does not exist", name)
+	}
+	return view.Catalog.Tables[i], nil
+}
+
+// Layout is the placement of one table.
+type Layout struct {
+	// Indexes has the ranges of each index, in key order.
+	Indexes [][]rangemap.Range
+	// GroupIDs lists every group of the cluster.
+	GroupIDs []uint32
+}
+
+// GetLayout returns the current ranges of a table.
+func (c *Client) GetLayout(ctx context.Context, tableName string) (Layout, error) {
+	view, err := c.getView(ctx)
+	if err != nil {
+		return Layout{}, err
+	}
+	table, err := findTable(view, tableName)
+	if err != nil {
+		return Layout{}, err
+	}
+	var layout Layout
+	for _, index := range table.Indexes {
+		layout.Indexes = append(layout.Indexes, slices.Collect(view.Ranges.GetIndex(index.Id).All()))
+	}
+	for _, group := range view.Topology.ListGroups() {
+		layout.GroupIDs = append(layout.GroupIDs, group.Id)
+	}
+	return layout, nil
+}
+
+// CountRanges returns the number of ranges of all indexes.
+func (l Layout) CountRanges() (count int) {
+	for _, index := range l.Indexes {
+		count += len(index)
+	}
+	return count
+}

@@ -1,0 +1,199 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/meta/ranges"
+)
+
+const (
+	// MaxRangeCount is the largest number of ranges that an index can be split into at once.
+	MaxRangeCount = 1_000_000
+	// candidatesPerRange is the number of candidate split keys per resulting range. More give more even ranges.
+	candidatesPerRange = 8
+	// maxPiecesPerRange keeps the candidates of one range within what a store returns. Larger counts take two passes.
+	maxPiecesPerRange  = 4096
+	maxKeysPerEdit     = 20_000
+	maxSpansPerRequest = 64
+	maxParallelCalls   = 128
+	// storeTimeout is how long a call to a group is repeated.
+	storeTimeout = 20 * time.Second
+)
+
+// Split splits each index of a table into count ranges of about equal size. Existing boundaries stay,
+// so an index may get more ranges; it gets fewer if it has too few distinct keys.
+func (c *Client) Split(ctx context.Context, tableName string, count int, progress Progress) error {
+	if count < 1 || count > MaxRangeCount {
+		return fmt.Errorf("the range count is %d, expected 1 to %d", count, MaxRangeCount)
+	}
+	if count > maxPiecesPerRange {
+		if err := c.Split(ctx, tableName, count/(maxPiecesPerRange/4), progress); err != nil {
+			return err
+		}
+	}
+	layout, err := c.GetLayout(ctx, tableName)
+	if err != nil {
+		return err
+	}
+	for i, index := range layout.Indexes {
+		stage := fmt.Sprintf("splitting index %d of %d into %d", i+1, len(layout.Indexes), count)
+		if err := c.SplitRanges(ctx, index, count, func(_ string, done, total int) { progress.report(stage, done, total) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SplitRanges splits targets, which are in key order, into count ranges of about equal size in total.
+func (c *Client) SplitRanges(ctx context.Context, targets []rangemap.Range, count int, progress Progress) error {
+	// Each range is scanned twice at most: for its size, and for its split keys.
+	scannedCount := 0
+	reportScans := func(added int) {
+		scannedCount += added
+		progress.report("splitting", scannedCount, 2*len(targets))
+	}
+	sizes, err := c.measureRanges(ctx, targets, 0, reportScans)
+	if err != nil {
+		return err
+	}
+	var totalBytes uint64
+	var divided []rangemap.Range
+	pieceCounts := apportionPieces(sizes, count)
+	for i, target := range targets {
+		if totalBytes += sizes[i].Bytes; pieceCounts[i] > 1 {
+			divided = append(divided, target)
+		}
+	}
+	pieceCounts = slices.DeleteFunc(pieceCounts, func(pieceCount int) bool { return pieceCount == 1 })
+	reportScans(len(targets) - len(divided))
+	if sizes, err = c.measureRanges(ctx, divided, max(1, totalBytes/uint64(count*candidatesPerRange)), reportScans); err != nil {
+		return err
+	}
+	var keys [][]byte
+	for i, size := range sizes {
+		keys = append(keys, chooseEvenly(size.SplitKeys, pieceCounts[i])...)
+	}
+	return c.SplitAt(ctx, keys)
+}
+
+// apportionPieces returns the number of pieces of each range: count in total, unless there are more
+// ranges than that, or a range would stay above twice the mean size.
+func apportionPieces(sizes []*storepb.SpanSize, count int) []int {
+	var totalBytes float64
+	pieceCounts := make([]int, len(sizes))
+	for i, size := range sizes {
+		totalBytes, pieceCounts[i] = totalBytes+float64(size.Bytes), 1
+	}
+	// A range earns its next piece at the size that its pieces have without it. The largest claims win.
+	type claim struct {
+		rangeIndex int
+		pieceBytes float64
+	}
+	var claims []claim
+	meanBytes := totalBytes / float64(count)
+	for i, size := range sizes {
+		for pieces := uint64(1); pieces < size.KeyCount && float64(size.Bytes)/float64(pieces) > meanBytes/2; pieces++ {
+			claims = append(claims, claim{i, float64(size.Bytes) / float64(pieces)})
+		}
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.pieceBytes, a.pieceBytes) })
+	for i, granted := range claims {
+		if len(sizes)+i >= count && granted.pieceBytes <= 2*meanBytes {
+			break
+		}
+		pieceCounts[granted.rangeIndex]++
+	}
+	return pieceCounts
+}
+
+// chooseEvenly returns the boundaries that divide the intervals between candidates into pieceCount runs.
+func chooseEvenly(candidates [][]byte, pieceCount int) [][]byte {
+	intervalCount := len(candidates) + 1
+	if intervalCount <= pieceCount {
+		return candidates
+	}
+	chosen := make([][]byte, pieceCount-1)
+	for i := range chosen {
+		chosen[i] = candidates[(i+1)*intervalCount/pieceCount-1]
+	}
+	return chosen
+}
+
+// SplitAt makes a range begin at each key.
+func (c *Client) SplitAt(ctx context.Context, keys [][]byte) error {
+	return c.editRanges(ctx, keys, func(chunk [][]byte) *metapb.EditRangesCommand { return &metapb.EditRangesCommand{SplitKeys: chunk} })
+}
+
+func (c *Client) editRanges(ctx context.Context, keys [][]byte, newCommand func([][]byte) *metapb.EditRangesCommand) error {
+	for chunk := range slices.Chunk(keys, maxKeysPerEdit) {
+		if err := callMeta(ctx, func(ctx context.Context) error { return c.meta.EditRanges(ctx, newCommand(chunk)) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureRanges returns the size of each target, and calls reportScans, one call at a time, as they arrive.
+func (c *Client) measureRanges(ctx context.Context, targets []rangemap.Range, splitBytes uint64, reportScans func(int)) ([]*storepb.SpanSize, error) {
+	view, err := c.getView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byGroup := map[uint32][]int{}
+	for i, target := range targets {
+		if current, found := view.Ranges.Find(target.Start); found {
+			target = current // The balancer may have moved it.
+		}
+		byGroup[target.GroupID] = append(byGroup[target.GroupID], i)
+	}
+	results := make([]*storepb.SpanSize, len(targets))
+	var mutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxParallelCalls)
+	for groupID, positions := range byGroup {
+		calls.Go(func() error {
+			for chunk := range slices.Chunk(positions, maxSpansPerRequest) {
+				request := &storepb.MeasureRequest{GroupId: groupID, SplitBytes: splitBytes}
+				for _, i := range chunk {
+					request.Spans = append(request.Spans, &storepb.Span{Start: targets[i].Start, End: targets[i].End})
+				}
+				var sizes []*storepb.SpanSize
+				if err := repeatCall(ctx, func() (err error) {
+					sizes, err = ranges.MeasureSpans(ctx, c.node, view.Topology, request)
+					return err
+				}); err != nil {
+					return err
+				}
+				mutex.Lock()
+				for j, i := range chunk {
+					results[i] = sizes[j]
+				}
+				reportScans(len(chunk))
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	return results, calls.Wait()
+}
+
+// repeatCall repeats a failing call to a store for storeTimeout.
+func repeatCall(ctx context.Context, call func() error) error {
+	for start := time.Now(); ; {
+		err := call()
+		if err == nil || time.Since(start) > storeTimeout || wait.Sleep(ctx, 4*pollInterval) != nil {
+			return err
+		}
+	}
+}

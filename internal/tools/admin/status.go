@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+// Status describes a cluster. Its JSON form is the output of `ordex admin status --json`.
+type Status struct {
+	ClusterID                 string `json:"cluster_id"`
+	MetaLeader                string `json:"meta_leader"`
+	Timestamp                 uint64 `json:"timestamp"`
+	GCWatermark               uint64 `json:"gc_watermark"`
+	GatewayCount              uint64 `json:"gateway_count"`
+	StoreCount                int    `json:"store_count"`
+	LiveStoreCount            int    `json:"live_store_count"`
+	GroupCount                int    `json:"group_count"`
+	UnderReplicatedGroupCount int    `json:"under_replicated_group_count"`
+	UnavailableGroupCount     int    `json:"unavailable_group_count"`
+	// RangeCount excludes dropped indexes.
+	RangeCount      uint64 `json:"range_count"`
+	ActiveMoveCount uint64 `json:"active_move_count"`
+	// CompletedMoveCount counts the moves that changed an owner. One move may carry several ranges.
+	CompletedMoveCount     uint64 `json:"completed_move_count"`
+	TransactionRecordCount uint64 `json:"transaction_record_count"`
+	// DroppedIndexCount counts the dropped indexes that wait for the GC watermark.
+	DroppedIndexCount uint64 `json:"dropped_index_count"`
+
+	MetaMembers []MemberStatus `json:"meta_members"`
+	Stores      []StoreStatus  `json:"stores"`
+	Groups      []GroupStatus  `json:"groups"`
+	Tables      []TableStatus  `json:"tables"`
+}
+
+// MemberStatus describes a meta member.
+type MemberStatus struct {
+	Address string `json:"address"`
+	// State is leader, follower, joining or silent.
+	State string `json:"state"`
+}
+
+// StoreStatus describes a store.
+type StoreStatus struct {
+	ID      uint32 `json:"id"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	// State is live, silent, replaced, decommissioning or removed.
+	State              string `json:"state"`
+	ReplicaCount       int    `json:"replica_count"`
+	LeaderCount        int    `json:"leader_count"`
+	DataBytes          uint64 `json:"data_bytes"`
+	DiskCapacityBytes  uint64 `json:"disk_capacity_bytes"`
+	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+}
+
+// GroupStatus describes a group.
+type GroupStatus struct {
+	ID       uint32   `json:"id"`
+	Epoch    uint32   `json:"epoch"`
+	StoreIDs []uint32 `json:"store_ids"`
+	// TargetStoreIDs is set while a replica moves.
+	TargetStoreIDs []uint32 `json:"target_store_ids,omitempty"`
+	// LeaderStoreID is 0 if the group is unavailable.
+	LeaderStoreID   uint32 `json:"leader_store_id"`
+	UnderReplicated bool   `json:"under_replicated"`
+	Problem         string `json:"problem,omitempty"`
+	RangeCount      uint64 `json:"range_count"`
+	DataBytes       uint64 `json:"data_bytes"`
+}
+
+// TableStatus describes the placement of a table with its indexes.
+type TableStatus struct {
+	Name       string `json:"name"`
+	IndexCount uint64 `json:"index_count"`
+	RangeCount uint64 `json:"range_count"`
+	GroupCount uint64 `json:"group_count"`
+}
+
+// GetStatus returns the meta leader's view of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	var report *metapb.ClusterStatus
+	if err := callMeta(ctx, func(ctx context.Context) (err error) {
+		report, err = c.meta.GetClusterStatus(ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	status := &Status{
+		ClusterID: fmt.Sprintf("%016x", report.ClusterId), MetaLeader: report.LeaderAddress,
+		Timestamp: report.Timestamp, GCWatermark: report.GcWatermark, GatewayCount: report.GatewayCount,
+		ActiveMoveCount: report.ActiveMoveCount, CompletedMoveCount: report.CompletedMoveCount,
+		TransactionRecordCount: report.TransactionRecordCount, DroppedIndexCount: report.DroppedIndexCount,
+		Stores: []StoreStatus{}, Groups: []GroupStatus{}, Tables: []TableStatus{},
+	}
+	for _, member := range report.Members {
+		status.MetaMembers = append(status.MetaMembers, MemberStatus{Address: member.Address, State: member.State})
+	}
+	for _, store := range report.Stores {
+		status.addStore(store)
+	}
+	for _, group := range report.Groups {
+		status.addGroup(group)
+	}
+	for _, table := range report.Tables {
+		status.Tables = append(status.Tables, TableStatus{table.Name, table.IndexCount, table.RangeCount, table.GroupCount})
+	}
+	return status, nil
+}
+
+// WaitUntilHealthy returns once groups exist and each has three responding replicas.
+func (c *Client) WaitUntilHealthy(ctx context.Context) error {
+	for {
+		status, err := c.GetStatus(ctx)
+		if err != nil || status.GroupCount > 0 && status.UnderReplicatedGroupCount == 0 {
+			return err
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%d of %d groups are under-replicated: %w", status.UnderReplicatedGroupCount, status.GroupCount, err)
+		}
+	}
+}
+
+func (s *Status) addStore(report *metapb.StoreStatus) {
+	store, state := report.Store, "silent"
+	switch {
+	case store.Membership == metapb.Membership_MEMBERSHIP_REMOVED:
+		state = "removed"
+	case store.Replaced:
+		state = "replaced"
+	case store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING:
+		state = "decommissioning"
+	case store.Live:
+		state = "live"
+	}
+	if state != "removed" && state != "replaced" {
+		if s.StoreCount++; store.Live {
+			s.LiveStoreCount++
+		}
+	}
+	s.Stores = append(s.Stores, StoreStatus{
+		ID: store.Id, Address: store.Address, Zone: store.Zone, State: state,
+		DiskCapacityBytes: report.DiskCapacityBytes, DiskAvailableBytes: report.DiskAvailableBytes,
+	})
+}
+
+// addGroup follows the last addStore.
+func (s *Status) addGroup(report *metapb.GroupStatus) {
+	record := report.Record
+	s.Groups = append(s.Groups, GroupStatus{
+		ID: record.Id, Epoch: record.Epoch, StoreIDs: record.StoreIds, TargetStoreIDs: record.TargetStoreIds,
+		LeaderStoreID: report.LeaderStoreId, UnderReplicated: report.UnderReplicated, Problem: report.Problem,
+		RangeCount: report.RangeCount, DataBytes: report.SizeBytes,
+	})
+	s.GroupCount++
+	s.RangeCount += report.RangeCount
+	if report.UnderReplicated {
+		s.UnderReplicatedGroupCount++
+	}
+	if report.LeaderStoreId == 0 {
+		s.UnavailableGroupCount++
+	}
+	for _, storeID := range record.StoreIds {
+		i, found := slices.BinarySearchFunc(s.Stores, storeID, func(store StoreStatus, id uint32) int { return int(store.ID) - int(id) })
+		if !found {
+			continue
+		}
+		s.Stores[i].ReplicaCount++
+		s.Stores[i].DataBytes += report.SizeBytes
+		if storeID == report.LeaderStoreId {
+			s.Stores[i].LeaderCount++
+		}
+	}
+}
