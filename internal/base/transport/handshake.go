@@ -14,7 +14,7 @@ import (
 
 const (
 	protocolMagic   = "ORDX"
-	protocolVersion = 1
+	protocolVersion = 2
 	helloBytes      = 16
 	// classStream marks a connection that carries one stream.
 	classStream Class = 255
