@@ -127,7 +127,12 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 // register loads the identity, and tells meta the store's address. It waits for meta.
 func (s *server) register(ctx context.Context) (err error) {
 	directory := s.config.DataDirectory
-	if s.identity, err = loadIdentity(directory); err != nil {
+	groupIDs, err := s.db.ListGroups()
+	if err != nil {
+		return err
+	}
+	s.identity, err = loadIdentity(directory, len(groupIDs) > 0)
+	if err != nil {
 		return err
 	}
 	if s.identity.ClusterID != 0 {

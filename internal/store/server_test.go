@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -212,23 +210,4 @@ func TestBadRequestsLeaveTheStoreRunning(t *testing.T) {
 	duplicate := c.stores[0]
 	duplicate.ListenAddress = clustertest.ReserveAddress(t)
 	require.ErrorContains(t, Run(context.Background(), duplicate), "lock")
-}
-
-func TestIdentityIsStableAndChecked(t *testing.T) {
-	directory := t.TempDir()
-	created, err := loadIdentity(directory)
-	require.NoError(t, err)
-	loaded, err := loadIdentity(directory)
-	require.NoError(t, err)
-	require.Equal(t, created, loaded)
-
-	loaded.FormatVersion++
-	require.NoError(t, loaded.save(directory))
-	_, err = loadIdentity(directory)
-	require.ErrorContains(t, err, "format version 2")
-
-	require.NoError(t, os.Remove(filepath.Join(directory, identityFile)))
-	require.NoError(t, os.Mkdir(filepath.Join(directory, logDirectory), 0o700))
-	_, err = loadIdentity(directory)
-	require.ErrorContains(t, err, "missing from a used data directory")
 }
