@@ -3,12 +3,10 @@ package meta
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
 )
 
@@ -35,10 +33,9 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 // lead performs the duties of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
 	if s.machine.GetClusterID() == 0 {
-		if err := s.propose(ctx, metapb.MethodBootstrap, &metapb.BootstrapCommand{ClusterId: rand.Uint64() | 1}, nil); err != nil {
+		if err := s.propose(ctx, metapb.MethodBootstrap, &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID())}, nil); err != nil {
 			return err
 		}
-		s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
 	}
 	now := time.Now()
 	stores := newStoreTracker(now)

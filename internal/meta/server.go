@@ -22,6 +22,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/replication"
@@ -91,7 +92,6 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	if s.machine, err = state.Open(vfs.Default, s.config.DataDirectory); err != nil {
 		return nil, err
 	}
-	s.node.SetClusterID(transport.ClusterID(s.machine.GetClusterID()))
 	host, s.replica, err = replication.OpenMetaHost(replication.Config{
 		Directory: filepath.Join(s.config.DataDirectory, "log"),
 		Transport: s.node,
@@ -101,14 +101,10 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	return host, err
 }
 
-// announceReadiness adopts the cluster ID once it is applied, and then reports readiness.
+// announceReadiness reports readiness once the member has applied the bootstrap and knows a leader.
 func (s *server) announceReadiness(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(readyPollInterval) {
-		clusterID := transport.ClusterID(s.machine.GetClusterID())
-		if clusterID != s.node.ClusterID() {
-			s.node.SetClusterID(clusterID)
-		}
-		if clusterID != 0 && s.replica.GetLeader().ID != 0 {
+	for range wait.Tick(ctx, readyPollInterval) {
+		if s.machine.GetClusterID() != 0 && s.replica.GetLeader().ID != 0 {
 			slog.Info("meta member is ready", "address", s.node.Address(), "leader", s.replica.GetLeader().Address)
 			if s.config.Ready != nil {
 				s.config.Ready()

@@ -92,5 +92,6 @@ func (m *member) describeState(required Position) *replicationpb.ReplicaState {
 	return &replicationpb.ReplicaState{
 		Report: m.buildReport(), PromisedEpoch: m.log.GetPromisedEpoch(), Last: getLastPosition(m.log).encode(),
 		HoldsRequired: m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required),
+		MetaRecord:    m.metaRecord,
 	}
 }

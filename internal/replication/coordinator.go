@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -40,21 +43,25 @@ func ListResponders(responses []Response) []Node {
 	return nodes
 }
 
-// callAll returns the responses of the nodes that succeed, in the order of nodes.
-func (c *Coordinator) callAll(ctx context.Context, timeout time.Duration, nodes []Node, newRequest func() *replicationpb.ControlRequest) []Response {
+// callAll returns the responses of the nodes that succeed, in the order of nodes, and the number of
+// nodes that belong to another cluster.
+func (c *Coordinator) callAll(ctx context.Context, timeout time.Duration, nodes []Node, request *replicationpb.ControlRequest) ([]Response, int) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	responses := make([]Response, len(nodes))
+	var foreignCount atomic.Int64
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
-			if state, err := c.call(ctx, node, newRequest()); err == nil {
-				responses[i] = Response{Node: node, State: state}
+			state, err := c.call(ctx, node, proto.CloneOf(request))
+			responses[i] = Response{Node: node, State: state}
+			if errors.Is(err, transport.ErrClusterMismatch) {
+				foreignCount.Add(1)
 			}
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(responses, func(response Response) bool { return response.State == nil })
+	return slices.DeleteFunc(responses, func(response Response) bool { return response.State == nil }), int(foreignCount.Load())
 }
 
 func (c *Coordinator) call(ctx context.Context, node Node, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
@@ -66,18 +73,16 @@ func (c *Coordinator) call(ctx context.Context, node Node, request *replicationp
 
 // Inspect returns the state of a group on those of nodes that answer. It changes nothing.
 func (c *Coordinator) Inspect(ctx context.Context, groupID uint32, required Position, nodes []Node) []Response {
-	return c.callAll(ctx, inspectTimeout, nodes, func() *replicationpb.ControlRequest {
-		return &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()}
-	})
+	responses, _ := c.callAll(ctx, inspectTimeout, nodes, &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()})
+	return responses
 }
 
 // Fence makes nodes leave the epochs below epoch, and returns the state of those that did.
 func (c *Coordinator) Fence(ctx context.Context, groupID, epoch uint32, required Position, nodes []Node) []Response {
-	return c.callAll(ctx, controlTimeout, nodes, func() *replicationpb.ControlRequest {
-		return &replicationpb.ControlRequest{
-			Action: replicationpb.ControlRequest_ACTION_FENCE, GroupId: groupID, Epoch: epoch, Required: required.encode(),
-		}
+	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{
+		Action: replicationpb.ControlRequest_ACTION_FENCE, GroupId: groupID, Epoch: epoch, Required: required.encode(),
 	})
+	return responses
 }
 
 // ChooseSource returns the first of the most up-to-date replicas that hold the
@@ -101,7 +106,11 @@ func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVer
 	if !slices.Contains(voters, source.Node) {
 		voters = append(slices.Clip(voters), source.Node)
 	}
-	membership := &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}
+	return c.formFrom(ctx, groupID, source, &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}, voters, fenced)
+}
+
+// formFrom adds voters to membership, and starts its epoch from source.
+func (c *Coordinator) formFrom(ctx context.Context, groupID uint32, source Response, membership *replicationpb.Membership, voters []Node, fenced []Response) error {
 	fencedVoterCount := 0
 	for _, node := range voters {
 		// An absent node gets an ID that no process has, so the quorum keeps its size.

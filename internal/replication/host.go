@@ -108,35 +108,6 @@ func openStoreHost(config Config, env environment, openStateMachine func(uint32)
 	return h, nil
 }
 
-// OpenMetaHost opens the Host of a meta member and starts its only replica. The
-// group bootstraps, rejoins and re-forms by itself. memberAddresses is the same
-// list on all members, and config.Self.ID is the index in it plus one.
-func OpenMetaHost(config Config, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
-	return openMetaHost(config, newEnvironment(config, metaSegmentBytes, metaTickInterval), memberAddresses, stateMachine)
-}
-
-func openMetaHost(config Config, env environment, memberAddresses []string, stateMachine StateMachine) (*Host, *Replica, error) {
-	if id := int(config.Self.ID); id < 1 || id > len(memberAddresses) {
-		return nil, nil, fmt.Errorf("meta member ID %d is outside the list of %d members", id, len(memberAddresses))
-	}
-	h, err := newHost(config, env, func(uint32) (StateMachine, error) { return stateMachine, nil })
-	if err != nil {
-		return nil, nil, err
-	}
-	replica, err := h.getOrAddReplica(metaGroupID)
-	if err != nil {
-		return nil, nil, errors.Join(err, h.Close())
-	}
-	assignment := &replicationpb.Assignment{}
-	for i, address := range memberAddresses {
-		assignment.Voters = append(assignment.Voters, &replicationpb.Node{Id: uint32(i + 1), Address: address})
-	}
-	replica.assignment.Store(assignment)
-	h.start()
-	h.goroutines.Go(func() { h.superviseMetaGroup(replica) })
-	return h, replica, nil
-}
-
 func newHost(config Config, env environment, openStateMachine func(uint32) (StateMachine, error)) (*Host, error) {
 	logs, err := logstore.Open(env.fileSystem, config.Directory, env.segmentBytes)
 	if err != nil {

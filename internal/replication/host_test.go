@@ -27,6 +27,8 @@ type counterSnapshot int64
 
 func (m *counterMachine) GetAppliedPosition() Position { return m.applied }
 
+func (*counterMachine) PredictClusterID([][]byte) uint64 { return 0 }
+
 func (m *counterMachine) Apply(entries []Entry) error {
 	for _, entry := range entries {
 		m.applied = entry.Position

@@ -129,6 +129,7 @@ func (m *member) handleAdmission(admission *replicationpb.Admission) {
 
 // enterEpoch makes the replica a member. The caller holds the applier's mutex.
 func (m *member) enterEpoch(membership *replicationpb.Membership) {
+	m.adoptClusterID(membership.GetClusterId())
 	m.log.PromiseEpoch(membership.GetEpoch())
 	m.resumeFromApplied(membership.GetEpoch())
 	m.startRaft(membership)

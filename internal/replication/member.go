@@ -59,6 +59,9 @@ type member struct {
 
 	isDirty, isStopped, isRestoring, isApplyingInBackground bool
 
+	// metaRecord is nil in a store group. It is replaced, never modified.
+	metaRecord *replicationpb.MetaRecord
+
 	election election
 	leading  *leadership
 }

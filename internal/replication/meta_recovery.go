@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 )
 
 const (
@@ -61,7 +64,16 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	if slices.ContainsFunc(nodes, func(node Node) bool { return int(node.ID) > r.memberCount }) {
 		return fmt.Errorf("the group has more members than the %d that this process was given", r.memberCount)
 	}
-	responses := keepOnePerNode(r.coordinator.Inspect(ctx, metaGroupID, Position{}, nodes))
+	responses, foreignCount := r.coordinator.callAll(ctx, inspectTimeout, nodes, &replicationpb.ControlRequest{GroupId: metaGroupID})
+	if 2*foreignCount > r.memberCount {
+		r.replica.host.stopOnError(fmt.Errorf("the data directory belongs to another cluster than %d of the %d meta members; "+
+			"start this member on its own directory or on a new one", foreignCount, r.memberCount))
+		return nil
+	}
+	if _, err := chooseClusterID(responses); err != nil {
+		return err
+	}
+	responses = keepOnePerNode(responses)
 	survey := SurveyGroup(responses, 0)
 	if survey.Epoch != r.observedEpoch {
 		r.observedEpoch, r.observedTime = survey.Epoch, time.Now()
@@ -90,8 +102,27 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	if err := checkMetaQuorum(stillPresent, r.memberCount); err != nil {
 		return err
 	}
+	clusterID, err := chooseClusterID(fenced)
+	if err != nil {
+		return err
+	}
+	source, _ := ChooseSource(fenced)
 	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(fenced))
-	return r.coordinator.Form(ctx, metaGroupID, epoch, 0, voters, fenced)
+	return r.coordinator.formFrom(ctx, metaGroupID, source, &replicationpb.Membership{Epoch: epoch, ClusterId: clusterID}, voters, fenced)
+}
+
+// chooseClusterID returns the responders' cluster ID, or a new one if none has any. Only a member with an
+// empty directory can hear from two clusters, and it leaves the recovery to the others.
+func chooseClusterID(responses []Response) (uint64, error) {
+	var chosenID uint64
+	for _, response := range responses {
+		clusterID := response.State.GetMetaRecord().GetClusterId()
+		chosenID = cmp.Or(chosenID, clusterID)
+		if clusterID != 0 && clusterID != chosenID {
+			return 0, fmt.Errorf("%s belongs to cluster %016x, but another member to cluster %016x", response.Node.Address, clusterID, chosenID)
+		}
+	}
+	return cmp.Or(chosenID, rand.Uint64()|1), nil
 }
 
 // keepOnePerNode prefers the more up-to-date log if a member and its replacement both answer.

@@ -33,6 +33,8 @@ type link interface {
 type network interface {
 	// serve directs incoming traffic to host.
 	serve(host *Host)
+	// setClusterID makes the process refuse nodes of other clusters.
+	setClusterID(clusterID transport.ClusterID)
 	getLink(address string, class transport.Class) link
 	callControl(ctx context.Context, address string, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error)
 	// sendSnapshot returns the result of the remote Host's receiveSnapshot.
@@ -53,6 +55,8 @@ func (n transportNetwork) serve(host *Host) {
 		return host.receiveSnapshot(&streamReader{stream: stream})
 	})
 }
+
+func (n transportNetwork) setClusterID(clusterID transport.ClusterID) { n.node.SetClusterID(clusterID) }
 
 func (n transportNetwork) getLink(address string, class transport.Class) link {
 	return n.node.GetPeer(address, class)

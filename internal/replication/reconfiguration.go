@@ -96,7 +96,9 @@ func (m *member) removeVoter(obsolete *replicationpb.Member) {
 
 // proposeChange logs one change, together with the membership that results from it.
 func (m *member) proposeChange(changeType raftpb.ConfChangeType, subject *replicationpb.Member) {
-	next := &replicationpb.Membership{Epoch: m.configuration.getEpoch(), RecordVersion: m.assignment.Load().GetRecordVersion()}
+	next := &replicationpb.Membership{
+		Epoch: m.configuration.getEpoch(), RecordVersion: m.assignment.Load().GetRecordVersion(), ClusterId: m.metaRecord.GetClusterId(),
+	}
 	next.Members = slices.DeleteFunc(slices.Clone(m.configuration.membership.GetMembers()), func(existing *replicationpb.Member) bool {
 		return existing.GetReplicaId() == subject.GetReplicaId()
 	})

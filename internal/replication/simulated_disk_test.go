@@ -41,6 +41,8 @@ func (m *listMachine) getState() listState {
 
 func (m *listMachine) GetAppliedPosition() replication.Position { return m.getState().Applied }
 
+func (*listMachine) PredictClusterID([][]byte) uint64 { return 0 }
+
 func (m *listMachine) Apply(entries []replication.Entry) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

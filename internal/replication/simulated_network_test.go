@@ -107,7 +107,7 @@ func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32)
 	return openStoreHost(config, env, open)
 }
 
-func (e *Endpoint) OpenMetaHost(id uint32, fileSystem vfs.FS, addresses []string, machine StateMachine) (*Host, *Replica, error) {
+func (e *Endpoint) OpenMetaHost(id uint32, fileSystem vfs.FS, addresses []string, machine MetaStateMachine) (*Host, *Replica, error) {
 	config, env := e.newConfig(id, fileSystem, metaTickInterval)
 	return openMetaHost(config, env, addresses, machine)
 }
@@ -119,6 +119,8 @@ func (e *Endpoint) serve(host *Host) {
 	defer e.network.mutex.Unlock()
 	e.host, e.network.endpoints[e.address] = host, e
 }
+
+func (*Endpoint) setClusterID(transport.ClusterID) {}
 
 func (e *Endpoint) dial(address string) *Endpoint {
 	e.network.mutex.Lock()

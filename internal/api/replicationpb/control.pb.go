@@ -74,7 +74,7 @@ func (x ControlRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlRequest_Action.Descriptor instead.
 func (ControlRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // LogPosition is the wire form of replication.Position.
@@ -201,7 +201,9 @@ type Membership struct {
 	// The version of the assignment that the configuration was derived from.
 	RecordVersion uint64 `protobuf:"varint,3,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// In order of admission.
-	Members       []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Set only in meta's group.
+	ClusterId     uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,58 @@ func (x *Membership) GetMembers() []*Member {
 	return nil
 }
 
+func (x *Membership) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+// MetaRecord is what a member of meta keeps beside its log.
+type MetaRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaRecord) Reset() {
+	*x = MetaRecord{}
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaRecord) ProtoMessage() {}
+
+func (x *MetaRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaRecord.ProtoReflect.Descriptor instead.
+func (*MetaRecord) Descriptor() ([]byte, []int) {
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MetaRecord) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // JoinRequest asks the leader for admission.
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +331,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +343,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +356,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JoinRequest) GetGroupId() uint32 {
@@ -349,7 +403,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +415,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +428,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Admission) GetGroupId() uint32 {
@@ -427,7 +481,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +493,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +506,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotHeader) GetGroupId() uint32 {
@@ -507,7 +561,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +573,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +586,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlRequest) GetAction() ControlRequest_Action {
@@ -598,13 +652,15 @@ type ReplicaState struct {
 	PromisedEpoch uint32                 `protobuf:"varint,2,opt,name=promised_epoch,json=promisedEpoch,proto3" json:"promised_epoch,omitempty"`
 	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	HoldsRequired bool                   `protobuf:"varint,4,opt,name=holds_required,json=holdsRequired,proto3" json:"holds_required,omitempty"`
+	// Set only by members of meta.
+	MetaRecord    *MetaRecord `protobuf:"bytes,5,opt,name=meta_record,json=metaRecord,proto3" json:"meta_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +672,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +685,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaState) GetReport() *ReplicaReport {
@@ -660,6 +716,13 @@ func (x *ReplicaState) GetHoldsRequired() bool {
 	return false
 }
 
+func (x *ReplicaState) GetMetaRecord() *MetaRecord {
+	if x != nil {
+		return x.MetaRecord
+	}
+	return nil
+}
+
 var File_internal_api_replicationpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_api_replicationpb_control_proto_rawDesc = "" +
@@ -673,13 +736,19 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
 	"\x04node\x18\x02 \x01(\v2\x17.ordex.replication.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\x94\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xb3\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
 	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\x123\n" +
-	"\amembers\x18\x04 \x03(\v2\x19.ordex.replication.MemberR\amembers\"\xb2\x01\n" +
+	"\amembers\x18\x04 \x03(\v2\x19.ordex.replication.MemberR\amembers\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"+\n" +
+	"\n" +
+	"MetaRecord\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\"\xb2\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
@@ -718,12 +787,14 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\x0eACTION_INSPECT\x10\x00\x12\x10\n" +
 	"\fACTION_FENCE\x10\x01\x12\x0f\n" +
 	"\vACTION_FORM\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"\xca\x01\n" +
+	"\rACTION_REMOVE\x10\x03\"\x8a\x02\n" +
 	"\fReplicaState\x128\n" +
 	"\x06report\x18\x01 \x01(\v2 .ordex.replication.ReplicaReportR\x06report\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\rR\rpromisedEpoch\x122\n" +
 	"\x04last\x18\x03 \x01(\v2\x1e.ordex.replication.LogPositionR\x04last\x12%\n" +
-	"\x0eholds_required\x18\x04 \x01(\bR\rholdsRequiredB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
+	"\x0eholds_required\x18\x04 \x01(\bR\rholdsRequired\x12>\n" +
+	"\vmeta_record\x18\x05 \x01(\v2\x1d.ordex.replication.MetaRecordR\n" +
+	"metaRecordB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
 
 var (
 	file_internal_api_replicationpb_control_proto_rawDescOnce sync.Once
@@ -738,22 +809,23 @@ func file_internal_api_replicationpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_replicationpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_api_replicationpb_control_proto_goTypes = []any{
 	(ControlRequest_Action)(0), // 0: ordex.replication.ControlRequest.Action
 	(*LogPosition)(nil),        // 1: ordex.replication.LogPosition
 	(*Member)(nil),             // 2: ordex.replication.Member
 	(*Membership)(nil),         // 3: ordex.replication.Membership
-	(*JoinRequest)(nil),        // 4: ordex.replication.JoinRequest
-	(*Admission)(nil),          // 5: ordex.replication.Admission
-	(*SnapshotHeader)(nil),     // 6: ordex.replication.SnapshotHeader
-	(*ControlRequest)(nil),     // 7: ordex.replication.ControlRequest
-	(*ReplicaState)(nil),       // 8: ordex.replication.ReplicaState
-	(*Node)(nil),               // 9: ordex.replication.Node
-	(*ReplicaReport)(nil),      // 10: ordex.replication.ReplicaReport
+	(*MetaRecord)(nil),         // 4: ordex.replication.MetaRecord
+	(*JoinRequest)(nil),        // 5: ordex.replication.JoinRequest
+	(*Admission)(nil),          // 6: ordex.replication.Admission
+	(*SnapshotHeader)(nil),     // 7: ordex.replication.SnapshotHeader
+	(*ControlRequest)(nil),     // 8: ordex.replication.ControlRequest
+	(*ReplicaState)(nil),       // 9: ordex.replication.ReplicaState
+	(*Node)(nil),               // 10: ordex.replication.Node
+	(*ReplicaReport)(nil),      // 11: ordex.replication.ReplicaReport
 }
 var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
-	9,  // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
+	10, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
 	2,  // 1: ordex.replication.Membership.members:type_name -> ordex.replication.Member
 	2,  // 2: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
 	1,  // 3: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
@@ -764,13 +836,14 @@ var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
 	0,  // 8: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
 	1,  // 9: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
 	3,  // 10: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	10, // 11: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	11, // 11: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
 	1,  // 12: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 13: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }
@@ -785,7 +858,7 @@ func file_internal_api_replicationpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_replicationpb_control_proto_rawDesc), len(file_internal_api_replicationpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

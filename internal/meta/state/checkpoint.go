@@ -154,14 +154,16 @@ func decodeCheckpoint(data []byte) (*state, error) {
 func (m *Machine) OpenSnapshot() (replication.Snapshot, error) { return m.capture(), nil }
 
 // MakeDurable implements replication.StateMachine.
-func (m *Machine) MakeDurable(replication.Position) error {
+func (m *Machine) MakeDurable(replication.Position) error { return m.saveState(m.checkpointPath) }
+
+func (m *Machine) saveState(path string) error {
 	m.checkpointMutex.Lock()
 	defer m.checkpointMutex.Unlock()
 	data, err := m.capture().encode()
 	if err != nil {
 		return err
 	}
-	return m.writeCheckpoint(data)
+	return m.writeCheckpoint(path, data)
 }
 
 // RestoreSnapshot implements replication.StateMachine.
@@ -177,11 +179,17 @@ func (m *Machine) RestoreSnapshot(position replication.Position, reader io.Reade
 	if restored.applied != position {
 		return fmt.Errorf("snapshot is at position %s, expected %s", restored.applied, position)
 	}
+	if err := m.saveReplacedState(restored); err != nil {
+		return err
+	}
 	return m.replaceState(restored, data)
 }
 
 // Wipe implements replication.StateMachine.
 func (m *Machine) Wipe() error {
+	if err := m.saveAbandonedState(); err != nil {
+		return err
+	}
 	empty := &Machine{state: newState()}
 	data, err := empty.capture().encode()
 	if err != nil {
@@ -193,7 +201,7 @@ func (m *Machine) Wipe() error {
 func (m *Machine) replaceState(replacement *state, checkpoint []byte) error {
 	m.checkpointMutex.Lock()
 	defer m.checkpointMutex.Unlock()
-	if err := m.writeCheckpoint(checkpoint); err != nil {
+	if err := m.writeCheckpoint(m.checkpointPath, checkpoint); err != nil {
 		return err
 	}
 	m.mutex.Lock()
@@ -202,8 +210,8 @@ func (m *Machine) replaceState(replacement *state, checkpoint []byte) error {
 	return nil
 }
 
-// writeCheckpoint replaces the checkpoint file atomically and durably.
-func (m *Machine) writeCheckpoint(data []byte) error {
+// writeCheckpoint replaces the file at path atomically and durably.
+func (m *Machine) writeCheckpoint(path string, data []byte) error {
 	temporaryPath := m.checkpointPath + ".tmp"
 	file, err := m.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -213,7 +221,7 @@ func (m *Machine) writeCheckpoint(data []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := m.fileSystem.Rename(temporaryPath, m.checkpointPath); err != nil {
+	if err := m.fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
 	directory, err := m.fileSystem.OpenDir(m.fileSystem.PathDir(m.checkpointPath))

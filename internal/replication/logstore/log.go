@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex.invalid/ordex.git/internal/base/varint"
 )
 
 // termRun gives the term of the entries from firstIndex up to the next run.
@@ -20,6 +22,7 @@ type Log struct {
 	store         *Store
 	groupID       uint32
 	promisedEpoch uint32
+	metadata      []byte
 
 	mutex     sync.Mutex
 	baseIndex uint64
@@ -42,6 +45,16 @@ func (l *Log) PromiseEpoch(epoch uint32) {
 		l.promisedEpoch = epoch
 		l.store.bufferRecord(recordGroup, l.groupID, uint64(epoch))
 	}
+}
+
+// GetMetadata returns the last value of SetMetadata, or nil.
+func (l *Log) GetMetadata() []byte { return l.metadata }
+
+// SetMetadata stores a small value that outlives truncation and Reset.
+func (l *Log) SetMetadata(metadata []byte) {
+	l.metadata = metadata
+	l.store.bufferRecord(recordMetadata, l.groupID)
+	l.store.frame = varint.AppendBytes(l.store.frame, metadata)
 }
 
 func (l *Log) getLastIndex() uint64 { return l.baseIndex + uint64(l.locations.count) }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -15,6 +16,7 @@ import (
 //	recordGroup:  promisedEpoch
 //	recordAppend: previousTerm previousIndex entryCount entry...
 //	recordRemove: nothing
+//	recordMetadata: length data (since version 2)
 //	entry:        term type dataLength data checksum:u32
 //
 // recordAppend discards the entries after previousIndex, or all entries if the
@@ -24,13 +26,14 @@ const (
 	recordGroup byte = iota + 0xa1
 	recordAppend
 	recordRemove
+	recordMetadata
 )
 
 const entryChecksumBytes = 4
 
 var errUnknownRecord = errors.New("unknown record kind")
 
-func isRecordKind(kind byte) bool { return kind >= recordGroup && kind <= recordRemove }
+func isRecordKind(kind byte) bool { return kind >= recordGroup && kind <= recordMetadata }
 
 func (s *Store) bufferRecord(kind byte, groupID uint32, fields ...uint64) {
 	s.frame = varint.Append(varint.Append(append(s.frame, kind), uint64(groupID)), fields...)
@@ -76,6 +79,8 @@ func (s *Store) replayRecords(records []byte, segmentNumber, end uint32) error {
 		switch kind {
 		case recordGroup:
 			s.getOrAddLog(groupID).promisedEpoch = reader.ReadUint32()
+		case recordMetadata:
+			s.getOrAddLog(groupID).metadata = bytes.Clone(reader.ReadBytes())
 		case recordRemove:
 			delete(s.logs, groupID)
 		case recordAppend:

@@ -20,7 +20,7 @@ import (
 // so neither stale bytes nor a frame inside an entry's data pass as a frame.
 const (
 	segmentMagic       = "ORDEXLOG"
-	formatVersion      = 1
+	formatVersion      = 2
 	segmentHeaderBytes = 24
 	frameHeaderBytes   = 8
 	segmentNameFormat  = "%010d.log"
@@ -32,11 +32,14 @@ var ErrCorrupt = errors.New("the replication log is corrupt")
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 type segment struct {
-	number uint32
-	path   string
-	file   vfs.File
+	number  uint32
+	version uint32
+	path    string
+	file    vfs.File
 	// length is the offset after the last frame.
 	length uint32
+	// lastFrameOffset is the offset of the last frame that was replayed, or 0.
+	lastFrameOffset uint32
 	// fileSize is at least length. The rest of the file is zeros.
 	fileSize uint32
 }
@@ -56,8 +59,9 @@ func (s *segment) checkHeader(content []byte) (previousLength uint32, err error)
 	if len(content) < segmentHeaderBytes || string(content[:len(segmentMagic)]) != segmentMagic {
 		return 0, s.reportCorruption(0, "no segment header")
 	}
-	if version := binary.LittleEndian.Uint32(content[8:]); version != formatVersion {
-		return 0, fmt.Errorf("log segment %s has format version %d, but this binary supports version %d", s.path, version, formatVersion)
+	s.version = binary.LittleEndian.Uint32(content[8:])
+	if s.version < 1 || s.version > formatVersion {
+		return 0, fmt.Errorf("log segment %s has format version %d, but this binary supports versions 1 to %d", s.path, s.version, formatVersion)
 	}
 	if crc32.Checksum(content[:checksumOffset], checksumTable) != binary.LittleEndian.Uint32(content[checksumOffset:]) ||
 		binary.LittleEndian.Uint32(content[12:]) != s.number {
@@ -67,7 +71,7 @@ func (s *segment) checkHeader(content []byte) (previousLength uint32, err error)
 }
 
 func (s *segment) reportCorruption(offset uint32, cause string) error {
-	return fmt.Errorf("%w: %s at offset %d of %s; restart with an empty data directory to copy the data from the other replicas",
+	return fmt.Errorf("%w: %s at offset %d of %s; keep this data directory, and start the node on a new one to copy the data from the other replicas",
 		ErrCorrupt, cause, offset, s.path)
 }
 
@@ -102,6 +106,18 @@ func (s *segment) checkTail(content []byte) error {
 		}
 	}
 	return nil
+}
+
+// rewriteLastFrame makes the last frame durable. It may have been read from the page cache, and a failed
+// fsync leaves its pages marked as clean, so another fsync alone would not write them.
+func (s *segment) rewriteLastFrame(content []byte) error {
+	if s.lastFrameOffset == 0 {
+		return nil
+	}
+	if _, err := s.file.WriteAt(content[s.lastFrameOffset:s.length], int64(s.lastFrameOffset)); err != nil {
+		return fmt.Errorf("write log segment %s: %w", s.path, err)
+	}
+	return s.file.SyncData()
 }
 
 func (s *segment) readContent() ([]byte, error) {

@@ -1,7 +1,7 @@
 // Package logstore keeps the Raft logs of all groups of a process in one
 // sequence of segment files, so that one write and one fsync serve them all.
 //
-// It stores entries and each group's promised epoch. It stores no term, vote or
+// It stores entries, and each group's promised epoch and metadata. It stores no term, vote or
 // commit index: a restarted replica takes a new Raft ID, so they would be unused.
 // Memory holds 12 bytes per entry, and the entries not yet applied.
 //
@@ -13,9 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,19 +89,21 @@ func (s *Store) recoverSegments() error {
 			return err
 		}
 	}
+	if err := s.syncDirectoryAndAncestors(); err != nil {
+		return err
+	}
 	if len(s.segments) == 0 {
-		if err := s.syncDirectory(s.fileSystem.PathDir(s.directory)); err != nil {
-			return err
-		}
 		return s.addSegment(1, 0)
 	}
 	active := s.getActiveSegment()
 	if err := active.checkTail(content); err != nil {
 		return err
 	}
-	// The last frame may have been read from the page cache.
-	if err := active.file.SyncData(); err != nil {
+	if err := active.rewriteLastFrame(content); err != nil {
 		return err
+	}
+	if active.version != formatVersion {
+		return s.addSegment(active.number+1, active.length)
 	}
 	// A crash may have cut off the group records at the start of the segment.
 	s.bufferGroupRecords()
@@ -127,7 +132,7 @@ func (s *Store) replaySegment(number uint32) (content []byte, err error) {
 		if err := s.replayRecords(records, number, end); err != nil {
 			return nil, current.reportCorruption(current.length, err.Error())
 		}
-		current.length = end
+		current.lastFrameOffset, current.length = current.length, end
 	}
 	return content, nil
 }
@@ -176,6 +181,9 @@ func (s *Store) addSegment(number, previousLength uint32) error {
 func (s *Store) bufferGroupRecords() {
 	for _, log := range s.ListLogs() {
 		s.bufferRecord(recordGroup, log.groupID, uint64(log.promisedEpoch))
+		if log.metadata != nil {
+			log.SetMetadata(log.metadata)
+		}
 	}
 }
 
@@ -185,6 +193,24 @@ func (s *Store) syncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// syncDirectoryAndAncestors makes every name on the path to the segments durable, and their siblings too.
+// A process may have stopped between creating or renaming one and syncing its directory.
+func (s *Store) syncDirectoryAndAncestors() error {
+	if err := s.syncDirectory(s.directory); err != nil {
+		return err
+	}
+	path, err := filepath.Abs(s.directory)
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		err = s.syncDirectory(path)
+	}
+	// This process has created nothing in or above a directory that is foreign or read-only.
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }
 
 func (s *Store) getActiveSegment() *segment { return s.segments[len(s.segments)-1] }

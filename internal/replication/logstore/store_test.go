@@ -178,7 +178,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	files, store := writeLog(t, 1)
 	binary.LittleEndian.PutUint32(getContent(t, files, store.segments[0])[len(segmentMagic):], formatVersion+1)
 	_, err := Open(files, "/log", testSegmentBytes)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestDirectoryIsLocked(t *testing.T) {
