@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"ordex.invalid/ordex.git/internal/tools/dump"
@@ -32,15 +31,7 @@ func newDumpCommand() *cobra.Command {
 		if *path == "" {
 			return write(os.Stdout)
 		}
-		file, err := renameio.NewPendingFile(*path)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Cleanup() }()
-		if err := write(file); err != nil {
-			return err
-		}
-		return file.CloseAtomicallyReplace()
+		return dump.WriteFile(*path, write)
 	}
 	return command
 }

@@ -39,7 +39,7 @@ const (
 	formatCSV    = "csv"
 	formatBinary = "binary"
 
-	// endMarker on a line of its own ends the data.
+	// endMarker on a line of its own ends data in the text format.
 	endMarker     = `\.`
 	byteOrderMark = "\ufeff"
 	// binarySignature starts the binary format. Flags and the length of an extension follow it.

@@ -83,7 +83,10 @@ func TestWrittenRowsReadBack(t *testing.T) {
 var readTests = []struct{ options, input, expected string }{
 	{"", "1\ta\\tb\\101\\x42\\\\\t\\N\n\\.\n", "1|a\tbAB\\|null;"},
 	{"format=csv header", "\ufeffid,name,ordered_on\r\n1,\"a\r\nb\",\r\n2,\"\",2024-01-31", "1|a\r\nb|null;2||2024-01-31;"},
-	{"format=csv", "1,a,\r2,b,\r\\.\r", "1|a|null;2|b|null;"},
+	{"format=csv", "1,a,\r2,b,\r", "1|a|null;2|b|null;"},
+	{"format=csv", "1,a,\r\n\r\n\r\n", "1|a|null;"},
+	{"format=csv", "1,a,\n\\.\n", "22P04 COPY orders, line 2: no end marker"},
+	{"format=csv", "PK\x03\x04\x14\x00\x06\x00", "22P04 COPY orders, line 1: ZIP"},
 	{"format=csv force_null=*", "1,\"\",\"\"\n", "1|null|null;"},
 	{"format=csv null=x force_not_null=*", "1,x,2024-01-31\n", "1|x|2024-01-31;"},
 	{"format=csv encoding=win1252", "1,\xe9\x80,\n", "1|é€|null;"},
@@ -97,7 +100,7 @@ var readTests = []struct{ options, input, expected string }{
 	{"format=csv", "\"1,000\",a,\n", `22P02 COPY orders, line 1, column id: "1,000": thousands separators`},
 	{"format=csv", "1,\xe9,\n", `22021 COPY orders, line 1, column name: "?": ENCODING`},
 	{"format=csv", "1;a;\n", "22P04 COPY orders, line 1: DELIMITER ';'"},
-	{"format=csv", "1,a,\n\n", "22P04 COPY orders, line 2: empty"},
+	{"format=csv", "1,a,\n\n\n2,b,\n", "22P04 COPY orders, line 2: empty"},
 	{"format=csv", "1,a,,\n", "22P04 COPY orders, line 1: extra data"},
 	{"format=csv", "1,a,\n2,b,\r\n", "22P04 COPY orders, line 2: carriage return"},
 	{"format=csv", "1,\"a,\n", "22P04 COPY orders, line 1: unterminated"},
@@ -127,6 +130,15 @@ func TestRead(t *testing.T) {
 			actual += fmt.Sprintf("%d|%s|%s;", row[0].Int(), types.FormatText(types.Text, row[1]), types.FormatText(types.Date, row[2]))
 		}
 		require.Equal(t, test.expected, actual)
+	}
+}
+
+func TestValuesThatResembleMarkersAreRows(t *testing.T) {
+	for _, value := range []string{`\.`, "PK\x03\x04"} {
+		rows, err := readAll(t, strings.NewReader(value+"\n"), testColumns[1:2], "format=csv")
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+		require.Equal(t, value, types.FormatText(types.Text, rows[0][0]))
 	}
 }
 

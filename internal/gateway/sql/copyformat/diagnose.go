@@ -17,6 +17,10 @@ import (
 // checkFileSignature refuses files that are not text in an ASCII-compatible encoding. UTF-16 is not
 // converted, because psql drops the part of each line after a zero byte.
 func checkFileSignature(start []byte) error {
+	// The signature of a ZIP archive is valid text, but a zero byte follows it.
+	if bytes.HasPrefix(start, []byte("PK")) && bytes.IndexByte(start[:min(len(start), len(binarySignature))], 0) < 0 {
+		return nil
+	}
 	for _, signature := range []struct{ prefix, description, hint string }{
 		{"\xff\xfe", "UTF-16", "Save the file as UTF-8."},
 		{"\xfe\xff", "UTF-16", "Save the file as UTF-8."},
@@ -87,6 +91,8 @@ func (r *Reader) getLineHint(line []byte) string {
 	switch {
 	case len(bytes.TrimSpace(line)) == 0:
 		return "The line is empty. Remove empty lines."
+	case string(line) == endMarker:
+		return `CSV has no end marker. Remove the line. For data inside a script, use psql 18 or the text format.`
 	case isSeparatorLine(line):
 		return "Remove the sep= line, and give its character in the DELIMITER option."
 	case bytes.IndexByte(line, 0) >= 0:

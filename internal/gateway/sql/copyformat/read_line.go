@@ -2,6 +2,8 @@ package copyformat
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io"
 )
 
@@ -18,14 +20,28 @@ func (r *Reader) readLine() (line []byte, err error) {
 		return nil, io.EOF
 	}
 	line = r.input.consume(length + endingLength)[:length]
-	if string(line) == endMarker {
-		// CSV has no end marker, but psql before version 18 sends one after inline data.
-		if hasMore, _ := r.input.require(1); !hasMore || !r.config.isCSV() {
-			return nil, r.input.checkEnd()
-		}
-		line = []byte(endMarker)
+	if string(line) == endMarker && !r.config.isCSV() {
+		return nil, r.input.checkEnd()
+	}
+	// With one column, an empty line is a row.
+	if length == 0 && len(r.config.columns) > 1 {
+		return nil, r.skipTrailingEmptyLines()
 	}
 	return line, r.input.checkRowLength(length)
+}
+
+// skipTrailingEmptyLines follows an empty line. It returns io.EOF if no row comes after it.
+func (r *Reader) skipTrailingEmptyLines() error {
+	for {
+		hasMore, err := r.input.require(1)
+		if !hasMore {
+			return cmp.Or(err, io.EOF)
+		}
+		r.input.unread = bytes.TrimLeft(r.input.unread, "\r\n")
+		if len(r.input.unread) > 0 {
+			return newFormatError(fmt.Sprintf("missing data for column %q", r.config.columns[1].Name)).WithHint(r.getLineHint(nil))
+		}
+	}
 }
 
 // getSpecialCharacter returns the character without which a line is its values and delimiters.
