@@ -18,7 +18,7 @@ const leadershipPollTimeout = time.Second
 func (s *server) registerHandlers() {
 	for _, method := range []transport.Method{
 		metapb.MethodCommit, metapb.MethodReserveCounter, metapb.MethodRegisterStore,
-		metapb.MethodSetMembership, metapb.MethodEditRanges, metapb.MethodBeginMoves,
+		metapb.MethodSetMembership, metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
@@ -31,6 +31,8 @@ func (s *server) registerHandlers() {
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
 	s.handleBlocking(metapb.MethodRelaySessions, newLeaderHandler(s, (*leader).relaySessionsRequest))
+	s.handleBlocking(metapb.MethodGetJob, newLeaderHandler(s, (*leader).getJob))
+	s.handleBlocking(metapb.MethodListJobs, newLeaderHandler(s, (*leader).listJobs))
 	s.handleBlocking(metapb.MethodListMoves, newLeaderHandler(s, (*leader).listMoves))
 	s.handleBlocking(metapb.MethodGetClusterStatus, newLeaderHandler(s, (*leader).getClusterStatus))
 }
@@ -50,12 +52,12 @@ func (s *server) handleBlocking(method transport.Method, handle handler) {
 }
 
 // message is a pointer to the Protocol Buffers message T.
-type message[T interface{}] interface {
+type message[T any] interface {
 	*T
 	proto.Message
 }
 
-func newHandler[Request interface{}, Pointer message[Request], Reply proto.Message](serve func(context.Context, Pointer) (Reply, error)) handler {
+func newHandler[Request any, Pointer message[Request], Reply proto.Message](serve func(context.Context, Pointer) (Reply, error)) handler {
 	return func(ctx context.Context, encoded []byte) []byte {
 		request := Pointer(new(Request))
 		if err := proto.Unmarshal(encoded, request); err != nil {
@@ -65,7 +67,7 @@ func newHandler[Request interface{}, Pointer message[Request], Reply proto.Messa
 	}
 }
 
-func newLeaderHandler[Request interface{}, Pointer message[Request], Reply proto.Message](
+func newLeaderHandler[Request any, Pointer message[Request], Reply proto.Message](
 	s *server, serve func(*leader, context.Context, Pointer) (Reply, error),
 ) handler {
 	return newHandler(func(ctx context.Context, request Pointer) (reply Reply, err error) {

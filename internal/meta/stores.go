@@ -75,11 +75,13 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 	}
 	l.stores.record(request, time.Now())
 	l.balancer.AddSamples(request.Load.GetSamples())
+	gcWatermark, unpublishedIndexIDs := l.machine.GetUnpublishedIndexes()
 	return &metapb.HeartbeatReply{
-		Timestamp:    view.Timestamp,
-		GcWatermark:  view.GCWatermark,
-		Membership:   store.Membership,
-		Instructions: l.supervisor.HandleReport(store.Id, request.Replicas),
+		Timestamp:           view.Timestamp,
+		GcWatermark:         gcWatermark,
+		UnpublishedIndexIds: unpublishedIndexIDs,
+		Membership:          store.Membership,
+		Instructions:        l.supervisor.HandleReport(store.Id, request.Replicas),
 	}, nil
 }
 

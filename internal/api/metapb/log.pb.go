@@ -942,6 +942,7 @@ type Checkpoint struct {
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
 	LastWrites    map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Jobs          []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,12 +1082,19 @@ func (x *Checkpoint) GetLastWrites() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Checkpoint) GetJobs() []*JobRecord {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 var File_internal_api_metapb_log_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/api/metapb/log.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\xda\x02\n" +
+	"ordex.meta\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\xda\x02\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12)\n" +
@@ -1151,7 +1159,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xa5\b\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xd0\b\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1172,7 +1180,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12J\n" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
-	"lastWrites\x1a;\n" +
+	"lastWrites\x12)\n" +
+	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
@@ -1232,6 +1241,7 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(Membership)(0),                   // 24: ordex.meta.Membership
 	(*storepb.Move)(nil),              // 25: ordex.store.Move
 	(Outcome)(0),                      // 26: ordex.meta.Outcome
+	(*JobRecord)(nil),                 // 27: ordex.meta.JobRecord
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	20, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
@@ -1256,11 +1266,12 @@ var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	7,  // 19: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
 	18, // 20: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
 	19, // 21: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 22: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }
@@ -1268,6 +1279,7 @@ func file_internal_api_metapb_log_proto_init() {
 	if File_internal_api_metapb_log_proto != nil {
 		return
 	}
+	file_internal_api_metapb_jobs_proto_init()
 	file_internal_api_metapb_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -756,13 +756,15 @@ func (x *HeartbeatRequest) GetReplicas() *replicationpb.StoreReport {
 }
 
 type HeartbeatReply struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Timestamp     uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	GcWatermark   uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	Membership    Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
-	Instructions  *replicationpb.StoreInstructions `protobuf:"bytes,4,opt,name=instructions,proto3" json:"instructions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState           `protogen:"open.v1"`
+	Timestamp    uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GcWatermark  uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	Membership   Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
+	Instructions *replicationpb.StoreInstructions `protobuf:"bytes,4,opt,name=instructions,proto3" json:"instructions,omitempty"`
+	// unpublished_index_ids lists the indexes whose bulk job had not ended at gc_watermark.
+	UnpublishedIndexIds []uint32 `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -819,6 +821,13 @@ func (x *HeartbeatReply) GetMembership() Membership {
 func (x *HeartbeatReply) GetInstructions() *replicationpb.StoreInstructions {
 	if x != nil {
 		return x.Instructions
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetUnpublishedIndexIds() []uint32 {
+	if x != nil {
+		return x.UnpublishedIndexIds
 	}
 	return nil
 }
@@ -1487,14 +1496,15 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x17.ordex.store.LoadReportR\x04load\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x05 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x06 \x01(\x04R\x12diskAvailableBytes\x12:\n" +
-	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\"\xd3\x01\n" +
+	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\"\x87\x02\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\x0e2\x16.ordex.meta.MembershipR\n" +
 	"membership\x12H\n" +
-	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\".\n" +
+	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\x122\n" +
+	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +

@@ -59,7 +59,7 @@ func (s *state) diffIndexes(change *catalogChange, before, after []uint32, split
 	}
 	created := map[uint32]bool{}
 	for _, indexID := range after {
-		if _, found := slices.BinarySearch(before, indexID); found {
+		if _, found := slices.BinarySearch(before, indexID); found || s.jobs.ownsIndex(indexID) {
 			continue
 		}
 		if indexID == math.MaxUint32 || s.view.Ranges.GetIndex(indexID) != nil {

@@ -80,6 +80,7 @@ func (m *Machine) capture() *snapshot {
 		Moves:              s.moves.list(),
 		LastMoveId:         s.moves.lastID,
 		CompletedMoveCount: s.moves.completedCount,
+		Jobs:               s.jobs.encode(),
 		PlacedRangeCount:   s.placedRangeCount,
 	}}
 	for _, group := range s.view.Topology.ListGroups() {
@@ -139,6 +140,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
+	s.jobs = decodeJobTable(checkpoint.Jobs)
 	s.transactions.addEncoded(checkpoint.Transactions)
 	for _, progress := range checkpoint.GroupProgress {
 		s.groupProgress[progress.GroupId] = &groupProgress{progress.LastCommit, progress.Resolved, progress.ResolvedAt, progress.Forgettable}

@@ -54,6 +54,7 @@ type state struct {
 	// placedRangeCount is the round-robin cursor for the ranges of new indexes.
 	placedRangeCount uint64
 	moves            moveTable
+	jobs             jobTable
 }
 
 func newState() *state {
@@ -83,7 +84,7 @@ func EncodeCommand(method transport.Method, request proto.Message) ([]byte, erro
 // command decodes and applies one request. An error is a refusal.
 type command func(s *state, request []byte) (proto.Message, error)
 
-func newCommand[Request interface{}, Pointer interface {
+func newCommand[Request any, Pointer interface {
 	*Request
 	proto.Message
 }, Reply proto.Message](apply func(*state, Pointer) (Reply, error)) command {
@@ -109,6 +110,8 @@ var commands = map[transport.Method]command{
 	metapb.MethodBeginMoves:     newCommand((*state).beginMoves),
 	metapb.MethodDecideMove:     newCommand((*state).decideMove),
 	metapb.MethodEndMove:        newCommand((*state).endMove),
+	metapb.MethodBeginJob:       newCommand((*state).beginJob),
+	metapb.MethodUpdateJob:      newCommand((*state).updateJob),
 	metapb.MethodCollectGarbage: newCommand((*state).collectGarbage),
 }
 

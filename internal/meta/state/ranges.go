@@ -12,14 +12,14 @@ import (
 // editRanges splits and merges. No key changes its owner, so no group is involved.
 func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, error) {
 	var merges, splits []rangemap.Edit
-	for _, key := range sortKeys(request.MergeKeys) {
+	for _, key := range sortKeys(slices.DeleteFunc(request.MergeKeys, s.jobs.ownsKey)) {
 		current, found := s.view.Ranges.Find(key)
 		if found && len(key) > rangemap.IndexIDLength && bytes.Equal(current.Start, key) &&
 			s.view.Ranges.GetIndex(rangemap.GetIndexID(key)).FindBefore(key).GroupID == current.GroupID {
 			merges = append(merges, rangemap.Edit{Start: key})
 		}
 	}
-	for _, key := range sortKeys(request.SplitKeys) {
+	for _, key := range sortKeys(slices.DeleteFunc(request.SplitKeys, s.jobs.ownsKey)) {
 		if current, found := s.view.Ranges.Find(key); found && !bytes.Equal(current.Start, key) {
 			splits = append(splits, rangemap.Edit{Start: key, GroupID: current.GroupID})
 		}
@@ -44,7 +44,7 @@ func (m *Machine) GetRangeFloor(indexID uint32) int {
 	return int(m.state.rangeFloors[indexID])
 }
 
-// isOwner reports whether span is a valid span within one live index, all of which groupID owns.
+// isOwner reports whether span is a valid span within one live index that no job is building, all of which groupID owns.
 func (s *state) isOwner(groupID uint32, span *storepb.Span) bool {
 	var end []byte
 	for part := range s.view.Ranges.Clip(span.Start, span.End) {
@@ -53,7 +53,7 @@ func (s *state) isOwner(groupID uint32, span *storepb.Span) bool {
 		}
 		end = part.End
 	}
-	return end != nil && bytes.Equal(end, span.End)
+	return end != nil && bytes.Equal(end, span.End) && !s.jobs.ownsKey(span.Start)
 }
 
 // buildOwnerEdits returns the edits that give the spans of move to its destination. Splits and merges

@@ -55,7 +55,7 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 type pair struct{ Name, Value string }
 
 func queryPairs(ctx context.Context, connection *pgx.Conn, text string, arguments ...string) ([]pair, error) {
-	parameters := make([]interface{}, len(arguments))
+	parameters := make([]any, len(arguments))
 	for i, argument := range arguments {
 		parameters[i] = argument
 	}
