@@ -25,16 +25,28 @@ func (d Datum) AppendPacked(buffer []byte) []byte {
 	switch {
 	case d.IsNull():
 		return append(buffer, packedNull)
-	case d.IsBytes() && d.bits <= 0xff-packedShortBytes:
-		return append(append(buffer, packedShortBytes+byte(d.bits)), d.Bytes()...)
 	case d.IsBytes():
-		return append(binary.AppendUvarint(append(buffer, packedLongBytes), d.bits), d.Bytes()...)
-	case d.bits < packedShortBytes-packedSmallScalar:
-		return append(buffer, packedSmallScalar+byte(d.bits))
+		return append(AppendPackedLength(buffer, int(d.bits)), d.Bytes()...)
 	}
-	width := bits.Len64(uint64(d.Int()^d.Int()>>63))/8 + 1
+	return AppendPackedScalar(buffer, d.Int())
+}
+
+// AppendPackedLength appends the part of the packed form that precedes a string of length bytes.
+func AppendPackedLength(buffer []byte, length int) []byte {
+	if length <= 0xff-packedShortBytes {
+		return append(buffer, packedShortBytes+byte(length))
+	}
+	return binary.AppendUvarint(append(buffer, packedLongBytes), uint64(length))
+}
+
+// AppendPackedScalar appends the packed form of the scalar with the bits of value.
+func AppendPackedScalar(buffer []byte, value int64) []byte {
+	if uint64(value) < packedShortBytes-packedSmallScalar {
+		return append(buffer, packedSmallScalar+byte(value))
+	}
+	width := bits.Len64(uint64(value^value>>63))/8 + 1
 	end := len(buffer) + 1 + width
-	return binary.LittleEndian.AppendUint64(append(buffer, byte(width)), d.bits)[:end]
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(width)), uint64(value))[:end]
 }
 
 // ReadPacked decodes the packed value at data[offset:] and returns the offset after it, or a

@@ -1,0 +1,123 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/base/varint"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
+
+// getSeparator returns the shortest prefix of firstKey that is greater than previousKey and has a whole index ID.
+func getSeparator(previousKey, firstKey []byte) []byte {
+	return firstKey[:max(getCommonPrefixLength(previousKey, firstKey)+1, len(getIndexPrefix(firstKey)))]
+}
+
+func getIndexPrefix(key []byte) []byte { return key[:min(len(key), encoding.IndexIDLength)] }
+
+const headLength = 8
+
+// separatorIndex holds the separators between the pages of a file, in 8 bytes each where possible.
+type separatorIndex struct {
+	prefix []byte
+	// heads has the 8 bytes of each separator that follow prefix, zero-padded and big-endian.
+	heads []uint64
+	// suffixes has all bytes after prefix of each separator that its head does not determine, and an
+	// empty string for the others. It is the zero value if the heads determine all separators.
+	suffixes stringList
+}
+
+func loadHead(suffix []byte) uint64 {
+	var head [headLength]byte
+	copy(head[:], suffix)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+func appendSeparators(buffer []byte, separators *stringList) []byte {
+	var prefix []byte
+	count := separators.getCount()
+	if count > 0 {
+		first := separators.getString(0)
+		prefix = first[:getCommonPrefixLength(first, separators.getString(count-1))]
+	}
+	buffer = varint.AppendBytes(buffer, prefix)
+	for index := range count {
+		buffer = varint.AppendBytes(buffer, separators.getString(index)[len(prefix):])
+	}
+	return buffer
+}
+
+func parseSeparators(reader *varint.Reader, count int) separatorIndex {
+	s := separatorIndex{prefix: bytes.Clone(reader.ReadBytes()), heads: make([]uint64, count)}
+	suffixes := stringList{ends: make([]uint32, 0, count)}
+	for index := range count {
+		suffix := reader.ReadBytes()
+		s.heads[index] = loadHead(suffix)
+		if len(suffix) <= headLength && !bytes.HasSuffix(suffix, []byte{0}) {
+			suffix = nil
+		}
+		suffixes.addString(suffix)
+	}
+	if len(suffixes.data) > 0 {
+		s.suffixes = stringList{data: bytes.Clone(suffixes.data), ends: suffixes.ends}
+	}
+	return s
+}
+
+// appendSuffix appends the bytes of a separator that follow prefix.
+func (s *separatorIndex) appendSuffix(buffer []byte, index int) []byte {
+	if suffix := s.getStoredSuffix(index); len(suffix) > 0 {
+		return append(buffer, suffix...)
+	}
+	for head := s.heads[index]; head != 0; head <<= 8 {
+		buffer = append(buffer, byte(head>>56))
+	}
+	return buffer
+}
+
+func (s *separatorIndex) getStoredSuffix(index int) []byte {
+	if s.suffixes.ends == nil {
+		return nil
+	}
+	return s.suffixes.getString(index)
+}
+
+func (s *separatorIndex) getSeparator(index int) []byte {
+	return s.appendSuffix(slices.Clone(s.prefix), index)
+}
+
+// countBelow returns the number of separators that are less than key, or equal to it if isInclusive.
+func (s *separatorIndex) countBelow(key []byte, isInclusive bool) int {
+	suffix, hasPrefix := bytes.CutPrefix(key, s.prefix)
+	if !hasPrefix {
+		if bytes.Compare(key, s.prefix) < 0 {
+			return 0
+		}
+		return len(s.heads)
+	}
+	head := loadHead(suffix)
+	low, high := 0, len(s.heads)
+	for low < high {
+		middle := int(uint(low+high) >> 1)
+		if s.heads[middle] < head || s.heads[middle] == head && s.isSuffixBelow(middle, suffix, isInclusive) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+func (s *separatorIndex) isSuffixBelow(index int, suffix []byte, isInclusive bool) bool {
+	stored := s.getStoredSuffix(index)
+	if len(stored) == 0 {
+		stored = s.appendSuffix(make([]byte, 0, headLength), index)
+	}
+	order := bytes.Compare(stored, suffix)
+	return order < 0 || order == 0 && isInclusive
+}
+
+func (s *separatorIndex) getMemorySize() int {
+	return len(s.prefix) + headLength*len(s.heads) + s.suffixes.getMemorySize()
+}
