@@ -1,9 +1,17 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
+	regexpsyntax "regexp/syntax"
+	"slices"
 	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/rangetable"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgerrcode"
@@ -21,9 +29,12 @@ const (
 // back references, constraint escapes such as \b and \m, lookaround, and embedded options.
 var sharedPatternSyntax = regexp.MustCompile(`^(?s:[^\\(]|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|\(+(?:\?:|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|[^?\\(]|$))*$`)
 
-func (r registry) addRegexOperators() {
+var regexOperators = []string{"~", "!~", "~*", "!~*"}
+
+// addRegexOperators adds the operators of the default collation, or with isASCII those of the collation "C".
+func (r registry) addRegexOperators(isASCII bool) {
 	compiledPatterns, _ := lru.New[string, *regexp.Regexp](cachedPatternCount) // Only a size below 1 fails.
-	for _, name := range []string{"~", "!~", "~*", "!~*"} {
+	for _, name := range regexOperators {
 		flags, isNegated := "(?s)", strings.HasPrefix(name, "!")
 		if strings.HasSuffix(name, "*") {
 			flags = "(?si)"
@@ -33,7 +44,7 @@ func (r registry) addRegexOperators() {
 			pattern, isCached := compiledPatterns.Get(source)
 			if !isCached {
 				var err error
-				if pattern, err = compilePattern(flags, values[1].Text()); err != nil {
+				if pattern, err = compilePattern(flags, values[1].Text(), isASCII); err != nil {
 					return types.Null, err
 				}
 				compiledPatterns.Add(source, pattern)
@@ -43,14 +54,64 @@ func (r registry) addRegexOperators() {
 	}
 }
 
-func compilePattern(flags, text string) (*regexp.Regexp, error) {
+func compilePattern(flags, text string, isASCII bool) (*regexp.Regexp, error) {
 	if len(text) > maxPatternBytes || !sharedPatternSyntax.MatchString(text) {
 		return nil, sqlerror.NewUnsupported(fmt.Sprintf(
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
+	}
+	if !isASCII {
+		text = expandCharacterClasses(text)
+	} else if strings.Contains(flags, "i") && utf8.RuneCountInString(text) != len(text) {
+		return nil, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
 	}
 	pattern, err := regexp.Compile(flags + text)
 	if err != nil {
 		return nil, sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %v", err)
 	}
 	return pattern, nil
+}
+
+// unicodeClasses has the members, as in a bracket expression, of the classes that Go restricts to ASCII.
+var unicodeClasses = sync.OnceValue(func() map[string]string {
+	alphabetic := `\pL\p{Nl}` + formatRanges(unicode.Other_Alphabetic)
+	space, word := formatRanges(unicode.White_Space), alphabetic+`0-9_`
+	graphic := `\pL\pM\pN\pP\pS\p{Cf}\p{Co}`
+	return map[string]string{
+		"[:alpha:]": alphabetic, "[:alnum:]": alphabetic + "0-9", "[:word:]": word, `\w`: word, `\W`: complementClass(word),
+		"[:space:]": space, `\s`: space, `\S`: complementClass(space), "[:graph:]": graphic, "[:print:]": graphic + `\p{Zs}`,
+		"[:upper:]": `\p{Lu}` + formatRanges(unicode.Other_Uppercase), "[:lower:]": `\p{Ll}` + formatRanges(unicode.Other_Lowercase),
+		"[:punct:]": complementClass(complementClass(`\pP\pS`) + alphabetic),
+	}
+})
+
+func formatRanges(table *unicode.RangeTable) string {
+	var members strings.Builder
+	rangetable.Visit(table, func(character rune) { fmt.Fprintf(&members, `\x{%x}`, character) })
+	return members.String()
+}
+
+func complementClass(members string) string {
+	class, _ := regexpsyntax.Parse("[^"+members+"]", regexpsyntax.Perl) // The members are constants.
+	var result strings.Builder
+	for bounds := range slices.Chunk(class.Rune, 2) {
+		fmt.Fprintf(&result, `\x{%x}-\x{%x}`, bounds[0], bounds[1])
+	}
+	return result.String()
+}
+
+var (
+	escapeOrBracketPattern = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:\\.|\[:\w+:\]|[^\]])*\]`)
+	escapeOrClassPattern   = regexp.MustCompile(`(?s)\\.|\[:\w+:\]`)
+)
+
+// expandCharacterClasses makes \w, \s, [[:alpha:]] and the like follow Unicode, as they do in PostgreSQL.
+func expandCharacterClasses(pattern string) string {
+	return escapeOrBracketPattern.ReplaceAllStringFunc(pattern, func(token string) string {
+		if members, isClass := unicodeClasses()[token]; isClass && token[0] == '\\' {
+			return "[" + members + "]"
+		}
+		return token[:1] + escapeOrClassPattern.ReplaceAllStringFunc(token[1:], func(member string) string {
+			return cmp.Or(unicodeClasses()[member], member)
+		})
+	})
 }

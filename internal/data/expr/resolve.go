@@ -20,7 +20,7 @@ var builtins = func() registry {
 	result.addFloatFunctions()
 	result.addNumericFunctions()
 	result.addTextFunctions()
-	result.addRegexOperators()
+	result.addRegexOperators(false)
 	result.addByteaFunctions()
 	result.addDateTimeOperators()
 	result.addDateTimeFunctions()

@@ -3,6 +3,7 @@ package types
 import (
 	"math"
 	"sort"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/data/types/decimal"
@@ -116,4 +117,28 @@ func newDateTimeKeyConverter(valueKind, keyKind Kind) KeyConverter {
 		}
 		return NewInt(key), getInnerFit(convertKey(key) == value.Int())
 	}
+}
+
+// HasSkippedKeys reports whether two keys of keyType can equal one value of valueType. A local time that
+// a time zone skips converts to the same instant as the local time that is later by the length of the gap.
+// The KeyConverter returns that later key.
+func HasSkippedKeys(valueType, keyType Type) bool {
+	return valueType.Kind == KindTimestampTZ && keyType.IsDateTime() && keyType.Kind != KindTimestampTZ
+}
+
+// FindSkippedKey returns the date or timestamp in a gap of location that equals the timestamptz value, if
+// there is one, and the first key after that gap. The keys from gapEnd up to the later key are below value.
+func FindSkippedKey(value Datum, keyKind Kind, location *time.Location) (key, gapEnd int64, ok bool) {
+	instant := value.Int()
+	if !datetime.IsFinite(instant) {
+		return 0, 0, false
+	}
+	offset, earlierOffset := datetime.GetOffset(instant, location), datetime.GetOffset(instant-datetime.Day, location)
+	if earlierOffset >= offset {
+		return 0, 0, false
+	}
+	key = ConvertDateTime(instant+earlierOffset*datetime.Second, KindTimestamp, keyKind, nil)
+	elapsed := sort.Search(int(datetime.Day), func(distance int) bool { return datetime.GetOffset(instant-int64(distance)-1, location) != offset })
+	gapEnd = ConvertDateTime(instant-int64(elapsed), KindTimestampTZ, keyKind, location)
+	return key, gapEnd, key < gapEnd && ConvertDateTime(key, keyKind, KindTimestampTZ, location) == instant
 }

@@ -43,6 +43,9 @@ func (q *Query) buildOperator(input operator, s *stage) operator {
 			query: q, account: q.addAccount(s), build: q.buildPipeline(&initialRow{}, s.children),
 			buildKey: rowKey{columns: step.BuildKeys}, probeKey: rowKey{columns: step.ProbeKeys}, rows: rowBuffer{slots: s.keptSlots},
 		})
+	case *plan.SharedScan:
+		result := q.getSharedResult(s, step.Source)
+		return q.buildExpand(input, s, &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)})
 	case *plan.Distinct:
 		return &distinct{
 			operator: input, query: q, account: q.addAccount(s),

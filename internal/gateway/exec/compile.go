@@ -23,6 +23,8 @@ type stage struct {
 	step plan.Step
 	// children are the stages of a Nested, or the build stages of a HashJoin.
 	children []*stage
+	// sharedStages are those of the source of a SharedScan.
+	sharedStages []*stage
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
 	outputSlots []int
 	// keptSlots lists the slots that an Aggregate or a HashJoin keeps of each row.
@@ -35,7 +37,7 @@ type stage struct {
 // Compile checks that every slot of p is written once before it is read, and works out which slots
 // each step must keep.
 func Compile(p *plan.Plan) (*Program, error) {
-	c := compiler{slotOrder: make([]int, p.SlotCount)}
+	c := compiler{slotOrder: make([]int, p.SlotCount), sharedStages: map[*plan.SharedQuery][]*stage{}}
 	stages := c.compileSteps(p.Steps, []int{0})
 	if unwritten := c.analyzeLiveness(stages, p.Output); len(unwritten) > 0 && c.err == nil {
 		c.err = fmt.Errorf("plan reads slots %v before it writes them", unwritten)
@@ -51,6 +53,7 @@ type compiler struct {
 	// slotOrder holds the 1-based rank in which each slot is written, or 0.
 	slotOrder    []int
 	writtenCount int
+	sharedStages map[*plan.SharedQuery][]*stage
 	err          error
 }
 
@@ -67,6 +70,8 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int) (stages []
 			s.children = c.compileSteps(step.Steps, append(slices.Clip(groupStarts), c.writtenCount))
 		case *plan.HashJoin:
 			s.children = c.compileSteps(step.Build, []int{0})
+		case *plan.SharedScan:
+			s.sharedStages = c.compileShared(step.Source)
 		}
 		for _, child := range s.children {
 			s.outputSlots = append(s.outputSlots, child.outputSlots...)
@@ -140,6 +145,8 @@ func getWrittenSlots(step plan.Step) (slots []int) {
 		return step.Slots
 	case *plan.Values:
 		return step.Slots
+	case *plan.SharedScan:
+		return slices.Compact(slices.Sorted(slices.Values(step.Slots)))
 	case *plan.Generate:
 		return step.Slots
 	case *plan.Aggregate:
@@ -158,6 +165,8 @@ func getReadSlots(step plan.Step) []int {
 		return slices.Clone(step.Spans.GetInputSlots())
 	case *plan.Generate:
 		return slices.Clone(step.Generator.GetInputSlots())
+	case *plan.SharedScan:
+		return appendColumnSlots(nil, step.Source.Inputs)
 	case *plan.Distinct:
 		return appendColumnSlots(nil, step.Keys)
 	case *plan.HashJoin:

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -29,6 +30,8 @@ type explainer struct {
 	plan     *plan.Plan
 	profiles map[*stage]*stageProfile
 	lines    []string
+	// explainedSources lists the shared queries whose steps are printed, under their first scan.
+	explainedSources []*plan.SharedQuery
 }
 
 func (e *explainer) explainStages(stages []*stage, indent string) {
@@ -52,6 +55,10 @@ func (e *explainer) explainStages(stages []*stage, indent string) {
 			e.lines = append(e.lines, indent+"  "+detail)
 		}
 		e.explainStages(s.children, indent+"  | ")
+		if scan, ok := s.step.(*plan.SharedScan); ok && !slices.Contains(e.explainedSources, scan.Source) {
+			e.explainedSources = append(e.explainedSources, scan.Source)
+			e.explainStages(s.sharedStages, indent+"  | ")
+		}
 	}
 }
 
@@ -72,6 +79,8 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		return fmt.Sprintf("Values: %d rows", len(step.Rows)), nil
 	case *plan.Generate:
 		return "Function Scan: " + step.Generator.String(), nil
+	case *plan.SharedScan:
+		return "Shared Scan on " + step.Source.Name, nil
 	case *plan.Limit:
 		return describeLimit(step), nil
 	case *plan.Nested:

@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
 // cancelCheckInterval is the number of units of work between two checks of the context.
@@ -53,6 +54,8 @@ type Query struct {
 	output    []types.Datum
 	root      operator
 	operators []operator
+	// sharedResults is nil unless the plan has a SharedScan.
+	sharedResults map[*plan.SharedQuery]*sharedResult
 	// awaited is the lookup whose head the query is waiting for.
 	awaited       *fetcher
 	longestWait   time.Duration
@@ -164,6 +167,9 @@ func (q *Query) checkCanceled() error {
 func (q *Query) Close() {
 	for _, o := range q.operators {
 		o.close()
+	}
+	for _, result := range q.sharedResults {
+		result.close()
 	}
 	q.budget.close()
 	if q.profiles == nil {

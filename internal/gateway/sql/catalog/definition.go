@@ -48,6 +48,9 @@ func (i *Index) formatOptions() string {
 
 func (c *Column) formatDefinition() string {
 	definition := QuoteName(c.Name) + " " + c.Type.String()
+	if c.Collation != "" {
+		definition += " COLLATE " + QuoteName(c.Collation)
+	}
 	if c.NotNull {
 		definition += " NOT NULL"
 	}

@@ -42,6 +42,8 @@ type Column struct {
 	Name    string     `json:"name"`
 	Type    types.Type `json:"-"`
 	NotNull bool       `json:"not_null,omitempty"`
+	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
+	Collation string `json:"collation,omitempty"`
 	// Default is the SQL text of the DEFAULT expression, or empty.
 	Default string `json:"default,omitempty"`
 	// Missing is the value in rows that were written before ALTER TABLE added the column.

@@ -75,6 +75,9 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 	if column.Type, err = planner.BindType(typeName); err != nil {
 		return err
 	}
+	if names := listNames(node.GetCollClause().GetCollname()); len(names) > 0 && names[len(names)-1] != "default" {
+		column.Collation = names[len(names)-1]
+	}
 	return column.Type.CheckColumnType()
 }
 

@@ -87,6 +87,10 @@ func (r *rewriter) rewriteNode(node *pg.Node) bool {
 		if isSystemSchema(kind.RangeVar.Schemaname) {
 			r.fail(sqlerror.NewUnsupported("the system relation " + kind.RangeVar.Schemaname + "." + kind.RangeVar.Relname))
 		}
+	case *pg.Node_ColumnRef:
+		if fields := kind.ColumnRef.Fields; len(fields) == 3 && isSystemSchema(fields[0].GetString_().GetSval()) {
+			kind.ColumnRef.Fields = fields[1:]
+		}
 	case *pg.Node_CollateClause:
 		node.Node = kind.CollateClause.Arg.Node
 		return r.rewriteNode(node)

@@ -12,7 +12,8 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// bindAggregate adds a call to the level, unless it has an equal one, and returns its slot.
+// bindAggregate adds a call to the innermost level whose columns it reads, unless that level has an equal
+// one, and returns its slot.
 func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
 	switch {
 	case node.AggWithinGroup:
@@ -20,7 +21,8 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
 		return nil, newError(node.Location, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	}
-	inner := *s
+	// The subqueries of the arguments move with the call.
+	inner := s.withBlock(&logical.Query{})
 	// The keys of ORDER BY are compared with the arguments of DISTINCT.
 	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
 	arguments, err := b.bindExpressions(inner.withClause(aggregateClause), node.Args)
@@ -40,15 +42,17 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 		return nil, err
 	}
 	inputs := logical.GetInputSlots(call.Function.Argument, call.Filter)
+	inner.block.CollectSlots(&inputs, new(logical.SlotSet))
+	s = s.findAggregateScope(inputs)
 	switch {
-	case !inputs.Intersects(s.ownSlots) && s.readsEnclosingLevel(inputs):
-		return nil, newUnsupportedError(node.Location, "an aggregate over the columns of an outer query")
-	case s.clause == aggregateClause:
+	case s.clause == aggregateClause || slices.ContainsFunc(s.query.Aggregates, func(other plan.AggregateCall) bool { return inputs.Has(other.Slot) }):
 		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate function calls cannot be nested")
 	case s.clause != "":
 		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate functions are not allowed in %s", s.clause)
 	}
 	s.query.IsGrouped = true
+	s.block.Relations = append(s.block.Relations, inner.block.Relations...)
+	s.block.Definitions = append(s.block.Definitions, inner.block.Definitions...)
 	for _, other := range s.query.Aggregates {
 		if areEqualCalls(call, other) {
 			return expr.NewColumn(other.Slot, b.slots.Names[other.Slot], other.Function.Type()), nil
@@ -89,13 +93,14 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.Aggr
 	return err
 }
 
-func (s *scope) readsEnclosingLevel(slots logical.SlotSet) bool {
-	for outer := s.parent; outer != nil; outer = outer.parent {
+// findAggregateScope returns the innermost scope that owns one of slots, or s.
+func (s *scope) findAggregateScope(slots logical.SlotSet) *scope {
+	for outer := s; outer != nil; outer = outer.parent {
 		if slots.Intersects(outer.ownSlots) {
-			return true
+			return outer
 		}
 	}
-	return false
+	return s
 }
 
 func areEqualCalls(left, right plan.AggregateCall) bool {

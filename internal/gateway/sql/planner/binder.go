@@ -34,6 +34,11 @@ type binder struct {
 	origins map[int]origin
 	// notNull has the slots that cannot be NULL, given the outer joins bound so far.
 	notNull logical.SlotSet
+	// collations has the expressions, and asciiSlots the slots, whose collation is not the default.
+	collations map[expr.Expr]collation
+	asciiSlots logical.SlotSet
+	// operandCollation is the greatest collation of the operands of the current expression that are bound.
+	operandCollation collation
 	// locations has the offset in the text of each column reference.
 	locations map[*expr.Column]int32
 	// subqueryNames has the column name of each scalar subquery.
@@ -59,6 +64,7 @@ func newBinder(schema *catalog.Catalog, options Options) *binder {
 		options:       options,
 		parameters:    expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
 		origins:       map[int]origin{},
+		collations:    map[expr.Expr]collation{},
 		locations:     map[*expr.Column]int32{},
 		subqueryNames: map[*pg.SubLink]string{},
 	}

@@ -35,21 +35,27 @@ func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, e
 	return &s
 }
 
-// guardSubquery keeps a scalar subquery, which is a step before its expression, from running and
-// perhaps failing for a branch that is not taken. An uncorrelated aggregate is left to run once.
-func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
-	relation := &logical.Relation{Query: query}
+// guardScalarSubquery is guardSubquery, but leaves an uncorrelated aggregate that cannot fail to run once.
+func (b *binder) guardScalarSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
 	if s.buildGuard == nil {
 		return query, nil
 	}
-	if inputs, _ := relation.GetSlots(); inputs.IsEmpty() && query.IsScalarAggregate() {
+	if inputs, _ := (&logical.Relation{Query: query}).GetSlots(); inputs.IsEmpty() && query.IsScalarAggregate() && !query.CanFail() {
 		return query, nil
 	}
+	return b.guardSubquery(s, query)
+}
+
+// guardSubquery keeps a subquery, which is a step before its expression, from running and perhaps
+// failing for a branch that is not taken.
+func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
 	guard, err := s.buildGuard()
 	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() || logical.IsVolatile(guard) {
 		return query, err
 	}
-	return &logical.Query{Relations: []*logical.Relation{relation}, Conditions: []expr.Expr{b.slots.Define(s.block, "is taken", guard)}}, nil
+	// The guard must come before the conditions of query that read none of its relations.
+	query.IsMaterialized = true
+	return &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: []expr.Expr{b.slots.Define(s.block, "is taken", guard)}}, nil
 }
 
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {

@@ -54,7 +54,7 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 		return nil, err
 	}
 	s.sources = []*source{newRowSource(table.Alias, table.Table, newRow)}
-	if err := b.bindReturning(s, node.ReturningList, statement); err != nil {
+	if err := b.bindReturning(s.withRowVersions(table.Table, getTableRow(table), newRow), node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	mutation := &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(newRow...), OnConflict: conflict}

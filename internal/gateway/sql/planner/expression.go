@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -19,10 +18,13 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 		return nil, nil
 	}
 	b.expressionCount++
+	siblingCollation := b.operandCollation
+	b.operandCollation = defaultCollation
 	result, err := b.dispatchExpression(s, node)
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
+	b.operandCollation = max(siblingCollation, b.deriveCollation(node, result))
 	return result, nil
 }
 
@@ -183,18 +185,30 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		if err != nil {
 			return nil, err
 		}
+		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
+			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
+		}
 		return expr.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
 	}
 	left, err := b.bindFields(s, node.Lexpr)
 	if err != nil {
 		return nil, err
 	}
-	right, err := b.bindFields(s, node.Rexpr)
+	var right []expr.Expr
+	if subquery := node.Rexpr.GetSubLink(); node.Kind == pg.A_Expr_Kind_AEXPR_OP && node.Lexpr.GetRowExpr() != nil &&
+		subquery.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		right, err = b.bindRowSubquery(s, subquery, len(left))
+	} else {
+		right, err = b.bindFields(s, node.Rexpr)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
 		return newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
+	}
+	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
+		return call, err
 	}
 	return newOperation(name, left, right)
 }
@@ -345,22 +359,13 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, err
 	return expr.NewSubscript(operands[0], operands[1])
 }
 
-// bindCollation accepts the names of byte order, which is the only order of text.
-func (b *binder) bindCollation(s *scope, node *pg.CollateClause) (expr.Expr, error) {
-	if name, _ := getBuiltInName(node.Collname); !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
-		return nil, sqlerror.NewUnsupported(`collation "` + name + `"`)
-	}
-	value, err := b.bindExpression(s, node.Arg)
-	if err == nil && value.Type() != types.Unknown && !value.Type().IsText() {
-		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
-	}
-	return value, err
-}
-
 func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
 	arguments, err := b.bindExpressions(s, nodes)
 	if err != nil {
 		return nil, err
+	}
+	if call, err := b.newCollatedCall(name, arguments...); call != nil || err != nil {
+		return call, err
 	}
 	return expr.NewFunction(name, arguments)
 }

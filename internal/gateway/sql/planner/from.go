@@ -111,7 +111,7 @@ func (b *binder) bindTable(node *pg.RangeVar) (*logical.Table, error) {
 	if node.Alias != nil {
 		alias = node.Alias.Aliasname
 	}
-	table := b.slots.AddTable(descriptor, alias)
+	table := b.addTable(descriptor, alias)
 	for position, column := range table.Columns {
 		b.origins[table.FirstSlot+position] = origin{table, position}
 		if column.NotNull {

@@ -44,7 +44,7 @@ func (g *generator) newRelation() *logical.Relation {
 	if g.ordinalitySlot >= 0 {
 		step.Slots = append(step.Slots, g.ordinalitySlot)
 	}
-	return &logical.Relation{Generate: step}
+	return &logical.Relation{Generate: step, Arguments: g.listArguments()}
 }
 
 func (g *generator) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error) {
@@ -64,20 +64,24 @@ func (g *generator) Start(ctx *expr.Context, row []types.Datum) (func(row []type
 			}
 			row[g.slots[i]], hasRow = value, hasRow || ok
 		}
-		if rowNumber++; g.ordinalitySlot >= 0 {
+		rowNumber++
+		if g.ordinalitySlot >= 0 {
 			row[g.ordinalitySlot] = types.NewInt(rowNumber)
 		}
 		return hasRow, nil
 	}, nil
 }
 
-func (g *generator) GetInputSlots() []int {
-	var slots logical.SlotSet
+func (g *generator) listArguments() (all []expr.Expr) {
 	for _, function := range g.functions {
 		_, arguments, _ := function.describe()
-		slots.AddExpression(arguments...)
+		all = append(all, arguments...)
 	}
-	return slices.Collect(slots.All())
+	return all
+}
+
+func (g *generator) GetInputSlots() []int {
+	return slices.Collect(logical.GetInputSlots(g.listArguments()...).All())
 }
 
 func (g *generator) String() string {
@@ -197,6 +201,12 @@ func (f *seriesFunction) start(ctx *expr.Context, row []types.Datum) (valueItera
 		}
 		values[i] = value.Clone()
 	}
+	for i, name := range []string{"start value", "stop value", "step size"} {
+		if dataType := f.arguments[i].Type().Base(); dataType == types.Numeric && !values[i].Numeric().IsFinite() ||
+			dataType == types.Interval && !values[i].Interval().IsFinite() {
+			return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "%s cannot be %s", name, types.FormatText(dataType, values[i]))
+		}
+	}
 	state, last, compare := []types.Datum{values[0], values[2]}, values[1], types.GetComparator(f.advance.Type())
 	direction := types.GetComparator(f.arguments[2].Type())(values[2], f.zero)
 	if direction == 0 {
@@ -209,9 +219,10 @@ func (f *seriesFunction) start(ctx *expr.Context, row []types.Datum) (valueItera
 		}
 		// A step beyond the range of the type ends the series.
 		next, err := f.advance.Eval(ctx, state)
-		if state[0] = next; err != nil {
-			state[0] = types.Null
+		if err != nil {
+			next = types.Null
 		}
+		state[0] = next
 		return current, true, nil
 	}, nil
 }
@@ -252,7 +263,9 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *generat
 			return nil, addPosition(newCallError(pgerrcode.AmbiguousFunction, name, arguments, "is not unique"), node.Location)
 		}
 		if array.Type().IsArray {
-			columns = append(columns, functions.add(&b.slots, unnestFunction{array}))
+			column := functions.add(&b.slots, unnestFunction{array})
+			b.inheritCollation(column, array)
+			columns = append(columns, column)
 		}
 	}
 	if len(columns) == 0 || len(columns) < len(arguments) {

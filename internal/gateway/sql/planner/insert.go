@@ -43,7 +43,7 @@ func (b *binder) bindInsert(node *pg.InsertStmt, statement *Statement) (*logical
 		return b.bindOnConflict(s, node, table, inserter.row, statement)
 	}
 	s.sources = []*source{newRowSource(table.Alias, table.Table, inserter.row)}
-	if err := b.bindReturning(s, node.ReturningList, statement); err != nil {
+	if err := b.bindReturning(s.withRowVersions(table.Table, nil, inserter.row), node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	statement.Mutation = &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(inserter.row...)}

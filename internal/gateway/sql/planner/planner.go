@@ -99,7 +99,7 @@ func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
 func BindCheck(node *pg.Node, table *catalog.Table) (expr.Expr, error) {
 	b := newBinder(nil, Options{})
 	s := newScope(nil).withClause(checkClause)
-	s.sources = []*source{newTableSource(b.slots.AddTable(table, table.Name))}
+	s.sources = []*source{newTableSource(b.addTable(table, table.Name))}
 	return b.bindCondition(s, node, "CHECK")
 }
 

@@ -59,6 +59,8 @@ type source struct {
 	// needsQualifier hides the columns behind those of a join that the item is part of.
 	needsQualifier bool
 	table          *logical.Table
+	// hasSchema reports that name is that of a table, which its schema can qualify.
+	hasSchema bool
 	// isNullable marks the inner side of an outer join.
 	isNullable bool
 	isFunction bool
@@ -92,7 +94,7 @@ func (s scope) withBlock(block *logical.Query) *scope {
 }
 
 func newTableSource(table *logical.Table) *source {
-	result := &source{name: table.Alias, table: table}
+	result := &source{name: table.Alias, table: table, hasSchema: table.Alias == table.Name}
 	for _, position := range table.ListVisibleColumns() {
 		result.columns = append(result.columns, target{name: table.Columns[position].Name, value: table.GetColumn(position)})
 	}
@@ -136,7 +138,7 @@ func (s *scope) findSource(qualifier []string, location int32) (*source, error) 
 		return nil, newUnsupportedError(location, "a reference with a database name")
 	}
 	isMatch := func(item *source) bool {
-		return item.name == name && (len(qualifier) == 1 || qualifier[0] == catalog.SchemaName && item.table != nil)
+		return item.name == name && (len(qualifier) == 1 || qualifier[0] == catalog.SchemaName && item.hasSchema)
 	}
 	isHidden := false
 	for ; s != nil; s = s.parent {
@@ -231,9 +233,10 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 // assignSlot returns value as a slot that the level of s writes. A slot from elsewhere is copied,
 // so that an outer join around the level sets the result to NULL.
 func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Column, error) {
-	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) {
+	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.isASCII(value) == b.asciiSlots.Has(column.Slot) {
 		return column, nil
 	}
+	original := value
 	value, err := expr.ResolveUnknown(value)
 	if err != nil {
 		return nil, err
@@ -242,6 +245,7 @@ func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Colum
 		name = value.String()
 	}
 	column := b.slots.Define(s.block, name, value)
+	b.inheritCollation(column, original)
 	if b.isNotNull(value) {
 		b.notNull.Add(column.Slot)
 	}

@@ -120,7 +120,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		if s.query.IsGrouped {
 			return nil, newUnsupportedError(noLocation, "a set-returning function in the select list of an aggregate query")
 		}
-		s.query.Relations = append(s.query.Relations, s.setFunctions.newRelation())
+		addSelectListFunctions(s.query, s.setFunctions.newRelation())
 	}
 	if err := b.checkGrouping(result); err != nil {
 		return nil, err
@@ -229,10 +229,11 @@ func (b *binder) bindValues(s *scope, lists []*pg.Node) ([]target, error) {
 		if err != nil {
 			return nil, b.locateError(err, getLocation(lists[len(lists)-1].GetList().Items[i]))
 		}
+		column := b.slots.Add(fmt.Sprintf("column%d", i+1), getCommonType(cells))
 		for j, row := range values.Rows {
+			b.inheritCollation(column, row[i])
 			row[i] = cells[j]
 		}
-		column := b.slots.Add(fmt.Sprintf("column%d", i+1), getCommonType(cells))
 		values.Slots = append(values.Slots, column.Slot)
 		item.columns = append(item.columns, target{name: column.Name, value: column})
 	}

@@ -17,8 +17,8 @@ func isQuantifiedSubquery(node *pg.SubLink) bool {
 // bindSubquery adds a subquery to s.block as a relation, and returns an expression over its slots.
 // isNegated and treatsNullAsFalse apply to IN, ANY and ALL.
 func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullAsFalse bool) (expr.Expr, error) {
-	if b.catalog == nil {
-		return nil, newError(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in %s", s.clause)
+	if err := b.checkSubqueryAllowed(s, node); err != nil {
+		return nil, err
 	}
 	if isQuantifiedSubquery(node) {
 		result, err := b.bindQuantifiedSubquery(s, node, isNegated, treatsNullAsFalse)
@@ -40,10 +40,45 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
 	b.subqueryNames[node] = result.targets[0].name
-	if result.query, err = b.guardSubquery(s, result.query); err != nil {
+	if result.query, err = b.guardScalarSubquery(s, result.query); err != nil {
 		return nil, err
 	}
 	return b.addScalarSubquery(s, result)[0], nil
+}
+
+// bindRowSubquery binds the subquery that a row of fieldCount fields is compared with.
+func (b *binder) bindRowSubquery(s *scope, node *pg.SubLink, fieldCount int) ([]expr.Expr, error) {
+	if err := b.checkSubqueryAllowed(s, node); err != nil {
+		return nil, err
+	}
+	result, err := b.bindResolvedSelect(s, node.Subselect.GetSelectStmt())
+	if err != nil {
+		return nil, err
+	}
+	if err := checkColumnCount(node, len(result.targets), fieldCount); err != nil {
+		return nil, err
+	}
+	if result.query, err = b.guardScalarSubquery(s, result.query); err != nil {
+		return nil, err
+	}
+	return b.addScalarSubquery(s, result), nil
+}
+
+func (b *binder) checkSubqueryAllowed(s *scope, node *pg.SubLink) error {
+	if b.catalog == nil {
+		return newError(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in %s", s.clause)
+	}
+	return nil
+}
+
+func checkColumnCount(node *pg.SubLink, actual, expected int) error {
+	switch {
+	case actual < expected:
+		return newError(node.Location, pgerrcode.SyntaxError, "subquery has too few columns")
+	case actual > expected:
+		return newError(node.Location, pgerrcode.SyntaxError, "subquery has too many columns")
+	}
+	return nil
 }
 
 // addScalarSubquery returns the values of the single row of result, which are NULL if it has none.
@@ -68,6 +103,12 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	if condition != nil {
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
+	if s.buildGuard != nil && query.CanFail() {
+		var err error
+		if query, err = b.guardSubquery(s, query); err != nil {
+			return nil, err
+		}
+	}
 	marker := b.slots.DefineMarker(query, "match")
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Join: plan.First, Query: query})
 	return expr.NewNullTest(marker, !isNegated)
@@ -79,12 +120,14 @@ type quantifiedBinder struct {
 	*binder
 	scope    *scope
 	node     *pg.SubLink
+	subquery reusableQuery
 	operator string
 	left     []expr.Expr
 }
 
 func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullAsFalse bool) (expr.Expr, error) {
 	q := &quantifiedBinder{binder: b, scope: s, node: node, operator: "="}
+	q.subquery = reusableQuery{name: "subquery", definition: node.Subselect.GetSelectStmt(), outer: s}
 	var err error
 	if len(node.OperName) > 0 {
 		if q.operator, err = getOperatorName(node.OperName); err != nil {
@@ -118,17 +161,13 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 
 // bindComparison binds the subquery anew, and returns it, its outputs and the condition of a match.
 func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.Expr, comparison expr.Expr, err error) {
-	result, err := q.bindResolvedSelect(q.scope, q.node.Subselect.GetSelectStmt())
+	result, err := q.bindUse(&q.subquery)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	right = listValues(result.targets)
-	if len(right) != len(q.left) {
-		amount := "many"
-		if len(right) < len(q.left) {
-			amount = "few"
-		}
-		return nil, nil, nil, newError(q.node.Location, pgerrcode.SyntaxError, "subquery has too %s columns", amount)
+	if err := checkColumnCount(q.node, len(right), len(q.left)); err != nil {
+		return nil, nil, nil, err
 	}
 	if comparison, err = newOperation(q.operator, q.left, right); err != nil {
 		return nil, nil, nil, err

@@ -16,7 +16,7 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 		return nil, newUnsupportedError(noLocation, strings.TrimPrefix(node.Op.String(), "SETOP_"))
 	}
 	var branches []logical.Branch
-	var firstTargets []target
+	var firstTargets, allTargets []target
 	for _, operand := range listUnionOperands(node) {
 		bound, err := b.bindSelect(s, operand)
 		if err != nil {
@@ -26,7 +26,9 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 		for _, item := range bound.targets {
 			branch.Outputs = append(branch.Outputs, item.value)
 		}
-		if branches = append(branches, branch); len(branches) == 1 {
+		branches = append(branches, branch)
+		allTargets = append(allTargets, bound.targets...)
+		if len(branches) == 1 {
 			firstTargets = bound.targets
 		} else if err := b.unifyLastBranch(branches, bound.targets); err != nil {
 			return nil, err
@@ -39,6 +41,9 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 	union, columns, err := b.buildUnion(branches, names)
 	if err != nil {
 		return nil, err
+	}
+	for i, item := range allTargets {
+		b.inheritCollation(columns[i%len(columns)], item.value)
 	}
 	s.query.Relations = []*logical.Relation{{Query: union}}
 	item := &source{}
@@ -82,7 +87,8 @@ func (b *binder) unifyLastBranch(branches []logical.Branch, targets []target) er
 				return b.locateError(err, item.location)
 			}
 			// The earlier branches have one base type, so if the first keeps it, all do.
-			if branch.Outputs[i], last.Outputs[i] = values[0], values[1]; values[0].Type().Base() == previousType.Base() {
+			branch.Outputs[i], last.Outputs[i] = values[0], values[1]
+			if values[0].Type().Base() == previousType.Base() {
 				break
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -24,7 +25,7 @@ func getTableRow(table *logical.Table) tableRow {
 
 // newRowSource returns a FROM item called name, with the column names of table and the values of row.
 func newRowSource(name string, table *catalog.Table, row tableRow) *source {
-	item := &source{name: name}
+	item := &source{name: name, hasSchema: name == table.Name}
 	for _, position := range table.ListVisibleColumns() {
 		item.columns = append(item.columns, target{name: table.Columns[position].Name, value: row[position]})
 	}
@@ -65,7 +66,7 @@ func (b *binder) bindDelete(node *pg.DeleteStmt, statement *Statement) (*logical
 	if err != nil {
 		return nil, err
 	}
-	if err := b.bindReturning(s, node.ReturningList, statement); err != nil {
+	if err := b.bindReturning(s.withRowVersions(table.Table, getTableRow(table), nil), node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	statement.Mutation = &Mutation{Table: table.Table, OldOffset: b.addOutput(getTableRow(table)...), NewOffset: NoOffset}
@@ -88,7 +89,7 @@ func (b *binder) bindUpdate(node *pg.UpdateStmt, statement *Statement) (*logical
 		}
 	}
 	sources := slices.Concat([]*source{newRowSource(table.Alias, table.Table, newRow)}, s.sources[1:])
-	if err := b.bindReturning(s.withSources(sources), node.ReturningList, statement); err != nil {
+	if err := b.bindReturning(s.withSources(sources).withRowVersions(table.Table, oldRow, newRow), node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	statement.Mutation = &Mutation{Table: table.Table, OldOffset: b.addOutput(oldRow...), NewOffset: b.addOutput(newRow...)}
@@ -105,7 +106,27 @@ func (b *binder) defineColumn(s *scope, table *logical.Table, position int, valu
 func (b *binder) adoptColumn(s *scope, table *logical.Table, position int, column *expr.Column) *expr.Column {
 	s.ownSlots.Add(column.Slot)
 	b.origins[column.Slot] = origin{table, position}
+	b.inheritCollation(column, table.GetColumn(position))
 	return expr.NewColumn(column.Slot, column.Name, table.Columns[position].Type)
+}
+
+// withRowVersions adds the names old and new, unless a FROM item has them. A nil row has NULL in every column.
+func (s scope) withRowVersions(table *catalog.Table, oldRow, newRow tableRow) *scope {
+	for name, row := range map[string]tableRow{"old": oldRow, "new": newRow} {
+		if slices.ContainsFunc(s.sources, func(item *source) bool { return item.name == name }) {
+			continue
+		}
+		item := &source{name: name, needsQualifier: true}
+		for _, position := range table.ListVisibleColumns() {
+			column := target{name: table.Columns[position].Name, value: expr.NewConstant(types.Null, table.Columns[position].Type)}
+			if row != nil {
+				column.value = row[position]
+			}
+			item.columns = append(item.columns, column)
+		}
+		s.sources = append(slices.Clip(s.sources), item)
+	}
+	return &s
 }
 
 func (b *binder) bindReturning(s *scope, nodes []*pg.Node, statement *Statement) error {

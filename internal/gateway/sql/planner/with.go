@@ -7,15 +7,62 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// commonTable is a WITH query. Each reference binds it anew, as a subquery.
+// commonTable is a WITH query. The scope of its definition has the WITH queries before it.
 type commonTable struct {
 	node *pg.CommonTableExpr
-	// outer is the scope of its definition, with the WITH queries before it.
-	outer  *scope
-	isUsed bool
+	reusableQuery
+}
+
+// reusableQuery is a subquery that a statement may use several times. Each use is bound anew and gets a
+// plan of its own, unless two plans could give different rows. Then all uses read one evaluation.
+type reusableQuery struct {
+	name       string
+	definition *pg.SelectStmt
+	outer      *scope
+	firstUse   *boundSelect
+	shared     *logical.SharedQuery
+}
+
+// bindUse returns one more use of r.
+func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
+	if r.shared == nil {
+		use, err := b.bindResolvedSelect(r.outer, r.definition)
+		if r.firstUse == nil {
+			r.firstUse = use
+		}
+		if err != nil || use == r.firstUse || use.query.IsDeterministic() {
+			return use, err
+		}
+		r.shared = &logical.SharedQuery{Name: r.name, Query: use.query, Outputs: listTargetSlots(use.targets)}
+		r.shared.Inputs, _ = (&logical.Relation{Query: use.query}).GetSlots()
+		r.readShared(r.firstUse)
+	}
+	use := &boundSelect{scope: newScope(r.outer), targets: slices.Clone(r.firstUse.targets)}
+	for i, item := range use.targets {
+		column := b.slots.Add(r.name+"."+item.name, item.value.Type())
+		b.inheritCollation(column, item.value)
+		use.targets[i].value = column
+	}
+	r.readShared(use)
+	return use, b.checkComplexity()
+}
+
+// readShared replaces the query of use by a scan of the shared evaluation.
+func (r *reusableQuery) readShared(use *boundSelect) {
+	scan := &logical.SharedScan{Source: r.shared, Slots: listTargetSlots(use.targets)}
+	*use.query = logical.Query{Relations: []*logical.Relation{{Shared: scan}}}
+}
+
+func listTargetSlots(targets []target) []int {
+	slots := make([]int, len(targets))
+	for i, item := range targets {
+		slots[i] = item.value.(*expr.Column).Slot
+	}
+	return slots
 }
 
 // newStatementScope returns the scope of a statement with the queries of its WITH clause, which may be nil.
@@ -36,7 +83,8 @@ func (b *binder) newStatementScope(parent *scope, with *pg.WithClause) (*scope, 
 		if slices.ContainsFunc(s.commonTables, func(other *commonTable) bool { return other.node.Ctename == node.Ctename }) {
 			return nil, newError(node.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, node.Ctename)
 		}
-		s.commonTables = append(s.commonTables, &commonTable{node: node, outer: s.withSources(nil)})
+		query := reusableQuery{name: node.Ctename, definition: node.Ctequery.GetSelectStmt(), outer: s.withSources(nil)}
+		s.commonTables = append(s.commonTables, &commonTable{node: node, reusableQuery: query})
 	}
 	return s, b.checkComplexity()
 }
@@ -54,14 +102,17 @@ func (s *scope) findCommonTable(name *pg.RangeVar) *commonTable {
 
 func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error) {
 	node := common.node
-	item, err := b.bindDerivedTable(s, common.outer, node.Ctequery.GetSelectStmt())
+	use, err := b.bindUse(&common.reusableQuery)
 	if err != nil {
 		return nil, err
 	}
-	if common.isUsed && s.block.Relations[len(s.block.Relations)-1].IsVolatile() {
-		return nil, newUnsupportedError(node.Location, "more than one use of a WITH query that calls a volatile function")
+	// PostgreSQL also materializes a query that is used more than once, unless told not to.
+	if node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
+		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse {
+		use.query.IsMaterialized, common.firstUse.query.IsMaterialized = true, true
 	}
-	common.isUsed, item.name = true, node.Ctename
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})
+	item := &source{name: node.Ctename, columns: slices.Clone(use.targets)}
 	if err := renameColumns(item, node.Aliascolnames, fmt.Sprintf(`WITH query "%s"`, node.Ctename)); err != nil {
 		return nil, addPosition(err, node.Location)
 	}
@@ -71,7 +122,7 @@ func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error)
 // checkUnusedCommonTables binds the WITH queries that nothing refers to, for their errors and parameter types.
 func (b *binder) checkUnusedCommonTables(s *scope) error {
 	for _, common := range slices.Backward(s.commonTables) {
-		if common.isUsed {
+		if common.firstUse != nil {
 			continue
 		}
 		if _, err := b.bindCommonTable(s.withBlock(&logical.Query{}), common); err != nil {

@@ -7,6 +7,7 @@ package logical
 
 import (
 	"iter"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -36,6 +37,8 @@ type Query struct {
 
 	// UnionColumns is set if the query is a union. It has the slots of the columns.
 	UnionColumns []int
+	// IsMaterialized keeps an expression of the parent from being evaluated on a row that the query drops.
+	IsMaterialized bool
 }
 
 // Definition gives a slot the value of an expression.
@@ -46,7 +49,7 @@ type Definition struct {
 	IsMarker bool
 }
 
-// Relation is a source of rows. Exactly one of Table, Query, Values and Generate is set.
+// Relation is a source of rows. Exactly one of Table, Query, Values, Generate and Shared is set.
 type Relation struct {
 	// Join is plan.Inner unless Query is set. The ON clause of an outer join, or the correlation of
 	// a subquery, is among the Conditions of Query.
@@ -55,6 +58,9 @@ type Relation struct {
 	Query    *Query
 	Values   *plan.Values
 	Generate *plan.Generate
+	Shared   *SharedScan
+	// Arguments are those of the functions of Generate.
+	Arguments []expr.Expr
 	// UnionOutputs is set for a branch of a union, which runs once in each execution of its parent.
 	// It has the branch's value for each of the parent's UnionColumns.
 	UnionOutputs []expr.Expr
@@ -166,9 +172,12 @@ func (r *Relation) CollectSlots(read, written *SlotSet) {
 		for _, row := range r.Values.Rows {
 			read.AddExpression(row...)
 		}
+	case r.Shared != nil:
+		written.Add(r.Shared.Slots...)
+		read.AddAll(r.Shared.Source.Inputs)
 	default:
 		written.Add(r.Generate.Slots...)
-		read.Add(r.Generate.Generator.GetInputSlots()...)
+		read.AddExpression(r.Arguments...)
 	}
 }
 
@@ -180,44 +189,20 @@ func (r *Relation) GetSlots() (inputs, outputs SlotSet) {
 }
 
 // IsVolatile reports whether evaluating r twice can give different rows.
-func (r *Relation) IsVolatile() bool {
-	switch {
-	case r.Query != nil:
-		return r.Query.IsVolatile()
-	case r.Values != nil:
-		for _, row := range r.Values.Rows {
-			if IsVolatile(row...) {
-				return true
-			}
-		}
-	}
-	return false
-}
+func (r *Relation) IsVolatile() bool { return r.ContainsExpression(isVolatileExpression) }
 
 // IsVolatile reports whether q or a query nested in it has a volatile expression.
-func (q *Query) IsVolatile() bool {
-	for expression := range q.ListExpressions() {
-		if IsVolatile(expression) {
-			return true
-		}
-	}
-	for _, relation := range q.Relations {
-		if relation.IsVolatile() {
-			return true
-		}
-	}
-	return false
-}
+func (q *Query) IsVolatile() bool { return q.ContainsExpression(isVolatileExpression) }
 
 // SideEffect marks an expression node from outside package expr that is volatile.
 type SideEffect interface{ HasSideEffect() }
 
 // IsVolatile reports whether one of expressions can differ between two evaluations on one row.
 func IsVolatile(expressions ...expr.Expr) bool {
-	for _, expression := range expressions {
-		if _, hasSideEffect := expression.(SideEffect); hasSideEffect || expr.IsVolatile(expression) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(expressions, isVolatileExpression)
+}
+
+func isVolatileExpression(expression expr.Expr) bool {
+	_, hasSideEffect := expression.(SideEffect)
+	return hasSideEffect || expr.IsVolatile(expression)
 }

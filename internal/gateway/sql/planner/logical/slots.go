@@ -15,11 +15,13 @@ import (
 type Slots struct {
 	// Names has the display name of each slot.
 	Names []string
+	Types []types.Type
 }
 
 // Add allocates a slot and returns a reference to it.
 func (s *Slots) Add(name string, dataType types.Type) *expr.Column {
 	s.Names = append(s.Names, name)
+	s.Types = append(s.Types, dataType)
 	return expr.NewColumn(len(s.Names)-1, name, dataType)
 }
 
@@ -28,6 +30,7 @@ func (s *Slots) AddTable(descriptor *catalog.Table, alias string) *Table {
 	table := &Table{Table: descriptor, Alias: alias, FirstSlot: len(s.Names)}
 	for _, column := range descriptor.Columns {
 		s.Names = append(s.Names, alias+"."+column.Name)
+		s.Types = append(s.Types, column.Type)
 	}
 	return table
 }
@@ -124,5 +127,23 @@ func (s SlotSet) All() iter.Seq[int] {
 				}
 			}
 		}
+	}
+}
+
+// ListColumns returns the slots of set with their types.
+func (s *Slots) ListColumns(set SlotSet) (columns []plan.Column) {
+	for slot := range set.All() {
+		columns = append(columns, plan.Column{Slot: slot, Type: s.Types[slot]})
+	}
+	return columns
+}
+
+// AddAll adds the slots of other.
+func (s *SlotSet) AddAll(other SlotSet) {
+	for len(*s) < len(other) {
+		*s = append(*s, 0)
+	}
+	for i, word := range other {
+		(*s)[i] |= word
 	}
 }

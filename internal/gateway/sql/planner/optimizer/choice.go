@@ -48,13 +48,19 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 		return choices, nil
 	}
 	g.effort++
-	conditions := g.listConditions(node, joined)
+	conditions, isRepeated := g.listConditions(node, joined), g.usage.isRepeated || !key.isFirst
 	var choices []*joinChoice
 	switch {
 	case node.Table != nil:
 		choices = g.listAccessChoices(node, conditions)
 	case node.Query != nil:
-		choice, err := g.chooseSubqueryPlan(node, conditions, inputCount)
+		choice, err := g.chooseSubqueryPlan(node, conditions, usage{executionCount: inputCount, isRepeated: isRepeated})
+		if err != nil {
+			return nil, err
+		}
+		choices = []*joinChoice{choice}
+	case node.Shared != nil:
+		choice, err := g.chooseSharedScan(node, conditions)
 		if err != nil {
 			return nil, err
 		}
@@ -62,13 +68,13 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	default:
 		choices = []*joinChoice{g.chooseGeneratedRows(node, conditions)}
 	}
-	if g.canHash(node, key.isFirst, choices) {
+	if isRepeated && g.canHash(node, choices) {
 		choice, err := g.chooseHashJoin(node, conditions)
 		if err != nil {
 			return nil, err
 		}
-		if node.IsVolatile() {
-			// Running it for each input row would give each its own values.
+		if node.IsVolatile() || node.Query != nil && node.Query.IsScalarAggregate() {
+			// Running it for each input row would give each its own values, or only repeat its work.
 			choices = nil
 		}
 		choices = append(choices, choice)
@@ -93,16 +99,16 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 }
 
 // chooseSubqueryPlan plans the subquery of node to run for each input row.
-func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, inputCount float64) (*joinChoice, error) {
+func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, usage usage) (*joinChoice, error) {
 	query, filters := node.Query, conditions
 	if node.UnionOutputs != nil {
-		inputCount = g.usage.executionCount
+		usage = g.usage
 	}
 	if node.Join == plan.Inner {
 		query, filters = g.pushConditions(node, conditions)
 	}
-	isExistenceTest := node.Join == plan.Semi || node.Join == plan.Anti || node.Join == plan.First
-	child, err := g.planQuery(query, usage{executionCount: inputCount, needsOneRow: isExistenceTest})
+	usage.needsOneRow = node.Join == plan.Semi || node.Join == plan.Anti || node.Join == plan.First
+	child, err := g.planQuery(query, usage)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +138,7 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 	query.Conditions = slices.Clone(query.Conditions)
 	var remaining []expr.Expr
 	for _, condition := range conditions {
-		canPush := g.getExpressionDependencies(condition)&afterJoins == 0
+		canPush := g.getExpressionDependencies(condition)&afterJoins == 0 && (!query.IsMaterialized || !canFailInside(&query, condition))
 		for slot := range logical.GetInputSlots(condition).All() {
 			if g.dependencies[slot]&node.bit != 0 {
 				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot)
@@ -153,9 +159,17 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 	return &query, remaining
 }
 
+// canFailInside reports whether condition, or a slot of query that it reads, can fail for a row that query drops.
+func canFailInside(query *logical.Query, condition expr.Expr) bool {
+	slots := logical.GetInputSlots(condition)
+	return expr.CanFail(condition) || query.ContainsQuery(func(nested *logical.Query) bool {
+		return slices.ContainsFunc(nested.Definitions, func(d logical.Definition) bool { return slots.Has(d.Slot) && canFailInside(query, d.Value) })
+	})
+}
+
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
-func (g *joinGraph) canHash(node *joinNode, isFirst bool, choices []*joinChoice) bool {
-	if node.Join != plan.Inner || !node.inputs.IsEmpty() || isFirst && g.usage.executionCount <= 1 {
+func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() {
 		return false
 	}
 	if node.Table == nil || estimateMaxRowCount(node.Table) <= maxOptionalHashRowCount {

@@ -14,8 +14,9 @@ type emitter struct {
 	// delayedSteps maps a slot to the delayed step that writes it.
 	delayedSteps map[int]*delayedStep
 	reads        map[*plan.Lookup]*tableRead
-	// optional has the Nested steps that keep the number of rows, with the slots that they write.
-	optional map[*plan.Nested]logical.SlotSet
+	// optional has the subqueries that keep the number of rows, with the slots that they write.
+	optional      map[plan.Step]logical.SlotSet
+	sharedQueries map[*logical.SharedQuery]*plan.SharedQuery
 	// indexSlots has the slots that are read before the fetch of their row, or as a key.
 	indexSlots logical.SlotSet
 	// err is the first error from planning a delayed subquery.
@@ -52,7 +53,10 @@ type pipeline struct {
 }
 
 func newEmitter() *emitter {
-	return &emitter{delayedSteps: map[int]*delayedStep{}, reads: map[*plan.Lookup]*tableRead{}, optional: map[*plan.Nested]logical.SlotSet{}}
+	return &emitter{
+		delayedSteps: map[int]*delayedStep{}, reads: map[*plan.Lookup]*tableRead{}, optional: map[plan.Step]logical.SlotSet{},
+		sharedQueries: map[*logical.SharedQuery]*plan.SharedQuery{},
+	}
 }
 
 func (e *emitter) newRootPipeline() *pipeline {
@@ -214,30 +218,37 @@ func (p *pipeline) delayComputedSlots(g *joinGraph, joined *relationSet) (volati
 }
 
 // emitDelayedRelation plans node, now that the number of its input rows is known. An uncorrelated
-// subquery goes to the start of the root pipeline, where it runs once.
+// subquery runs once: at the start of the root pipeline or, if it can fail, for the first row that needs it.
 func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
-	isHoisted := node.inputs.IsEmpty() && node.Join != plan.Left
-	inputCount := p.rowCount
-	if isHoisted {
-		inputCount = 1
+	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left
+	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true}
+	if runsOnce {
+		nodeUsage = usage{executionCount: 1}
 	}
-	choice, err := g.chooseSubqueryPlan(node, nil, max(inputCount, 1))
+	choice, err := g.chooseSubqueryPlan(node, nil, nodeUsage)
 	if err != nil {
 		p.err = err
 		return
 	}
-	if isHoisted {
-		inner := p.newRootPipeline()
-		inner.emitQuery(choice.child)
-		nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
-		p.optional[nested] = node.outputs
-		p.root.steps = slices.Insert(p.root.steps, p.root.initialCount, plan.Step(nested))
-		p.root.initialCount++
+	if !runsOnce {
+		p.addOptional(p.buildNested(choice), node.outputs)
 		return
 	}
-	nested := p.buildNested(choice)
+	inner := p.newRootPipeline()
+	inner.emitQuery(choice.child)
+	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
+	if node.Query.CanFail() || node.Join == plan.Single && !hasAtMostOneRow(node.Query) {
+		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
+		return
+	}
 	p.optional[nested] = node.outputs
-	p.steps = append(p.steps, nested)
+	p.root.steps = slices.Insert(p.root.steps, p.root.initialCount, plan.Step(nested))
+	p.root.initialCount++
+}
+
+func (p *pipeline) addOptional(step plan.Step, outputs logical.SlotSet) {
+	p.optional[step] = outputs
+	p.steps = append(p.steps, step)
 }
 
 func (p *pipeline) buildNested(choice *joinChoice) *plan.Nested {
@@ -258,6 +269,8 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 		p.steps = append(p.steps[:start], &plan.Nested{Kind: plan.Inner, Steps: steps})
 	case choice.path != nil:
 		p.emitTableRead(choice.path)
+	case node.Shared != nil:
+		p.emitSharedScan(choice)
 	case node.Values != nil:
 		p.add(node.Values)
 	case node.Generate != nil:

@@ -16,6 +16,9 @@ func (o *optimizer) normalize(query *logical.Query) {
 		if relation.Table != nil {
 			o.addTable(relation.Table)
 		}
+		if relation.Shared != nil {
+			o.normalizeShared(relation.Shared)
+		}
 		if relation.Query == nil {
 			continue
 		}
@@ -61,7 +64,8 @@ func rewriteRelation(query *logical.Query, index int) bool {
 		return false
 	case relation.Join == plan.Inner && canFlatten(query, child):
 		query.Relations = slices.Replace(query.Relations, index, index+1, child.Relations...)
-		query.Conditions = append(query.Conditions, child.Conditions...)
+		// The conditions of child may guard those of query.
+		query.Conditions = slices.Concat(child.Conditions, query.Conditions)
 		query.Definitions = append(query.Definitions, child.Definitions...)
 		return true
 	case relation.Join == plan.Left:
@@ -83,7 +87,7 @@ func rewriteRelation(query *logical.Query, index int) bool {
 // canFlatten keeps the ORDER BY of child in effect unless parent replaces that order, because
 // applications rely on it.
 func canFlatten(parent, child *logical.Query) bool {
-	if child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
+	if child.IsMaterialized || child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
 		return false
 	}
 	for expression := range child.ListExpressions() {

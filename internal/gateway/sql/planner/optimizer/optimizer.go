@@ -33,12 +33,14 @@ type optimizer struct {
 	options Options
 	slots   *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
-	readSlots   logical.SlotSet
-	tables      []*logical.Table
-	effort      int
-	plans       map[planKey]*queryPlan
-	probes      []Probe
-	isSearching bool
+	readSlots logical.SlotSet
+	tables    []*logical.Table
+	// sharedQueries lists those that are normalized.
+	sharedQueries []*logical.SharedQuery
+	effort        int
+	plans         map[planKey]*queryPlan
+	probes        []Probe
+	isSearching   bool
 }
 
 // Options are what the optimizer may know beyond the query and the catalog.
@@ -90,7 +92,8 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		return Result{}, err
 	}
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && len(o.tables[0].Indexes) > 1
-	if hasChoice = hasChoice && emitter.readsManyRows(); !hasChoice {
+	hasChoice = hasChoice && emitter.readsManyRows()
+	if !hasChoice {
 		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeNull })
 	}
 	return Result{
@@ -100,7 +103,8 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 }
 
 func (o *optimizer) addTable(table *logical.Table) {
-	if table.Estimates = table.Statistics; o.options.GetStatistics != nil {
+	table.Estimates = table.Statistics
+	if o.options.GetStatistics != nil {
 		table.Estimates = o.options.GetStatistics(table.Table)
 	}
 	o.tables = append(o.tables, table)

@@ -78,6 +78,8 @@ func getStepInputs(step plan.Step) logical.SlotSet {
 		slots.Add(step.Spans.GetInputSlots()...)
 	case *plan.Generate:
 		slots.Add(step.Generator.GetInputSlots()...)
+	case *plan.SharedScan:
+		slots.AddColumns(step.Source.Inputs)
 	case *plan.Sort:
 		slots = listSlots(step.Keys)
 	case *plan.Distinct:
@@ -102,7 +104,7 @@ func (e *emitter) pruneSteps(steps []plan.Step, live *logical.SlotSet) ([]plan.S
 		if !e.isNeeded(step, *live) {
 			continue
 		}
-		live.Add(slices.Collect(getStepInputs(step).All())...)
+		live.AddAll(getStepInputs(step))
 		var err error
 		switch step := step.(type) {
 		case *plan.Lookup:
@@ -132,11 +134,9 @@ func (e *emitter) isNeeded(step plan.Step, live logical.SlotSet) bool {
 	case *plan.Lookup:
 		read := e.reads[step]
 		return !step.MustExist || len(read.filters) > 0 || live.Intersects(read.rowSlots)
-	case *plan.Nested:
-		outputs, isOptional := e.optional[step]
-		return !isOptional || live.Intersects(outputs)
 	}
-	return true
+	outputs, isOptional := e.optional[step]
+	return !isOptional || live.Intersects(outputs)
 }
 
 func prependProject(project *plan.Project, next plan.Step) bool {

@@ -20,6 +20,8 @@ const beamWidth = 20
 type usage struct {
 	executionCount float64
 	needsOneRow    bool
+	// isRepeated is false only if the query is certain to run at most once.
+	isRepeated bool
 }
 
 // joinState is a partial join order.

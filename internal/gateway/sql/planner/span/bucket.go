@@ -38,7 +38,8 @@ func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
 		for bucket := firstBucket; bucket < endBucket; bucket++ {
 			span.Start = getOffset()
 			spans.Keys = encoding.AppendInBucket(spans.Keys, start, bucket)
-			if span.Middle = getOffset(); end != nil {
+			span.Middle = getOffset()
+			if end != nil {
 				spans.Keys = encoding.AppendInBucket(spans.Keys, end, bucket)
 			}
 			span.End = getOffset()

@@ -57,6 +57,8 @@ type operand struct {
 	convert types.KeyConverter
 	// isArray makes each element a value. matchesNull makes NULL select the NULL key, not nothing.
 	isArray, matchesNull bool
+	// hasSkippedKeys is types.HasSkippedKeys of the value and the column.
+	hasSkippedKeys bool
 }
 
 func newOperand(value expr.Expr, convert types.KeyConverter) operand {
@@ -219,7 +221,8 @@ func (b *Builder) appendSingleSpan(ctx *expr.Context, row []types.Datum, spans *
 		}
 		keys = level.column.Append(keys, key)
 	}
-	if spans.Keys = keys; b.bucketCount > 0 && b.hasFixedBucket() {
+	spans.Keys = keys
+	if b.bucketCount > 0 && b.hasFixedBucket() {
 		spans.Keys = encoding.InsertBucket(keys, start, b.bucketCount)
 	}
 	return term.finishSpan(ctx, row, spans, start, 0)
@@ -294,6 +297,8 @@ func (e *expansion) expandValue(depth int, operand *operand, value types.Datum, 
 // finishSpan appends the span of the keys that start with Spans.Keys[start:] and satisfy the bounds.
 func (t *term) finishSpan(ctx *expr.Context, row []types.Datum, spans *plan.Spans, start, prefixLength int) error {
 	middle := len(spans.Keys)
+	prefix := extent{start, middle}
+	var holes []keyHole
 	switch {
 	case t.isPoint:
 	case !t.excludesNull && len(t.bounds) == 0:
@@ -308,10 +313,14 @@ func (t *term) finishSpan(ctx *expr.Context, row []types.Datum, spans *plan.Span
 		// The prefix stays, because further values of the level before may copy part of it.
 		start = middle
 		spans.Keys, middle = interval.moveTo(start)
+		holes = interval.holes
 	}
 	spans.List = append(spans.List, plan.Span{
 		Start: int32(start), Middle: int32(middle), End: int32(len(spans.Keys)), PrefixLength: int32(prefixLength),
 	})
+	if holes != nil {
+		cutHoles(spans, spans.Keys[prefix.start:prefix.end], t.boundedColumn, holes)
+	}
 	return nil
 }
 

@@ -20,6 +20,7 @@ type bound struct {
 type interval struct {
 	keys                 []byte
 	prefix, lower, upper extent
+	holes                []keyHole
 }
 
 // newInterval returns the interval of all keys that start with keys[start:].
@@ -99,7 +100,11 @@ func (i *interval) applyBound(bound *bound, ctx *expr.Context, row []types.Datum
 		}
 		fit := types.FitExact
 		if convert := level.operands[0].convert; convert != nil {
+			original := value
 			value, fit = convert(value, &ctx.Environment)
+			if level.operands[0].hasSkippedKeys && fit == types.FitExact {
+				value = i.adjustForGap(bound, level.column, original, value, ctx.Location)
+			}
 		}
 		if fit == types.FitExact || fit == types.FitAfter {
 			keys = level.column.Append(keys, value)

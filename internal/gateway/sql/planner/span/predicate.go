@@ -128,8 +128,11 @@ func (a Analyzer) matchOperand(column, value expr.Expr, valueType types.Type) (p
 	if !ok || !a.IsKnown(value) {
 		return 0, operand{}, false
 	}
-	convert, ok := types.GetKeyConverter(valueType, a.Table.Columns[position].Type)
-	return position, newOperand(value, convert), ok
+	keyType := a.Table.Columns[position].Type
+	convert, ok := types.GetKeyConverter(valueType, keyType)
+	result = newOperand(value, convert)
+	result.hasSkippedKeys = types.HasSkippedKeys(valueType, keyType)
+	return position, result, ok
 }
 
 func (a Analyzer) analyzeComparison(operator expr.CompareOperator, left, right []expr.Expr) Predicate {
@@ -142,7 +145,8 @@ func (a Analyzer) analyzeComparison(operator expr.CompareOperator, left, right [
 	}
 	for i := range left {
 		position, value, ok := a.matchOperand(left[i], right[i], right[i].Type())
-		if !ok {
+		// Later fields cannot bound both keys that tie with an instant.
+		if !ok || i > 0 && result.operands[i-1].hasSkippedKeys {
 			result.isTruncated = true
 			break
 		}
@@ -150,6 +154,9 @@ func (a Analyzer) analyzeComparison(operator expr.CompareOperator, left, right [
 	}
 	if len(result.columns) == 0 || operator == expr.NotEqual {
 		return Predicate{}
+	}
+	if result.kind == equality {
+		result.operands = addSkippedKeys(result.operands, left[0].Type().Kind)
 	}
 	return result
 }
@@ -166,8 +173,11 @@ func (a Analyzer) analyzeAny(node *expr.Quantified) Predicate {
 		result.operands = []operand{array}
 	}
 	for _, element := range elements {
-		result.operands = append(result.operands, newOperand(element, array.convert))
+		value := newOperand(element, array.convert)
+		value.hasSkippedKeys = array.hasSkippedKeys
+		result.operands = append(result.operands, value)
 	}
+	result.operands = addSkippedKeys(result.operands, node.Left.Type().Kind)
 	return result
 }
 

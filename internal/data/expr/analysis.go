@@ -1,0 +1,25 @@
+package expr
+
+import "slices"
+
+// infallibleFunctions names the functions and operators that accept all values.
+var infallibleFunctions = []string{
+	"IS DISTINCT FROM", "NULLIF", "GREATEST", "LEAST", "lower", "upper", "initcap", "length", "char_length", "octet_length",
+	"starts_with", "position", "strpos", "left", "right", "btrim", "ltrim", "rtrim", "md5", "cardinality", "isfinite",
+}
+
+// CanFail reports whether root can succeed for one row and fail for another.
+func CanFail(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		switch node := node.(type) {
+		case *Like:
+			return HasColumn(node.Pattern)
+		case *Call:
+			if len(node.Arguments) == 2 && slices.Contains(regexOperators, node.function.name) {
+				return HasColumn(node.Arguments[1])
+			}
+			return node.function.syntax != relabelSyntax && !slices.Contains(infallibleFunctions, node.function.name) && HasColumn(node)
+		}
+		return false
+	})
+}

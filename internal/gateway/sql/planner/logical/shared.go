@@ -1,0 +1,66 @@
+package logical
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// SharedQuery is a subquery that is evaluated once for all the relations that read it.
+type SharedQuery struct {
+	Name  string
+	Query *Query
+	// Inputs has the slots of enclosing queries that Query reads.
+	Inputs  SlotSet
+	Outputs []int
+}
+
+// SharedScan is one use of Source, with Source.Outputs[i] in Slots[i].
+type SharedScan struct {
+	Source *SharedQuery
+	Slots  []int
+}
+
+// ContainsQuery reports whether matches holds for q or for a query nested in it, other than a shared one.
+func (q *Query) ContainsQuery(matches func(*Query) bool) bool {
+	return matches(q) || slices.ContainsFunc(q.Relations, func(r *Relation) bool { return r.Query != nil && r.Query.ContainsQuery(matches) })
+}
+
+// ContainsExpression reports whether matches holds for an expression of r or of a query nested in it.
+func (r *Relation) ContainsExpression(matches func(expr.Expr) bool) bool {
+	switch {
+	case r.Query != nil:
+		return r.Query.ContainsExpression(matches)
+	case r.Values != nil:
+		return slices.ContainsFunc(r.Values.Rows, func(row []expr.Expr) bool { return slices.ContainsFunc(row, matches) })
+	}
+	return slices.ContainsFunc(r.Arguments, matches)
+}
+
+// ContainsExpression reports whether matches holds for an expression of q or of one of its relations.
+func (q *Query) ContainsExpression(matches func(expr.Expr) bool) bool {
+	for expression := range q.ListExpressions() {
+		if matches(expression) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(q.Relations, func(r *Relation) bool { return r.ContainsExpression(matches) })
+}
+
+// IsDeterministic reports whether every plan of q gives the same rows in every evaluation.
+func (q *Query) IsDeterministic() bool {
+	return !q.IsVolatile() && !q.ContainsQuery(func(q *Query) bool {
+		return q.HasLimit() || q.IsDistinctOn ||
+			slices.ContainsFunc(q.Aggregates, func(call plan.AggregateCall) bool { return call.Function.DependsOnOrder() })
+	})
+}
+
+// CanFail reports whether some table contents make an expression of q fail.
+func (q *Query) CanFail() bool {
+	return q.ContainsExpression(expr.CanFail) || q.ContainsQuery(func(q *Query) bool {
+		return slices.ContainsFunc(q.Relations, func(r *Relation) bool {
+			return r.Shared != nil || r.Join == plan.Single && !r.Query.IsScalarAggregate()
+		})
+	})
+}

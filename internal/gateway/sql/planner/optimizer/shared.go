@@ -1,0 +1,48 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// normalizeShared normalizes the source of scan on its first use.
+func (o *optimizer) normalizeShared(scan *logical.SharedScan) {
+	source := scan.Source
+	if slices.Contains(o.sharedQueries, source) {
+		return
+	}
+	o.sharedQueries = append(o.sharedQueries, source)
+	o.normalize(source.Query)
+	o.readSlots.Add(source.Outputs...)
+	source.Query.CollectSlots(&o.readSlots, new(logical.SlotSet))
+}
+
+// chooseSharedScan leaves out the cost of the source, which every plan pays.
+func (g *joinGraph) chooseSharedScan(node *joinNode, conditions []expr.Expr) (*joinChoice, error) {
+	source, err := g.planQuery(node.Shared.Source.Query, usage{executionCount: 1})
+	if err != nil {
+		return nil, err
+	}
+	choice := &joinChoice{node: node, child: source, filters: conditions}
+	choice.total = source.rowCount * rowCost
+	choice.rowCount = max(source.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
+	return choice, nil
+}
+
+func (p *pipeline) emitSharedScan(choice *joinChoice) {
+	scan := choice.node.Shared
+	source := p.sharedQueries[scan.Source]
+	if source == nil {
+		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: choice.child.graph.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs}
+		p.sharedQueries[scan.Source] = source
+		inner := p.newRootPipeline()
+		inner.emitQuery(choice.child)
+		var live logical.SlotSet
+		live.Add(source.Outputs...)
+		source.Steps, p.err = p.pruneSteps(inner.finish(), &live)
+	}
+	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
+}

@@ -1,0 +1,16 @@
+-- Under the collation "C" only ASCII characters are letters.
+CREATE TABLE labels (id int PRIMARY KEY, plain text, bytes text COLLATE "C" CHECK (upper(bytes) <> 'É'));
+INSERT INTO labels VALUES (1, 'école Été', 'école Été'), (2, 'é', 'é') RETURNING upper(bytes), upper(plain);
+SELECT upper('é' COLLATE "C"), lower('ÉA' COLLATE "POSIX"), initcap('éa bÉc' COLLATE "C"), upper('é') COLLATE "C", upper('é' COLLATE "default");
+SELECT upper(plain COLLATE "C"), upper(plain), upper(bytes), upper(bytes COLLATE "default"), upper(plain || bytes), upper(trim(bytes)) FROM labels ORDER BY id;
+SELECT upper(CASE WHEN bytes > '' THEN plain END), upper(coalesce(plain, bytes)), upper(plain || length(bytes)), upper(bytes::varchar) FROM labels ORDER BY id;
+SELECT upper(a), upper(b) FROM (SELECT plain COLLATE "C" || 'x' a, 'é' COLLATE "C" b FROM labels) s;
+SELECT upper(a), upper(b), upper(c) FROM (SELECT plain COLLATE "C" a, plain b, bytes COLLATE "default" c FROM labels) s;
+SELECT upper(a) FROM (SELECT plain FROM labels UNION ALL SELECT bytes FROM labels) s(a);
+SELECT upper(a) FROM (VALUES ('é'), ('à' COLLATE "C")) s(a);
+SELECT upper(max(bytes)), upper(max(plain)), upper((SELECT bytes FROM labels WHERE id = 2)), upper((SELECT plain FROM labels WHERE bytes = 'é')) FROM labels;
+SELECT bytes ILIKE 'ÉCOLE%', bytes ILIKE 'éCOLE%', plain ILIKE 'ÉCOLE%', plain NOT ILIKE 'ÉCOLE%' COLLATE "C" FROM labels ORDER BY id;
+SELECT upper(plain) FROM labels GROUP BY upper(plain COLLATE "C");
+SELECT bytes ~ '^\w', plain ~ '^\w', bytes ~* 'COLE', plain ~ '^[[:alpha:] ]+$', plain ~ '\W', plain ~ '[^\W]$', plain ~ '[[:upper:]]' FROM labels ORDER BY id;
+SELECT U&'\2003' ~ '\s', U&'\2003' ~ '\S', U&'\0663' ~ '\d', '«' ~ '[[:punct:]]', ']é' ~ '^[]\w]+$', '\w' ~ '\\w';
+DROP TABLE labels;

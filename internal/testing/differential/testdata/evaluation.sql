@@ -1,0 +1,72 @@
+-- How often, and for which rows, subqueries and functions are evaluated.
+CREATE TABLE jobs (id int PRIMARY KEY, priority int NOT NULL, votes int NOT NULL, payload text);
+CREATE INDEX ON jobs (priority);
+INSERT INTO jobs SELECT i, 100 - i, 0, CASE WHEN i % 3 = 0 THEN 'n/a' ELSE i::text END FROM generate_series(1, 10) i;
+
+-- All uses of a subquery see the same rows.
+WITH batch AS MATERIALIZED (SELECT * FROM jobs LIMIT 3) SELECT count(a.priority), count(b.payload) FROM batch a JOIN batch b USING (id);
+WITH batch AS (SELECT * FROM jobs OFFSET 6) SELECT count(*) FROM (SELECT id, priority FROM batch) a WHERE priority > 0 AND id IN (SELECT id FROM batch WHERE payload > '');
+WITH first AS (SELECT DISTINCT ON (votes) * FROM jobs) SELECT count(a.priority), count(b.payload) FROM first a JOIN first b USING (id);
+WITH batch AS (SELECT * FROM jobs LIMIT 4), wrapped AS (SELECT * FROM batch) SELECT count(a.priority), count(b.payload) FROM wrapped a JOIN wrapped b USING (id) JOIN batch c USING (id);
+WITH tokens AS (SELECT id, id AS copy, gen_random_uuid() u FROM jobs) SELECT sum(a.id), sum(a.copy), sum(b.copy) FROM tokens a JOIN tokens b USING (u);
+WITH token AS (SELECT gen_random_uuid() u) SELECT count(DISTINCT (SELECT u FROM token WHERE jobs.id > 0)) FROM jobs;
+SELECT id, (WITH later AS (SELECT * FROM jobs WHERE id + 0 > j.id % 4 LIMIT j.id % 4) SELECT count(a.priority) + count(b.payload) FROM later a JOIN later b USING (id)) FROM jobs j ORDER BY id;
+SELECT id FROM jobs WHERE payload NOT IN (SELECT nullif(payload, '4') FROM jobs ORDER BY id LIMIT 3) ORDER BY id;
+SELECT id FROM jobs WHERE payload NOT IN (SELECT nullif(payload, '4') FROM jobs ORDER BY id LIMIT 4) ORDER BY id;
+
+-- A volatile function in FROM runs once.
+SELECT count(DISTINCT u) FROM jobs, gen_random_uuid() u;
+SELECT count(DISTINCT u) FROM jobs LEFT JOIN gen_random_uuid() u ON id > 2;
+SELECT count(DISTINCT u) FROM jobs, unnest(ARRAY[gen_random_uuid(), gen_random_uuid()]) u;
+SELECT count(DISTINCT u) FROM jobs, (SELECT * FROM gen_random_uuid() u) s;
+SELECT count(DISTINCT u) FROM jobs, LATERAL md5(id || gen_random_uuid()::text) u;
+
+-- An aggregate belongs to the innermost query whose columns it reads.
+SELECT (SELECT sum((SELECT priority FROM jobs r WHERE r.id = j.id % 3))) FROM jobs j;
+SELECT id % 2, (SELECT max(j.priority) + count(*) FROM jobs) FROM jobs j GROUP BY 1 ORDER BY 1;
+SELECT (SELECT count(*) FILTER (WHERE EXISTS (SELECT FROM jobs r WHERE r.id = j.id + 5))) FROM jobs j;
+SELECT (SELECT sum((SELECT r.id + j.id)) FROM jobs r) FROM jobs j ORDER BY 1;
+SELECT votes FROM jobs j GROUP BY votes HAVING EXISTS (SELECT FROM jobs r WHERE r.id = max(j.id));
+SELECT id, (SELECT sum(j.priority)) FROM jobs j;
+SELECT id FROM jobs j WHERE id = (SELECT max(j.id));
+SELECT (SELECT sum(count(j.id))) FROM jobs j;
+SELECT * FROM jobs j, LATERAL (SELECT sum(j.id)) s;
+
+-- Set-returning functions and DISTINCT ON.
+SELECT DISTINCT ON (id % 3) id % 3, generate_series(1, 2) FROM jobs ORDER BY id % 3;
+SELECT DISTINCT ON (id % 3) id, generate_series(1, id) + (SELECT max(id) FROM jobs) FROM jobs ORDER BY id % 3, id LIMIT 4 OFFSET 1;
+SELECT DISTINCT ON (id % 3) id % 3, generate_series(1, 2) FROM jobs ORDER BY id % 3, 2 DESC;
+SELECT count(*) FROM (SELECT DISTINCT ON (id % 3) generate_series(1, 2) FROM jobs) s;
+SELECT count(*) FROM generate_series(1.5, numeric 'NaN', 2);
+SELECT count(*) FROM generate_series(1.5, 3, numeric 'Infinity');
+SELECT count(*) FROM generate_series(timestamp '2024-01-01', timestamp '2024-01-02', interval 'infinity');
+
+-- Guarded expressions.
+WITH numbers AS MATERIALIZED (SELECT * FROM jobs WHERE payload ~ '^[0-9]+$') SELECT id FROM numbers WHERE payload::int > 5 ORDER BY id;
+WITH numbers AS MATERIALIZED (SELECT j.payload::int AS n FROM jobs j JOIN jobs k ON k.id = j.id + 0 AND k.id % 3 > 0) SELECT n FROM numbers WHERE n > 5 ORDER BY n;
+WITH numbers AS (SELECT * FROM jobs WHERE payload ~ '^[0-9]+$') SELECT count(*) FROM numbers a, numbers b WHERE a.payload::int > 5 AND b.payload::int < 5;
+SELECT id FROM (SELECT * FROM jobs WHERE payload ~ '^[0-9]+$') numbers WHERE payload::int > 5 ORDER BY id;
+SELECT id, CASE WHEN votes > 0 THEN votes * (SELECT 100 / sum(votes) FROM jobs) ELSE 0 END FROM jobs ORDER BY id;
+SELECT id, CASE WHEN id > 9 THEN (SELECT 100 / sum(votes) FROM jobs) END FROM jobs ORDER BY id;
+SELECT coalesce(id, (SELECT max(payload::int) FROM jobs)) FROM jobs ORDER BY 1;
+SELECT CASE WHEN votes > 0 THEN EXISTS (SELECT FROM jobs k WHERE 1 / k.votes > 0) END FROM jobs;
+SELECT CASE WHEN votes > 0 THEN id IN (SELECT 1 / j.votes FROM jobs k) END FROM jobs j;
+SELECT CASE WHEN votes > 0 THEN (SELECT id FROM jobs WHERE 1 / j.votes > 0) END FROM jobs j;
+SELECT (SELECT id FROM jobs), (SELECT 1 / sum(votes) FROM jobs) FROM jobs WHERE id < 0;
+
+-- A row compared with a subquery.
+SELECT id FROM jobs WHERE (votes, id) > (SELECT votes, id FROM jobs WHERE id = 7) ORDER BY votes, id LIMIT 20;
+SELECT id, (votes, id) = (SELECT votes, id FROM jobs k WHERE k.id = 2 * j.id - 3), (votes, id) <> (SELECT 0, 2) FROM jobs j ORDER BY id;
+SELECT (1, 2) < (SELECT votes, id FROM jobs);
+SELECT (1, 2) < (SELECT 1, 2, 3);
+
+-- The old and the new row, and qualified names.
+UPDATE jobs SET votes = votes + 3 WHERE id = 1 RETURNING old.votes, new.votes, votes, new.votes - old.votes, public.jobs.id;
+UPDATE jobs AS old SET votes = 9 WHERE id = 1 RETURNING old.votes, new.*;
+INSERT INTO public.jobs VALUES (11, 1, 1, 'x') RETURNING public.jobs.id, old.*, new.payload, *;
+INSERT INTO jobs VALUES (11, 2, 2, 'y'), (12, 3, 3, 'z') ON CONFLICT (id) DO UPDATE SET votes = excluded.votes RETURNING old.votes, new.votes, old.id IS NULL;
+INSERT INTO jobs VALUES (12, 2, 2, 'y'), (13, 3, 3, 'z') ON CONFLICT DO NOTHING RETURNING old.votes, new.votes;
+DELETE FROM jobs WHERE id > 10 RETURNING old.id, new.id, id;
+SELECT public.j.id FROM jobs j;
+SELECT count(pg_catalog.pg_class.relname) FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'jobs';
+DROP TABLE jobs;
