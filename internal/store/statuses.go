@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -28,20 +29,20 @@ type statusFetcher struct {
 
 type statusBatch struct {
 	// timestamps has the highest timestamp at which a reader needs each transaction.
-	timestamps map[*mvcc.Transaction]uint64
+	timestamps map[*intents.Transaction]uint64
 	done       chan struct{}
 	err        error
 }
 
 // fetch returns once each transaction has a status for readers at timestamp.
-func (f *statusFetcher) fetch(ctx context.Context, transactions []*mvcc.Transaction, timestamp uint64) error {
+func (f *statusFetcher) fetch(ctx context.Context, transactions []*intents.Transaction, timestamp uint64) error {
 	if len(transactions) == 0 {
 		return nil
 	}
 	defer observeSince(intentStatusSeconds, time.Now())
 	f.mutex.Lock()
 	if f.next == nil {
-		f.next = &statusBatch{timestamps: map[*mvcc.Transaction]uint64{}, done: make(chan struct{})}
+		f.next = &statusBatch{timestamps: map[*intents.Transaction]uint64{}, done: make(chan struct{})}
 	}
 	batch := f.next
 	for _, transaction := range transactions {
@@ -75,7 +76,7 @@ func (f *statusFetcher) run() {
 }
 
 func (f *statusFetcher) call(batch *statusBatch) error {
-	var transactions []*mvcc.Transaction
+	var transactions []*intents.Transaction
 	var newest uint64
 	for transaction, timestamp := range batch.timestamps {
 		if !transaction.IsStatusKnown(timestamp) {
@@ -104,11 +105,11 @@ func (f *statusFetcher) call(batch *statusBatch) error {
 	for index, status := range reply.Statuses {
 		switch status.Decision {
 		case metapb.Decision_DECISION_COMMITTED:
-			transactions[index].SetStatus(mvcc.Status{CommitTimestamp: status.CommitTimestamp})
+			transactions[index].SetStatus(intents.Status{CommitTimestamp: status.CommitTimestamp})
 		case metapb.Decision_DECISION_ABORTED:
-			transactions[index].SetStatus(mvcc.Status{InvisibleThrough: math.MaxUint64})
+			transactions[index].SetStatus(intents.Status{InvisibleThrough: math.MaxUint64})
 		default:
-			transactions[index].SetStatus(mvcc.Status{InvisibleFrom: reply.GcWatermark, InvisibleThrough: reply.Timestamp})
+			transactions[index].SetStatus(intents.Status{InvisibleFrom: reply.GcWatermark, InvisibleThrough: reply.Timestamp})
 		}
 	}
 	return nil

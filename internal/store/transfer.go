@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -76,7 +77,7 @@ func (t *transfer) run(ctx context.Context) error {
 		return err
 	}
 	t.group = t.server.engine.GetGroup(move.SourceGroupId)
-	isLongRunning := func(owner *mvcc.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
+	isLongRunning := func(owner *intents.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
 	if !t.request.AbortUndecided && slices.ContainsFunc(t.group.FindOwners(move.Spans), isLongRunning) {
 		t.reply.Source = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED, Message: "a long transaction has intents in the spans"}
 		return errRefused

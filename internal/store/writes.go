@@ -39,6 +39,7 @@ func (s *server) registerWriteHandlers() {
 	for method, kind := range map[transport.Method]mvcc.CommandKind{
 		storepb.MethodPrepare:    mvcc.CommandPrepare,
 		storepb.MethodResolve:    mvcc.CommandResolve,
+		storepb.MethodUndo:       mvcc.CommandUndo,
 		storepb.MethodBackfill:   mvcc.CommandBackfill,
 		storepb.MethodFinishMove: mvcc.CommandFinishMove,
 	} {

@@ -289,7 +289,10 @@ type SpilledTransaction struct {
 	// resolve_index is the log index of the first of its spilled prepares that is not yet resolved.
 	ResolveIndex uint64 `protobuf:"varint,5,opt,name=resolve_index,json=resolveIndex,proto3" json:"resolve_index,omitempty"`
 	// resolve_key is set instead if its intents are resolved in key order. Those below it are resolved.
-	ResolveKey    []byte `protobuf:"bytes,6,opt,name=resolve_key,json=resolveKey,proto3" json:"resolve_key,omitempty"`
+	ResolveKey []byte `protobuf:"bytes,6,opt,name=resolve_key,json=resolveKey,proto3" json:"resolve_key,omitempty"`
+	// last_index is the log index of its last spilled prepare, or 0 if all were undone.
+	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	HasLocks      bool   `protobuf:"varint,8,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +362,20 @@ func (x *SpilledTransaction) GetResolveKey() []byte {
 	return nil
 }
 
+func (x *SpilledTransaction) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *SpilledTransaction) GetHasLocks() bool {
+	if x != nil {
+		return x.HasLocks
+	}
+	return false
+}
+
 var File_internal_api_storepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_state_proto_rawDesc = "" +
@@ -381,7 +398,7 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
-	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\xda\x01\n" +
+	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\x96\x02\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -389,7 +406,10 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\tindex_ids\x18\x03 \x03(\rR\bindexIds\x12#\n" +
 	"\rresolve_index\x18\x05 \x01(\x04R\fresolveIndex\x12\x1f\n" +
 	"\vresolve_key\x18\x06 \x01(\fR\n" +
-	"resolveKeyJ\x04\b\x04\x10\x05B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"resolveKey\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\thas_locks\x18\b \x01(\bR\bhasLocksJ\x04\b\x04\x10\x05B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_state_proto_rawDescOnce sync.Once

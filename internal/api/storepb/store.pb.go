@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Code is the verdict on a request to a group. A refused request changes nothing.
+// Code is the verdict on a request to a group. A refused request changes nothing, unless it
+// is a PrepareRequest with locks_on_conflict.
 type Code int32
 
 const (
@@ -45,21 +46,24 @@ const (
 	Code_CODE_INVALID Code = 8
 	// The group has finished, cancelled or never begun this move.
 	Code_CODE_STALE_MOVE Code = 9
+	// The prepare is a late copy of one that its transaction no longer waits for.
+	Code_CODE_FENCED Code = 15
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "CODE_OK",
-		1: "CODE_NOT_LEADER",
-		2: "CODE_STALE_ROUTE",
-		3: "CODE_FROZEN",
-		4: "CODE_CONFLICT",
-		5: "CODE_BLOCKED",
-		6: "CODE_DUPLICATE_KEY",
-		7: "CODE_SNAPSHOT_TOO_OLD",
-		8: "CODE_INVALID",
-		9: "CODE_STALE_MOVE",
+		0:  "CODE_OK",
+		1:  "CODE_NOT_LEADER",
+		2:  "CODE_STALE_ROUTE",
+		3:  "CODE_FROZEN",
+		4:  "CODE_CONFLICT",
+		5:  "CODE_BLOCKED",
+		6:  "CODE_DUPLICATE_KEY",
+		7:  "CODE_SNAPSHOT_TOO_OLD",
+		8:  "CODE_INVALID",
+		9:  "CODE_STALE_MOVE",
+		15: "CODE_FENCED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":               0,
@@ -72,6 +76,7 @@ var (
 		"CODE_SNAPSHOT_TOO_OLD": 7,
 		"CODE_INVALID":          8,
 		"CODE_STALE_MOVE":       9,
+		"CODE_FENCED":           15,
 	}
 )
 
@@ -102,12 +107,68 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{0}
 }
 
+// LockMode is one of PostgreSQL's row-lock modes, weakest first.
+type LockMode int32
+
+const (
+	LockMode_LOCK_MODE_NONE          LockMode = 0
+	LockMode_LOCK_MODE_KEY_SHARE     LockMode = 1
+	LockMode_LOCK_MODE_SHARE         LockMode = 2
+	LockMode_LOCK_MODE_NO_KEY_UPDATE LockMode = 3
+	LockMode_LOCK_MODE_UPDATE        LockMode = 4
+)
+
+// Enum value maps for LockMode.
+var (
+	LockMode_name = map[int32]string{
+		0: "LOCK_MODE_NONE",
+		1: "LOCK_MODE_KEY_SHARE",
+		2: "LOCK_MODE_SHARE",
+		3: "LOCK_MODE_NO_KEY_UPDATE",
+		4: "LOCK_MODE_UPDATE",
+	}
+	LockMode_value = map[string]int32{
+		"LOCK_MODE_NONE":          0,
+		"LOCK_MODE_KEY_SHARE":     1,
+		"LOCK_MODE_SHARE":         2,
+		"LOCK_MODE_NO_KEY_UPDATE": 3,
+		"LOCK_MODE_UPDATE":        4,
+	}
+)
+
+func (x LockMode) Enum() *LockMode {
+	p := new(LockMode)
+	*p = x
+	return p
+}
+
+func (x LockMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LockMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_api_storepb_store_proto_enumTypes[1].Descriptor()
+}
+
+func (LockMode) Type() protoreflect.EnumType {
+	return &file_internal_api_storepb_store_proto_enumTypes[1]
+}
+
+func (x LockMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LockMode.Descriptor instead.
+func (LockMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
 // Transaction identifies the owner of intents.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// id is unique in the cluster and not 0.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// snapshot is the timestamp at which the transaction reads.
+	// snapshot is that of the first statement that wrote.
 	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// age and gateway_id are opaque to the store, which returns them to blocked writers.
 	Age           uint64 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
@@ -174,6 +235,67 @@ func (x *Transaction) GetGatewayId() uint64 {
 	return 0
 }
 
+// LockHolder is an intent that blocks a prepare.
+type LockHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Mode          LockMode               `protobuf:"varint,3,opt,name=mode,proto3,enum=ordex.store.LockMode" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockHolder) Reset() {
+	*x = LockHolder{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockHolder) ProtoMessage() {}
+
+func (x *LockHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
+func (*LockHolder) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LockHolder) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *LockHolder) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LockHolder) GetMode() LockMode {
+	if x != nil {
+		return x.Mode
+	}
+	return LockMode_LOCK_MODE_NONE
+}
+
 // Outcome answers every write request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,13 +314,20 @@ type Outcome struct {
 	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// has_more_garbage means that repeating a CollectGarbageRequest would delete more.
 	HasMoreGarbage bool `protobuf:"varint,9,opt,name=has_more_garbage,json=hasMoreGarbage,proto3" json:"has_more_garbage,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With CODE_BLOCKED, holders hold key in modes that conflict with requested_mode.
+	Holders       []*LockHolder `protobuf:"bytes,12,rep,name=holders,proto3" json:"holders,omitempty"`
+	RequestedMode LockMode      `protobuf:"varint,13,opt,name=requested_mode,json=requestedMode,proto3,enum=ordex.store.LockMode" json:"requested_mode,omitempty"`
+	// With CODE_CONFLICT, is_duplicate means that the write was an insert and the newer version is live.
+	IsDuplicate bool `protobuf:"varint,14,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	// resume_index, unless 0, belongs in a repetition of an UndoRequest that is unfinished.
+	ResumeIndex   uint64 `protobuf:"varint,15,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +339,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +352,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -289,6 +418,34 @@ func (x *Outcome) GetHasMoreGarbage() bool {
 	return false
 }
 
+func (x *Outcome) GetHolders() []*LockHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Outcome) GetRequestedMode() LockMode {
+	if x != nil {
+		return x.RequestedMode
+	}
+	return LockMode_LOCK_MODE_NONE
+}
+
+func (x *Outcome) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
+func (x *Outcome) GetResumeIndex() uint64 {
+	if x != nil {
+		return x.ResumeIndex
+	}
+	return 0
+}
+
 // PrepareRequest logs writes as intents, all or none. It is idempotent.
 type PrepareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -299,14 +456,21 @@ type PrepareRequest struct {
 	// regrouped request keeps it. Flushes that write one key must not be in flight together.
 	Sequence uint32 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// writes is built with AppendWrite, in strictly ascending key order.
-	Writes        []byte `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	Writes []byte `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	// A version above read_timestamp is a conflict. It is 0 only in the logs of the first release,
+	// where it stands for transaction.snapshot.
+	ReadTimestamp uint64 `protobuf:"varint,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// locks_on_conflict makes a request with CODE_CONFLICT lock the keys that it would have changed or locked.
+	LocksOnConflict bool `protobuf:"varint,7,opt,name=locks_on_conflict,json=locksOnConflict,proto3" json:"locks_on_conflict,omitempty"`
+	// previous_index is set only in a spilled record: the log index of the transaction's previous one.
+	PreviousIndex uint64 `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +482,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +495,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PrepareRequest) GetGroupId() uint32 {
@@ -369,6 +533,124 @@ func (x *PrepareRequest) GetWrites() []byte {
 	return nil
 }
 
+func (x *PrepareRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetLocksOnConflict() bool {
+	if x != nil {
+		return x.LocksOnConflict
+	}
+	return false
+}
+
+func (x *PrepareRequest) GetPreviousIndex() uint64 {
+	if x != nil {
+		return x.PreviousIndex
+	}
+	return 0
+}
+
+// UndoRequest removes a transaction's intents with sequences in (after_sequence, through_sequence].
+// It is idempotent. No prepare of the transaction has a higher sequence yet.
+type UndoRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	GroupId         uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Transaction     *Transaction           `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	AfterSequence   uint32                 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	ThroughSequence uint32                 `protobuf:"varint,4,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
+	// keeps_locks leaves the locks, and turns updates and deletions into locks.
+	KeepsLocks bool `protobuf:"varint,5,opt,name=keeps_locks,json=keepsLocks,proto3" json:"keeps_locks,omitempty"`
+	// sets_fence makes the group refuse the prepares up to through_sequence, also after it has resolved
+	// the transaction. It is needed if one of them was sent and not answered.
+	SetsFence     bool   `protobuf:"varint,6,opt,name=sets_fence,json=setsFence,proto3" json:"sets_fence,omitempty"`
+	ResumeIndex   uint64 `protobuf:"varint,7,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRequest) Reset() {
+	*x = UndoRequest{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRequest) ProtoMessage() {}
+
+func (x *UndoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
+func (*UndoRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UndoRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *UndoRequest) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *UndoRequest) GetAfterSequence() uint32 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *UndoRequest) GetThroughSequence() uint32 {
+	if x != nil {
+		return x.ThroughSequence
+	}
+	return 0
+}
+
+func (x *UndoRequest) GetKeepsLocks() bool {
+	if x != nil {
+		return x.KeepsLocks
+	}
+	return false
+}
+
+func (x *UndoRequest) GetSetsFence() bool {
+	if x != nil {
+		return x.SetsFence
+	}
+	return false
+}
+
+func (x *UndoRequest) GetResumeIndex() uint64 {
+	if x != nil {
+		return x.ResumeIndex
+	}
+	return 0
+}
+
 // Resolution is meta's decision on one transaction.
 type Resolution struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +663,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +675,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +688,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resolution) GetTransactionId() uint64 {
@@ -435,7 +717,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +729,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +742,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResolveRequest) GetGroupId() uint32 {
@@ -492,7 +774,7 @@ type BackfillRequest struct {
 
 func (x *BackfillRequest) Reset() {
 	*x = BackfillRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +786,7 @@ func (x *BackfillRequest) String() string {
 func (*BackfillRequest) ProtoMessage() {}
 
 func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +799,7 @@ func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRequest.ProtoReflect.Descriptor instead.
 func (*BackfillRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackfillRequest) GetGroupId() uint32 {
@@ -558,7 +840,12 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x04R\x03age\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x04 \x01(\x04R\tgatewayId\"\xae\x02\n" +
+	"gateway_id\x18\x04 \x01(\x04R\tgatewayId\"\x8f\x01\n" +
+	"\n" +
+	"LockHolder\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xe5\x03\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -570,13 +857,30 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\b \x03(\x06R\n" +
 	"unfinished\x12(\n" +
-	"\x10has_more_garbage\x18\t \x01(\bR\x0ehasMoreGarbage\"\xc0\x01\n" +
+	"\x10has_more_garbage\x18\t \x01(\bR\x0ehasMoreGarbage\x121\n" +
+	"\aholders\x18\f \x03(\v2\x17.ordex.store.LockHolderR\aholders\x12<\n" +
+	"\x0erequested_mode\x18\r \x01(\x0e2\x15.ordex.store.LockModeR\rrequestedMode\x12!\n" +
+	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
+	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\"\xba\x02\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\rR\bsequence\x12\x16\n" +
-	"\x06writes\x18\x05 \x01(\fR\x06writes\"^\n" +
+	"\x06writes\x18\x05 \x01(\fR\x06writes\x12%\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x04R\rreadTimestamp\x12*\n" +
+	"\x11locks_on_conflict\x18\a \x01(\bR\x0flocksOnConflict\x12%\n" +
+	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\"\x99\x02\n" +
+	"\vUndoRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
+	"\vtransaction\x18\x02 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12%\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\rR\rafterSequence\x12)\n" +
+	"\x10through_sequence\x18\x04 \x01(\rR\x0fthroughSequence\x12\x1f\n" +
+	"\vkeeps_locks\x18\x05 \x01(\bR\n" +
+	"keepsLocks\x12\x1d\n" +
+	"\n" +
+	"sets_fence\x18\x06 \x01(\bR\tsetsFence\x12!\n" +
+	"\fresume_index\x18\a \x01(\x04R\vresumeIndex\"^\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12)\n" +
@@ -588,7 +892,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06writes\x18\x04 \x01(\fR\x06writes*\xce\x01\n" +
+	"\x06writes\x18\x04 \x01(\fR\x06writes*\xdf\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x14\n" +
@@ -599,7 +903,14 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x12CODE_DUPLICATE_KEY\x10\x06\x12\x19\n" +
 	"\x15CODE_SNAPSHOT_TOO_OLD\x10\a\x12\x10\n" +
 	"\fCODE_INVALID\x10\b\x12\x13\n" +
-	"\x0fCODE_STALE_MOVE\x10\tB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"\x0fCODE_STALE_MOVE\x10\t\x12\x0f\n" +
+	"\vCODE_FENCED\x10\x0f*\x7f\n" +
+	"\bLockMode\x12\x12\n" +
+	"\x0eLOCK_MODE_NONE\x10\x00\x12\x17\n" +
+	"\x13LOCK_MODE_KEY_SHARE\x10\x01\x12\x13\n" +
+	"\x0fLOCK_MODE_SHARE\x10\x02\x12\x1b\n" +
+	"\x17LOCK_MODE_NO_KEY_UPDATE\x10\x03\x12\x14\n" +
+	"\x10LOCK_MODE_UPDATE\x10\x04B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_store_proto_rawDescOnce sync.Once
@@ -613,27 +924,35 @@ func file_internal_api_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_store_proto_rawDescData
 }
 
-var file_internal_api_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_api_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_storepb_store_proto_goTypes = []any{
 	(Code)(0),               // 0: ordex.store.Code
-	(*Transaction)(nil),     // 1: ordex.store.Transaction
-	(*Outcome)(nil),         // 2: ordex.store.Outcome
-	(*PrepareRequest)(nil),  // 3: ordex.store.PrepareRequest
-	(*Resolution)(nil),      // 4: ordex.store.Resolution
-	(*ResolveRequest)(nil),  // 5: ordex.store.ResolveRequest
-	(*BackfillRequest)(nil), // 6: ordex.store.BackfillRequest
+	(LockMode)(0),           // 1: ordex.store.LockMode
+	(*Transaction)(nil),     // 2: ordex.store.Transaction
+	(*LockHolder)(nil),      // 3: ordex.store.LockHolder
+	(*Outcome)(nil),         // 4: ordex.store.Outcome
+	(*PrepareRequest)(nil),  // 5: ordex.store.PrepareRequest
+	(*UndoRequest)(nil),     // 6: ordex.store.UndoRequest
+	(*Resolution)(nil),      // 7: ordex.store.Resolution
+	(*ResolveRequest)(nil),  // 8: ordex.store.ResolveRequest
+	(*BackfillRequest)(nil), // 9: ordex.store.BackfillRequest
 }
 var file_internal_api_storepb_store_proto_depIdxs = []int32{
-	0, // 0: ordex.store.Outcome.code:type_name -> ordex.store.Code
-	1, // 1: ordex.store.Outcome.blockers:type_name -> ordex.store.Transaction
-	1, // 2: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
-	4, // 3: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: ordex.store.LockHolder.transaction:type_name -> ordex.store.Transaction
+	1, // 1: ordex.store.LockHolder.mode:type_name -> ordex.store.LockMode
+	0, // 2: ordex.store.Outcome.code:type_name -> ordex.store.Code
+	2, // 3: ordex.store.Outcome.blockers:type_name -> ordex.store.Transaction
+	3, // 4: ordex.store.Outcome.holders:type_name -> ordex.store.LockHolder
+	1, // 5: ordex.store.Outcome.requested_mode:type_name -> ordex.store.LockMode
+	2, // 6: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
+	2, // 7: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
+	7, // 8: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_store_proto_init() }
@@ -646,8 +965,8 @@ func file_internal_api_storepb_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_store_proto_rawDesc), len(file_internal_api_storepb_store_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 // The table is (owner bigint, id bigint, category bigint, amount bigint, price numeric, label text), with the key (owner, id).
@@ -102,7 +103,7 @@ func buildAggregatedCalls(t *testing.T) (calls []pushdown.Call) {
 // reader's own uncommitted writes.
 func TestPartialAggregatesMatchRows(t *testing.T) {
 	const groupID, transactionID, timestamp = 1, 9, 3
-	random, s := rand.New(rand.NewPCG(1, 0)), newTestStore(t, defaultLimits)
+	random, s := rand.New(rand.NewPCG(1, 0)), newTestStore(t, intents.DefaultLimits)
 	rows := map[int][]types.Datum{}
 	drawWrites := func(stride int) (writes []storepb.Write) {
 		for id := 0; id < 400; id += 1 + random.IntN(stride) {

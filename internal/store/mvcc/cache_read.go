@@ -3,6 +3,7 @@ package mvcc
 import (
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -61,7 +62,7 @@ func (r *Reader) Prefetch(messages [][]byte) (count int) {
 			if key := r.item.Start; r.item.End == nil {
 				hashes = append(hashes, rowcache.GetHash(rowcache.KindPoint, rowcache.HashBytes(key)))
 			} else {
-				hashes = append(hashes, rowcache.GetHash(rowcache.KindSpan, hashPrefix(key)))
+				hashes = append(hashes, rowcache.GetHash(rowcache.KindSpan, intents.HashPrefix(key)))
 			}
 		}
 	}
@@ -175,7 +176,7 @@ func (r *Reader) readWindow(group *Group, prefix []byte, keyLimit int) (window r
 // scanWindow feeds the current span to r.span. If window ends too early, it undoes that and returns false.
 func (r *Reader) scanWindow(window rowcache.Window) bool {
 	edges, count := window.GetEdges(), window.Len()
-	low, high := window.Search(r.overlay.start), window.Search(r.overlay.end)
+	low, high := window.Search(r.overlay.Start), window.Search(r.overlay.End)
 	isNearKnown, isFarKnown := low > 0 || edges&rowcache.HasStart != 0, high < count || edges&rowcache.HasEnd != 0
 	index, step := low, 1
 	if r.Header.Reverse {

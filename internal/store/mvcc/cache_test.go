@@ -10,12 +10,13 @@ import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 func TestMissesWarmTheirIndex(t *testing.T) {
 	const prefixCount, largePrefix = 400, 100
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	var writes []storepb.Write
 	for number := range 2 * prefixCount {
 		writes = append(writes, newPut(buildKey(1, number/2, number%2), fmt.Sprint(number)))
@@ -31,7 +32,7 @@ func TestMissesWarmTheirIndex(t *testing.T) {
 }
 
 func TestLoadedDataIsCachedWithoutReads(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	var rows, entries []storepb.Write
 	for number := range 600 {
 		rows, entries = append(rows, newPut(buildKey(1, number), "row")), append(entries, newPut(buildKey(5, number/3, number), ""))
@@ -68,7 +69,7 @@ func TestLoadedDataIsCachedWithoutReads(t *testing.T) {
 }
 
 func TestCachedRowsSurviveAMoveOutButNotAMoveBack(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	moved, kept := readwire.Item{Start: buildKey(1, 1)}, readwire.Item{Start: buildKey(2, 1)}
 	s.commit(1, 2, newPut(moved.Start, "deleted elsewhere"), newPut(kept.Start, "kept"))
 	s.read(1, 2, moved)
@@ -84,7 +85,7 @@ func TestCachedRowsSurviveAMoveOutButNotAMoveBack(t *testing.T) {
 }
 
 func TestRowsCachedWhileAGroupIsReplacedAreDropped(t *testing.T) {
-	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
+	s, point := newTestStore(t, intents.DefaultLimits), readwire.Item{Start: buildKey(1, 1)}
 	s.commit(1, 2, newPut(point.Start, "old"))
 	group := s.getGroup(1)
 	require.NoError(t, group.replaceState(func() error {
@@ -95,7 +96,7 @@ func TestRowsCachedWhileAGroupIsReplacedAreDropped(t *testing.T) {
 }
 
 func TestWarmerSeesAnInsertAtTheStartOfItsNextPrefix(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	var writes []storepb.Write
 	for prefix := range warmStepKeys + 1 {
 		writes = append(writes, newPut(buildKey(1, prefix, 5), "old"))

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -73,11 +74,6 @@ func (c *command) invalidate(key []byte) {
 		c.cache.invalidated = append(c.cache.invalidated, point.Hash, span.Hash)
 		c.cache.invalidatedIndexes.add(key)
 	}
-}
-
-// expectInvalidations makes room for keyCount calls of invalidate.
-func (c *command) expectInvalidations(keyCount int) {
-	c.cache.invalidated = slices.Grow(c.cache.invalidated, keyCount*hashesPerKey)
 }
 
 // noteEmptyPrefix makes the command cache the absence of write's prefix. The resolution then updates
@@ -150,7 +146,7 @@ func (c *command) publishToCache() {
 		isMarked = true
 		edit()
 	}
-	for updates := range slices.Chunk(c.cache.updates, maxSmallWrites) {
+	for updates := range slices.Chunk(c.cache.updates, intents.MaxSmallWrites) {
 		runLocked(func() {
 			for _, update := range updates {
 				engine.updateCacheLocked(group.cacheNamespace, update)

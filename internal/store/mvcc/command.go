@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,15 +12,11 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
-const (
-	// retainedWriteCount is the capacity above which an idle group releases its buffers.
-	retainedWriteCount = 256
-	// maxSmallWrites is the size of the largest prepare that enters the B-tree and updates cached
-	// records. A larger one stays a run and invalidates them, which costs less and holds locks for less time.
-	maxSmallWrites = 64
-)
+// retainedWriteCount is the capacity above which an idle group releases its buffers.
+const retainedWriteCount = 256
 
 // writeBuffers holds the released values of command.writes, as *[]storepb.Write.
 var writeBuffers sync.Pool
@@ -30,6 +27,7 @@ type command struct {
 	position replication.Position
 	batch    *disk.Batch
 	cursor   disk.Cursor
+	intents  *intents.Command
 	// isSampled makes the writes count as load. Only the proposer's replica samples them.
 	isSampled bool
 
@@ -44,21 +42,14 @@ type command struct {
 // effects are the changes in memory that follow the commit of a command's batch.
 type effects struct {
 	state *storepb.GroupState
-	// hasNewData is set if the batch has versions or spilled intents.
+	// hasNewData is set if the batch has versions.
 	hasNewData bool
 	cache      cacheChanges
-	prepared   *storepb.PrepareRequest
-	spilled    *storepb.SpilledTransaction
-	resolved   []resolvedTransaction
-}
-
-type resolvedTransaction struct {
-	owner     *Transaction
-	remaining *storepb.SpilledTransaction
 }
 
 func (c *command) apply(entry *replication.Entry) error {
 	c.position, c.isSampled, c.effects = entry.Position, entry.HasProposer, effects{}
+	c.intents.Begin(entry.Position.Index)
 	var outcome *storepb.Outcome
 	var err error
 	if len(entry.Data) > 0 {
@@ -89,8 +80,10 @@ func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, e
 		return decodeAndRun(request, c.prepare), nil
 	case CommandResolve, CommandResolveInKeyOrder:
 		return decodeAndRun(request, func(decoded *storepb.ResolveRequest) *storepb.Outcome {
-			return c.resolve(decoded, kind == CommandResolveInKeyOrder)
+			return &storepb.Outcome{Unfinished: c.intents.Resolve(decoded, kind == CommandResolveInKeyOrder)}
 		}), nil
+	case CommandUndo:
+		return decodeAndRun(request, c.undo), nil
 	case CommandBackfill:
 		return decodeAndRun(request, c.backfill), nil
 	case CommandCollectGarbage:
@@ -145,7 +138,7 @@ func (c *command) editState() *storepb.GroupState {
 func (c *command) commit() error {
 	group, engine := c.group, c.group.engine
 	// A cursor that failed has returned wrong answers.
-	if err := engine.db.Err(); err != nil {
+	if err := errors.Join(engine.db.Err(), c.intents.Err()); err != nil {
 		return err
 	}
 	if c.state != nil {
@@ -159,21 +152,7 @@ func (c *command) commit() error {
 			return err
 		}
 	}
-	// A transaction that was aborted before any checkpoint must not keep its intents reachable.
-	if len(c.resolved) > 0 {
-		group.unstored = slices.DeleteFunc(group.unstored, func(p *prepare) bool { return p.unstored == nil })
-	}
-
-	if c.prepared != nil {
-		added := group.intents.addPrepare(c.prepared, c.writes, c.position.Index)
-		added.unstored, group.unstored = c.prepared, append(group.unstored, added)
-		if added.run != nil {
-			added.run.generation = group.recent.addKeys(c.writes...)
-		}
-	}
-	if c.spilled != nil {
-		group.intents.setSpilled(c.spilled)
-	}
+	c.intents.Publish()
 	c.publishToCache()
 	engine.mutex.Lock()
 	group.applied = c.position
@@ -185,16 +164,11 @@ func (c *command) commit() error {
 	if c.cache.isNamespaceStale {
 		group.dropCachedLocked()
 	}
-	if c.hasNewData {
+	if c.hasNewData || group.intents.HasSpilled() {
 		group.markChangedLocked()
 	}
 	engine.mutex.Unlock()
-	for _, resolved := range c.resolved {
-		group.intents.removeResolved(resolved.owner, resolved.remaining)
-	}
-	if group.intents.spilledCount.Load() == 0 {
-		group.spilledKeys = spilledKeys{}
-	}
+	c.intents.End()
 	c.effects = effects{}
 	return nil
 }
@@ -203,15 +177,9 @@ func (c *command) commit() error {
 // Entries that change only memory do not call it, so most prepares are resolved without being stored.
 func (c *command) commitBatch(position replication.Position) error {
 	group := c.group
-	for _, prepare := range group.unstored {
-		if prepare.unstored != nil {
-			c.putPrepareRecord(spacePrepares, prepare.unstored, prepare.logIndex)
-			prepare.unstored = nil
-		}
-	}
-	clear(group.unstored)
-	group.unstored, group.checkpointed = group.unstored[:0], position
-	c.name = checkpoint{position, group.recent.newest}.appendTo(c.name[:0])
+	c.intents.WriteCheckpoint()
+	group.checkpointed = position
+	c.name = checkpoint{position, group.intents.GetNewestTimestamp()}.appendTo(c.name[:0])
 	c.batch.PutRecord(group.getSpace(spaceState), appliedRecord, c.name)
 	return c.batch.Commit()
 }

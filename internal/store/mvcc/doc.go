@@ -2,9 +2,7 @@
 //
 // # State
 //
-// A group has committed versions on disk and the intents of unresolved transactions. Intents are
-// normally in memory, in a B-tree or as the sorted run of a large prepare, and a prepare that is unresolved at a checkpoint is stored as one
-// record, from which a restart rebuilds them. Above fixed size limits a transaction spills further intents to disk, key by key.
+// A group has committed versions on disk, and a table of package intents for its unresolved transactions.
 // The outcome of every command is a function of the log alone.
 //
 // # Concurrency

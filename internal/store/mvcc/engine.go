@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -15,7 +16,7 @@ const maxGroupID = 1 << 22
 // Engine holds the groups of one store. It is safe for concurrent use.
 type Engine struct {
 	db     *disk.DB
-	limits limits
+	limits intents.Limits
 	load   loadSampler
 	warmer *warmer
 
@@ -32,25 +33,9 @@ type Engine struct {
 	staleNamespaces, droppedIndexIDs []uint32
 }
 
-// limits are part of the replicated state machine: all replicas must use the same values.
-type limits struct {
-	// A prepare spills if it takes the intents in memory above transactionBytes for its transaction,
-	// or above groupBytes for the group. A small prepare may use twice groupBytes.
-	transactionBytes, groupBytes, smallPrepareBytes int
-	// commandKeys bounds the work of one resolve or GC command.
-	commandKeys int
-}
-
-var defaultLimits = limits{
-	transactionBytes:  16 << 20,
-	groupBytes:        64 << 20,
-	smallPrepareBytes: 16 << 10,
-	commandKeys:       16 << 10,
-}
-
 // NewEngine returns an engine without groups. cache may be nil. Close the engine before db and cache.
 func NewEngine(db *disk.DB, cache *rowcache.Cache) *Engine {
-	engine := &Engine{db: db, cache: cache, limits: defaultLimits}
+	engine := &Engine{db: db, cache: cache, limits: intents.DefaultLimits}
 	engine.warmer = newWarmer(engine)
 	return engine
 }

@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 var wholeIndex = []*storepb.Span{{Start: buildKey(1), End: buildKey(2)}}
@@ -28,7 +29,7 @@ func requireCode(t *testing.T, expected storepb.Code, outcome *storepb.Outcome) 
 }
 
 func TestReadChecksPositionRouteAndWatermark(t *testing.T) {
-	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
+	s, point := newTestStore(t, intents.DefaultLimits), readwire.Item{Start: buildKey(1, 1)}
 	s.commit(1, 10, newPut(point.Start, "value"))
 	s.apply(1, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: 12})
 	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: &storepb.Move{Id: 1, SourceGroupId: 1}, SwitchTimestamp: 15})
@@ -49,24 +50,24 @@ func TestReadChecksPositionRouteAndWatermark(t *testing.T) {
 }
 
 func TestIntentNeedsAStatusOnlyIfTheSnapshotRequiresIt(t *testing.T) {
-	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
+	s, point := newTestStore(t, intents.DefaultLimits), readwire.Item{Start: buildKey(1, 1)}
 	s.prepare(1, 7, 5, newPut(point.Start, "value"))
 	header := readwire.Header{Timestamp: 10, MaxBytes: 100}
 	require.Equal(t, readwire.Absent, executeRead(t, s.reader, testLimits, header, readwire.Group{ID: 1}, point)[0].Code)
 
 	require.Equal(t, readwire.Unavailable, s.read(1, 10, point).Code)
 	owner := s.reader.Obstacles.Undecided[0]
-	owner.SetStatus(Status{InvisibleFrom: 8, InvisibleThrough: 10})
+	owner.SetStatus(intents.Status{InvisibleFrom: 8, InvisibleThrough: 10})
 	require.Equal(t, readwire.Absent, s.read(1, 10, point).Code)
 	require.Equal(t, readwire.SnapshotTooOld, s.read(1, 7, point).Code, "meta may have forgotten the commit (I5)")
 	require.Equal(t, readwire.Unavailable, s.read(1, 11, point).Code)
-	owner.SetStatus(Status{CommitTimestamp: 12})
+	owner.SetStatus(intents.Status{CommitTimestamp: 12})
 	require.Equal(t, readwire.Absent, s.read(1, 11, point).Code)
 	require.Equal(t, "value", string(s.read(1, 12, point).Data))
 }
 
 func TestCommitThatARequestNamesNeedsNoStatus(t *testing.T) {
-	s, key := newTestStore(t, defaultLimits), buildKey(1, 1)
+	s, key := newTestStore(t, intents.DefaultLimits), buildKey(1, 1)
 	s.prepare(1, 6, 5, newPut(buildKey(1, 2), "other"))
 	index := s.prepare(1, 7, 5, newPut(key, "value")).Index
 	getCode := func(timestamp uint64, commits ...readwire.Commit) readwire.Code {
@@ -85,7 +86,7 @@ func TestCommitThatARequestNamesNeedsNoStatus(t *testing.T) {
 }
 
 func TestByteCapLandsOnEveryPositionOfAMixedRequest(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	s.commit(1, 2, newPut(buildKey(1, 1, 1), "a"), newPut(buildKey(1, 1, 2), "bb"), newPut(buildKey(1, 2, 1), "cccc"), newPut(buildKey(1, 3, 1), "ddd"))
 	items := []readwire.Item{buildPrefixSpan(1), {Start: buildKey(1, 2, 1)}, buildPrefixSpan(3)}
 	for maxBytes := range 40 {
@@ -107,7 +108,7 @@ func TestByteCapLandsOnEveryPositionOfAMixedRequest(t *testing.T) {
 }
 
 func TestLatePrepareDoesNotReviveAResolvedTransaction(t *testing.T) {
-	s, key := newTestStore(t, defaultLimits), buildKey(1, 1)
+	s, key := newTestStore(t, intents.DefaultLimits), buildKey(1, 1)
 	s.commit(1, 5, newPut(key, "old"))
 	s.commit(1, 6, storepb.Write{Kind: storepb.Delete, Key: key})
 	requireCode(t, storepb.Code_CODE_CONFLICT, s.prepare(1, 5, 4, newPut(key, "old")))
@@ -117,7 +118,7 @@ func TestLatePrepareDoesNotReviveAResolvedTransaction(t *testing.T) {
 }
 
 func TestBackfillWritesBeneathNewerVersions(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	backfill := func(writes ...storepb.Write) *storepb.Outcome {
 		for index := range writes {
 			writes[index].Kind = storepb.Insert
@@ -136,7 +137,7 @@ func TestBackfillWritesBeneathNewerVersions(t *testing.T) {
 }
 
 func TestFreezeDrainsCurrentWritersAndRefusesOthers(t *testing.T) {
-	s, move := newTestStore(t, defaultLimits), &storepb.Move{Id: 3, SourceGroupId: 1, DestinationGroupId: 2, Spans: wholeIndex}
+	s, move := newTestStore(t, intents.DefaultLimits), &storepb.Move{Id: 3, SourceGroupId: 1, DestinationGroupId: 2, Spans: wholeIndex}
 	s.prepare(1, 7, 1, newPut(buildKey(1, 1), "a"))
 	requireCode(t, storepb.Code_CODE_STALE_MOVE, s.apply(1, CommandFreeze, move))
 	s.apply(1, CommandBeginExport, move)
@@ -154,7 +155,7 @@ func TestFreezeDrainsCurrentWritersAndRefusesOthers(t *testing.T) {
 }
 
 func TestStepsOfAFinishedMoveChangeNothing(t *testing.T) {
-	s, point := newTestStore(t, defaultLimits), readwire.Item{Start: buildKey(1, 1)}
+	s, point := newTestStore(t, intents.DefaultLimits), readwire.Item{Start: buildKey(1, 1)}
 	incoming := &storepb.Move{Id: 3, SourceGroupId: 2, DestinationGroupId: 1, Spans: wholeIndex}
 	outgoing := &storepb.Move{Id: 4, SourceGroupId: 1, DestinationGroupId: 2, Spans: wholeIndex}
 	s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: incoming})
@@ -173,8 +174,8 @@ func TestStepsOfAFinishedMoveChangeNothing(t *testing.T) {
 }
 
 func TestLargeTransactionUsesBoundedMemory(t *testing.T) {
-	limits := defaultLimits
-	limits.transactionBytes, limits.commandKeys = 20_000, 500
+	limits := intents.DefaultLimits
+	limits.TransactionBytes, limits.CommandKeys = 20_000, 500
 	s := newTestStore(t, limits)
 	for flush := range 30 {
 		var writes []storepb.Write
@@ -183,7 +184,7 @@ func TestLargeTransactionUsesBoundedMemory(t *testing.T) {
 		}
 		requireCode(t, storepb.Code_CODE_OK, s.prepare(1, 7, 1, writes...))
 	}
-	require.LessOrEqual(t, s.getGroup(1).intents.memoryBytes, limits.transactionBytes)
+	require.LessOrEqual(t, s.getGroup(1).intents.GetMemoryBytes(), limits.TransactionBytes)
 	require.NoError(t, s.getGroup(1).MakeDurable(s.getGroup(1).GetAppliedPosition()))
 	s.crash()
 	commandCount := 1
@@ -195,14 +196,14 @@ func TestLargeTransactionUsesBoundedMemory(t *testing.T) {
 }
 
 func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
-	s := newTestStore(t, defaultLimits)
+	s := newTestStore(t, intents.DefaultLimits)
 	var writes []storepb.Write
 	for number := range 80 * 3 {
 		writes = append(writes, newPut(buildKey(1, number/3, number%3), "four"))
 	}
 	s.commit(1, 2, writes[60:140]...)
 	s.prepare(1, 7, 2, writes[:80]...)
-	s.engine.limits.transactionBytes = 0
+	s.engine.limits.TransactionBytes = 0
 	s.prepare(1, 8, 2, writes[120:]...)
 	reply, err := s.getGroup(1).Measure(context.Background(), &storepb.MeasureRequest{Spans: wholeIndex, SplitBytes: 590})
 	require.NoError(t, err)
@@ -222,8 +223,8 @@ func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
 // the cache, the cursors and the intents are doing.
 func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 	const lastTimestamp, keyCount = 280, 6
-	limits := defaultLimits
-	limits.transactionBytes, limits.commandKeys = 20_000, 64
+	limits := intents.DefaultLimits
+	limits.TransactionBytes, limits.CommandKeys = 20_000, 64
 	s := newTestStore(t, limits)
 	type snapshot struct{ timestamp, requiredIndex uint64 }
 	var latest atomic.Pointer[snapshot]
@@ -237,7 +238,7 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 			header := readwire.Header{Timestamp: view.timestamp, MaxBytes: 1 << 20, Reverse: step%2 == 0}
 			results := executeRead(t, reader, testLimits, header, readwire.Group{ID: 1, RequiredIndex: view.requiredIndex}, items...)
 			for _, owner := range reader.Obstacles.Undecided {
-				owner.SetStatus(Status{CommitTimestamp: owner.Record.Id})
+				owner.SetStatus(intents.Status{CommitTimestamp: owner.Record.Id})
 			}
 			if !reader.Obstacles.IsEmpty() {
 				continue
@@ -263,7 +264,7 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 	for timestamp := uint64(2); timestamp <= lastTimestamp; timestamp++ {
 		// The padding makes a commit update the cache, invalidate it, or spill.
 		var writes []storepb.Write
-		for number := range keyCount + []int{0, 0, 0, 0, 0, maxSmallWrites, 200}[timestamp%7] {
+		for number := range keyCount + []int{0, 0, 0, 0, 0, intents.MaxSmallWrites, 200}[timestamp%7] {
 			writes = append(writes, newPut(buildKey(1, number/keyCount, number%keyCount), fmt.Sprint(timestamp)))
 		}
 		// The second flush replaces this write, from another source if it is large.
@@ -283,7 +284,7 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	s := newTestStore(f, defaultLimits)
+	s := newTestStore(f, intents.DefaultLimits)
 	s.commit(1, 2, newPut(buildKey(1, 1, 1), "a"), newPut(buildKey(1, 1, 2), "b"))
 	s.prepare(1, 7, 2, newPut(buildKey(1, 1, 3), "c"))
 	f.Add(buildRequest(readwire.Header{Timestamp: 3, MaxBytes: 100, TransactionID: 7, Sequence: 1}, readwire.Group{ID: 1, RequiredIndex: 3},
@@ -308,9 +309,9 @@ func FuzzApply(f *testing.F) {
 	f.Add(EncodeCommand(CommandBeginExport, move))
 	f.Add(EncodeCommand(CommandImport, &storepb.ImportRequest{Move: move, Versions: appendVersion(nil, disk.Version{Key: buildKey(1, 1), Timestamp: 1, Value: liveHeader})}))
 	f.Add(EncodeCommand(CommandFinishMove, &storepb.FinishMoveRequest{Move: move, SwitchTimestamp: 1}))
-	s := newTestStore(f, defaultLimits)
+	s := newTestStore(f, intents.DefaultLimits)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if len(data) == 0 || CommandKind(data[0]) < CommandPrepare || CommandKind(data[0]) > CommandFinishMove {
+		if len(data) == 0 || CommandKind(data[0]) < CommandPrepare || CommandKind(data[0]) > CommandUndo {
 			return
 		}
 		s := *s
@@ -320,24 +321,4 @@ func FuzzApply(f *testing.F) {
 			require.NoError(t, s.getGroup(groupID).Apply([]replication.Entry{{Position: position, Data: data}}))
 		}
 	})
-}
-
-func TestRecentWritesNeverHideANewerVersion(t *testing.T) {
-	const generationKeys = generationWords * keysPerFilterWord
-	const keyCount = 3 * generationKeys
-	var recent recentWrites
-	getKey := func(number uint64) []byte { return appendUint64s(nil, number) }
-	for timestamp := uint64(1); timestamp <= keyCount; timestamp++ {
-		recent.addCommit(recent.addKeys(storepb.Write{Key: getKey(timestamp)}), timestamp)
-	}
-	falsePositiveCount := 0
-	for timestamp := uint64(1); timestamp <= keyCount; timestamp += 97 {
-		require.True(t, recent.mayHaveNewer(getKey(timestamp), timestamp-1))
-		if recent.mayHaveNewer(getKey(keyCount+timestamp), generationKeys) {
-			falsePositiveCount++
-		}
-	}
-	require.Less(t, falsePositiveCount, keyCount/97/50)
-	recent.releaseFilters()
-	require.True(t, recent.mayHaveNewer(getKey(keyCount), keyCount-1))
 }

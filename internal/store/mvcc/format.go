@@ -8,26 +8,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
-// The kinds of a group's spaces. docs/storage.md describes their contents.
+// The kinds of a group's spaces. Package intents has more. docs/storage.md describes their contents.
 const (
 	// spaceRemainder has the versions written to outgoing spans: move ID, timestamp, key -> value.
 	spaceRemainder = 'd'
 	// spaceGarbage lists the versions that supersede another: timestamp, key -> nothing.
 	spaceGarbage = 'g'
-	// spaceSpilledIntents is versioned by sequence: key -> transaction ID, write kind, value.
-	spaceSpilledIntents = 'i'
-	// spacePrepares has the intents that are in memory: transaction ID, log index -> PrepareRequest.
-	spacePrepares = 'p'
-	// spaceSpilledPrepares repeats the spilled intents by owner, in the format of spacePrepares.
-	spaceSpilledPrepares = 'q'
 	// spaceState has the records appliedRecord and stateRecord.
 	spaceState = 's'
-	// spaceSpilledTransactions has transaction ID -> SpilledTransaction.
-	spaceSpilledTransactions = 't'
 	// spaceVersions is versioned by commit timestamp: key -> liveHeader and value, or tombstoneHeader.
 	spaceVersions = 'v'
 )
@@ -78,7 +71,7 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 
 // hasValue is false for a delete and for a lock.
 func hasValue(write storepb.Write) bool {
-	return write.Kind != storepb.Delete && write.Kind != storepb.Lock
+	return write.Kind.HasValue()
 }
 
 func getHeader(write storepb.Write) []byte {
@@ -96,28 +89,6 @@ func getLiveValue(stored []byte) (value []byte, isLive bool) {
 	return stored[1:], true
 }
 
-const spilledHeaderBytes = 8 + 1
-
-func appendSpilledHeader(buffer []byte, transactionID uint64, kind storepb.WriteKind) []byte {
-	return append(appendUint64s(buffer, transactionID), byte(kind))
-}
-
-// decodeSpilledIntent returns the owner's ID and the write of a version in spaceSpilledIntents.
-func decodeSpilledIntent(version disk.Version) (uint64, storepb.Write) {
-	stored := version.Value
-	return binary.BigEndian.Uint64(stored),
-		storepb.Write{Kind: storepb.WriteKind(stored[8]), Key: version.Key, Value: stored[spilledHeaderBytes:]}
-}
-
-func decodePrepareRecord(record []byte) (*storepb.PrepareRequest, []storepb.Write, error) {
-	request := &storepb.PrepareRequest{}
-	if err := proto.Unmarshal(record, request); err != nil {
-		return nil, nil, err
-	}
-	writes, err := decodeWrites(nil, request.Writes)
-	return request, writes, err
-}
-
 // CommandKind is the first byte of a log entry. The encoded request follows.
 type CommandKind byte
 
@@ -132,7 +103,8 @@ const (
 	CommandImport         CommandKind = 7 // ImportRequest
 	CommandFinishMove     CommandKind = 8 // FinishMoveRequest
 	// CommandResolveInKeyOrder is CommandResolve with another order, and so other steps, for spilled intents.
-	CommandResolveInKeyOrder CommandKind = 9 // ResolveRequest
+	CommandResolveInKeyOrder CommandKind = 9  // ResolveRequest
+	CommandUndo              CommandKind = 10 // UndoRequest
 )
 
 // EncodeCommand returns the log entry for a request. Its result is an encoded storepb.Outcome.
@@ -153,3 +125,6 @@ func appendMessage(buffer []byte, message proto.Message) []byte {
 	}
 	return buffer
 }
+
+// getPrefix returns the index ID and first column of key.
+func getPrefix(key []byte) []byte { return key[:encoding.GetPrefixLength(key)] }

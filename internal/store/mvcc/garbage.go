@@ -10,7 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
-// garbageKeyShare is the fraction of limits.commandKeys that one GC command handles. Each of its
+// garbageKeyShare is the fraction of limits.CommandKeys that one GC command handles. Each of its
 // keys costs a random read, and readers of the group wait behind it.
 const garbageKeyShare = 32
 
@@ -32,7 +32,7 @@ func (c *command) collectGarbage(request *storepb.CollectGarbageRequest) *storep
 	if watermark > group.state.GcWatermark {
 		c.editState().GcWatermark = watermark
 	}
-	space, keyLimit := group.getSpace(spaceGarbage), group.engine.limits.commandKeys
+	space, keyLimit := group.getSpace(spaceGarbage), group.engine.limits.CommandKeys
 	newest := map[string]uint64{}
 	oldestLeft, workCount := uint64(math.MaxUint64), 0
 	c.getCursor().ScanRecords(space, appendUint64s(nil, group.oldestGarbage.Load()), nil, func(name, _ []byte) bool {

@@ -14,10 +14,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
-
-// slowResolveBytes is the size of a group's intents in memory from which resolving them can take tens of milliseconds.
-const slowResolveBytes = 8 << 20
 
 // routeVersionCleared is the minimum route version of a group whose stored state is being replaced.
 const routeVersionCleared = math.MaxUint64
@@ -36,7 +34,7 @@ type Group struct {
 	// state is replaced, never modified.
 	state *storepb.GroupState
 
-	intents intentTable
+	intents intents.Table
 
 	id     uint32
 	engine *Engine
@@ -44,17 +42,12 @@ type Group struct {
 	oldestGarbage atomic.Uint64
 	// coldKeyCount is the total number of keys that changes have left uncached.
 	coldKeyCount atomic.Uint64
-	isResolving  atomic.Bool
 
 	// applyMutex lets MakeDurable write a checkpoint between entries. It guards the fields below.
-	applyMutex  sync.Mutex
-	command     command
-	recent      recentWrites
-	spilledKeys spilledKeys
+	applyMutex sync.Mutex
+	command    command
 	// checkpointed is the applied position on disk. The entries after it changed only memory.
 	checkpointed replication.Position
-	// unstored are the prepares after checkpointed.
-	unstored []*prepare
 	// releasedSpans were deleted without invalidating their cached records.
 	releasedSpans []*storepb.Span
 }
@@ -62,6 +55,7 @@ type Group struct {
 func newGroup(engine *Engine, id uint32) *Group {
 	group := &Group{id: id, engine: engine}
 	group.command = command{group: group, batch: engine.db.NewBatch()}
+	group.command.intents = intents.NewCommand(&group.intents, id, &engine.limits, group.command.batch, committedVersions{&group.command})
 	group.clear()
 	return group
 }
@@ -87,24 +81,6 @@ func (g *Group) GetGCWatermark() uint64 {
 
 // HasGarbage reports whether a GC command with this watermark would delete anything.
 func (g *Group) HasGarbage(watermark uint64) bool { return g.oldestGarbage.Load() <= watermark }
-
-// IsResolving reports whether the last resolve command left spilled intents of a decided transaction.
-func (g *Group) IsResolving() bool { return g.isResolving.Load() }
-
-// HasLargePrepares reports whether some intents are in a run or on disk.
-func (g *Group) HasLargePrepares() bool {
-	return g.intents.runCount.Load()+g.intents.spilledCount.Load() > 0
-}
-
-// IsApplySlow implements replication.BulkStateMachine: a resolution of a few bytes can write many keys.
-func (g *Group) IsApplySlow() bool {
-	if !g.HasLargePrepares() {
-		return false
-	}
-	g.intents.mutex.RLock()
-	defer g.intents.mutex.RUnlock()
-	return g.intents.spilledCount.Load() > 0 || g.intents.memoryBytes > slowResolveBytes
-}
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
@@ -191,12 +167,11 @@ func (g *Group) replaceState(replace func() error) error {
 func (g *Group) clear() {
 	g.engine.mutex.Lock()
 	defer g.engine.mutex.Unlock()
-	g.applied, g.checkpointed, g.unstored = replication.Position{}, replication.Position{}, nil
+	g.applied, g.checkpointed = replication.Position{}, replication.Position{}
 	g.setStateLocked(&storepb.GroupState{MinRouteVersion: routeVersionCleared})
 	g.markChangedLocked()
 	g.dropCachedLocked()
-	g.intents.reset()
-	g.isResolving.Store(false)
+	g.intents.Reset()
 	g.oldestGarbage.Store(math.MaxUint64)
 }
 
@@ -228,7 +203,7 @@ func (g *Group) load() error {
 	stored, err := g.readCheckpoint(&cursor)
 	state := &storepb.GroupState{}
 	if err == nil {
-		err = errors.Join(proto.Unmarshal(cursor.GetRecord(g.getSpace(spaceState), stateRecord), state), g.loadIntents(&cursor))
+		err = errors.Join(proto.Unmarshal(cursor.GetRecord(g.getSpace(spaceState), stateRecord), state), g.intents.Load(&cursor, stored.newestTimestamp))
 	}
 	cursor.ScanRecords(g.getSpace(spaceGarbage), nil, nil, func(name, _ []byte) bool {
 		g.oldestGarbage.Store(binary.BigEndian.Uint64(name))
@@ -242,31 +217,7 @@ func (g *Group) load() error {
 	g.applied, g.checkpointed = stored.applied, stored.applied
 	// The warmer may have cached the previous contents since clear.
 	g.dropCachedLocked()
-	g.recent = recentWrites{newest: stored.newestTimestamp, floor: stored.newestTimestamp}
-	g.spilledKeys = spilledKeys{isIncomplete: g.intents.spilledCount.Load() > 0}
 	g.setStateLocked(state)
 	g.markChangedLocked()
 	return nil
-}
-
-func (g *Group) loadIntents(cursor *disk.Cursor) (err error) {
-	cursor.ScanRecords(g.getSpace(spacePrepares), nil, nil, func(name, value []byte) bool {
-		var request *storepb.PrepareRequest
-		var writes []storepb.Write
-		if request, writes, err = decodePrepareRecord(value); err == nil {
-			g.intents.addPrepare(request, writes, binary.BigEndian.Uint64(name[8:]))
-		}
-		return err == nil
-	})
-	if err != nil {
-		return err
-	}
-	cursor.ScanRecords(g.getSpace(spaceSpilledTransactions), nil, nil, func(_, value []byte) bool {
-		record := &storepb.SpilledTransaction{}
-		if err = proto.Unmarshal(value, record); err == nil {
-			g.intents.setSpilled(record)
-		}
-		return err == nil
-	})
-	return err
 }

@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -34,14 +35,14 @@ func buildKey(indexID uint32, columns ...int) []byte {
 type testStore struct {
 	t      testing.TB
 	fs     *vfs.MemFS
-	limits limits
+	limits intents.Limits
 	db     *disk.DB
 	cache  *rowcache.Cache
 	engine *Engine
 	reader *Reader
 }
 
-func newTestStore(t testing.TB, limits limits) *testStore {
+func newTestStore(t testing.TB, limits intents.Limits) *testStore {
 	s := &testStore{t: t, fs: vfs.NewCrashableMem(), limits: limits}
 	s.open()
 	t.Cleanup(s.close)

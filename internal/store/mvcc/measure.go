@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/store/disk"
@@ -39,9 +38,7 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 
 func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes uint64, pacer *disk.TaskPacer) *storepb.SpanSize {
 	// The sources are captured in the order in which a write passes through them, so none is missed.
-	inMemory := g.intents.listInSpan(span)
-	slices.SortFunc(inMemory, func(a, b intent) int { return bytes.Compare(a.Key, b.Key) })
-	inMemory = slices.CompactFunc(inMemory, func(a, b intent) bool { return bytes.Equal(a.Key, b.Key) })
+	inMemory := g.intents.ListValuesInMemory(span)
 	var spilled, committed disk.Cursor
 	for _, cursor := range []*disk.Cursor{&spilled, &committed} {
 		cursor.Open(g.engine.db, disk.ReadView)
@@ -49,13 +46,10 @@ func (g *Group) measureSpan(ctx context.Context, span *storepb.Span, splitBytes 
 	}
 
 	entries := mergeEntrySizes(func(yield func([]byte, int) bool) {
-		spilled.Scan(g.getSpace(spaceSpilledIntents), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
-			_, write := decodeSpilledIntent(version)
-			return !hasValue(write) || yield(write.Key, len(write.Value))
-		})
+		g.intents.ScanSpilledValues(&spilled, span, yield)
 	}, func(yield func([]byte, int) bool) {
 		for _, found := range inMemory {
-			if hasValue(found.Write) && !yield(found.Key, len(found.Value)) {
+			if !yield(found.Key, len(found.Value)) {
 				return
 			}
 		}

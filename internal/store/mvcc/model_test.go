@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 const (
@@ -67,9 +68,9 @@ func TestEngineMatchesModel(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			limits := defaultLimits
+			limits := intents.DefaultLimits
 			if seed%3 != 0 {
-				limits.transactionBytes, limits.groupBytes, limits.smallPrepareBytes, limits.commandKeys = 1500, 3000, 200, 8
+				limits.TransactionBytes, limits.GroupBytes, limits.SmallPrepareBytes, limits.CommandKeys = 1500, 3000, 200, 8
 			}
 			m := &model{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), leader: newTestStore(t, limits), follower: newTestStore(t, limits),
@@ -139,7 +140,7 @@ func (m *model) pickKey() []byte {
 
 func (m *model) pickWrites() []storepb.Write {
 	writes := make([]storepb.Write, []int{1, 1, 1, 2, 2, 4, 12, 300}[m.random.IntN(8)])
-	kinds := []storepb.WriteKind{storepb.Put, storepb.Put, storepb.Put, storepb.Insert, storepb.Delete, storepb.Lock}
+	kinds := []storepb.WriteKind{storepb.Put, storepb.Put, storepb.Put, storepb.Insert, storepb.Delete, storepb.LockUpdate}
 	if len(writes) > 4 {
 		kinds[3] = storepb.Put
 	}
@@ -159,7 +160,7 @@ func (m *model) pickWrites() []storepb.Write {
 func (m *model) getValue(key string, timestamp uint64, x *modelTransaction, sequence uint32) (value []byte, exists bool) {
 	update := func(versions []modelVersion, limit uint64) {
 		for _, version := range versions {
-			if version.timestamp <= limit && version.write.Kind != storepb.Lock {
+			if version.timestamp <= limit && version.write.Kind != storepb.LockUpdate {
 				value, exists = version.write.Value, hasValue(version.write)
 			}
 		}
@@ -247,7 +248,7 @@ func (m *model) decide() {
 	x.commitTimestamp = m.timestamp
 	m.required[m.owner] = max(m.required[m.owner], x.lastIndex)
 	for key, versions := range x.writes {
-		if slices.ContainsFunc(versions, func(v modelVersion) bool { return v.write.Kind != storepb.Lock }) {
+		if slices.ContainsFunc(versions, func(v modelVersion) bool { return v.write.Kind != storepb.LockUpdate }) {
 			write := storepb.Write{Kind: storepb.Delete}
 			if value, exists := m.getValue(key, 0, x, x.sequence); exists {
 				write = newPut(nil, string(value))
@@ -396,11 +397,11 @@ func (m *model) readToEnd(store *testStore, header readwire.Header, group readwi
 	}
 }
 
-func (m *model) answerStatuses(undecided []*Transaction) {
+func (m *model) answerStatuses(undecided []*intents.Transaction) {
 	require.NotEmpty(m.t, undecided)
 	for _, transaction := range undecided {
 		index := slices.IndexFunc(m.transactions, func(x *modelTransaction) bool { return x.record.Id == transaction.Record.Id })
-		transaction.SetStatus(Status{CommitTimestamp: m.transactions[index].commitTimestamp, InvisibleThrough: m.timestamp})
+		transaction.SetStatus(intents.Status{CommitTimestamp: m.transactions[index].commitTimestamp, InvisibleThrough: m.timestamp})
 	}
 }
 
@@ -421,6 +422,6 @@ func (m *model) checkGarbageIsCollected() {
 	for _, store := range []*testStore{m.leader, m.follower} {
 		require.Equal(m.t, liveCount, store.countVersions(m.owner))
 		require.Zero(m.t, store.countVersions(3-m.owner))
-		require.Zero(m.t, store.getGroup(m.owner).intents.memoryBytes)
+		require.Zero(m.t, store.getGroup(m.owner).intents.GetMemoryBytes())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 // findSpanAtOrAfter returns the first of the sorted spans that ends after key, or nil.
@@ -92,53 +93,19 @@ func (c *command) freeze(move *storepb.Move) *storepb.Outcome {
 	state := findMoveByID(c.editState(), move.Id)
 	state.IsFrozen, state.DrainingIds = true, nil
 	var refusal *storepb.Outcome
-	for _, owner := range c.group.findOwners(state.Move.Spans, c.getCursor()) {
+	for _, owner := range c.group.intents.FindOwners(state.Move.Spans, c.getCursor(), &c.group.engine.limits) {
 		state.DrainingIds = append(state.DrainingIds, owner.Record.Id)
-		refusal = addBlocker(refusal, nil, owner.Record)
+		refusal = intents.AddBlocker(refusal, owner.Record)
 	}
 	return refusal
 }
 
 // FindOwners returns the transactions that have intents in spans.
-func (g *Group) FindOwners(spans []*storepb.Span) []*Transaction {
+func (g *Group) FindOwners(spans []*storepb.Span) []*intents.Transaction {
 	var cursor disk.Cursor
 	cursor.Open(g.engine.db, disk.ReadView)
 	defer cursor.Close()
-	return g.findOwners(spans, &cursor)
-}
-
-// findOwners examines a bounded number of spilled intents. It may omit owners, but not all of them.
-func (g *Group) findOwners(spans []*storepb.Span, cursor *disk.Cursor) []*Transaction {
-	var spilledIDs []uint64
-	if g.intents.spilledCount.Load() > 0 {
-		keyCount := 0
-		for _, span := range spans {
-			cursor.ScanVersions(g.getSpace(spaceSpilledIntents), span.Start, span.End, func(version disk.Version) bool {
-				if id, _ := decodeSpilledIntent(version); !slices.Contains(spilledIDs, id) {
-					spilledIDs = append(spilledIDs, id)
-				}
-				keyCount++
-				return keyCount < g.engine.limits.commandKeys
-			})
-		}
-	}
-	var owners []*Transaction
-	addOwner := func(owner *Transaction) {
-		if owner != nil && !slices.Contains(owners, owner) {
-			owners = append(owners, owner)
-		}
-	}
-	g.intents.mutex.RLock()
-	for _, id := range spilledIDs {
-		addOwner(g.intents.transactions[id])
-	}
-	g.intents.mutex.RUnlock()
-	for _, span := range spans {
-		for _, found := range g.intents.listInSpan(span) {
-			addOwner(found.owner)
-		}
-	}
-	return owners
+	return g.intents.FindOwners(spans, &cursor, &g.engine.limits)
 }
 
 func appendVersion(packed []byte, version disk.Version) []byte {
@@ -149,7 +116,7 @@ func appendVersion(packed []byte, version disk.Version) []byte {
 func decodeVersions(packed []byte) (versions []disk.Version, ok bool) {
 	for input := varint.NewReader(packed); input.Len() > 0; {
 		version := disk.Version{Key: input.ReadBytes(), Timestamp: input.ReadUint64(), Value: input.ReadBytes()}
-		if input.Err() != nil || !isValidKey(version.Key) || version.Timestamp == 0 || len(version.Value) == 0 {
+		if input.Err() != nil || !intents.IsValidKey(version.Key) || version.Timestamp == 0 || len(version.Value) == 0 {
 			return nil, false
 		}
 		versions = append(versions, version)
@@ -173,7 +140,7 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 	for index, version := range versions {
 		c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, nil, version.Value)
 		c.invalidate(version.Key)
-		c.group.recent.addUnfiltered(version.Timestamp)
+		c.group.intents.RecordVersions(version.Timestamp)
 		// The version after the last is in the next request, and may have the same key.
 		hasOlder := index+1 == len(versions) || bytes.Equal(version.Key, versions[index+1].Key)
 		if _, isLive := getLiveValue(version.Value); hasOlder || !isLive || request.IsRemainder {

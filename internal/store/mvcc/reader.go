@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -27,7 +28,7 @@ type Obstacles struct {
 	// Lagging are the groups that have not applied their required positions.
 	Lagging []readwire.Group
 	// Undecided are the transactions that need a status at the request's timestamp.
-	Undecided []*Transaction
+	Undecided []*intents.Transaction
 }
 
 // IsEmpty reports whether waiting would not improve the reply.
@@ -60,7 +61,7 @@ type Reader struct {
 	request readwire.RequestReader
 	item    readwire.Item
 	budget  budget
-	overlay overlay
+	overlay intents.Overlay
 	span    spanWriter
 	filler  filler
 }
@@ -88,6 +89,7 @@ func (b *budget) release(size int) { b.hardBytes, b.softBytes = b.hardBytes+size
 func (e *Engine) NewReader() *Reader {
 	reader := &Reader{engine: e}
 	reader.span.reader = reader
+	reader.overlay.Viewer = intents.Viewer{Header: &reader.Header, Request: &reader.request}
 	return reader
 }
 
@@ -110,6 +112,7 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 		r.Statistics.ItemCount++
 	}
 	r.unlock()
+	r.Obstacles.Undecided, r.overlay.Undecided = r.overlay.Undecided, nil
 	keyCount := limits.KeyCount - r.budget.keyCount
 	readwire.SetKeysRead(reply[start:], keyCount)
 	r.Statistics.KeyCount += keyCount
@@ -213,16 +216,29 @@ func (r *Reader) readItem(reply []byte) []byte {
 	return r.readSpan(reply, group)
 }
 
+// collectIntents fills the overlay of the current item, and returns Complete or a refusal.
+func (r *Reader) collectIntents(group *Group) readwire.Code {
+	r.overlay.Reset(&r.item)
+	if group.intents.HasSpilled() {
+		r.refreshCursor(group)
+	}
+	if r.overlay.CollectFromMemory(&group.intents, r.budget.keyCount) {
+		r.useDisk(group)
+		r.overlay.CollectFromDisk(&group.intents, &r.cursor, group.getSpace(spaceVersions))
+	}
+	return r.overlay.Code
+}
+
 func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 	key := r.item.Start
 	r.budget.keyCount--
 	prefixLength := encoding.GetPrefixLength(key)
 	prefixHash := rowcache.HashBytes(key[:prefixLength])
-	if group.intents.mayHavePrefix(prefixHash) {
+	if group.intents.MayHavePrefix(prefixHash) {
 		if code := r.collectIntents(group); code != readwire.Complete {
 			return appendCode(reply, code)
 		}
-		if writes := r.overlay.writes; len(writes) > 0 {
+		if writes := r.overlay.Writes; len(writes) > 0 {
 			return r.appendPoint(reply, writes[0].Value, hasValue(writes[0].Write))
 		}
 	}
@@ -254,10 +270,10 @@ func (r *Reader) appendPoint(reply, value []byte, exists bool) []byte {
 }
 
 func (r *Reader) readSpan(reply []byte, group *Group) []byte {
-	r.overlay.reset(&r.item)
+	r.overlay.Reset(&r.item)
 	prefix := disk.GetSharedPrefix(r.item.Start, r.item.End)
 	prefixHash := rowcache.HashBytes(prefix)
-	if prefix == nil || group.intents.mayHavePrefix(prefixHash) {
+	if prefix == nil || group.intents.MayHavePrefix(prefixHash) {
 		if code := r.collectIntents(group); code != readwire.Complete {
 			return appendCode(reply, code)
 		}
@@ -265,7 +281,7 @@ func (r *Reader) readSpan(reply []byte, group *Group) []byte {
 	r.span.reset()
 	if prefix == nil || !r.scanCached(group, prefix, prefixHash) {
 		r.useDisk(group)
-		r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.start, r.overlay.end, r.Header.Timestamp, r.Header.Reverse,
+		r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.Start, r.overlay.End, r.Header.Timestamp, r.Header.Reverse,
 			func(version disk.Version) bool {
 				value, exists := getLiveValue(version.Value)
 				return r.span.merge(version.Key, value, exists)

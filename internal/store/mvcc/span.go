@@ -5,13 +5,14 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 // spanWriter builds the result of one span from its committed entries and its overlay.
 type spanWriter struct {
 	reader *Reader
 	// pending is the part of the overlay that the scan has not reached.
-	pending     []visibleWrite
+	pending     []intents.VisibleWrite
 	data        []byte
 	rowCount    int
 	hasProgress bool
@@ -28,7 +29,7 @@ type spanWriter struct {
 
 func (w *spanWriter) reset() {
 	*w = spanWriter{
-		reader: w.reader, pending: w.reader.overlay.writes, data: w.data[:0], combiner: &w.reader.combiner, spare: w.spare, resumeKey: w.resumeKey[:0],
+		reader: w.reader, pending: w.reader.overlay.Writes, data: w.data[:0], combiner: &w.reader.combiner, spare: w.spare, resumeKey: w.resumeKey[:0],
 	}
 	w.combiner.Reset(&w.reader.evaluator)
 }
@@ -37,7 +38,7 @@ func (w *spanWriter) reset() {
 func (w *spanWriter) merge(key, value []byte, exists bool) bool {
 	for len(w.pending) > 0 {
 		write := w.pending[0].Write
-		order := w.reader.compareInScanOrder(write.Key, key)
+		order := w.reader.overlay.CompareInScanOrder(write.Key, key)
 		if order > 0 {
 			break
 		}
@@ -115,7 +116,7 @@ func (w *spanWriter) insertPartials() error {
 func (w *spanWriter) stopBefore(key []byte) bool {
 	w.isStopped = true
 	if w.hasProgress && w.reader.Header.Reverse {
-		w.resumeKey = appendSuccessor(w.resumeKey, key)
+		w.resumeKey = intents.AppendSuccessor(w.resumeKey, key)
 	} else if w.hasProgress {
 		w.resumeKey = append(w.resumeKey, key...)
 	}
@@ -136,12 +137,12 @@ func (w *spanWriter) finish(reply []byte) []byte {
 	case w.err != nil:
 		return appendFailure(reply, w.err)
 	case w.isStopped:
-	case !overlay.isClipped:
+	case !overlay.IsClipped:
 		result.Code = readwire.Complete
 	case w.reader.Header.Reverse:
-		result.ResumeKey = overlay.start
+		result.ResumeKey = overlay.Start
 	default:
-		result.ResumeKey = overlay.end
+		result.ResumeKey = overlay.End
 	}
 	return readwire.AppendResult(reply, &result)
 }

@@ -1,4 +1,4 @@
-package mvcc
+package intents
 
 import "ordex.invalid/ordex.git/internal/api/storepb"
 
@@ -40,7 +40,7 @@ func (r *recentWrites) findGeneration(number uint64) *generation {
 
 // addKeys adds the keys of writes to one generation, and returns its number.
 func (r *recentWrites) addKeys(writes ...storepb.Write) uint64 {
-	if !r.current.keys.hasRoom(len(writes)) {
+	if !r.current.keys.hasCapacity(len(writes)) {
 		r.floor = max(r.floor, r.previous.newest)
 		r.generationCount++
 		r.current, r.previous = generation{keys: newKeyFilter(generationWords), number: r.generationCount}, r.current
@@ -49,7 +49,7 @@ func (r *recentWrites) addKeys(writes ...storepb.Write) uint64 {
 	return r.current.number
 }
 
-// addCommit notes versions whose keys were added to the generation with a number.
+// addCommit records versions whose keys were added to the generation with a number.
 func (r *recentWrites) addCommit(number, timestamp uint64) {
 	if found := r.findGeneration(number); found != nil {
 		found.newest, r.newest = max(found.newest, timestamp), max(r.newest, timestamp)
@@ -58,12 +58,12 @@ func (r *recentWrites) addCommit(number, timestamp uint64) {
 	}
 }
 
-// addUnfiltered notes a version without its key.
+// addUnfiltered records a version without its key.
 func (r *recentWrites) addUnfiltered(timestamp uint64) {
 	r.newest, r.floor = max(r.newest, timestamp), max(r.floor, timestamp)
 }
 
-// addSmall notes a version of a small transaction, which allocates no filter.
+// addSmall records a version of a small transaction, which allocates no filter.
 func (r *recentWrites) addSmall(write storepb.Write, timestamp uint64) {
 	if r.current.keys == nil {
 		r.addUnfiltered(timestamp)
@@ -85,3 +85,9 @@ func (r *recentWrites) mayHaveNewer(key []byte, snapshot uint64) bool {
 	p := newProbe(key)
 	return r.current.newest > snapshot && r.current.keys.mayHave(p) || r.previous.newest > snapshot && r.previous.keys.mayHave(p)
 }
+
+// RecordVersions tells the table of versions at timestamp that no resolution wrote.
+func (t *Table) RecordVersions(timestamp uint64) { t.recent.addUnfiltered(timestamp) }
+
+// GetNewestTimestamp returns the highest timestamp of any version.
+func (t *Table) GetNewestTimestamp() uint64 { return t.recent.newest }

@@ -1,4 +1,4 @@
-package mvcc
+package intents
 
 import (
 	"bytes"
@@ -20,8 +20,8 @@ type run struct {
 }
 
 // newRun returns the run of a request that has writeCount well-formed writes.
-func newRun(owner *Transaction, request *storepb.PrepareRequest, writeCount int) *run {
-	r := &run{owner: owner, sequence: request.Sequence, packed: request.Writes, offsets: make([]uint32, writeCount)}
+func newRun(request *storepb.PrepareRequest, writeCount int) *run {
+	r := &run{sequence: request.Sequence, packed: request.Writes, offsets: make([]uint32, writeCount)}
 	rest := r.packed
 	for index := range r.offsets {
 		r.offsets[index] = uint32(len(r.packed) - len(rest))

@@ -1,4 +1,4 @@
-package mvcc
+package intents
 
 import (
 	"sync/atomic"
@@ -27,14 +27,21 @@ type Transaction struct {
 	spilled *storepb.SpilledTransaction
 }
 
+// isBeingResolved reports whether a resolution of the spilled intents has begun. t may be nil.
+func (t *Transaction) isBeingResolved() bool {
+	return t != nil && (t.spilled.GetResolveIndex() != 0 || len(t.spilled.GetResolveKey()) > 0)
+}
+
 // prepare holds the intents in memory that one log entry added.
 type prepare struct {
-	logIndex uint64
-	// A small prepare has intents, which are in the B-tree, and a large one has a run.
+	request     *storepb.PrepareRequest
+	logIndex    uint64
+	memoryBytes int
+	// A small prepare has intents, which are in a B-tree, and a large one has a run.
 	intents []intent
 	run     *run
-	// unstored is nil once the prepare has a record in spacePrepares, or no longer needs one.
-	unstored *storepb.PrepareRequest
+	// isStored reports a record in spacePrepares, and isRemoved that the prepare no longer needs one.
+	isStored, isRemoved bool
 }
 
 // Status is what meta has said about a transaction.

@@ -1,10 +1,11 @@
-package mvcc
+package intents
 
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 const (
@@ -25,7 +26,7 @@ type keyFilter struct {
 type probe struct{ position, mask uint64 }
 
 func newProbe(key []byte) probe {
-	hash := rowcache.HashBytes(key)
+	hash := xxhash.Sum64(key)
 	return probe{hash >> 24, 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)}
 }
 
@@ -42,7 +43,7 @@ func (f *keyFilter) getWord(p probe) *uint64 { return &f.words[p.position&uint64
 
 func (f *keyFilter) mayHave(p probe) bool { return f != nil && *f.getWord(p)&p.mask == p.mask }
 
-func (f *keyFilter) hasRoom(keyCount int) bool {
+func (f *keyFilter) hasCapacity(keyCount int) bool {
 	return f != nil && f.keyCount+keyCount <= len(f.words)*keysPerFilterWord
 }
 

@@ -1,0 +1,94 @@
+package intents
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+// The kinds of the spaces of this package. docs/storage.md describes their contents.
+const (
+	// spaceFences has transaction ID -> snapshot, sequence.
+	spaceFences = 'f'
+	// spaceSpilledIntents is versioned by sequence: key -> transaction ID, write kind, value.
+	spaceSpilledIntents = 'i'
+	// spaceSpilledLocks is versioned by log index: key -> transaction ID, write kind, sequence.
+	spaceSpilledLocks = 'l'
+	// spacePrepares has the intents that are in memory: transaction ID, log index -> PrepareRequest.
+	spacePrepares = 'p'
+	// spaceSpilledPrepares repeats the spilled intents by owner, in the format of spacePrepares.
+	spaceSpilledPrepares = 'q'
+	// spaceSpilledTransactions has transaction ID -> SpilledTransaction.
+	spaceSpilledTransactions = 't'
+)
+
+const spilledHeaderBytes = 8 + 1
+
+func (t *Table) getSpace(kind byte) disk.Space { return disk.Space{GroupID: t.groupID, Kind: kind} }
+
+func appendTransactionName(buffer []byte, transactionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, transactionID)
+}
+
+func appendPrepareName(buffer []byte, transactionID, logIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendTransactionName(buffer, transactionID), logIndex)
+}
+
+// getLogIndex returns the log index in the name of a prepare record.
+func getLogIndex(name []byte) uint64 { return binary.BigEndian.Uint64(name[8:]) }
+
+func appendSpilledHeader(buffer []byte, transactionID uint64, kind storepb.WriteKind) []byte {
+	return append(appendTransactionName(buffer, transactionID), byte(kind))
+}
+
+// decodeSpilledIntent returns the owner's ID and the write of a version in spaceSpilledIntents or spaceSpilledLocks.
+func decodeSpilledIntent(version disk.Version) (uint64, storepb.Write) {
+	stored := version.Value
+	return binary.BigEndian.Uint64(stored),
+		storepb.Write{Kind: storepb.WriteKind(stored[8]), Key: version.Key, Value: stored[spilledHeaderBytes:]}
+}
+
+func decodePrepareRecord(record []byte) (*storepb.PrepareRequest, []storepb.Write, error) {
+	request := &storepb.PrepareRequest{}
+	if err := proto.Unmarshal(record, request); err != nil {
+		return nil, nil, err
+	}
+	writes, err := DecodeWrites(nil, request.Writes)
+	return request, writes, err
+}
+
+// Load fills an empty table from disk. newestTimestamp is the highest timestamp of any version.
+func (t *Table) Load(cursor *disk.Cursor, newestTimestamp uint64) error {
+	t.recent = recentWrites{newest: newestTimestamp, floor: newestTimestamp}
+	t.loadFences(cursor)
+	err := errors.Join(t.loadPrepares(cursor), t.loadSpilledTransactions(cursor))
+	t.spilledKeys = spilledKeys{isIncomplete: t.HasSpilled()}
+	return err
+}
+
+func (t *Table) loadPrepares(cursor *disk.Cursor) (err error) {
+	cursor.ScanRecords(t.getSpace(spacePrepares), nil, nil, func(name, value []byte) bool {
+		loaded := &prepare{logIndex: getLogIndex(name), isStored: true}
+		var writes []storepb.Write
+		if loaded.request, writes, err = decodePrepareRecord(value); err == nil {
+			t.addPrepare(loaded, writes)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (t *Table) loadSpilledTransactions(cursor *disk.Cursor) (err error) {
+	cursor.ScanRecords(t.getSpace(spaceSpilledTransactions), nil, nil, func(_, value []byte) bool {
+		record := &storepb.SpilledTransaction{}
+		if err = proto.Unmarshal(value, record); err == nil {
+			t.setSpilled(record)
+		}
+		return err == nil
+	})
+	return err
+}

@@ -1,0 +1,137 @@
+package intents
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+)
+
+// maxBlockers bounds the transactions in one refusal.
+const maxBlockers = 64
+
+// heldKey summarizes the intents on the key of one write of a prepare.
+type heldKey struct {
+	// blockers are the intents of other transactions that conflict with the write.
+	blockers []*storepb.LockHolder
+	// ownMode is the strongest mode in which the prepare's transaction holds the key.
+	ownMode storepb.LockMode
+	// ownKind and ownSequence describe that transaction's newest write of the key. Both are 0 without one.
+	ownKind     storepb.WriteKind
+	ownSequence uint32
+}
+
+func (h *heldKey) hasOwnWrite() bool { return h.ownSequence != 0 && h.ownKind != storepb.Version1Lock }
+
+// findHeldKeys returns a summary for each write, or nil if no key has an intent.
+func (c *Command) findHeldKeys(transactionID uint64, writes []storepb.Write) (keys []heldKey) {
+	if len(c.table.transactions) == 0 {
+		return nil
+	}
+	visit := func(index int, found intent) {
+		if keys == nil {
+			keys = make([]heldKey, len(writes))
+		}
+		held, mode := &keys[index], found.Kind.GetLockMode()
+		if found.owner.Record.Id != transactionID {
+			if mode.ConflictsWith(writes[index].Kind.GetLockMode()) {
+				held.blockers = append(held.blockers, &storepb.LockHolder{Transaction: found.owner.Record, Sequence: found.getFirstSequence(), Mode: mode})
+			}
+			return
+		}
+		held.ownMode = max(held.ownMode, mode)
+		if !isInLockSpace(found.Kind) && found.sequence > held.ownSequence {
+			held.ownKind, held.ownSequence = found.Kind, found.sequence
+		}
+	}
+	c.findIntents(writes, visit)
+	return keys
+}
+
+// findIntents visits all locks and at least the newest write on the keys of writes, each with its write's index.
+func (c *Command) findIntents(writes []storepb.Write, visit func(writeIndex int, found intent)) {
+	c.table.findInTrees(writes, visit)
+	c.table.findInRuns(writes, visit)
+	c.findSpilled(writes, visit)
+}
+
+func (t *Table) findInTrees(writes []storepb.Write, visit func(writeIndex int, found intent)) {
+	for index := 0; index < len(writes) && t.writes.Len()+t.locks.Len() > 0; index++ {
+		t.probe.Key = writes[index].Key
+		if found, isFound := t.writes.Get(&t.probe); isFound {
+			visit(index, *found)
+		}
+		for found, _ := t.locks.Get(&t.probe); found != nil; found = found.previous {
+			visit(index, *found)
+		}
+	}
+	t.probe.Key = nil
+}
+
+func (t *Table) findInRuns(writes []storepb.Write, visit func(writeIndex int, found intent)) {
+	if len(t.runs) == 0 {
+		return
+	}
+	candidates := listCandidates(writes, t.recent.current.keys, t.recent.previous.keys)
+	var allIndexes []int
+	for _, run := range t.runs {
+		if t.recent.findGeneration(run.generation) != nil {
+			run.intersect(writes, candidates, visit)
+			continue
+		}
+		if allIndexes == nil {
+			allIndexes = listAllIndexes(writes)
+		}
+		run.intersect(writes, allIndexes, visit)
+	}
+}
+
+// addHolders adds the intents that block write to refusal, which is nil before the first blocked write.
+func addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
+	// A transaction blocks the write until it undoes the earliest of its conflicting intents.
+	slices.SortFunc(holders, func(a, b *storepb.LockHolder) int {
+		return cmp.Or(cmp.Compare(a.Transaction.Id, b.Transaction.Id), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	holders = slices.CompactFunc(holders, func(a, b *storepb.LockHolder) bool { return a.Transaction == b.Transaction })
+	for _, holder := range holders {
+		refusal = AddBlocker(refusal, holder.Transaction)
+	}
+	if refusal.Key == nil {
+		refusal.Key, refusal.RequestedMode = bytes.Clone(write.Key), write.Kind.GetLockMode()
+		refusal.Holders = holders[:min(len(holders), maxBlockers)]
+	}
+	return refusal
+}
+
+// AddBlocker adds blocker to a refusal with CODE_BLOCKED, which is nil before the first.
+func AddBlocker(refusal *storepb.Outcome, blocker *storepb.Transaction) *storepb.Outcome {
+	if refusal == nil {
+		refusal = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED}
+	}
+	if len(refusal.Blockers) < maxBlockers && !slices.Contains(refusal.Blockers, blocker) {
+		refusal.Blockers = append(refusal.Blockers, blocker)
+	}
+	return refusal
+}
+
+// ListDeleters returns the transactions that have an intent to delete a key of writes, and that may
+// have committed at or before timestamp.
+func (c *Command) ListDeleters(writes []storepb.Write, timestamp uint64) (deleters []*storepb.Transaction) {
+	if len(c.table.transactions) == 0 {
+		return nil
+	}
+	newest := make([]intent, len(writes))
+	visit := func(index int, found intent) {
+		if !found.Kind.IsLock() && found.sequence > newest[index].sequence {
+			newest[index] = found
+		}
+	}
+	c.findIntents(writes, visit)
+	for _, found := range newest {
+		if found.Kind == storepb.Delete && found.owner.Record.Snapshot < timestamp && !slices.Contains(deleters, found.owner.Record) {
+			deleters = append(deleters, found.owner.Record)
+		}
+	}
+	return deleters
+}

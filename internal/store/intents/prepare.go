@@ -1,0 +1,169 @@
+package intents
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
+
+// DecodeWrites appends views of the packed writes, after checking their sizes and order.
+func DecodeWrites(writes []storepb.Write, packed []byte) ([]storepb.Write, error) {
+	if len(packed) > storepb.MaxWritesBytes {
+		return writes, fmt.Errorf("writes of %d bytes exceed the limit of %d", len(packed), storepb.MaxWritesBytes)
+	}
+	var previous []byte
+	for len(packed) > 0 {
+		write, rest, err := storepb.NextWrite(packed)
+		switch {
+		case err != nil:
+			return writes, err
+		case !IsValidKey(write.Key):
+			return writes, fmt.Errorf("key of %d bytes is outside the limits of %d to %d", len(write.Key), encoding.IndexIDLength, storepb.MaxKeyBytes)
+		case bytes.Compare(previous, write.Key) >= 0:
+			return writes, errors.New("keys are not in strictly ascending order")
+		}
+		writes = append(writes, write)
+		packed, previous = rest, write.Key
+	}
+	return writes, nil
+}
+
+// IsValidKey reports whether the length of key is within the limits.
+func IsValidKey(key []byte) bool {
+	return len(key) >= encoding.IndexIDLength && len(key) <= storepb.MaxKeyBytes
+}
+
+// Prepare adds the intents of request, or returns its refusal. writes are the views of request.Writes.
+// It modifies both, and writes must stay valid until End.
+func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Write) *storepb.Outcome {
+	table := c.table
+	owner := table.transactions[request.Transaction.Id]
+	if table.isFenced(request) || !isVersion1(request) && owner.isBeingResolved() {
+		return &storepb.Outcome{Code: storepb.Code_CODE_FENCED}
+	}
+	accepted, refusal := c.checkWrites(request, writes)
+	if len(accepted) == 0 {
+		return refusal
+	}
+	repackWrites(request, accepted)
+	if len(accepted) <= MaxSmallWrites && len(table.runs) == 0 && request.Transaction.Snapshot >= table.recent.newest {
+		table.recent.releaseFilters()
+	}
+	if c.mustSpill(owner, getMemoryBytes(request, len(accepted))) {
+		c.spill(owner, request, accepted)
+	} else {
+		c.added = append(c.added, addition{&prepare{request: request, logIndex: c.logIndex}, accepted})
+	}
+	return refusal
+}
+
+// isVersion1 reports whether the first release logged request.
+func isVersion1(request *storepb.PrepareRequest) bool { return request.ReadTimestamp == 0 }
+
+// repackWrites makes request hold only writes, which are views into it and remain so. No write has
+// grown, so each overwrites only bytes that were already copied.
+func repackWrites(request *storepb.PrepareRequest, writes []storepb.Write) {
+	packed := request.Writes[:0]
+	for _, write := range writes {
+		packed = storepb.AppendWrite(packed, write.Kind, write.Key, write.Value)
+	}
+	if len(packed) < len(request.Writes) {
+		_, _ = DecodeWrites(writes[:0], packed)
+	}
+	request.Writes = packed
+}
+
+// checkWrites returns the writes that add an intent, in the storage of writes, and the refusal of the request.
+//
+// A conflict outranks a blocker, since waiting cannot remove it, unless the request has to lock its keys.
+// Both outrank a duplicate key, which the blocker or the newer version's writer may have deleted.
+func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.Write) ([]storepb.Write, *storepb.Outcome) {
+	heldKeys := c.findHeldKeys(request.Transaction.Id, writes)
+	accepted := writes[:0]
+	var blocked, conflict, duplicate *storepb.Outcome
+	held := &heldKey{}
+	for index, write := range writes {
+		if heldKeys != nil {
+			held = &heldKeys[index]
+		}
+		if held.ownSequence >= request.Sequence {
+			continue
+		}
+		if len(held.blockers) > 0 {
+			blocked = addHolders(blocked, write, held.blockers)
+			continue
+		}
+		isConflict, exists := c.checkVersion(request, write, held)
+		isDuplicate := exists && write.Kind == storepb.Insert
+		switch {
+		case isConflict && conflict == nil:
+			conflict = &storepb.Outcome{Code: storepb.Code_CODE_CONFLICT, Key: bytes.Clone(write.Key), IsDuplicate: isDuplicate}
+		case isDuplicate && duplicate == nil:
+			duplicate = &storepb.Outcome{Code: storepb.Code_CODE_DUPLICATE_KEY, Key: bytes.Clone(write.Key)}
+		}
+		if isConflict && !request.LocksOnConflict {
+			return nil, conflict
+		}
+		if isConflict {
+			write.Kind = write.Kind.GetLockMode().GetLockKind()
+		}
+		if !write.Kind.IsLock() || held.ownMode < write.Kind.GetLockMode() {
+			accepted = append(accepted, convertToIntent(write, held, isVersion1(request)))
+		}
+	}
+	switch {
+	case blocked != nil:
+		return nil, blocked
+	case conflict != nil:
+		return convertToLocks(accepted), conflict
+	case duplicate != nil:
+		return nil, duplicate
+	}
+	return accepted, nil
+}
+
+// checkVersion reports whether a newer version conflicts with write, and for an insert whether its key exists.
+// A lock of the transaction's own proves nothing: an earlier copy of request may have taken it on a conflict.
+func (c *Command) checkVersion(request *storepb.PrepareRequest, write storepb.Write, held *heldKey) (isConflict, exists bool) {
+	if held.hasOwnWrite() {
+		return false, held.ownKind != storepb.Delete
+	}
+	readTimestamp := cmp.Or(request.ReadTimestamp, request.Transaction.Snapshot)
+	if write.Kind != storepb.Insert && !c.table.recent.mayHaveNewer(write.Key, readTimestamp) {
+		return false, false
+	}
+	timestamp, exists := c.versions.FindNewest(write)
+	return timestamp > readTimestamp && (write.Kind != storepb.LockKeyShare || !exists), exists
+}
+
+// convertToIntent returns write in the form that intents have. A write holds its key at least as strongly
+// as the transaction's earlier writes of it, so that only the newest has to be examined.
+func convertToIntent(write storepb.Write, held *heldKey, isVersion1 bool) storepb.Write {
+	switch {
+	case !write.Kind.HasValue():
+		write.Value = nil
+	case isVersion1 && held.ownMode != storepb.LockMode_LOCK_MODE_NONE:
+		write.Kind = storepb.Put
+	case held.hasOwnWrite() && (held.ownKind != storepb.Put || write.Kind != storepb.Put):
+		write.Kind = storepb.Replace
+	case write.Kind == storepb.PutNew:
+		write.Kind = storepb.Insert
+	}
+	return write
+}
+
+// convertToLocks replaces intents by the locks that a restarted statement keeps. It drops the new keys,
+// which the statement may not write again.
+func convertToLocks(intents []storepb.Write) []storepb.Write {
+	locks := intents[:0]
+	for _, write := range intents {
+		if write.Kind != storepb.Insert {
+			locks = append(locks, storepb.Write{Kind: write.Kind.GetLockMode().GetLockKind(), Key: write.Key})
+		}
+	}
+	return locks
+}

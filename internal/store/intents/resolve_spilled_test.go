@@ -1,0 +1,69 @@
+package intents
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+// listStored returns the key, timestamp and value of every version in a space.
+func (s *testGroup) listStored(kind byte) map[string]string {
+	var cursor disk.Cursor
+	cursor.Open(s.db, disk.ReadView)
+	defer cursor.Close()
+	stored := map[string]string{}
+	cursor.ScanVersions(s.table.getSpace(kind), nil, nil, func(version disk.Version) bool {
+		stored[fmt.Sprintf("%x@%d", version.Key, version.Timestamp)] = string(version.Value[1:])
+		return true
+	})
+	return stored
+}
+
+// Transaction 1 is resolved in key order over three indexes. Between the steps the store restarts, transaction 2
+// spills between its keys, and late prepares of its own arrive.
+func TestKeyOrderResolutionSurvivesInterleavedCommands(t *testing.T) {
+	for seed := range uint64(16) {
+		random, limits := rand.New(rand.NewPCG(seed, 0)), DefaultLimits
+		limits.TransactionBytes, limits.CommandKeys = 0, 7
+		s, expected := newTestGroup(t, limits), map[string]string{}
+		timestamps, sequence := map[uint64]uint64{1: min(seed%4, 1) * 10, 2: 20}, uint32(0)
+		spill := func(id uint64) {
+			sequence++
+			write := newPut(buildKey(uint32(3-random.IntN(3)), 2*random.IntN(20)+int(id)), fmt.Sprint(sequence))
+			require.Nil(t, s.applyPrepare(buildPrepare(id, sequence, write)))
+			if timestamps[id] != 0 {
+				expected[fmt.Sprintf("%x@%d", write.Key, timestamps[id])] = string(write.Value)
+			}
+		}
+		for range 100 {
+			spill(1)
+		}
+		for isFirst := true; !s.applyResolveStep(1, timestamps[1], isFirst); isFirst = false {
+			require.NotEmpty(t, s.table.transactions[1].spilled.ResolveKey)
+			if random.IntN(4) == 0 {
+				s.restart()
+			}
+			if random.IntN(2) == 0 {
+				spill(2)
+			}
+			if random.IntN(3) == 0 {
+				// In the first release, the late duplicate of a lock was accepted.
+				late := buildPrepare(1, 1, storepb.Write{Kind: storepb.Version1Lock, Key: buildKey(1, 0)})
+				late.ReadTimestamp = 0
+				require.Nil(t, s.applyPrepare(late))
+			}
+		}
+		for key, value := range s.listStored(spaceSpilledIntents) {
+			require.EqualValues(t, 2, value[spilledHeaderBytes-3], "seed %d: transaction 1 left an intent on %s", seed, key)
+		}
+		s.resolveFully(2, timestamps[2])
+		require.Equal(t, expected, s.listStored(testVersionSpace.Kind), "seed %d", seed)
+		require.Empty(t, s.listStored(spaceSpilledIntents))
+		require.Empty(t, s.table.transactions)
+	}
+}

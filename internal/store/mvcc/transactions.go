@@ -1,0 +1,45 @@
+package mvcc
+
+import (
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/intents"
+)
+
+// slowResolveBytes is the size of a group's intents in memory from which resolving them can take tens of milliseconds.
+const slowResolveBytes = 8 << 20
+
+// ListTransactions returns the applied position, and at least the transactions with intents at it that
+// were not undone since.
+func (g *Group) ListTransactions() (replication.Position, []*intents.Transaction) {
+	// The engine's lock keeps a later entry from publishing, and so from removing resolved intents.
+	g.engine.mutex.RLock()
+	defer g.engine.mutex.RUnlock()
+	return g.applied, g.intents.ListTransactions()
+}
+
+// ListUndecided returns up to limit transactions, of any group, that may need a status at timestamp.
+func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*intents.Transaction) {
+	for _, group := range e.listGroups() {
+		transactions = group.intents.AppendUndecided(transactions, timestamp, limit)
+	}
+	return transactions
+}
+
+// GetResolveKind returns the kind with which to log a ResolveRequest now.
+func (g *Group) GetResolveKind() CommandKind {
+	if g != nil && g.intents.HasSpilled() {
+		return CommandResolveInKeyOrder
+	}
+	return CommandResolve
+}
+
+// IsResolving reports whether the last resolve command left intents of a decided transaction.
+func (g *Group) IsResolving() bool { return g.intents.IsResolving() }
+
+// HasLargePrepares reports whether some intents are in a run or on disk.
+func (g *Group) HasLargePrepares() bool { return g.intents.HasLargePrepares() }
+
+// IsApplySlow implements replication.BulkStateMachine: a resolution of a few bytes can write many keys.
+func (g *Group) IsApplySlow() bool {
+	return g.HasLargePrepares() && (g.intents.HasSpilled() || g.intents.GetMemoryBytes() > slowResolveBytes)
+}
