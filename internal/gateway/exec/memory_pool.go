@@ -74,3 +74,6 @@ func (p *MemoryPool) Release(byteCount int) {
 
 // GetReservedBytes returns the number of bytes that are reserved now.
 func (p *MemoryPool) GetReservedBytes() int64 { return p.reservedBytes.Load() }
+
+// GetLimitBytes returns the size of the pool.
+func (p *MemoryPool) GetLimitBytes() int64 { return p.limitBytes }

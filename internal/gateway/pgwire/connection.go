@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 // fatalErrorTimeout bounds the attempt to tell a client why its connection ends.
@@ -115,7 +116,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 	waitState, idleTimeout := int32(stateReading), time.Duration(0)
 	if c.session != nil {
 		c.session.ReleaseUnusedSnapshot()
-		if c.isReady && c.session.GetStatus() == session.StatusIdle {
+		if c.isReady && c.session.GetStatus() == transaction.StatusIdle {
 			waitState = stateIdle
 		} else if c.isReady {
 			idleTimeout = c.session.GetIdleTransactionTimeout()
@@ -137,7 +138,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 	case idleTimeout > 0:
 		return 0, &fatalError{errIdleTimeout}
 	}
-	if cause := c.session.GetCancellation(); cause != nil {
+	if cause := c.session.GetBackend().GetCancellation(); cause != nil {
 		return 0, cause
 	}
 	return 0, &fatalError{errDisconnected}

@@ -139,7 +139,7 @@ func (s *Server) addSession(c *connection) error {
 		return sqlerror.Newf(pgerrcode.TooManyConnections,
 			"sorry, too many clients already: --max-connections is %d", s.config.MaxConnectionCount)
 	}
-	s.sessions[c.session.GetBackendPID()] = c
+	s.sessions[c.session.GetBackend().ProcessID] = c
 	openConnectionCount.Inc()
 	return nil
 }
@@ -148,8 +148,8 @@ func (s *Server) removeConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
-	if c.session != nil && s.sessions[c.session.GetBackendPID()] == c {
-		delete(s.sessions, c.session.GetBackendPID())
+	if c.session != nil && s.sessions[c.session.GetBackend().ProcessID] == c {
+		delete(s.sessions, c.session.GetBackend().ProcessID)
 		openConnectionCount.Dec()
 	}
 }
@@ -169,7 +169,7 @@ func (s *Server) monitorConnections() {
 			continue
 		}
 		if c.socket.isPeerClosed() {
-			c.session.Cancel(errDisconnected)
+			c.session.GetBackend().Cancel(errDisconnected)
 		} else {
 			c.output.flushIfParked(&s.goroutines)
 		}
@@ -190,6 +190,6 @@ func (s *Server) drainConnections() {
 	for _, c := range s.listConnections() {
 		c.socket.shutDown()
 	}
-	s.engine.CancelAll(errShutdown)
+	s.engine.GetRegistry().CancelAll(errShutdown)
 	s.goroutines.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
@@ -60,7 +61,7 @@ func (c *connection) startUp() error {
 	if err := c.server.addSession(c); err != nil {
 		return err
 	}
-	c.output.writeEncoded(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.GetBackendPID()), SecretKey: c.session.GetCancelKey()})
+	c.output.writeEncoded(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.GetBackend().ProcessID), SecretKey: c.session.GetBackend().CancelKey[:]})
 	return c.sendReady()
 }
 
@@ -120,8 +121,8 @@ func (c *connection) startTLS() error {
 }
 
 func (c *connection) handleCancelRequest(processID int32, key []byte) {
-	if len(key) == session.CancelKeyBytes {
-		c.server.engine.CancelWithKey(context.Background(), processID, [session.CancelKeyBytes]byte(key))
+	if len(key) == activity.CancelKeyBytes {
+		c.server.engine.GetRegistry().CancelWithKey(context.Background(), processID, [activity.CancelKeyBytes]byte(key))
 	}
 }
 

@@ -30,16 +30,16 @@ func getCopyQuery(node *pg.CopyStmt) *pg.Node {
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 }
 
-func (s *Session) runCopy(p *portal, prepared *preparedStatement, node *pg.CopyStmt) (err error) {
+func (p *portal) runCopy(prepared *preparedStatement, node *pg.CopyStmt) (err error) {
 	switch {
 	case node.Filename != "":
 		return sqlerror.NewUnsupported("COPY with a file or program on the server").WithHint(`Use STDIN or STDOUT, or psql's \copy.`)
 	case node.WhereClause != nil:
 		return sqlerror.NewUnsupported("COPY FROM with WHERE")
 	case node.IsFrom:
-		err = s.runCopyFrom(p, node)
+		err = p.runCopyFrom(node)
 	default:
-		err = s.runCopyTo(p, prepared, node)
+		err = p.runCopyTo(prepared, node)
 	}
 	p.kind, p.command, p.columns = kindCopy, "COPY", nil
 	return err
@@ -61,8 +61,8 @@ func newCopyConfig(node *pg.CopyStmt, columns []copyformat.Column) (*copyformat.
 	return config, types.TextFormat, err
 }
 
-func (s *Session) runCopyTo(p *portal, prepared *preparedStatement, node *pg.CopyStmt) error {
-	plan, err := s.getExecutablePlan(p, prepared)
+func (p *portal) runCopyTo(prepared *preparedStatement, node *pg.CopyStmt) error {
+	plan, err := p.getExecutablePlan(prepared)
 	if err != nil {
 		return err
 	}
@@ -77,29 +77,29 @@ func (s *Session) runCopyTo(p *portal, prepared *preparedStatement, node *pg.Cop
 	if err != nil {
 		return err
 	}
-	if err := s.startQuery(p, plan, false); err != nil {
+	if err := p.startQuery(plan, false); err != nil {
 		return err
 	}
 	p.isFinal = true
-	s.client.BeginCopyOut(format, len(columns))
-	if err := s.sendCopyRows(p, copyformat.NewWriter(config, &p.context.Environment)); err != nil {
+	p.client.BeginCopyOut(format, len(columns))
+	if err := p.sendCopyRows(copyformat.NewWriter(config, &p.context.Environment)); err != nil {
 		return err
 	}
-	s.client.EndCopyOut()
+	p.client.EndCopyOut()
 	return nil
 }
 
 // sendCopyRows sends one message per row, as clients expect.
-func (s *Session) sendCopyRows(p *portal, writer *copyformat.Writer) error {
+func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 	send := func(data []byte, err error) error {
 		if err != nil || len(data) == 0 {
 			return err
 		}
-		if err := s.GetCancellation(); err != nil {
+		if err := p.backend.GetCancellation(); err != nil {
 			return err
 		}
-		if s.client.SendCopyData(data) {
-			return s.flushRows(p)
+		if p.client.SendCopyData(data) {
+			return p.flushRows()
 		}
 		return nil
 	}
@@ -109,7 +109,7 @@ func (s *Session) sendCopyRows(p *portal, writer *copyformat.Writer) error {
 			return err
 		}
 		var row []types.Datum
-		if row, err = s.readRow(&p.result); row == nil {
+		if row, err = p.readRow(); row == nil {
 			return send(writer.AppendTrailer(buffer[:0]), err)
 		}
 		buffer, err = writer.AppendRow(buffer[:0], row[:len(p.columns)])

@@ -98,11 +98,11 @@ func (t *copyTarget) buildRow(ctx *expr.Context, values, row []types.Datum) (err
 	return t.table.CheckRow(ctx, row)
 }
 
-func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt) error {
-	if err := s.checkWritable("COPY FROM"); err != nil {
+func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
+	if err := p.transaction.CheckWritable("COPY FROM"); err != nil {
 		return err
 	}
-	schema, err := s.getCatalog()
+	schema, err := p.transaction.GetCatalog(p.getContext())
 	if err != nil {
 		return err
 	}
@@ -118,35 +118,35 @@ func (s *Session) runCopyFrom(p *portal, node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	s.detachPortals(p)
-	s.useTable(table)
-	if err := cmp.Or(s.useSnapshot(), p.held.memory.growTo(s.activity.ctx, s.engine.pool, copyInputBytes)); err != nil {
+	p.portals.detachOthers(p)
+	p.transaction.UseTable(table)
+	if err := cmp.Or(p.transaction.UseSnapshot(p.getContext()), p.held.memory.GrowTo(p.getContext(), p.engine.pool, copyInputBytes)); err != nil {
 		return err
 	}
-	defer p.held.release(s.engine.pool)
+	defer p.held.release(p.engine.pool)
 	p.isFinal = true
-	source, err := s.client.BeginCopyIn(format, len(target.columns))
+	source, err := p.client.BeginCopyIn(format, len(target.columns))
 	if err != nil {
 		return err
 	}
 	reader := copyformat.NewReader(source, config, &p.context.Environment, 2*mutation.MaxRowBytes)
-	tracker := &lineTracker{Sink: s.transaction.writes, reader: reader, seed: maphash.MakeSeed()}
-	err = s.insertCopyRows(p, target, tracker)
+	tracker := &lineTracker{Sink: p.transaction.GetWrites(), reader: reader, seed: maphash.MakeSeed()}
+	err = p.insertCopyRows(target, tracker)
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
 		if lineNumber := tracker.findDuplicateLine(duplicate.Key); lineNumber > 0 {
-			return reader.AddLineContext(s.convertWriteError(err), lineNumber)
+			return reader.AddLineContext(p.transaction.ConvertWriteError(err), lineNumber)
 		}
 	}
-	return s.convertWriteError(err)
+	return p.transaction.ConvertWriteError(err)
 }
 
 // insertCopyRows writes and prepares every row of the tracker's reader.
-func (s *Session) insertCopyRows(p *portal, target *copyTarget, tracker *lineTracker) error {
-	ctx, reader, writer := s.activity.ctx, tracker.reader, mutation.Writer{Sink: tracker}
+func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error {
+	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker}
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {
-			return s.transaction.writes.EndStatement(ctx)
+			return p.transaction.GetWrites().EndStatement(ctx)
 		} else if err != nil {
 			return err
 		}
@@ -157,13 +157,13 @@ func (s *Session) insertCopyRows(p *portal, target *copyTarget, tracker *lineTra
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := p.held.memory.growTo(ctx, s.engine.pool, copyInputBytes+tracker.getSizeBytes()); err != nil {
+		if err := p.held.memory.GrowTo(ctx, p.engine.pool, copyInputBytes+tracker.getSizeBytes()); err != nil {
 			return err
 		}
-		if err := s.accountWrites(writer.TakeWrittenBytes()); err != nil {
+		if err := p.transaction.AccountWrites(p.getContext(), writer.TakeWrittenBytes()); err != nil {
 			return err
 		}
-		if err := s.GetCancellation(); err != nil {
+		if err := p.backend.GetCancellation(); err != nil {
 			return err
 		}
 	}

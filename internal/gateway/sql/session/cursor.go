@@ -5,6 +5,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 )
 
 // The bits of DeclareCursorStmt.Options.
@@ -15,27 +16,27 @@ const (
 )
 
 // runDeclare starts the query in a portal with the cursor's name.
-func (s *Session) runDeclare(p *portal, prepared *preparedStatement, node *pg.DeclareCursorStmt, isLast bool) error {
+func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorStmt, isLast bool) error {
 	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
 		return sqlerror.NewUnsupported("a BINARY, SCROLL or WITH HOLD cursor")
 	}
 	if isLast {
 		return sqlerror.New(pgerrcode.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
-	plan, err := s.getExecutablePlan(p, prepared)
+	plan, err := p.getExecutablePlan(prepared)
 	if err != nil {
 		return err
 	}
 	description := &preparedStatement{text: prepared.text, isQuery: true, columns: getResultColumns(plan.Statement)}
-	cursor, err := s.openPortal([]byte(node.Portalname), description)
+	cursor, err := p.portals.open([]byte(node.Portalname), description)
 	if err != nil {
 		return err
 	}
 	// The cursor outlives p, whose buffers the next statement reuses.
 	cursor.context, cursor.parameterMemory, cursor.isStarted = p.context, p.parameterMemory, true
-	p.context.Parameters, p.parameterData, p.parameterMemory = nil, nil, reservation{}
-	if err = s.startQuery(cursor, plan, false); err == nil {
-		err = s.admitClientWait(cursor)
+	p.context.Parameters, p.parameterData, p.parameterMemory = nil, nil, exec.Reservation{}
+	if err = cursor.startQuery(plan, false); err == nil {
+		err = cursor.admitClientWait()
 	}
 	if err != nil {
 		// Without its parameters the statement cannot be retried.
@@ -46,15 +47,8 @@ func (s *Session) runDeclare(p *portal, prepared *preparedStatement, node *pg.De
 	return nil
 }
 
-func (s *Session) findCursor(name string) (*portal, error) {
-	if cursor := s.portals[name]; cursor != nil && cursor.prepared != nil && cursor.prepared.isQuery {
-		return cursor, nil
-	}
-	return nil, sqlerror.Newf(pgerrcode.InvalidCursorName, `cursor "%s" does not exist`, name)
-}
-
-func (s *Session) runFetch(p *portal, node *pg.FetchStmt) error {
-	cursor, err := s.findCursor(node.Portalname)
+func (p *portal) runFetch(node *pg.FetchStmt) error {
+	cursor, err := p.portals.findCursor(node.Portalname)
 	if err != nil {
 		return err
 	}
@@ -63,7 +57,7 @@ func (s *Session) runFetch(p *portal, node *pg.FetchStmt) error {
 	}
 	p.kind, p.cursor, p.fetchCount = kindRead, cursor, node.HowMany
 	if !cursor.isStarted {
-		if err := s.startPortal(cursor, false); err != nil {
+		if err := cursor.start(false); err != nil {
 			return err
 		}
 	}
@@ -72,17 +66,17 @@ func (s *Session) runFetch(p *portal, node *pg.FetchStmt) error {
 		return nil
 	}
 	p.command = "MOVE"
-	return s.discardRows(&p.result)
+	return p.discardRows()
 }
 
-func (s *Session) runClose(p *portal, name string) error {
+func (p *portal) runClose(name string) error {
 	if name == "" {
 		p.command = "CLOSE CURSOR ALL"
-		s.closePortals()
+		p.portals.CloseAfter(0)
 		return nil
 	}
 	p.command = "CLOSE CURSOR"
-	_, err := s.findCursor(name)
-	s.ClosePortal([]byte(name))
+	_, err := p.portals.findCursor(name)
+	p.portals.remove([]byte(name))
 	return err
 }

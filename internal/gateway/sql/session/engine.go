@@ -16,30 +16,33 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
+	"ordex.invalid/ordex.git/internal/gateway/sql/admission"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 const (
 	// UserName is the only user, and DatabaseName the only database.
-	UserName     = "ordex"
+	UserName     = settings.UserName
 	DatabaseName = "ordex"
 	// MaxOutputBytes is the most output that a Client buffers before it blocks.
 	MaxOutputBytes = 32 << 10
 	// NoRowCount is the row count of a command whose tag has none.
 	NoRowCount = -1
-	// CancelKeyBytes is the size of the secret in a cancel request.
-	CancelKeyBytes = 4
 
 	cleanupInterval = 5 * time.Second
 )
@@ -48,6 +51,7 @@ const (
 // say otherwise. The errors that they return are passed back unchanged.
 type Client interface {
 	exec.WaitObserver
+	activity.Connection
 	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
 	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
 	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.
@@ -67,11 +71,6 @@ type Client interface {
 	BeginCopyOut(format types.Format, columnCount int)
 	SendCopyData(data []byte) (isFull bool)
 	EndCopyOut()
-
-	// SetInterrupted, while true, keeps the other methods from blocking. Any goroutine may call it.
-	SetInterrupted(isInterrupted bool)
-	// Disconnect ends the connection. Any goroutine may call it.
-	Disconnect()
 }
 
 // GetFormat returns the format of value index under the protocol's rule: no formats mean text, and a
@@ -100,18 +99,12 @@ type Config struct {
 // Engine holds what the sessions of a gateway share.
 type Engine struct {
 	config    Config
-	client    *kv.Client
+	services  transaction.Services
 	pool      *exec.MemoryPool
 	plans     *plancache.Cache[*compiledPlan]
-	schemas   *ddl.Manager
-	estimates *statistics.Cache
-	sequences sequenceCache
-	admission admission
-	startTime time.Time
-
-	mutex             sync.Mutex
-	sessions          map[int32]*Session
-	lastSessionNumber int32
+	sequences *sequence.Cache
+	admission *admission.Controller
+	registry  *activity.Registry
 }
 
 // compiledPlan is what the plan cache keeps beside a planned statement.
@@ -125,7 +118,8 @@ type cachedPlan = plancache.Plan[*compiledPlan]
 
 func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err error) {
 	compiled = &compiledPlan{}
-	if compiled.program, err = exec.Compile(statement.Plan); err == nil && statement.Mutation != nil {
+	compiled.program, err = exec.Compile(statement.Plan)
+	if err == nil && statement.Mutation != nil {
 		compiled.target, err = mutation.Compile(statement.Mutation.Table)
 	}
 	return compiled, err
@@ -134,30 +128,23 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 // NewEngine returns an engine that reads and writes through client.
 func NewEngine(client *kv.Client, config Config) *Engine {
 	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
-	engine := &Engine{
-		config: config, client: client, pool: pool, estimates: estimates,
-		plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan), schemas: ddl.NewManager(client, pool),
-		sequences: sequenceCache{client: client}, sessions: map[int32]*Session{},
-		admission: admission{limit: max(config.MaxActiveQueryCount, 0)}, startTime: time.Now(),
+	return &Engine{
+		config: config, pool: pool, plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan),
+		services:  transaction.Services{Client: client, Pool: pool, Schemas: ddl.NewManager(client, pool), Estimates: estimates},
+		sequences: sequence.NewCache(client), admission: admission.NewController(config.MaxActiveQueryCount), registry: activity.NewRegistry(client),
 	}
-	client.ServeSessions(engine.serveSessions)
-	return engine
 }
+
+// GetRegistry returns the open sessions.
+func (e *Engine) GetRegistry() *activity.Registry { return e.registry }
 
 // GetMemoryPool returns the pool in which a Client reserves large messages.
 func (e *Engine) GetMemoryPool() *exec.MemoryPool { return e.pool }
 
 // RunCleanup removes what the schema changes of dead gateways left, until ctx ends.
 func (e *Engine) RunCleanup(ctx context.Context) {
-	ticker := time.NewTicker(cleanupInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if err := e.schemas.RemoveAbandonedIndexes(ctx); err != nil && ctx.Err() == nil {
+	for range wait.Tick(ctx, cleanupInterval) {
+		if err := e.services.Schemas.RemoveAbandonedIndexes(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot remove abandoned indexes", "error", err)
 		}
 	}
@@ -165,5 +152,5 @@ func (e *Engine) RunCleanup(ctx context.Context) {
 
 // RunSampling keeps the planner's estimates current, until ctx ends.
 func (e *Engine) RunSampling(ctx context.Context) {
-	e.estimates.Run(ctx, e.client, e.schemas.LoadCatalog)
+	e.services.Estimates.Run(ctx, e.services.Client, e.services.Schemas.LoadCatalog)
 }

@@ -44,27 +44,27 @@ func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
 	return isAnalyzed, nil
 }
 
-func (s *Session) runExplain(p *portal, prepared *preparedStatement, node *pg.ExplainStmt, isLast bool) error {
+func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, isLast bool) error {
 	isAnalyzed, err := parseExplainOptions(node.Options)
 	if err != nil {
 		return err
 	}
 	if execution := node.Query.GetExecuteStmt(); execution != nil {
-		if prepared, err = s.bindArguments(p, execution); err != nil {
+		if prepared, err = p.bindArguments(execution); err != nil {
 			return err
 		}
 	}
 	// Without values for its parameters, a statement shows the plan for typical ones.
-	plan, err := s.getPlan(prepared)
+	plan, err := p.statements.getPlan(prepared)
 	if err == nil && (isAnalyzed || len(plan.ParameterTypes) <= p.parameterCount) {
-		plan, err = s.getExecutablePlan(p, prepared)
+		plan, err = p.getExecutablePlan(prepared)
 	}
 	if err != nil {
 		return err
 	}
 	lines := plan.Compiled.program.Explain()
 	if isAnalyzed {
-		if lines, err = s.analyzeQuery(p, plan, isLast); err != nil {
+		if lines, err = p.analyzeQuery(plan, isLast); err != nil {
 			return err
 		}
 	}
@@ -72,20 +72,21 @@ func (s *Session) runExplain(p *portal, prepared *preparedStatement, node *pg.Ex
 		lines = append([]string{mutationNames[plan.Kind] + " on " + plan.Mutation.Table.Name}, lines...)
 	}
 	p.command, p.rowCount, p.columns = "EXPLAIN", NoRowCount, explainColumns
-	return s.holdTextRows(&p.held, lines...)
+	return p.holdTextRows(lines...)
 }
 
 // analyzeQuery runs plan, discards its rows and returns its profile.
-func (s *Session) analyzeQuery(p *portal, plan *cachedPlan, isLast bool) ([]string, error) {
+func (p *portal) analyzeQuery(plan *cachedPlan, isLast bool) ([]string, error) {
 	startTime := time.Now()
-	query, err := s.openQuery(p, plan, true)
+	query, err := p.openQuery(plan, true)
 	if err != nil {
 		return nil, err
 	}
-	if p.query = query; isWriting(plan) {
-		err = s.runWrites(p, plan, false, isLast)
+	p.query = query
+	if isWriting(plan) {
+		err = p.runWrites(plan, false, isLast)
 	} else {
-		err = s.discardRows(&p.result)
+		err = p.discardRows()
 	}
 	p.closeQuery()
 	if err != nil {
@@ -95,9 +96,9 @@ func (s *Session) analyzeQuery(p *portal, plan *cachedPlan, isLast bool) ([]stri
 }
 
 // discardRows reads the remaining rows, and sets their number as the row count.
-func (s *Session) discardRows(r *result) error {
-	for r.rowCount = 0; ; r.rowCount++ {
-		if row, err := s.readRow(r); row == nil {
+func (p *portal) discardRows() error {
+	for p.rowCount = 0; ; p.rowCount++ {
+		if row, err := p.readRow(); row == nil {
 			return err
 		}
 	}

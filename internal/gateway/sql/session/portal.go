@@ -1,9 +1,6 @@
 package session
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -14,7 +11,6 @@ import (
 )
 
 const (
-	maxPortalCount = 1000
 	// maxReusedParameterBytes is the largest parameter buffer that the unnamed portal keeps.
 	maxReusedParameterBytes = 4 << 10
 )
@@ -24,6 +20,7 @@ var errPortalFailed = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the 
 // portal is one execution of a statement. Its remaining rows are those of held, then those of query
 // or cursor, and then finalError or the end.
 type portal struct {
+	*components
 	// prepared is nil once the portal is closed.
 	prepared *preparedStatement
 	// number orders the portals of a session by the time of their opening.
@@ -32,7 +29,7 @@ type portal struct {
 	context         expr.Context
 	parameterCount  int
 	parameterData   []byte
-	parameterMemory reservation
+	parameterMemory exec.Reservation
 	resultFormats   []types.Format
 	isStarted       bool
 	result
@@ -64,238 +61,82 @@ type result struct {
 	isCommitted bool
 }
 
-// Binding holds the fields of a Bind message. A nil parameter is NULL.
-type Binding struct {
-	PortalName, StatementName       []byte
-	Parameters                      [][]byte
-	ParameterFormats, ResultFormats []types.Format
-}
-
-// Bind creates a portal. It keeps no reference to binding.
-func (s *Session) Bind(binding *Binding) error {
-	prepared, err := s.findStatement(binding.StatementName)
-	if err != nil {
-		return err
-	}
-	if err := s.checkNotFailed(prepared); err != nil {
-		return err
-	}
-	if err := checkBinding(binding, prepared); err != nil {
-		return err
-	}
-	p, err := s.openPortal(binding.PortalName, prepared)
-	if err != nil {
-		return err
-	}
-	p.resultFormats = append(p.resultFormats, binding.ResultFormats...)
-	return s.bindParameters(p, binding)
-}
-
-func checkBinding(binding *Binding, prepared *preparedStatement) error {
-	parameterCount, formatCount := len(binding.Parameters), len(binding.ParameterFormats)
-	switch {
-	case parameterCount != len(prepared.parameterTypes):
-		return sqlerror.Newf(pgerrcode.ProtocolViolation, `bind message supplies %d parameters, but prepared statement "%s" requires %d`,
-			parameterCount, string(binding.StatementName), len(prepared.parameterTypes))
-	case formatCount > 1 && formatCount != parameterCount:
-		return sqlerror.Newf(pgerrcode.ProtocolViolation, "bind message has %d parameter formats but %d parameters", formatCount, parameterCount)
-	case len(binding.ResultFormats) > 1 && len(binding.ResultFormats) != len(prepared.columns):
-		return sqlerror.Newf(pgerrcode.ProtocolViolation, "bind message has %d result formats but query has %d columns",
-			len(binding.ResultFormats), len(prepared.columns))
-	}
-	return nil
-}
-
-func (s *Session) bindParameters(p *portal, binding *Binding) error {
-	sizeBytes := 0
-	for _, data := range binding.Parameters {
-		sizeBytes += len(data)
-	}
-	if sizeBytes > maxReusedParameterBytes {
-		if err := p.parameterMemory.growTo(s.activity.ctx, s.engine.pool, sizeBytes); err != nil {
-			return err
-		}
-	}
-	if cap(p.parameterData) < sizeBytes {
-		p.parameterData = make([]byte, 0, sizeBytes)
-	}
-	// The input 'now' needs the time before the statement has begun.
-	p.context.Environment = types.Environment{Location: s.settings.current.location, TransactionTime: s.getTransactionTime()}
-	for i, data := range binding.Parameters {
-		value := types.Null
-		if data != nil {
-			start := len(p.parameterData)
-			p.parameterData = append(p.parameterData, data...)
-			parse := types.GetInputFunc(p.prepared.parameterTypes[i], GetFormat(binding.ParameterFormats, i))
-			var err error
-			if value, err = parse(p.parameterData[start:len(p.parameterData):len(p.parameterData)], &p.context.Environment); err != nil {
-				return addParameterContext(err, i)
-			}
-		}
-		p.context.Parameters = append(p.context.Parameters, value)
-	}
-	p.parameterCount = len(binding.Parameters)
-	return nil
-}
-
-func addParameterContext(err error, index int) error {
-	cause, isSQLError := errors.AsType[*sqlerror.Error](err)
-	if !isSQLError {
-		return err
-	}
-	result := *cause
-	result.Where = fmt.Sprintf("portal parameter $%d", index+1)
-	return &result
-}
-
-// openPortal returns a portal without parameters. The empty name replaces the unnamed portal.
-func (s *Session) openPortal(name []byte, prepared *preparedStatement) (*portal, error) {
-	p := &s.unnamedPortal
-	switch {
-	case len(name) == 0:
-		s.closePortal(p)
-	case s.portals[string(name)] != nil:
-		return nil, sqlerror.Newf(pgerrcode.DuplicateCursor, `cursor "%s" already exists`, string(name))
-	case len(s.portals) >= maxPortalCount:
-		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d open portals", maxPortalCount)
-	default:
-		p = &portal{}
-		s.portals[string(name)] = p
-	}
-	s.lastPortalNumber++
-	p.prepared, p.number, p.isStarted, p.parameterCount, p.context.Session = prepared, s.lastPortalNumber, false, 0, s
-	p.parameterData, p.context.Parameters, p.resultFormats = p.parameterData[:0], p.context.Parameters[:0], p.resultFormats[:0]
-	return p, nil
-}
-
-func (s *Session) findPortal(name []byte) (*portal, error) {
-	p := &s.unnamedPortal
-	if len(name) > 0 {
-		p = s.portals[string(name)]
-	}
-	switch {
-	case p != nil && p.prepared != nil:
-		return p, nil
-	case s.transaction.status == StatusFailed:
-		return nil, errTransactionFailed
-	}
-	return nil, sqlerror.Newf(pgerrcode.InvalidCursorName, `portal "%s" does not exist`, string(name))
-}
-
-// DescribePortal handles a Describe message for a portal.
-func (s *Session) DescribePortal(name []byte) (Description, error) {
-	p, err := s.findPortal(name)
-	if err != nil {
-		return Description{}, err
-	}
-	return Description{Columns: p.prepared.columns, ResultFormats: p.resultFormats}, nil
-}
-
-// ClosePortal removes a portal, if it exists.
-func (s *Session) ClosePortal(name []byte) {
-	if p, err := s.findPortal(name); err == nil {
-		s.closePortal(p)
-		delete(s.portals, string(name))
-	}
-}
-
-func (s *Session) closePortals() { s.closePortalsAfter(0) }
-
-func (s *Session) closePortalsAfter(number uint64) {
-	if s.unnamedPortal.number > number {
-		s.closePortal(&s.unnamedPortal)
-	}
-	if len(s.portals) == 0 {
-		return
-	}
-	for name, p := range s.portals {
-		if p.number > number {
-			s.closePortal(p)
-			delete(s.portals, name)
-		}
-	}
-}
-
-// failPortal keeps a portal that outlives its error, through a savepoint, from resuming with rows missing.
-func (s *Session) failPortal(p *portal) {
+// fail keeps a portal that outlives its error, through a savepoint, from resuming with rows missing.
+func (p *portal) fail() {
 	if p.cursor != nil {
-		s.failPortal(p.cursor)
+		p.cursor.fail()
 	}
-	s.releaseResult(&p.result)
+	p.releaseResult()
 	p.isStarted, p.finalError = true, errPortalFailed
 }
 
-// closePortal releases the portal's memory. It keeps the command tag, since COMMIT closes its own portal.
-func (s *Session) closePortal(p *portal) {
+// close releases the portal's memory. It keeps the command tag, since COMMIT closes its own portal.
+func (p *portal) close() {
 	if p.prepared == nil {
 		return
 	}
-	s.releaseResult(&p.result)
+	p.releaseResult()
 	p.prepared = nil
-	p.parameterMemory.release(s.engine.pool)
+	p.parameterMemory.Release(p.engine.pool)
 	if cap(p.parameterData)+cap(p.context.Parameters)*types.DatumSize > maxReusedParameterBytes {
 		p.parameterData, p.context.Parameters = nil, nil
 	}
 }
 
-func (s *Session) releaseResult(r *result) {
-	r.closeQuery()
-	r.held.release(s.engine.pool)
-	r.firstRow, r.cursor = nil, nil
+func (p *portal) releaseResult() {
+	p.closeQuery()
+	p.held.release(p.engine.pool)
+	p.firstRow, p.cursor = nil, nil
 }
 
-func (r *result) closeQuery() {
-	if r.query != nil {
-		r.query.Close()
-		r.query = nil
+func (p *portal) closeQuery() {
+	if p.query != nil {
+		p.query.Close()
+		p.query = nil
 	}
 }
 
 // readRow returns the portal's next row, or nil at the end or with an error.
-func (s *Session) readRow(r *result) (row []types.Datum, err error) {
+func (p *portal) readRow() (row []types.Datum, err error) {
 	switch {
-	case r.firstRow != nil:
-		row, r.firstRow = r.firstRow, nil
+	case p.firstRow != nil:
+		row, p.firstRow = p.firstRow, nil
 		return row, nil
-	case len(r.held.rows) > 0:
-		row, r.held.rows = r.held.rows[0], r.held.rows[1:]
+	case len(p.held.rows) > 0:
+		row, p.held.rows = p.held.rows[0], p.held.rows[1:]
 		return row, nil
-	case r.query != nil:
-		if row, r.finalError = r.query.Next(s.activity.ctx); row != nil {
+	case p.query != nil:
+		if row, p.finalError = p.query.Next(p.getContext()); row != nil {
 			return row, nil
 		}
-		r.closeQuery()
-	case r.cursor != nil && r.fetchCount > 0:
-		if r.fetchCount--; r.cursor.prepared == nil {
+		p.closeQuery()
+	case p.cursor != nil && p.fetchCount > 0:
+		p.fetchCount--
+		if p.cursor.prepared == nil {
 			return nil, sqlerror.New(pgerrcode.InvalidCursorName, "the cursor was closed during a FETCH")
 		}
-		return s.readRow(&r.cursor.result)
+		return p.cursor.readRow()
 	}
-	return nil, r.finalError
+	return nil, p.finalError
 }
 
-// detachPortals runs the open queries of all portals but current into memory. It precedes a write,
-// which they must not see. A query whose rows do not fit ends in an error after those that do.
-func (s *Session) detachPortals(current *portal) {
-	detach := func(p *portal) {
-		if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
-			p.finalError = s.startPortal(p, false)
-		}
-		for p != current && p.query != nil {
-			row, err := p.firstRow, error(nil)
-			if p.firstRow = nil; row == nil {
-				row, err = p.query.Next(s.activity.ctx)
-			}
-			if row != nil {
-				err = s.holdRow(&p.held, row[:len(p.columns)])
-			}
-			if p.finalError = err; row == nil || err != nil {
-				p.closeQuery()
-			}
-		}
+// detach runs the portal's query into memory. A query whose rows do not fit ends in an error after those that do.
+func (p *portal) detach() {
+	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
+		p.finalError = p.start(false)
 	}
-	detach(&s.unnamedPortal)
-	for _, p := range s.portals {
-		detach(p)
+	for p.query != nil {
+		row, err := p.firstRow, error(nil)
+		p.firstRow = nil
+		if row == nil {
+			row, err = p.query.Next(p.getContext())
+		}
+		if row != nil {
+			err = p.holdRow(row[:len(p.columns)])
+		}
+		p.finalError = err
+		if row == nil || err != nil {
+			p.closeQuery()
+		}
 	}
 }

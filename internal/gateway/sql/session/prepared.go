@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 const maxPreparedStatementCount = 10_000
@@ -44,80 +45,60 @@ type preparedStatement struct {
 	columns []planner.ResultColumn
 }
 
-// Description is the shape of a statement or portal.
-type Description struct {
-	ParameterTypes []types.Type
-	// Columns is nil if no rows are returned.
-	Columns       []planner.ResultColumn
-	ResultFormats []types.Format
-}
-
 // initialize sets p to statement, which is part of text.
 func (p *preparedStatement) initialize(text string, statement plancache.Statement[*compiledPlan]) (err error) {
 	*p = preparedStatement{text: text, cached: statement, isQuery: statement.IsPlannable()}
 	if p.isQuery {
 		return nil
 	}
-	if p.utility, err = statement.GetNode(); err == nil {
+	p.utility, err = statement.GetNode()
+	if err == nil {
 		p.innerQuery = getInnerQuery(p.utility)
 	}
 	return err
 }
 
-// Prepare handles a Parse message.
-func (s *Session) Prepare(name, text string, declaredTypes []types.Type) error {
-	s.beginStatement(text)
-	defer s.endStatement()
-	if name == "" {
-		delete(s.statements, name)
-	}
-	memory, err := s.reserveForText(text)
-	if err != nil {
-		return err
-	}
-	defer memory.release(s.engine.pool)
-	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
-	defer clear(parsed)
-	prepared := &preparedStatement{}
-	switch {
-	case err != nil:
-	case len(parsed) > 1:
-		err = sqlerror.New(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
-	case len(parsed) == 1:
-		s.parsedStatements = parsed
-		err = prepared.initialize(text, parsed[0])
-	}
-	if prepared.declaredTypes = declaredTypes; err == nil {
-		err = s.addStatement(name, prepared)
-	}
-	return convertPosition(err, text)
+// statementSet has the prepared statements of a session, and plans statements under its transaction's catalog.
+type statementSet struct {
+	*components
+	// byName has the unnamed statement under the empty name.
+	byName map[string]*preparedStatement
 }
 
-func (s *Session) addStatement(name string, prepared *preparedStatement) error {
+func (s *statementSet) initialize(owner *components) {
+	s.components = owner
+	s.byName = map[string]*preparedStatement{}
+}
+
+func (s *statementSet) remove(name string) { delete(s.byName, name) }
+
+func (s *statementSet) removeAll() { clear(s.byName) }
+
+func (s *statementSet) add(name string, prepared *preparedStatement) error {
 	if err := s.checkNotFailed(prepared); err != nil {
 		return err
 	}
-	if err := s.describeStatement(prepared); err != nil {
+	if err := s.describe(prepared); err != nil {
 		return err
 	}
-	if s.statements[name] != nil {
+	if s.byName[name] != nil {
 		return sqlerror.Newf(pgerrcode.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
 	}
-	if len(s.statements) >= maxPreparedStatementCount {
+	if len(s.byName) >= maxPreparedStatementCount {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxPreparedStatementCount)
 	}
-	s.statements[name] = prepared
+	s.byName[name] = prepared
 	return nil
 }
 
-func (s *Session) checkNotFailed(prepared *preparedStatement) error {
-	if s.transaction.status == StatusFailed && (prepared.isQuery || prepared.utility != nil && !isAllowedInFailedBlock(prepared.utility)) {
+func (s *statementSet) checkNotFailed(prepared *preparedStatement) error {
+	if s.transaction.GetStatus() == transaction.StatusFailed && (prepared.isQuery || prepared.utility != nil && !isAllowedInFailedBlock(prepared.utility)) {
 		return errTransactionFailed
 	}
 	return nil
 }
 
-func (s *Session) describeStatement(prepared *preparedStatement) (err error) {
+func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 	prepared.parameterTypes = prepared.declaredTypes
 	if prepared.isQuery || prepared.innerQuery != nil {
 		plan, err := s.getPlan(prepared)
@@ -146,8 +127,8 @@ func getResultColumns(statement *planner.Statement) []planner.ResultColumn {
 }
 
 // getPlan returns the plan of the statement's query under the transaction's catalog.
-func (s *Session) getPlan(prepared *preparedStatement) (plan *cachedPlan, err error) {
-	schema, err := s.getCatalog()
+func (s *statementSet) getPlan(prepared *preparedStatement) (plan *cachedPlan, err error) {
+	schema, err := s.transaction.GetCatalog(s.getContext())
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +160,7 @@ func haveSameTypes(left, right []planner.ResultColumn) bool {
 	return slices.EqualFunc(left, right, func(a, b planner.ResultColumn) bool { return a.Type == b.Type && a.Name == b.Name })
 }
 
-func (s *Session) getInnerPlan(p *preparedStatement, schema *catalog.Catalog) (plan *cachedPlan, err error) {
+func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalog) (plan *cachedPlan, err error) {
 	if p.innerPlan == nil || !p.innerPlan.IsCurrent(schema) {
 		p.innerPlan, err = s.buildPlan(schema, p.innerQuery, p.declaredTypes)
 	}
@@ -187,28 +168,16 @@ func (s *Session) getInnerPlan(p *preparedStatement, schema *catalog.Catalog) (p
 }
 
 // buildPlan plans a query without caching the plan.
-func (s *Session) buildPlan(schema *catalog.Catalog, query *pg.Node, parameterTypes []types.Type) (*cachedPlan, error) {
+func (s *statementSet) buildPlan(schema *catalog.Catalog, query *pg.Node, parameterTypes []types.Type) (*cachedPlan, error) {
 	if !parser.IsPlannable(query) {
 		return nil, newUnsupportedStatementError(query)
 	}
 	return s.engine.plans.BuildPlan(schema, query, planner.Options{ParameterTypes: parameterTypes})
 }
 
-func (s *Session) findStatement(name []byte) (*preparedStatement, error) {
-	if prepared := s.statements[string(name)]; prepared != nil {
+func (s *statementSet) find(name []byte) (*preparedStatement, error) {
+	if prepared := s.byName[string(name)]; prepared != nil {
 		return prepared, nil
 	}
 	return nil, sqlerror.Newf(pgerrcode.InvalidSQLStatementName, `prepared statement "%s" does not exist`, string(name))
 }
-
-// DescribeStatement handles a Describe message for a prepared statement.
-func (s *Session) DescribeStatement(name []byte) (Description, error) {
-	prepared, err := s.findStatement(name)
-	if err != nil {
-		return Description{}, err
-	}
-	return Description{ParameterTypes: prepared.parameterTypes, Columns: prepared.columns}, nil
-}
-
-// CloseStatement removes a prepared statement, if it exists.
-func (s *Session) CloseStatement(name []byte) { delete(s.statements, string(name)) }

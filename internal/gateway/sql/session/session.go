@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"time"
@@ -11,82 +10,77 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
-// Session is the state of one client connection. It implements expr.Session.
-type Session struct {
-	engine        *Engine
-	client        Client
-	reader        *kv.Reader
-	processID     int32
-	cancelKey     [CancelKeyBytes]byte
-	clientAddress string
-	openTime      time.Time
-	activity      activity
-	settings      settingsState
-	transaction   transaction
+// components has the objects that make up a session, each with one concern.
+type components struct {
+	engine      *Engine
+	client      Client
+	backend     *activity.Backend
+	settings    *settings.State
+	transaction *transaction.Transaction
+	statements  statementSet
+	portals     portalSet
+	// execution is reused by every statement that writes.
+	execution mutation.Execution
+}
 
-	// statements and portals are keyed by name. The unnamed ones have the empty name.
-	statements map[string]*preparedStatement
-	portals    map[string]*portal
-	// unnamedPortal is reused, and is not in portals.
-	unnamedPortal    portal
-	lastPortalNumber uint64
+// Session handles the protocol messages of one client connection.
+type Session struct {
+	components
 	// textStatement and parsedStatements are reused by ExecuteText.
 	textStatement    preparedStatement
 	parsedStatements []plancache.Statement[*compiledPlan]
-	execution        mutation.Execution
 }
 
 // OpenSession returns a session with the settings of the startup message. The caller must close it.
 func (e *Engine) OpenSession(client Client, clientAddress string, startupSettings map[string]string) (*Session, error) {
-	initial := defaultSettings
-	for name, value := range startupSettings {
-		var err error
-		if initial, err = initial.withValue(name, value); err != nil {
-			return nil, err
-		}
+	state, err := settings.NewState(startupSettings)
+	if err != nil {
+		return nil, err
 	}
-	s := &Session{
-		engine: e, client: client, reader: e.client.NewReader(), clientAddress: clientAddress, openTime: time.Now(),
-		settings:   settingsState{initial: initial, committed: initial, pending: initial, current: initial},
-		statements: map[string]*preparedStatement{}, portals: map[string]*portal{},
-	}
-	s.activity.ctx, s.activity.cancel = context.WithCancelCause(context.Background())
-	s.activity.settings = initial
-	rand.Read(s.cancelKey[:])
-	e.addSession(s)
+	s := &Session{components: components{engine: e, client: client, settings: state}}
+	s.statements.initialize(&s.components)
+	s.portals.initialize(&s.components)
+	s.transaction = transaction.New(&e.services, state, &s.portals, s.sendNotice)
+	s.backend = e.registry.Add(client, clientAddress, state.Current, s.transaction)
 	return s, nil
 }
 
-// Close rolls back the transaction and releases everything that the session holds.
-func (s *Session) Close() {
-	s.endStatement()
-	s.endTransaction(false)
-	s.engine.removeSession(s)
-}
+// GetBackend returns the part of the session that other goroutines may use.
+func (s *Session) GetBackend() *activity.Backend { return s.backend }
+
+// GetStatus returns the transaction status.
+func (s *Session) GetStatus() transaction.Status { return s.transaction.GetStatus() }
+
+// ReleaseUnusedSnapshot must be called before more input is read.
+func (s *Session) ReleaseUnusedSnapshot() { s.transaction.ReleaseUnusedSnapshot() }
+
+// ReportSettings sends the client the reported settings that have changed since the last call.
+func (s *Session) ReportSettings() { s.settings.ReportChanges(s.client.SendSetting) }
 
 // FailTransaction rolls back the transaction after err, unless it can return to a savepoint, and returns
 // err in the form for the client.
 func (s *Session) FailTransaction(err error) *sqlerror.Error {
-	isBlock := s.GetStatus() != StatusIdle
-	if savepoints := s.transaction.savepoints; len(savepoints) > 0 {
-		s.restorePortalsAndSettings(savepoints[len(savepoints)-1])
-	} else {
-		s.endTransaction(false)
-	}
-	if isBlock {
-		s.setStatus(StatusFailed)
-	}
+	s.transaction.Fail()
 	result := sqlerror.Convert(err)
 	errorCounts.WithLabelValues(result.Code).Inc()
 	if result.Code == pgerrcode.InternalError {
-		slog.Error("internal error", "error", err, "pid", s.processID, "statement", truncateText(s.activity.text))
+		slog.Error("internal error", "error", err, "pid", s.backend.ProcessID, "statement", s.backend.GetText())
 	}
 	return result
+}
+
+// Close rolls back the transaction and releases everything that the session holds.
+func (s *Session) Close() {
+	s.backend.EndStatement()
+	s.transaction.Rollback()
+	s.engine.registry.Remove(s.backend)
 }
 
 // convertPosition turns the byte offset of an error in text into the character position that clients expect.
@@ -101,34 +95,24 @@ func convertPosition(err error, text string) error {
 }
 
 // GetOutputLimitBytes returns how much output the client may buffer, which counts against the budget (I14).
-func (s *Session) GetOutputLimitBytes() int {
-	return min(MaxOutputBytes, s.settings.current.memoryBudgetBytes/8)
+func (c *components) GetOutputLimitBytes() int {
+	return min(MaxOutputBytes, c.settings.Current.MemoryBudgetBytes/8)
 }
 
 // GetIdleTransactionTimeout returns how long the client may be silent in a transaction block, or 0.
 func (s *Session) GetIdleTransactionTimeout() time.Duration {
-	return s.settings.current.idleTransactionTimeout
+	return s.settings.Current.IdleTransactionTimeout
 }
 
-// GetUser implements expr.Session.
-func (s *Session) GetUser() string { return UserName }
-
-// GetDatabase implements expr.Session.
-func (s *Session) GetDatabase() string { return DatabaseName }
-
-// GetBackendPID returns the number that identifies the session in the cluster.
-func (s *Session) GetBackendPID() int32 { return s.processID }
-
-// GetCancelKey returns the secret that Engine.CancelWithKey needs.
-func (s *Session) GetCancelKey() []byte { return s.cancelKey[:] }
-
-func (s *Session) sendWarning(code, message string) {
-	s.sendNotice("WARNING", sqlerror.New(code, message))
+func (c *components) sendWarning(code, message string) {
+	c.sendNotice("WARNING", sqlerror.New(code, message))
 }
 
 // sendNotice sends a NOTICE or a WARNING unless client_min_messages suppresses it.
-func (s *Session) sendNotice(severity string, notice *sqlerror.Error) {
-	if level := s.settings.current.values["client_min_messages"]; level != "error" && (level != "warning" || severity == "WARNING") {
-		s.client.SendNotice(severity, notice)
+func (c *components) sendNotice(severity string, notice *sqlerror.Error) {
+	if c.settings.Current.IsSeveritySent(severity) {
+		c.client.SendNotice(severity, notice)
 	}
 }
+
+func (c *components) getContext() context.Context { return c.backend.GetContext() }

@@ -3,8 +3,10 @@ package session
 import (
 	"errors"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
@@ -24,9 +26,9 @@ func findSystemQuery(prepared *preparedStatement) *pg.Node {
 }
 
 // planSystemQuery returns a plan that holds the current state, and so serves one execution.
-func (s *Session) planSystemQuery(prepared *preparedStatement, schema *catalog.Catalog) (*cachedPlan, error) {
+func (s *statementSet) planSystemQuery(prepared *preparedStatement, schema *catalog.Catalog) (*cachedPlan, error) {
 	node, err := pgcatalog.Rewrite(prepared.innerQuery, &pgcatalog.State{
-		Catalog: schema, User: UserName, Database: DatabaseName, ListSessions: s.describeAllSessions, ListSettings: s.listSettings,
+		Catalog: schema, User: UserName, Database: DatabaseName, ListSessions: s.listSessions, ListSettings: s.settings.Current.List,
 	})
 	var plan *cachedPlan
 	if err == nil {
@@ -38,4 +40,12 @@ func (s *Session) planSystemQuery(prepared *preparedStatement, schema *catalog.C
 		return nil, &withoutPosition
 	}
 	return plan, err
+}
+
+func (s *statementSet) listSessions() []*metapb.Session {
+	sessions, warning := s.engine.registry.List(s.getContext())
+	if warning != "" {
+		s.sendWarning(pgerrcode.Warning, warning)
+	}
+	return sessions
 }

@@ -1,54 +1,26 @@
 package session
 
-import (
-	"errors"
-
-	"ordex.invalid/ordex.git/internal/gateway/kv"
-)
-
 // startFirstQuery starts a query in a transaction that has no snapshot yet. A read runs up to its first
 // row at the gateway's latest timestamp while the snapshot call is in flight, which saves a round trip.
 // Its outcome, an error included, stands only if the snapshot confirms it (I1); otherwise it runs again.
-func (s *Session) startFirstQuery(p *portal, prepared *preparedStatement, isLast bool) error {
-	t := &s.transaction
-	if err := s.reader.BeginTentative(s.activity.ctx); err != nil {
+func (p *portal) startFirstQuery(prepared *preparedStatement, isLast bool) error {
+	if err := p.transaction.BeginTentative(p.getContext()); err != nil {
 		return err
 	}
-	if err := s.loadCatalog(); err != nil {
-		return err
-	}
-	t.isTentative = true
-	plan, err := s.getExecutablePlan(p, prepared)
+	plan, err := p.getExecutablePlan(prepared)
 	hasOutcome := err != nil || !isWriting(plan)
 	if err == nil && hasOutcome {
-		err = s.runToFirstRow(p, plan, isLast)
+		err = p.runToFirstRow(plan, isLast)
 	}
-	confirmationError := s.confirmSnapshot()
-	t.confirmationError = nil
-	switch {
-	case errors.Is(confirmationError, kv.ErrTentativeReadsInvalid):
-		s.releaseResult(&p.result)
+	isConfirmed, confirmationError := p.transaction.EndTentative(p.getContext(), func() {
+		p.releaseResult()
 		p.result = result{rowCount: NoRowCount}
-		if err := s.loadCatalog(); err != nil {
-			return err
-		}
+	})
+	switch {
 	case confirmationError != nil:
-		// The transaction may continue from a savepoint, and must not do so at the tentative timestamp.
-		s.releaseResult(&p.result)
-		s.releaseSnapshot()
 		return confirmationError
-	case hasOutcome:
+	case isConfirmed && hasOutcome:
 		return err
 	}
-	return s.startStatement(p, prepared, isLast)
-}
-
-// confirmSnapshot waits until a tentative snapshot is confirmed. It must precede every side effect of
-// a read, and its error must end the read.
-func (s *Session) confirmSnapshot() error {
-	t := &s.transaction
-	if t.isTentative {
-		t.isTentative, t.confirmationError = false, s.reader.Confirm(s.activity.ctx)
-	}
-	return t.confirmationError
+	return p.startStatement(prepared, isLast)
 }

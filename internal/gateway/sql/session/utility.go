@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 var capitalizedWord = regexp.MustCompile(`[A-Z][a-z]*`)
@@ -58,18 +59,18 @@ func newTextColumns(names ...string) []planner.ResultColumn {
 }
 
 // describeUtility returns the columns of a utility statement, or nil if it returns no rows.
-func (s *Session) describeUtility(node *pg.Node) ([]planner.ResultColumn, error) {
+func (s *statementSet) describeUtility(node *pg.Node) ([]planner.ResultColumn, error) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_ExplainStmt:
 		return explainColumns, nil
 	case *pg.Node_VariableShowStmt:
 		return describeShow(node.VariableShowStmt.Name), nil
 	case *pg.Node_FetchStmt:
-		if cursor := s.portals[node.FetchStmt.Portalname]; cursor != nil && cursor.prepared != nil && !node.FetchStmt.Ismove {
+		if cursor := s.portals.byName[node.FetchStmt.Portalname]; cursor != nil && cursor.prepared != nil && !node.FetchStmt.Ismove {
 			return cursor.prepared.columns, nil
 		}
 	case *pg.Node_ExecuteStmt:
-		target, err := s.findStatement([]byte(node.ExecuteStmt.Name))
+		target, err := s.statements.find([]byte(node.ExecuteStmt.Name))
 		if err != nil {
 			return nil, err
 		}
@@ -78,42 +79,43 @@ func (s *Session) describeUtility(node *pg.Node) ([]planner.ResultColumn, error)
 	return nil, nil
 }
 
-func (s *Session) startUtility(p *portal, prepared *preparedStatement, isLast bool) error {
+func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 	switch node := prepared.utility.GetNode().(type) {
 	case nil:
 		return nil
 	case *pg.Node_TransactionStmt:
-		return s.runTransactionStatement(p, node.TransactionStmt)
+		return p.runTransactionStatement(node.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
-		return s.runSet(p, node.VariableSetStmt)
+		return p.runSet(node.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:
-		return s.runShow(p, node.VariableShowStmt.Name)
+		return p.runShow(node.VariableShowStmt.Name)
 	case *pg.Node_ExplainStmt:
-		return s.runExplain(p, prepared, node.ExplainStmt, isLast)
+		return p.runExplain(prepared, node.ExplainStmt, isLast)
 	case *pg.Node_CopyStmt:
-		return s.runCopy(p, prepared, node.CopyStmt)
+		return p.runCopy(prepared, node.CopyStmt)
 	case *pg.Node_PrepareStmt:
-		return s.runPrepare(p, prepared.text, node.PrepareStmt)
+		return p.runPrepare(prepared.text, node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
-		return s.runExecute(p, node.ExecuteStmt, isLast)
+		return p.runExecute(node.ExecuteStmt, isLast)
 	case *pg.Node_DeallocateStmt:
-		return s.runDeallocate(p, node.DeallocateStmt)
+		return p.runDeallocate(node.DeallocateStmt)
 	case *pg.Node_DiscardStmt:
-		return s.runDiscard(p, node.DiscardStmt)
+		return p.runDiscard(node.DiscardStmt)
 	case *pg.Node_DeclareCursorStmt:
-		return s.runDeclare(p, prepared, node.DeclareCursorStmt, isLast)
+		return p.runDeclare(prepared, node.DeclareCursorStmt, isLast)
 	case *pg.Node_FetchStmt:
-		return s.runFetch(p, node.FetchStmt)
+		return p.runFetch(node.FetchStmt)
 	case *pg.Node_ClosePortalStmt:
-		return s.runClose(p, node.ClosePortalStmt.Portalname)
+		return p.runClose(node.ClosePortalStmt.Portalname)
 	}
-	if p.command = ddl.GetCommand(prepared.utility); p.command == "" {
+	p.command = ddl.GetCommand(prepared.utility)
+	if p.command == "" {
 		return newUnsupportedStatementError(prepared.utility)
 	}
-	return s.runSchemaStatement(p, prepared.utility, isLast)
+	return p.runSchemaStatement(prepared.utility, isLast)
 }
 
-func (s *Session) runPrepare(p *portal, text string, node *pg.PrepareStmt) error {
+func (p *portal) runPrepare(text string, node *pg.PrepareStmt) error {
 	prepared := &preparedStatement{text: text, isQuery: true, innerQuery: node.Query}
 	for _, typeName := range node.Argtypes {
 		parameterType, err := planner.BindType(typeName.GetTypeName())
@@ -123,20 +125,20 @@ func (s *Session) runPrepare(p *portal, text string, node *pg.PrepareStmt) error
 		prepared.declaredTypes = append(prepared.declaredTypes, parameterType.Base())
 	}
 	p.command = "PREPARE"
-	return s.addStatement(node.Name, prepared)
+	return p.statements.add(node.Name, prepared)
 }
 
-func (s *Session) runExecute(p *portal, node *pg.ExecuteStmt, isLast bool) error {
-	target, err := s.bindArguments(p, node)
+func (p *portal) runExecute(node *pg.ExecuteStmt, isLast bool) error {
+	target, err := p.bindArguments(node)
 	if err != nil {
 		return err
 	}
-	return s.startStatement(p, target, isLast)
+	return p.startStatement(target, isLast)
 }
 
 // bindArguments replaces the portal's parameters by the arguments of EXECUTE, and returns its statement.
-func (s *Session) bindArguments(p *portal, node *pg.ExecuteStmt) (*preparedStatement, error) {
-	target, err := s.findStatement([]byte(node.Name))
+func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error) {
+	target, err := p.statements.find([]byte(node.Name))
 	switch {
 	case err != nil:
 		return nil, err
@@ -159,29 +161,40 @@ func (s *Session) bindArguments(p *portal, node *pg.ExecuteStmt) (*preparedState
 	return target, nil
 }
 
-func (s *Session) runDeallocate(p *portal, node *pg.DeallocateStmt) error {
+func (p *portal) runDeallocate(node *pg.DeallocateStmt) error {
 	if node.Isall {
 		p.command = "DEALLOCATE ALL"
-		clear(s.statements)
+		p.statements.removeAll()
 		return nil
 	}
 	p.command = "DEALLOCATE"
-	_, err := s.findStatement([]byte(node.Name))
-	delete(s.statements, node.Name)
+	_, err := p.statements.find([]byte(node.Name))
+	p.statements.remove(node.Name)
 	return err
 }
 
 // runDiscard has work only for DISCARD ALL: sessions own no plans, sequence state or temporary tables.
-func (s *Session) runDiscard(p *portal, node *pg.DiscardStmt) error {
+func (p *portal) runDiscard(node *pg.DiscardStmt) error {
 	p.command = strings.ReplaceAll(node.Target.String(), "_", " ")
 	if node.Target != pg.DiscardMode_DISCARD_ALL {
 		return nil
 	}
-	if s.GetStatus() != StatusIdle {
+	if p.transaction.GetStatus() != transaction.StatusIdle {
 		return sqlerror.New(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
-	s.closePortals()
-	clear(s.statements)
-	s.settings.resetAll()
+	p.portals.CloseAfter(0)
+	p.statements.removeAll()
+	p.settings.ResetAll()
 	return nil
+}
+
+func (p *portal) runSchemaStatement(node *pg.Node, isLast bool) error {
+	isAlone := isLast && !p.transaction.IsSnapshotUsed()
+	if err := p.transaction.BeginSchemaChange(p.getContext(), p.command); err != nil {
+		return err
+	}
+	p.portals.detachOthers(p)
+	isRetryable, err := p.transaction.ChangeSchema(p.getContext(), node, &p.context, isAlone)
+	p.isFinal = !isRetryable
+	return err
 }

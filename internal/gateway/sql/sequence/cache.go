@@ -1,4 +1,5 @@
-package session
+// Package sequence hands out the values of identity columns.
+package sequence
 
 import (
 	"context"
@@ -21,12 +22,15 @@ const (
 	maxBlockSize        = 1 << 16
 )
 
-// sequenceCache holds the reserved values of every sequence that the gateway has used.
-type sequenceCache struct {
+// Cache holds the reserved values of every sequence that the gateway has used.
+type Cache struct {
 	client *kv.Client
 	// blocks maps a counter ID to its *sequenceBlock.
 	blocks sync.Map
 }
+
+// NewCache returns a cache that reserves values through client.
+func NewCache(client *kv.Client) *Cache { return &Cache{client: client} }
 
 type sequenceBlock struct {
 	// lock is a mutex for which a canceled statement can stop waiting.
@@ -35,7 +39,7 @@ type sequenceBlock struct {
 	reserveTime     time.Time
 }
 
-func (c *sequenceCache) takeCounterValue(ctx context.Context, sequence catalog.Sequence) (uint64, error) {
+func (c *Cache) takeCounterValue(ctx context.Context, sequence catalog.Sequence) (uint64, error) {
 	entry, found := c.blocks.Load(sequence.CounterID)
 	if !found {
 		entry, _ = c.blocks.LoadOrStore(sequence.CounterID, &sequenceBlock{lock: make(chan struct{}, 1)})
@@ -62,10 +66,10 @@ func (c *sequenceCache) takeCounterValue(ctx context.Context, sequence catalog.S
 	return block.next - 1, nil
 }
 
-// GetNextValue implements planner.SequenceSource.
-func (s *Session) GetNextValue(table *catalog.Table, position int) (int64, error) {
+// GetNextValue returns the next value of the identity column at position.
+func (c *Cache) GetNextValue(ctx context.Context, table *catalog.Table, position int) (int64, error) {
 	column := &table.Columns[position]
-	counterValue, err := s.engine.sequences.takeCounterValue(s.activity.ctx, column.Sequence)
+	counterValue, err := c.takeCounterValue(ctx, column.Sequence)
 	if err != nil {
 		return 0, err
 	}

@@ -1,4 +1,4 @@
-package session
+package admission
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 
 // simulatedGateway admits queries in virtual time. Each takes its turn at one server, and then waits.
 type simulatedGateway struct {
-	admission
+	Controller
 	now, serverFreeTime time.Duration
 	// completions maps a time to the queries that finish then.
 	completions map[time.Duration][]simulatedQuery
@@ -48,7 +48,7 @@ func (g *simulatedGateway) run(load simulatedLoad) (refusedFraction float64, max
 }
 
 func newSimulatedGateway(limit int) *simulatedGateway {
-	return &simulatedGateway{admission: admission{limit: limit}, completions: map[time.Duration][]simulatedQuery{}}
+	return &simulatedGateway{Controller: Controller{limit: limit}, completions: map[time.Duration][]simulatedQuery{}}
 }
 
 func TestAdmission(t *testing.T) {
@@ -59,7 +59,7 @@ func TestAdmission(t *testing.T) {
 		require.Zero(t, refusedFraction, message)
 	}
 	requireNoRefusal(newSimulatedGateway(0), doubleLoad, "there is no limit")
-	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 4 * admissionWindow, serviceTime: 2 * arrivalInterval}, "a burst is queued")
+	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 4 * windowDuration, serviceTime: 2 * arrivalInterval}, "a burst is queued")
 	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 5 * time.Second, waitTime: 5 * time.Millisecond, isHalfStuck: true},
 		"stuck queries do not count")
 

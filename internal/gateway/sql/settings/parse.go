@@ -1,4 +1,4 @@
-package session
+package settings
 
 import (
 	"errors"
@@ -17,11 +17,11 @@ import (
 // isolationLevel is PostgreSQL's name for snapshot isolation.
 const isolationLevel = "repeatable read"
 
-func acceptText(_ *settings, value string) (string, error) { return value, nil }
+func acceptText(_ *Values, value string) (string, error) { return value, nil }
 
 // acceptOnly returns the apply function of a setting whose other PostgreSQL values are not implemented.
-func acceptOnly(choices ...string) func(*settings, string) (string, error) {
-	return func(_ *settings, value string) (string, error) {
+func acceptOnly(choices ...string) func(*Values, string) (string, error) {
+	return func(_ *Values, value string) (string, error) {
 		if value = strings.ToLower(value); !slices.Contains(choices, value) {
 			return "", sqlerror.NewUnsupported("a value other than " + strings.Join(choices, ", "))
 		}
@@ -36,13 +36,13 @@ func formatBoolean(value bool) string {
 	return "off"
 }
 
-func applyBoolean(_ *settings, value string) (string, error) {
+func applyBoolean(_ *Values, value string) (string, error) {
 	flag, err := types.ParseText(types.Bool, value, &types.Environment{})
 	return formatBoolean(flag.Bool()), err
 }
 
 // applyClientEncoding accepts SQL_ASCII, which means no conversion, since psql chooses it in the C locale.
-func applyClientEncoding(_ *settings, value string) (string, error) {
+func applyClientEncoding(_ *Values, value string) (string, error) {
 	switch strings.NewReplacer("-", "", "_", "", "'", "").Replace(strings.ToUpper(value)) {
 	case "UTF8", "UNICODE":
 		return "UTF8", nil
@@ -52,7 +52,7 @@ func applyClientEncoding(_ *settings, value string) (string, error) {
 	return "", sqlerror.NewUnsupported("an encoding other than UTF8")
 }
 
-func applyDateStyle(target *settings, value string) (string, error) {
+func applyDateStyle(target *Values, value string) (string, error) {
 	for word := range strings.SplitSeq(value, ",") {
 		if _, err := acceptOnly("iso", "mdy")(target, strings.TrimSpace(word)); err != nil {
 			return "", err
@@ -62,7 +62,7 @@ func applyDateStyle(target *settings, value string) (string, error) {
 }
 
 // applyIsolationLevel gives the weaker levels snapshot isolation too, as the standard allows.
-func applyIsolationLevel(_ *settings, value string) (string, error) {
+func applyIsolationLevel(_ *Values, value string) (string, error) {
 	switch strings.ToLower(value) {
 	case "read uncommitted", "read committed", isolationLevel:
 		return isolationLevel, nil
@@ -72,7 +72,7 @@ func applyIsolationLevel(_ *settings, value string) (string, error) {
 	return "", errors.New("the value is not an isolation level")
 }
 
-func applySearchPath(_ *settings, value string) (string, error) {
+func applySearchPath(_ *Values, value string) (string, error) {
 	for schema := range strings.SplitSeq(value, ",") {
 		if strings.Trim(schema, ` "`) == catalog.SchemaName {
 			return value, nil

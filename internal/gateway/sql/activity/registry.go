@@ -1,0 +1,153 @@
+package activity
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
+)
+
+const (
+	// maxRelayedSessionCount bounds the sessions that a gateway lists for another.
+	maxRelayedSessionCount = 1000
+	stateIdle              = "idle"
+)
+
+var errTerminated = sqlerror.New(pgerrcode.AdminShutdown, "terminating connection due to administrator command")
+
+// Registry has the sessions of this gateway, and reaches those of the others.
+type Registry struct {
+	client *kv.Client
+
+	mutex             sync.Mutex
+	sessions          map[int32]*Backend
+	lastSessionNumber int32
+}
+
+// NewRegistry returns an empty registry that answers the other gateways through client.
+func NewRegistry(client *kv.Client) *Registry {
+	r := &Registry{client: client, sessions: map[int32]*Backend{}}
+	client.ServeSessions(r.serveSessions)
+	return r
+}
+
+// Add registers a session under a process ID that is unique in the cluster. The caller must remove it.
+func (r *Registry) Add(connection Connection, clientAddress string, values *settings.Values, state *transaction.Transaction) *Backend {
+	b := &Backend{ClientAddress: clientAddress, connection: connection, openTime: time.Now(), settings: values, transaction: state}
+	b.ctx, b.cancel = context.WithCancelCause(context.Background())
+	rand.Read(b.CancelKey[:])
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for b.ProcessID == 0 || r.sessions[b.ProcessID] != nil {
+		r.lastSessionNumber = (r.lastSessionNumber + 1) % metapb.ProcessIDsPerGateway
+		b.ProcessID = metapb.GetFirstProcessID(r.client.GetGatewayID()) + r.lastSessionNumber
+	}
+	r.sessions[b.ProcessID] = b
+	return b
+}
+
+// List returns the sessions of every gateway. warning is empty unless some are missing.
+func (r *Registry) List(ctx context.Context) (sessions []*metapb.Session, warning string) {
+	others, err := r.client.CallOtherGateways(ctx, &metapb.SessionsRequest{})
+	if err != nil {
+		warning = "pg_stat_activity lacks the sessions of the other gateways: " + err.Error()
+	} else if others.SilentGatewayCount+others.OmittedSessionCount > 0 {
+		warning = fmt.Sprintf("pg_stat_activity lacks %d gateways that did not answer, and %d sessions beyond the first %d of each other gateway",
+			others.SilentGatewayCount, others.OmittedSessionCount, maxRelayedSessionCount)
+	}
+	sessions = append(r.describeLocalSessions(), others.GetSessions()...)
+	slices.SortFunc(sessions, func(a, b *metapb.Session) int { return cmp.Compare(a.ProcessId, b.ProcessId) })
+	return sessions, warning
+}
+
+// Remove unregisters a session.
+func (r *Registry) Remove(b *Backend) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.sessions, b.ProcessID)
+}
+
+func (r *Registry) listSessions() []*Backend {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.sessions))
+}
+
+// CancelAll ends every running statement of this gateway with cause.
+func (r *Registry) CancelAll(cause error) {
+	for _, s := range r.listSessions() {
+		s.Cancel(cause)
+	}
+}
+
+// serveSessions answers another gateway. If it has too many sessions, it omits idle ones first.
+func (r *Registry) serveSessions(request *metapb.SessionsRequest) *metapb.SessionsReply {
+	if request.Signal != nil {
+		return &metapb.SessionsReply{IsSignaled: r.signalLocalSession(request.Signal)}
+	}
+	sessions := r.describeLocalSessions()
+	omittedCount := max(len(sessions)-maxRelayedSessionCount, 0)
+	excessCount := omittedCount
+	sessions = slices.DeleteFunc(sessions, func(session *metapb.Session) bool {
+		if session.State == stateIdle {
+			excessCount--
+		}
+		return session.State == stateIdle && excessCount >= 0
+	})
+	return &metapb.SessionsReply{Sessions: sessions[:min(len(sessions), maxRelayedSessionCount)], OmittedSessionCount: uint32(omittedCount)}
+}
+
+func (r *Registry) describeLocalSessions() (descriptions []*metapb.Session) {
+	for _, s := range r.listSessions() {
+		descriptions = append(descriptions, s.describe())
+	}
+	return descriptions
+}
+
+// CancelWithKey serves the protocol's cancel request, which has no reply. Behind a load balancer it may
+// be for a session of another gateway.
+func (r *Registry) CancelWithKey(ctx context.Context, processID int32, key [CancelKeyBytes]byte) {
+	_, _ = r.Signal(ctx, &metapb.SessionSignal{ProcessId: processID, CancelKey: key[:]})
+}
+
+// Signal reports whether the session exists, on any gateway.
+func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (bool, error) {
+	request := &metapb.SessionsRequest{Signal: signal}
+	if request.IsFor(r.client.GetGatewayID()) {
+		return r.signalLocalSession(signal), nil
+	}
+	reply, err := r.client.CallOtherGateways(ctx, request)
+	if err == nil && reply.SilentGatewayCount > 0 {
+		err = sqlerror.Newf(pgerrcode.SystemError, "the gateway of process %d did not answer", signal.ProcessId)
+	}
+	return reply.GetIsSignaled(), err
+}
+
+func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) bool {
+	r.mutex.Lock()
+	target := r.sessions[signal.ProcessId]
+	r.mutex.Unlock()
+	switch {
+	case target == nil || signal.CancelKey != nil && subtle.ConstantTimeCompare(signal.CancelKey, target.CancelKey[:]) != 1:
+		return false
+	case signal.Terminates:
+		target.connection.Disconnect()
+		target.Cancel(errTerminated)
+	default:
+		target.Cancel(errCanceledByUser)
+	}
+	return true
+}

@@ -1,0 +1,95 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// Binding holds the fields of a Bind message. A nil parameter is NULL.
+type Binding struct {
+	PortalName, StatementName       []byte
+	Parameters                      [][]byte
+	ParameterFormats, ResultFormats []types.Format
+}
+
+// Bind creates a portal. It keeps no reference to binding.
+func (s *Session) Bind(binding *Binding) error {
+	prepared, err := s.statements.find(binding.StatementName)
+	if err != nil {
+		return err
+	}
+	if err := s.statements.checkNotFailed(prepared); err != nil {
+		return err
+	}
+	if err := checkBinding(binding, prepared); err != nil {
+		return err
+	}
+	p, err := s.portals.open(binding.PortalName, prepared)
+	if err != nil {
+		return err
+	}
+	p.resultFormats = append(p.resultFormats, binding.ResultFormats...)
+	return p.bindParameters(binding)
+}
+
+func checkBinding(binding *Binding, prepared *preparedStatement) error {
+	parameterCount, formatCount := len(binding.Parameters), len(binding.ParameterFormats)
+	switch {
+	case parameterCount != len(prepared.parameterTypes):
+		return sqlerror.Newf(pgerrcode.ProtocolViolation, `bind message supplies %d parameters, but prepared statement "%s" requires %d`,
+			parameterCount, string(binding.StatementName), len(prepared.parameterTypes))
+	case formatCount > 1 && formatCount != parameterCount:
+		return sqlerror.Newf(pgerrcode.ProtocolViolation, "bind message has %d parameter formats but %d parameters", formatCount, parameterCount)
+	case len(binding.ResultFormats) > 1 && len(binding.ResultFormats) != len(prepared.columns):
+		return sqlerror.Newf(pgerrcode.ProtocolViolation, "bind message has %d result formats but query has %d columns",
+			len(binding.ResultFormats), len(prepared.columns))
+	}
+	return nil
+}
+
+func (p *portal) bindParameters(binding *Binding) error {
+	sizeBytes := 0
+	for _, data := range binding.Parameters {
+		sizeBytes += len(data)
+	}
+	if sizeBytes > maxReusedParameterBytes {
+		if err := p.parameterMemory.GrowTo(p.getContext(), p.engine.pool, sizeBytes); err != nil {
+			return err
+		}
+	}
+	if cap(p.parameterData) < sizeBytes {
+		p.parameterData = make([]byte, 0, sizeBytes)
+	}
+	// The input 'now' needs the time before the statement has begun.
+	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
+	for i, data := range binding.Parameters {
+		value := types.Null
+		if data != nil {
+			start := len(p.parameterData)
+			p.parameterData = append(p.parameterData, data...)
+			parse := types.GetInputFunc(p.prepared.parameterTypes[i], GetFormat(binding.ParameterFormats, i))
+			var err error
+			if value, err = parse(p.parameterData[start:len(p.parameterData):len(p.parameterData)], &p.context.Environment); err != nil {
+				return addParameterContext(err, i)
+			}
+		}
+		p.context.Parameters = append(p.context.Parameters, value)
+	}
+	p.parameterCount = len(binding.Parameters)
+	return nil
+}
+
+func addParameterContext(err error, index int) error {
+	cause, isSQLError := errors.AsType[*sqlerror.Error](err)
+	if !isSQLError {
+		return err
+	}
+	result := *cause
+	result.Where = fmt.Sprintf("portal parameter $%d", index+1)
+	return &result
+}

@@ -1,0 +1,35 @@
+package session
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// functionHost gives SQL functions their session. It implements expr.Session and planner.SequenceSource.
+type functionHost struct{ *components }
+
+func (functionHost) GetUser() string                          { return UserName }
+func (functionHost) GetDatabase() string                      { return DatabaseName }
+func (h functionHost) GetBackendPID() int32                   { return h.backend.ProcessID }
+func (h functionHost) GetStatementContext() context.Context   { return h.getContext() }
+func (h functionHost) GetSetting(name string) (string, error) { return h.settings.Current.Get(name) }
+
+func (h functionHost) SetSetting(name, value string, isLocal bool) error {
+	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
+		return err
+	}
+	return h.settings.Set(name, value, isLocal)
+}
+
+func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, error) {
+	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
+		return false, err
+	}
+	return h.engine.registry.Signal(h.getContext(), &metapb.SessionSignal{ProcessId: processID, Terminates: terminates})
+}
+
+func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, error) {
+	return h.engine.sequences.GetNextValue(h.getContext(), table, position)
+}

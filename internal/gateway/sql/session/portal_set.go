@@ -1,0 +1,108 @@
+package session
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
+)
+
+const maxPortalCount = 1000
+
+// portalSet has the portals and cursors of a session. It implements transaction.Portals.
+type portalSet struct {
+	byName map[string]*portal
+	// unnamed is reused, and is not in byName.
+	unnamed    portal
+	lastNumber uint64
+}
+
+func (s *portalSet) initialize(owner *components) {
+	s.byName = map[string]*portal{}
+	s.unnamed.components = owner
+}
+
+// open returns a portal without parameters. The empty name replaces the unnamed portal.
+func (s *portalSet) open(name []byte, prepared *preparedStatement) (*portal, error) {
+	p := &s.unnamed
+	switch {
+	case len(name) == 0:
+		p.close()
+	case s.byName[string(name)] != nil:
+		return nil, sqlerror.Newf(pgerrcode.DuplicateCursor, `cursor "%s" already exists`, string(name))
+	case len(s.byName) >= maxPortalCount:
+		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d open portals", maxPortalCount)
+	default:
+		p = &portal{components: s.unnamed.components}
+		s.byName[string(name)] = p
+	}
+	s.lastNumber++
+	p.prepared, p.number = prepared, s.lastNumber
+	p.isStarted = false
+	p.context.Session = functionHost{p.components}
+	p.context.Parameters, p.parameterCount = p.context.Parameters[:0], 0
+	p.parameterData, p.resultFormats = p.parameterData[:0], p.resultFormats[:0]
+	return p, nil
+}
+
+func (s *portalSet) find(name []byte) (*portal, error) {
+	p := &s.unnamed
+	if len(name) > 0 {
+		p = s.byName[string(name)]
+	}
+	switch {
+	case p != nil && p.prepared != nil:
+		return p, nil
+	case s.unnamed.transaction.GetStatus() == transaction.StatusFailed:
+		return nil, errTransactionFailed
+	}
+	return nil, sqlerror.Newf(pgerrcode.InvalidCursorName, `portal "%s" does not exist`, string(name))
+}
+
+func (s *portalSet) findCursor(name string) (*portal, error) {
+	if cursor := s.byName[name]; cursor != nil && cursor.prepared != nil && cursor.prepared.isQuery {
+		return cursor, nil
+	}
+	return nil, sqlerror.Newf(pgerrcode.InvalidCursorName, `cursor "%s" does not exist`, name)
+}
+
+// remove closes a portal, if it exists.
+func (s *portalSet) remove(name []byte) {
+	if p, err := s.find(name); err == nil {
+		p.close()
+		delete(s.byName, string(name))
+	}
+}
+
+func (s *portalSet) GetLastNumber() uint64 { return s.lastNumber }
+
+func (s *portalSet) CloseAfter(number uint64) {
+	if s.unnamed.number > number {
+		s.unnamed.close()
+	}
+	if len(s.byName) == 0 {
+		return
+	}
+	for name, p := range s.byName {
+		if p.number > number {
+			p.close()
+			delete(s.byName, name)
+		}
+	}
+}
+
+func (s *portalSet) closeOthers(current *portal) { s.visitOthers(current, (*portal).close) }
+
+// detachOthers precedes a write by current, which the open queries of the other portals must not see.
+func (s *portalSet) detachOthers(current *portal) { s.visitOthers(current, (*portal).detach) }
+
+func (s *portalSet) visitOthers(current *portal, visit func(*portal)) {
+	if current != &s.unnamed {
+		visit(&s.unnamed)
+	}
+	for _, p := range s.byName {
+		if p != current {
+			visit(p)
+		}
+	}
+}

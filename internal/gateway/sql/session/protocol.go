@@ -1,0 +1,119 @@
+package session
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// ExecuteText runs the statements of a query string, and commits its implicit transaction.
+func (s *Session) ExecuteText(text string) error {
+	s.statements.remove("")
+	memory, err := s.reserveForText(text)
+	if err != nil {
+		return err
+	}
+	defer memory.Release(s.engine.pool)
+	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
+	if err != nil {
+		return convertPosition(err, text)
+	}
+	if len(parsed) <= maxReusedStatementCount {
+		s.parsedStatements = parsed
+	}
+	defer func() {
+		clear(parsed)
+		s.portals.unnamed.close()
+		s.textStatement = preparedStatement{}
+	}()
+	if len(parsed) == 0 {
+		err = s.client.SendCompletion("", NoRowCount)
+	}
+	for i := 0; i < len(parsed) && err == nil; i++ {
+		var p *portal
+		if err = s.textStatement.initialize(text, parsed[i]); err == nil {
+			p, err = s.portals.open(nil, &s.textStatement)
+		}
+		if err == nil {
+			err = p.execute(0, i == len(parsed)-1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// Execute sends up to maxRowCount rows of a portal, or all of them if it is 0. isSyncNext reports that
+// Sync is the next call, so that an implicit transaction can commit, and be retried, with this statement.
+func (s *Session) Execute(portalName []byte, maxRowCount int64, isSyncNext bool) error {
+	p, err := s.portals.find(portalName)
+	if err != nil {
+		return err
+	}
+	return p.execute(maxRowCount, isSyncNext)
+}
+
+// Description is the shape of a statement or portal.
+type Description struct {
+	ParameterTypes []types.Type
+	// Columns is nil if no rows are returned.
+	Columns       []planner.ResultColumn
+	ResultFormats []types.Format
+}
+
+// Prepare handles a Parse message.
+func (s *Session) Prepare(name, text string, declaredTypes []types.Type) error {
+	s.backend.BeginStatement(text, s.settings.Current)
+	defer s.backend.EndStatement()
+	if name == "" {
+		s.statements.remove(name)
+	}
+	memory, err := s.reserveForText(text)
+	if err != nil {
+		return err
+	}
+	defer memory.Release(s.engine.pool)
+	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
+	defer clear(parsed)
+	prepared := &preparedStatement{}
+	switch {
+	case err != nil:
+	case len(parsed) > 1:
+		err = sqlerror.New(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
+	case len(parsed) == 1:
+		s.parsedStatements = parsed
+		err = prepared.initialize(text, parsed[0])
+	}
+	prepared.declaredTypes = declaredTypes
+	if err == nil {
+		err = s.statements.add(name, prepared)
+	}
+	return convertPosition(err, text)
+}
+
+// DescribeStatement handles a Describe message for a prepared statement.
+func (s *Session) DescribeStatement(name []byte) (Description, error) {
+	prepared, err := s.statements.find(name)
+	if err != nil {
+		return Description{}, err
+	}
+	return Description{ParameterTypes: prepared.parameterTypes, Columns: prepared.columns}, nil
+}
+
+// CloseStatement removes a prepared statement, if it exists.
+func (s *Session) CloseStatement(name []byte) { s.statements.remove(string(name)) }
+
+// DescribePortal handles a Describe message for a portal.
+func (s *Session) DescribePortal(name []byte) (Description, error) {
+	p, err := s.portals.find(name)
+	if err != nil {
+		return Description{}, err
+	}
+	return Description{Columns: p.prepared.columns, ResultFormats: p.resultFormats}, nil
+}
+
+// ClosePortal removes a portal, if it exists.
+func (s *Session) ClosePortal(name []byte) { s.portals.remove(name) }

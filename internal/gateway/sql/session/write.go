@@ -1,0 +1,74 @@
+package session
+
+import (
+	"strings"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+func (p *portal) beginWrites(plan *cachedPlan) error {
+	command := "SELECT FOR UPDATE"
+	if plan.Mutation != nil {
+		command, _, _ = strings.Cut(queryCommands[plan.Kind], " ")
+	}
+	if err := p.transaction.CheckWritable(command); err != nil {
+		return err
+	}
+	p.portals.detachOthers(p)
+	for _, lock := range plan.Locks {
+		p.transaction.UseTable(lock.Table)
+	}
+	if plan.Mutation != nil {
+		p.transaction.UseTable(plan.Mutation.Table)
+	}
+	return nil
+}
+
+// runWrites applies every row of p.query. Unless the commit follows, it also prepares the writes.
+func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
+	if err := p.beginWrites(plan); err != nil {
+		return err
+	}
+	execution := &p.execution
+	execution.Begin(p.transaction.GetWrites(), plan.Statement, plan.Compiled.target, &p.context)
+	defer execution.End()
+	for p.rowCount = 0; ; {
+		row, err := p.query.Next(p.getContext())
+		if err != nil {
+			return err
+		}
+		if row == nil {
+			return p.endWrites(isLast)
+		}
+		if err := p.applyRow(execution, row, holdsRows); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, holdsRows bool) error {
+	previousBytes := execution.GetSizeBytes()
+	isAffected, err := execution.ApplyRow(row)
+	if err != nil || !isAffected {
+		return err
+	}
+	if err := p.chargeHeldBytes(execution.GetSizeBytes() - previousBytes); err != nil {
+		return err
+	}
+	p.rowCount++
+	if holdsRows {
+		if err := p.holdRow(row[:len(p.columns)]); err != nil {
+			return err
+		}
+	}
+	return p.transaction.ConvertWriteError(p.transaction.AccountWrites(p.getContext(), execution.TakeWrittenBytes()))
+}
+
+// endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
+func (p *portal) endWrites(isLast bool) error {
+	if isLast {
+		return nil
+	}
+	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))
+}

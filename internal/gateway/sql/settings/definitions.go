@@ -1,0 +1,100 @@
+package settings
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// UserName is the only user.
+const UserName = "ordex"
+
+// definition describes one setting.
+type definition struct {
+	name         string
+	defaultValue string
+	// apply validates value, updates the field that repeats it and returns its canonical form. It is nil
+	// for a setting that cannot be changed.
+	apply func(target *Values, value string) (string, error)
+	// isReported makes the client receive every change.
+	isReported bool
+}
+
+var definitions = []definition{
+	{name: "application_name", apply: acceptText, isReported: true},
+	{name: "bytea_output", defaultValue: "hex", apply: acceptOnly("hex")},
+	{name: "client_encoding", defaultValue: "UTF8", apply: applyClientEncoding, isReported: true},
+	{name: "client_min_messages", defaultValue: "notice", apply: acceptOnly("debug", "log", "notice", "warning", "error")},
+	{name: "DateStyle", defaultValue: "ISO, MDY", apply: applyDateStyle, isReported: true},
+	{name: "default_transaction_isolation", defaultValue: isolationLevel, apply: applyIsolationLevel},
+	{name: defaultReadOnlySetting, defaultValue: "off", apply: applyBoolean, isReported: true},
+	{name: "extra_float_digits", defaultValue: "1", apply: acceptOnly("1", "2", "3")},
+	{name: "idle_in_transaction_session_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
+		target.IdleTransactionTimeout, text, err = parseDuration(value)
+		return text, err
+	}},
+	{name: "in_hot_standby", defaultValue: "off", isReported: true},
+	{name: "integer_datetimes", defaultValue: "on", isReported: true},
+	{name: "IntervalStyle", defaultValue: "postgres", apply: acceptOnly("postgres"), isReported: true},
+	{name: "is_superuser", defaultValue: "on", isReported: true},
+	{name: "lock_timeout", defaultValue: "0", apply: acceptOnly("0")},
+	{name: "max_identifier_length", defaultValue: "63"},
+	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
+		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)
+		return text, err
+	}},
+	{name: "ordex.max_transaction_size", defaultValue: "16GB", apply: func(target *Values, value string) (text string, err error) {
+		target.MaxTransactionBytes, text, err = parseQuantity(value, memoryUnits, 1)
+		return text, err
+	}},
+	{name: "ordex.query_memory_budget", defaultValue: "16MB", apply: func(target *Values, value string) (text string, err error) {
+		target.MemoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
+		return text, err
+	}},
+	{name: "search_path", defaultValue: `"$user", public`, apply: applySearchPath},
+	{name: "server_encoding", defaultValue: "UTF8", isReported: true},
+	{name: "server_version", defaultValue: "17.0 (Ordex)", isReported: true},
+	{name: "server_version_num", defaultValue: "170000"},
+	{name: "session_authorization", defaultValue: UserName, apply: acceptOnly(UserName), isReported: true},
+	{name: "standard_conforming_strings", defaultValue: "on", apply: acceptOnly("on"), isReported: true},
+	{name: "statement_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
+		target.StatementTimeout, text, err = parseDuration(value)
+		return text, err
+	}},
+	// Every commit is synchronous, whatever the client asks for.
+	{name: "synchronous_commit", defaultValue: "on", apply: func(*Values, string) (string, error) { return "on", nil }},
+	{name: "TimeZone", defaultValue: "UTC", isReported: true, apply: func(target *Values, value string) (text string, err error) {
+		target.Location, err = types.LoadTimeZone(value)
+		return target.Location.String(), err
+	}},
+	{name: "transaction_isolation", defaultValue: isolationLevel, apply: applyIsolationLevel},
+	{name: readOnlySetting, defaultValue: "off", apply: applyBoolean},
+}
+
+// findSetting returns the definition of name, or one for a custom setting such as "app.tenant".
+func findSetting(name string) (definition, error) {
+	index := slices.IndexFunc(definitions, func(d definition) bool { return strings.EqualFold(d.name, name) })
+	if index >= 0 {
+		return definitions[index], nil
+	}
+	if prefix, _, isCustom := strings.Cut(name, "."); isCustom && !strings.EqualFold(prefix, "ordex") {
+		return definition{name: name, apply: acceptText}, nil
+	}
+	return definition{}, newUnknownSettingError(name)
+}
+
+func newUnknownSettingError(name string) error {
+	return sqlerror.Newf(pgerrcode.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
+}
+
+// GetCanonicalName returns name in the case of its definition.
+func GetCanonicalName(name string) string {
+	if setting, err := findSetting(name); err == nil {
+		return setting.name
+	}
+	return name
+}

@@ -1,0 +1,91 @@
+// Package settings holds the run-time settings of a session: their definitions, values and transactional changes.
+package settings
+
+import (
+	"strings"
+)
+
+// State holds the settings of one session, and makes their changes transactional.
+type State struct {
+	// Current has the values in effect: pending with the effects of SET LOCAL.
+	Current *Values
+	// initial is what RESET restores, committed what a rollback restores, and pending what a commit keeps.
+	initial, committed, pending *Values
+	// reported is what the client last received.
+	reported *Values
+}
+
+// Savepoint is the part of a State that ROLLBACK TO restores.
+type Savepoint struct{ pending, current *Values }
+
+// NewState returns the defaults, overridden by the settings of the startup message.
+func NewState(startupSettings map[string]string) (*State, error) {
+	initial := defaultValues
+	for name, value := range startupSettings {
+		var err error
+		if initial, err = initial.withValue(name, value); err != nil {
+			return nil, err
+		}
+	}
+	return &State{initial: initial, committed: initial, pending: initial, Current: initial}, nil
+}
+
+// Set changes a setting for the session or, if isLocal is set, for the transaction.
+func (s *State) Set(name, value string, isLocal bool) error {
+	current, err := s.Current.withValue(name, value)
+	if err != nil {
+		return err
+	}
+	s.Current = current
+	if isLocal || strings.EqualFold(name, readOnlySetting) {
+		return nil
+	}
+	pending, err := s.pending.withValue(name, value)
+	if err == nil {
+		s.pending = pending
+	}
+	return err
+}
+
+// ResetAll restores the initial values. A read-only transaction stays read-only.
+func (s *State) ResetAll() {
+	isReadOnly := s.Current.IsReadOnly
+	s.pending, s.Current = s.initial, s.initial
+	if isReadOnly {
+		s.Current = new(*s.initial)
+		s.Current.IsReadOnly = true
+	}
+}
+
+// EndTransaction keeps or discards the transaction's changes.
+func (s *State) EndTransaction(isCommitted bool) {
+	if isCommitted {
+		s.committed = s.pending
+	}
+	s.pending, s.Current = s.committed, s.committed
+}
+
+// GetSavepoint returns the argument with which RollBackTo restores the current values.
+func (s *State) GetSavepoint() Savepoint { return Savepoint{pending: s.pending, current: s.Current} }
+
+// RollBackTo discards the changes since target.
+func (s *State) RollBackTo(target Savepoint) { s.pending, s.Current = target.pending, target.current }
+
+// ReportChanges calls send for each reported setting that has changed since the last call.
+func (s *State) ReportChanges(send func(name, value string)) {
+	if s.reported == s.Current {
+		return
+	}
+	for _, setting := range definitions {
+		value, _ := s.Current.getValue(setting)
+		if s.reported != nil {
+			if previous, _ := s.reported.getValue(setting); previous == value {
+				continue
+			}
+		}
+		if setting.isReported {
+			send(setting.name, value)
+		}
+	}
+	s.reported = s.Current
+}

@@ -1,0 +1,79 @@
+package settings
+
+import (
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// formatSettingValue returns the text of the arguments of SET.
+func formatSettingValue(arguments []*pg.Node) (string, error) {
+	values := make([]string, len(arguments))
+	for i, argument := range arguments {
+		switch value := argument.GetAConst().GetVal().(type) {
+		case *pg.A_Const_Sval:
+			values[i] = value.Sval.Sval
+		case *pg.A_Const_Ival:
+			values[i] = strconv.Itoa(int(value.Ival.Ival))
+		case *pg.A_Const_Fval:
+			values[i] = value.Fval.Fval
+		default:
+			return "", sqlerror.NewUnsupported("SET with a value that is not a string or a number")
+		}
+	}
+	return strings.Join(values, ", "), nil
+}
+
+// Apply runs SET or RESET.
+func (s *State) Apply(node *pg.VariableSetStmt) error {
+	switch node.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		value, err := formatSettingValue(node.Args)
+		if err != nil {
+			return err
+		}
+		return s.Set(node.Name, value, node.IsLocal)
+	case pg.VariableSetKind_VAR_SET_MULTI:
+		if node.Name == "TRANSACTION SNAPSHOT" {
+			return sqlerror.NewUnsupported("SET TRANSACTION SNAPSHOT")
+		}
+		return s.SetTransactionModes(node.Args, node.Name == "TRANSACTION")
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		s.ResetAll()
+		return nil
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		return sqlerror.NewUnsupported("SET FROM CURRENT")
+	}
+	setting, err := findSetting(node.Name)
+	if err != nil {
+		return err
+	}
+	value, _ := s.initial.getValue(setting)
+	return s.Set(node.Name, value, node.IsLocal)
+}
+
+// SetTransactionModes applies the modes of BEGIN, SET TRANSACTION or, unless isCurrent is set, SET SESSION CHARACTERISTICS.
+func (s *State) SetTransactionModes(modes []*pg.Node, isCurrent bool) error {
+	for _, element := range modes {
+		mode := element.GetDefElem()
+		value, err := formatSettingValue([]*pg.Node{mode.Arg})
+		switch {
+		case err != nil:
+		case mode.Defname == "transaction_isolation":
+			_, err = applyIsolationLevel(nil, value)
+		case mode.Defname == readOnlySetting && isCurrent:
+			if (value == "1") != s.Current.IsReadOnly {
+				err = s.Set(readOnlySetting, value, true)
+			}
+		case mode.Defname == readOnlySetting:
+			err = s.Set(defaultReadOnlySetting, value, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

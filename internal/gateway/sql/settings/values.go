@@ -1,0 +1,118 @@
+package settings
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+const (
+	// maxSettingCount and maxSettingBytes bound the custom settings, which applications may invent.
+	maxSettingCount = 256
+	maxSettingBytes = 4 << 10
+
+	readOnlySetting        = "transaction_read_only"
+	defaultReadOnlySetting = "default_transaction_read_only"
+)
+
+// Values is an immutable set of values. The fields repeat those that statements read.
+type Values struct {
+	// values has the values that differ from their definition's default, by lower-case name.
+	values                 map[string]string
+	StatementTimeout       time.Duration
+	IdleTransactionTimeout time.Duration
+	MemoryBudgetBytes      int
+	MaxBatchRows           int
+	MaxTransactionBytes    int
+	Location               *time.Location
+	IsReadOnly             bool
+}
+
+var defaultValues = newDefaultValues()
+
+func newDefaultValues() *Values {
+	result := &Values{values: map[string]string{}}
+	for _, setting := range definitions {
+		if setting.apply == nil {
+			continue
+		}
+		if _, err := setting.apply(result, setting.defaultValue); err != nil {
+			panic("invalid default of setting " + setting.name + ": " + err.Error())
+		}
+	}
+	return result
+}
+
+// getValue returns the value of a setting. isSet is false if that is its definition's default.
+func (s *Values) getValue(setting definition) (value string, isSet bool) {
+	if setting.name == readOnlySetting {
+		return formatBoolean(s.IsReadOnly), true
+	}
+	if value, isSet = s.values[strings.ToLower(setting.name)]; !isSet {
+		value = setting.defaultValue
+	}
+	return value, isSet
+}
+
+// withValue returns a copy of s in which name has value.
+func (s *Values) withValue(name, value string) (*Values, error) {
+	setting, err := findSetting(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case setting.apply == nil:
+		return nil, sqlerror.Newf(pgerrcode.CantChangeRuntimeParam, `parameter "%s" cannot be changed`, setting.name)
+	case len(name)+len(value) > maxSettingBytes || len(s.values) >= maxSettingCount:
+		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have %d settings of up to %d bytes", maxSettingCount, maxSettingBytes)
+	}
+	result := *s
+	canonical, err := setting.apply(&result, value)
+	if err != nil {
+		cause := sqlerror.Convert(err)
+		code := pgerrcode.InvalidParameterValue
+		if cause.Code == pgerrcode.FeatureNotSupported {
+			code = cause.Code
+		}
+		return nil, sqlerror.Newf(code, `invalid value for parameter "%s": "%s"`, setting.name, value).WithDetail(cause.Message)
+	}
+	result.values = maps.Clone(s.values)
+	result.values[strings.ToLower(setting.name)] = strings.Clone(canonical)
+	result.IsReadOnly = cmp.Or(result.values[readOnlySetting], result.values[defaultReadOnlySetting]) == "on"
+	return &result, nil
+}
+
+// Get returns the value of the setting name.
+func (s *Values) Get(name string) (string, error) {
+	setting, err := findSetting(name)
+	if err != nil {
+		return "", err
+	}
+	value, isSet := s.getValue(setting)
+	if !isSet && strings.Contains(name, ".") && setting.defaultValue == "" {
+		return "", newUnknownSettingError(name)
+	}
+	return value, nil
+}
+
+// List returns the name and value of every defined setting.
+func (s *Values) List() (list [][2]string) {
+	for _, setting := range definitions {
+		value, _ := s.getValue(setting)
+		list = append(list, [2]string{setting.name, value})
+	}
+	return list
+}
+
+// GetApplicationName returns the value of application_name.
+func (s *Values) GetApplicationName() string { return s.values["application_name"] }
+
+// IsSeveritySent reports whether client_min_messages admits a NOTICE or a WARNING.
+func (s *Values) IsSeveritySent(severity string) bool {
+	level := s.values["client_min_messages"]
+	return level != "error" && (level != "warning" || severity == "WARNING")
+}

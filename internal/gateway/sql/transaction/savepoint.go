@@ -1,0 +1,108 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
+)
+
+const maxSavepointCount = 10_000
+
+// savepoint is what ROLLBACK TO restores. The snapshot is not part of it.
+type savepoint struct {
+	name string
+	// lastPortalNumber is that of the last portal that was opened before it.
+	lastPortalNumber                uint64
+	settings                        settings.Savepoint
+	writes                          kv.Savepoint
+	writtenTableCount, writtenBytes int
+	// schemaChanges is nil if the transaction had none.
+	schemaChanges *ddl.Savepoint
+}
+
+// AddSavepoint runs SAVEPOINT.
+func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error) {
+	if len(t.savepoints) >= maxSavepointCount {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a transaction can have at most %d unreleased savepoints", maxSavepointCount)
+	}
+	added := savepoint{
+		name: name, lastPortalNumber: t.portals.GetLastNumber(), settings: t.settings.GetSavepoint(),
+		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes,
+	}
+	if t.writes != nil {
+		added.writes = t.writes.GetSavepoint()
+	}
+	if t.schemaChanges != nil {
+		if added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx); err != nil {
+			return err
+		}
+	}
+	t.savepoints = append(t.savepoints, added)
+	return nil
+}
+
+func (t *Transaction) findSavepoint(name string) (index int, err error) {
+	for index, found := range slices.Backward(t.savepoints) {
+		if found.name == name {
+			return index, nil
+		}
+	}
+	return 0, sqlerror.Newf(pgerrcode.InvalidSavepointSpecification, `savepoint "%s" does not exist`, name)
+}
+
+// ReleaseSavepoint removes the latest savepoint with name, and all later ones.
+func (t *Transaction) ReleaseSavepoint(name string) error {
+	index, err := t.findSavepoint(name)
+	if err == nil {
+		t.savepoints = t.savepoints[:index]
+	}
+	return err
+}
+
+// RollBackTo restores the latest savepoint with name. After an error the block is failed, and it can be called again.
+func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
+	index, err := t.findSavepoint(name)
+	if err != nil {
+		return err
+	}
+	target := t.savepoints[index]
+	t.savepoints = t.savepoints[:index+1]
+	t.restorePortalsAndSettings(target)
+	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
+	if t.writes != nil {
+		if t.writes, err = t.writes.RollBackTo(ctx, target.writes); err != nil {
+			return err
+		}
+	}
+	if err := t.restoreSchema(target.schemaChanges); err != nil {
+		return err
+	}
+	t.setStatus(StatusInBlock)
+	return nil
+}
+
+// restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not
+// apply to ROLLBACK TO.
+func (t *Transaction) restorePortalsAndSettings(target savepoint) {
+	t.portals.CloseAfter(target.lastPortalNumber)
+	t.settings.RollBackTo(target.settings)
+}
+
+func (t *Transaction) restoreSchema(target *ddl.Savepoint) error {
+	switch {
+	case target != nil:
+		t.schemaChanges.RollBackTo(target)
+		t.schema = t.schemaChanges.GetCatalog()
+	case t.schemaChanges != nil:
+		t.schemaChanges.Rollback()
+		t.schemaChanges = nil
+		return t.loadCatalog()
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package transaction
+
+import (
+	"context"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+)
+
+// SendNotice implements ddl.Host.
+func (t *Transaction) SendNotice(notice *sqlerror.Error) { t.sendNotice("NOTICE", notice) }
+
+// BeginSchemaChange must precede ChangeSchema. command names the statement in errors.
+func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) error {
+	if err := t.CheckWritable(command); err != nil {
+		return err
+	}
+	schema, err := t.GetCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	t.isSnapshotUsed = true
+	if t.schemaChanges == nil {
+		t.schemaChanges = t.services.Schemas.Begin(t, schema)
+	}
+	return nil
+}
+
+// ChangeSchema runs a schema statement. isAlone reports that it is the only statement of the transaction.
+func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) (isRetryable bool, err error) {
+	err = t.schemaChanges.Execute(ctx, node, evaluation, isAlone)
+	t.schema = t.schemaChanges.GetCatalog()
+	// A retry would scan the table again, only to meet the same writers.
+	return !t.schemaChanges.RequiresNoWrites(), err
+}

@@ -1,0 +1,109 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// GetReader returns the reader of the snapshot.
+func (t *Transaction) GetReader() *kv.Reader { return t.reader }
+
+// HasSnapshot reports whether a snapshot is pinned.
+func (t *Transaction) HasSnapshot() bool { return t.schema != nil }
+
+// IsSnapshotUsed reports whether a statement has run on the snapshot, and not merely been planned.
+func (t *Transaction) IsSnapshotUsed() bool { return t.isSnapshotUsed }
+
+// GetCatalog returns the transaction's catalog. It takes the snapshot if there is none.
+func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, err error) {
+	if t.schema == nil {
+		if err = t.reader.Begin(ctx); err == nil {
+			err = t.loadCatalog()
+		}
+	}
+	return t.schema, err
+}
+
+func (t *Transaction) loadCatalog() (err error) {
+	t.schema, err = t.services.Schemas.LoadCatalog(t.reader.Snapshot())
+	if err != nil {
+		t.reader.End()
+	}
+	return err
+}
+
+// UseSnapshot must precede a statement's first read or write, and follow GetCatalog.
+func (t *Transaction) UseSnapshot(ctx context.Context) error {
+	t.isSnapshotUsed = true
+	if t.schemaChanges == nil {
+		return nil
+	}
+	return t.schemaChanges.StageIndexes(ctx)
+}
+
+// ReleaseUnusedSnapshot must be called before more input is read. A snapshot that was taken for
+// planning may serve only the statements that had already arrived (I1).
+func (t *Transaction) ReleaseUnusedSnapshot() {
+	if t.schema != nil && !t.isSnapshotUsed {
+		t.ReleaseSnapshot()
+	}
+}
+
+// ReleaseSnapshot discards the uncommitted writes and schema changes, and unpins the snapshot.
+func (t *Transaction) ReleaseSnapshot() {
+	if t.writes != nil {
+		t.writes.Rollback()
+		t.writeMemory.Release(t.services.Pool)
+		clear(t.writtenTables)
+		t.writes, t.writtenTables, t.writtenBytes, t.writtenRowCount = nil, t.writtenTables[:0], 0, 0
+	}
+	if t.schemaChanges != nil {
+		t.schemaChanges.Rollback()
+		t.schemaChanges = nil
+	}
+	if t.schema != nil {
+		t.reader.End()
+		t.schema, t.isSnapshotUsed = nil, false
+	}
+}
+
+// BeginTentative pins the gateway's latest timestamp while the snapshot call is in flight. EndTentative
+// must follow unless it fails.
+func (t *Transaction) BeginTentative(ctx context.Context) error {
+	if err := t.reader.BeginTentative(ctx); err != nil {
+		return err
+	}
+	err := t.loadCatalog()
+	t.isTentative = err == nil
+	return err
+}
+
+// ConfirmSnapshot waits until a tentative snapshot is confirmed. It must precede every side effect of
+// a read, and its error must end the read.
+func (t *Transaction) ConfirmSnapshot(ctx context.Context) error {
+	if t.isTentative {
+		t.isTentative = false
+		t.confirmationError = t.reader.Confirm(ctx)
+	}
+	return t.confirmationError
+}
+
+// EndTentative reports whether the reads since BeginTentative stand (I1). If not, it calls discardReads,
+// and the transaction has the real snapshot or, after an error, none.
+func (t *Transaction) EndTentative(ctx context.Context, discardReads func()) (isConfirmed bool, err error) {
+	err = t.ConfirmSnapshot(ctx)
+	if err == nil {
+		return true, nil
+	}
+	t.confirmationError = nil
+	discardReads()
+	if errors.Is(err, kv.ErrTentativeReadsInvalid) {
+		return false, t.loadCatalog()
+	}
+	// The transaction may continue from a savepoint, and must not do so at the tentative timestamp.
+	t.ReleaseSnapshot()
+	return false, err
+}

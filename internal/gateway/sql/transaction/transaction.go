@@ -1,0 +1,136 @@
+// Package transaction holds the state of a session's transaction: its status, snapshot, writes, schema
+// changes and savepoints.
+package transaction
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
+	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
+)
+
+// Status is the transaction status that ReadyForQuery reports.
+type Status byte
+
+const (
+	// StatusIdle means no transaction, or an implicit one.
+	StatusIdle Status = 'I'
+	// StatusInBlock means that BEGIN has run.
+	StatusInBlock Status = 'T'
+	// StatusFailed means that a block has had an error, and awaits ROLLBACK or ROLLBACK TO.
+	StatusFailed Status = 'E'
+)
+
+// Services is what the transactions of a gateway share.
+type Services struct {
+	Client    *kv.Client
+	Pool      *exec.MemoryPool
+	Schemas   *ddl.Manager
+	Estimates *statistics.Cache
+}
+
+// Portals is the set of a session's portals, which end with the transaction or savepoint that they were opened in.
+type Portals interface {
+	// GetLastNumber returns the number of the portal that was opened last. Numbers start at 1.
+	GetLastNumber() uint64
+	// CloseAfter closes the portals with higher numbers.
+	CloseAfter(number uint64)
+}
+
+// Transaction is the state of a session's current transaction, implicit or not. One value serves all
+// transactions of the session in turn.
+type Transaction struct {
+	services   *Services
+	settings   *settings.State
+	portals    Portals
+	sendNotice func(severity string, notice *sqlerror.Error)
+	reader     *kv.Reader
+
+	// status holds a Status. The activity listing reads it from other goroutines.
+	status atomic.Uint32
+	// startTime is the value of now(), or 0 before the first statement.
+	startTime int64
+	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
+	schema *catalog.Catalog
+	// isSnapshotUsed reports that a statement has run on the snapshot, and not merely been planned.
+	isSnapshotUsed bool
+	// isTentative and confirmationError are set only between BeginTentative and EndTentative.
+	isTentative       bool
+	confirmationError error
+	// writes and schemaChanges are nil until they are needed.
+	writes        *kv.Transaction
+	writtenTables []*catalog.Table
+	schemaChanges *ddl.Transaction
+	// writeMemory covers the buffers of writes.
+	writeMemory                   exec.Reservation
+	writtenBytes, writtenRowCount int
+	// savepoints is in the order of creation.
+	savepoints []savepoint
+}
+
+// New returns the transaction state of a session that has these settings and portals.
+func New(services *Services, state *settings.State, portals Portals, sendNotice func(severity string, notice *sqlerror.Error)) *Transaction {
+	t := &Transaction{services: services, settings: state, portals: portals, sendNotice: sendNotice, reader: services.Client.NewReader()}
+	t.setStatus(StatusIdle)
+	return t
+}
+
+// GetStatus returns the transaction status. Any goroutine may call it.
+func (t *Transaction) GetStatus() Status { return Status(t.status.Load()) }
+
+func (t *Transaction) setStatus(status Status) {
+	if t.GetStatus() != status {
+		t.status.Store(uint32(status))
+	}
+}
+
+// BeginBlock makes the transaction last until Commit or Rollback.
+func (t *Transaction) BeginBlock() { t.setStatus(StatusInBlock) }
+
+// Rollback discards the transaction.
+func (t *Transaction) Rollback() { t.end(false) }
+
+// Fail follows an error. It rolls back the transaction, unless that can return to a savepoint.
+func (t *Transaction) Fail() {
+	isBlock := t.GetStatus() != StatusIdle
+	if len(t.savepoints) > 0 {
+		t.restorePortalsAndSettings(t.savepoints[len(t.savepoints)-1])
+	} else {
+		t.Rollback()
+	}
+	if isBlock {
+		t.setStatus(StatusFailed)
+	}
+}
+
+// GetStartTime returns the value of now().
+func (t *Transaction) GetStartTime() int64 {
+	if t.startTime == 0 {
+		t.startTime = types.ConvertFromTime(time.Now())
+	}
+	return t.startTime
+}
+
+// Commit ends the transaction, whether or not the commit succeeds.
+func (t *Transaction) Commit(ctx context.Context) error {
+	t.portals.CloseAfter(0)
+	err := t.CommitChanges(ctx)
+	t.end(err == nil)
+	return err
+}
+
+func (t *Transaction) end(isCommitted bool) {
+	t.portals.CloseAfter(0)
+	t.ReleaseSnapshot()
+	t.settings.EndTransaction(isCommitted)
+	t.startTime, t.savepoints = 0, nil
+	t.setStatus(StatusIdle)
+}

@@ -1,0 +1,101 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// GetWrites returns the write buffer, which it creates on first use.
+func (t *Transaction) GetWrites() *kv.Transaction {
+	if t.writes == nil {
+		t.writes = t.reader.BeginTransaction()
+		if t.GetStatus() == StatusInBlock {
+			t.writes.KeepHistory(t.settings.Current.MemoryBudgetBytes)
+		}
+	}
+	return t.writes
+}
+
+// CheckWritable refuses command in a read-only transaction.
+func (t *Transaction) CheckWritable(command string) error {
+	if t.settings.Current.IsReadOnly {
+		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	return nil
+}
+
+// UseTable makes the commit depend on the version of a table that the transaction writes.
+func (t *Transaction) UseTable(table *catalog.Table) {
+	if writes := t.GetWrites(); !slices.Contains(t.writtenTables, table) {
+		t.writtenTables = append(t.writtenTables, table)
+		if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
+			writes.UseTable(table.ID, table.Version)
+		}
+	}
+}
+
+// AccountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts
+// those against the gateway's memory.
+func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
+	t.writtenRowCount++
+	t.writtenBytes += byteCount
+	if t.writtenBytes > t.settings.Current.MaxTransactionBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
+			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", t.settings.Current.MaxTransactionBytes).
+			WithHint("Use several transactions, or raise the setting.")
+	}
+	if err := t.writeMemory.GrowTo(ctx, t.services.Pool, t.writes.GetSizeBytes()); err != nil {
+		return err
+	}
+	if t.writes.NeedsLargerBuffer() && t.services.Pool.GetReservedBytes() < t.services.Pool.GetLimitBytes()/4 {
+		return nil
+	}
+	return t.writes.FlushIfFull(ctx)
+}
+
+// ConvertWriteError turns a duplicate key into the violation of its index.
+func (t *Transaction) ConvertWriteError(err error) error {
+	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
+		for _, table := range t.writtenTables {
+			if table.FindIndexByID(encoding.GetIndexID(duplicate.Key)) != nil {
+				return mutation.NewUniqueViolation(table, duplicate.Key)
+			}
+		}
+	}
+	return err
+}
+
+// HasChanges reports whether a commit has anything to write.
+func (t *Transaction) HasChanges() bool { return t.writes != nil || t.schemaChanges != nil }
+
+// CommitChanges makes the writes and schema changes durable, and releases the snapshot. No query is open.
+func (t *Transaction) CommitChanges(ctx context.Context) error {
+	if t.schemaChanges != nil {
+		if err := t.schemaChanges.PrepareCommit(); err != nil {
+			return err
+		}
+	}
+	if t.writes != nil {
+		err := t.writes.Commit(ctx)
+		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.schemaChanges != nil && t.schemaChanges.RequiresNoWrites() {
+			return sqlerror.Convert(err).WithHint("This schema change needs a table that nobody else writes to until the commit. " +
+				"CREATE INDEX outside a transaction block does not.")
+		}
+		if err != nil {
+			return t.ConvertWriteError(err)
+		}
+		t.services.Estimates.RecordWrites(t.writtenTables, t.writtenRowCount)
+	}
+	t.schemaChanges = nil
+	t.ReleaseSnapshot()
+	return nil
+}
