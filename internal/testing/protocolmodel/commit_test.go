@@ -14,13 +14,13 @@ const (
 )
 
 const (
-	ignoreRequiredIndex      bug = "replicas ignore the required index"
-	commitBeforeAllPrepares  bug = "the commit is sent before every prepare is acknowledged"
-	showLaterIntents         bug = "an intent is visible whenever its owner has committed"
-	commitAfterAbort         bug = "meta commits an aborted transaction"
-	skipVersionCheck         bug = "prepares ignore newer versions"
-	forgetBeforeRequiring    bug = "a commit record is dropped once the leaders have resolved it"
-	forgetBeforeTheWatermark bug = "a commit record is dropped before the watermark passes its resolution"
+	waitForRequiredIndex ruleSet = 1 << iota
+	commitAfterAllPrepares
+	hideLaterIntents
+	refuseAbortedCommit
+	checkNewerVersions
+	forgetAfterRequiring
+	forgetAfterWatermark
 )
 
 type outcome uint8
@@ -71,17 +71,19 @@ func (s *commitState) addRecord(indexes [groupCount]uint8) {
 	}
 }
 
-type commitModel struct{ bug bug }
+type commitModel struct{ rules ruleSet }
 
-func (m commitModel) listSteps(s commitState, emit func(string, commitState)) {
+func (commitModel) getInitialState() commitState { return commitState{} }
+
+func (m commitModel) listSteps(s commitState, emit emitFunc[commitState]) {
 	if next := s; s.watermark < s.timestamp {
 		next.watermark++
-		emit("raise the watermark", next)
+		emit(next, "raise the watermark")
 	}
 	for id := uint8(1); id <= transactionCount; id++ {
 		if next := s; !s.transactions[id].hasBegun {
 			next.transactions[id] = transaction{hasBegun: true, snapshot: s.timestamp}
-			emit("begin", next)
+			emit(next, "begin")
 			continue
 		}
 		for group := range groupCount {
@@ -91,35 +93,35 @@ func (m commitModel) listSteps(s commitState, emit func(string, commitState)) {
 	}
 }
 
-func (m commitModel) listGroupSteps(s commitState, id uint8, group int, emit func(string, commitState)) {
+func (m commitModel) listGroupSteps(s commitState, id uint8, group int, emit emitFunc[commitState]) {
 	owner, log := &s.transactions[id], &s.logs[group]
 	key := log.states[log.length]
-	hasNewerVersion := max(key.versions[1], key.versions[2]) > owner.snapshot && m.bug != skipVersionCheck
+	hasNewerVersion := max(key.versions[1], key.versions[2]) > owner.snapshot && m.rules.has(checkNewerVersions)
 	switch {
 	case owner.prepareIndexes[group] == 0 && key.intentOwner == 0 && !hasNewerVersion:
 		key.intentOwner = id
 		log.appendEntry(key)
 		owner.prepareIndexes[group] = log.length
-		emit("prepare", s)
+		emit(s, "prepare")
 	case key.intentOwner == id && owner.outcome != undecided:
 		key.intentOwner, key.versions[id] = 0, owner.timestamp
 		log.appendEntry(key)
-		emit("resolve", s)
+		emit(s, "resolve")
 	}
 }
 
-func (m commitModel) listMetaSteps(s commitState, id uint8, emit func(string, commitState)) {
+func (m commitModel) listMetaSteps(s commitState, id uint8, emit emitFunc[commitState]) {
 	current := s.transactions[id]
 	if next := s; current.outcome == undecided {
 		next.transactions[id].outcome = aborted
-		emit("abort", next)
+		emit(next, "abort")
 	}
-	isPrepared := current.prepareIndexes[0] != 0 && (current.prepareIndexes[1] != 0 || m.bug == commitBeforeAllPrepares)
-	mayCommit := current.outcome == undecided || current.outcome == aborted && m.bug == commitAfterAbort
+	isPrepared := current.prepareIndexes[0] != 0 && (current.prepareIndexes[1] != 0 || !m.rules.has(commitAfterAllPrepares))
+	mayCommit := current.outcome == undecided || current.outcome == aborted && !m.rules.has(refuseAbortedCommit)
 	if next := s; isPrepared && mayCommit && current.snapshot >= s.watermark {
 		next.addRecord(current.prepareIndexes)
 		next.transactions[id].outcome, next.transactions[id].timestamp = committed, next.timestamp
-		emit("commit", next)
+		emit(next, "commit")
 	}
 	isResolved := current.outcome == committed
 	for _, log := range s.logs {
@@ -128,19 +130,19 @@ func (m commitModel) listMetaSteps(s commitState, id uint8, emit func(string, co
 	if next := s; isResolved && current.resolvedAt == 0 {
 		next.addRecord([groupCount]uint8{s.logs[0].length, s.logs[1].length})
 		next.transactions[id].resolvedAt = next.timestamp
-		emit("require the resolution", next)
+		emit(next, "require the resolution")
 	}
-	mayForget := current.resolvedAt != 0 && (current.resolvedAt <= s.watermark || m.bug == forgetBeforeTheWatermark)
-	if next := s; mayForget || isResolved && current.timestamp <= s.watermark && m.bug == forgetBeforeRequiring {
+	mayForget := current.resolvedAt != 0 && (current.resolvedAt <= s.watermark || !m.rules.has(forgetAfterWatermark))
+	if next := s; mayForget || isResolved && current.timestamp <= s.watermark && !m.rules.has(forgetAfterRequiring) {
 		next.transactions[id].isForgotten = true
-		emit("drop the commit record", next)
+		emit(next, "drop the commit record")
 	}
 }
 
 // isVisible reports whether a read of key at snapshot finds a transaction's write (I4).
 func (m commitModel) isVisible(s *commitState, key keyState, id, snapshot uint8) bool {
 	if owner := s.transactions[id]; key.intentOwner == id {
-		return owner.outcome == committed && !owner.isForgotten && (owner.timestamp <= snapshot || m.bug == showLaterIntents)
+		return owner.outcome == committed && !owner.isForgotten && (owner.timestamp <= snapshot || !m.rules.has(hideLaterIntents))
 	}
 	return key.versions[id] != 0 && key.versions[id] <= snapshot
 }
@@ -151,7 +153,7 @@ func (m commitModel) findViolation(s commitState) string {
 	for snapshot := s.watermark; snapshot <= s.timestamp; snapshot++ {
 		for group, log := range s.logs {
 			for applied := range log.length + 1 {
-				if applied < s.required[snapshot][group] && m.bug != ignoreRequiredIndex {
+				if applied < s.required[snapshot][group] && m.rules.has(waitForRequiredIndex) {
 					continue
 				}
 				for id := uint8(1); id <= transactionCount; id++ {
@@ -170,7 +172,14 @@ func (m commitModel) findViolation(s commitState) string {
 }
 
 func TestCommitProtocol(t *testing.T) {
-	checkModel(t, commitState{}, func(planted bug) model[commitState] { return commitModel{planted} },
-		ignoreRequiredIndex, commitBeforeAllPrepares, showLaterIntents, commitAfterAbort, skipVersionCheck,
-		forgetBeforeRequiring, forgetBeforeTheWatermark)
+	t.Parallel()
+	checkRules(t, func(rules ruleSet) model[commitState] { return commitModel{rules} }, []namedRule{
+		{waitForRequiredIndex, "replicas wait for the required index"},
+		{commitAfterAllPrepares, "the commit is sent after every prepare is acknowledged"},
+		{hideLaterIntents, "an intent that committed after the snapshot is invisible"},
+		{refuseAbortedCommit, "meta refuses the commit of an aborted transaction"},
+		{checkNewerVersions, "prepares refuse keys with newer versions"},
+		{forgetAfterRequiring, "a commit record stays until its resolution is required"},
+		{forgetAfterWatermark, "a commit record stays until the watermark passes its resolution"},
+	})
 }

@@ -8,12 +8,12 @@ import "testing"
 const moveCount = 2
 
 const (
-	skipFreeze          bug = "the source accepts writes during the remainder"
-	skipIntents         bug = "the remainder is copied while the source has an intent"
-	keepRouteVersion    bug = "the source accepts old routes after it has deleted the key"
-	forgetFinishedMoves bug = "a group accepts steps of a finished move"
-	switchWithoutRaise  bug = "the switch does not raise the required index of the destination"
-	switchAfterCancel   bug = "switch and cancel are not one compare-and-set"
+	freezeSource ruleSet = 1 << iota
+	resolveSourceIntents
+	refuseOldRoutes
+	refuseFinishedMoves
+	raiseRequiredAtSwitch
+	decideMoveOnce
 )
 
 // A writeSet has one bit per transaction.
@@ -57,18 +57,20 @@ type moveState struct {
 
 func getOwner(routeVersion uint8) uint8 { return routeVersion % groupCount }
 
-type moveModel struct{ bug bug }
+type moveModel struct{ rules ruleSet }
 
-func (m moveModel) listSteps(s moveState, emit func(string, moveState)) {
+func (moveModel) getInitialState() moveState { return moveState{} }
+
+func (m moveModel) listSteps(s moveState, emit emitFunc[moveState]) {
 	owner := getOwner(s.routeVersion)
 	if next := s; !s.query.hasBegun {
 		next.query = query{hasBegun: true, snapshot: s.committed, routeVersion: s.routeVersion, oldest: s.required[owner]}
-		emit("begin the query", next)
+		emit(next, "begin the query")
 	}
 	if next := s; s.lastMove < moveCount && min(s.leaders[0].lastFinished, s.leaders[1].lastFinished) == s.lastMove {
 		next.lastMove++
 		next.moves[next.lastMove].source, next.required = owner, s.leaders
-		emit("begin a move", next)
+		emit(next, "begin a move")
 	}
 	for number := uint8(1); number <= s.lastMove; number++ {
 		m.listTransferSteps(s, number, emit)
@@ -77,14 +79,14 @@ func (m moveModel) listSteps(s moveState, emit func(string, moveState)) {
 	m.listWriteSteps(s, emit)
 }
 
-func (m moveModel) listWriteSteps(s moveState, emit func(string, moveState)) {
+func (m moveModel) listWriteSteps(s moveState, emit emitFunc[moveState]) {
 	// The transactions are alike, so they prepare in order.
 	if write := s.prepared + 1; write < 1<<transactionCount {
 		for routeVersion := range s.routeVersion + 1 {
 			next := s
-			if group := &next.leaders[getOwner(routeVersion)]; routeVersion >= group.minRouteVersion && group.intent == 0 && (group.frozenBy == 0 || m.bug == skipFreeze) {
+			if group := &next.leaders[getOwner(routeVersion)]; routeVersion >= group.minRouteVersion && group.intent == 0 && (group.frozenBy == 0 || !m.rules.has(freezeSource)) {
 				group.intent, next.prepared = write, s.prepared|write
-				emit("prepare", next)
+				emit(next, "prepare")
 			}
 		}
 	}
@@ -94,52 +96,52 @@ func (m moveModel) listWriteSteps(s moveState, emit func(string, moveState)) {
 		case leader.intent&(s.committed|s.aborted) != 0:
 			next.leaders[group].versions |= leader.intent & s.committed
 			next.leaders[group].intent = 0
-			emit("resolve", next)
+			emit(next, "resolve")
 		default:
 			next.committed, next.required[group] = s.committed|leader.intent, leader
-			emit("commit", next)
+			emit(next, "commit")
 			next = s
 			next.aborted |= leader.intent
-			emit("abort", next)
+			emit(next, "abort")
 		}
 	}
 }
 
 func (m moveModel) acceptsStep(group rangeReplica, number uint8) bool {
-	return number > group.lastFinished || m.bug == forgetFinishedMoves
+	return number > group.lastFinished || !m.rules.has(refuseFinishedMoves)
 }
 
-func (m moveModel) listTransferSteps(s moveState, number uint8, emit func(string, moveState)) {
+func (m moveModel) listTransferSteps(s moveState, number uint8, emit emitFunc[moveState]) {
 	current := s.moves[number]
 	if source := s.leaders[current.source]; m.acceptsStep(source, number) {
 		next := s
 		next.leaders[current.source].frozenBy = number
-		emit("freeze", next)
+		emit(next, "freeze")
 		next = s
 		next.moves[number].copied = source.versions
-		next.moves[number].isRemainder = source.frozenBy == number && (source.intent == 0 || m.bug == skipIntents)
-		emit("read at the source", next)
+		next.moves[number].isRemainder = source.frozenBy == number && (source.intent == 0 || !m.rules.has(resolveSourceIntents))
+		emit(next, "read at the source")
 	}
 	if next, destination := s, 1-current.source; m.acceptsStep(s.leaders[destination], number) {
 		next.leaders[destination].versions |= current.copied
 		next.moves[number].isTransferred = current.isTransferred || current.isRemainder
-		emit("write at the destination", next)
+		emit(next, "write at the destination")
 	}
 }
 
-func (m moveModel) listDecisionSteps(s moveState, number uint8, emit func(string, moveState)) {
+func (m moveModel) listDecisionSteps(s moveState, number uint8, emit emitFunc[moveState]) {
 	current := s.moves[number]
 	if next := s; current.outcome == undecided {
 		next.moves[number].outcome = aborted
-		emit("cancel", next)
+		emit(next, "cancel")
 	}
-	if next := s; current.isTransferred && (current.outcome == undecided || current.outcome == aborted && m.bug == switchAfterCancel) {
+	if next := s; current.isTransferred && (current.outcome == undecided || current.outcome == aborted && !m.rules.has(decideMoveOnce)) {
 		next.routeVersion++
 		next.moves[number].outcome, next.moves[number].routeVersion = committed, next.routeVersion
-		if m.bug != switchWithoutRaise {
+		if m.rules.has(raiseRequiredAtSwitch) {
 			next.required = s.leaders
 		}
-		emit("switch", next)
+		emit(next, "switch")
 	}
 	for group := range uint8(groupCount) {
 		next := s
@@ -150,11 +152,11 @@ func (m moveModel) listDecisionSteps(s moveState, number uint8, emit func(string
 		leader.lastFinished, leader.frozenBy = max(leader.lastFinished, number), 0
 		if isOldOwner := current.outcome == committed && group == current.source; isOldOwner || current.outcome == aborted && group != current.source {
 			leader.versions = 0
-			if isOldOwner && m.bug != keepRouteVersion {
+			if isOldOwner && m.rules.has(refuseOldRoutes) {
 				leader.minRouteVersion = current.routeVersion
 			}
 		}
-		emit("finish", next)
+		emit(next, "finish")
 	}
 }
 
@@ -169,6 +171,13 @@ func (m moveModel) findViolation(s moveState) string {
 }
 
 func TestMoveProtocol(t *testing.T) {
-	checkModel(t, moveState{}, func(planted bug) model[moveState] { return moveModel{planted} },
-		skipFreeze, skipIntents, keepRouteVersion, forgetFinishedMoves, switchWithoutRaise, switchAfterCancel)
+	t.Parallel()
+	checkRules(t, func(rules ruleSet) model[moveState] { return moveModel{rules} }, []namedRule{
+		{freezeSource, "the source refuses writes during the remainder"},
+		{resolveSourceIntents, "the remainder is copied once the source has no intent"},
+		{refuseOldRoutes, "the source refuses old routes after it has deleted the key"},
+		{refuseFinishedMoves, "a group refuses steps of a finished move"},
+		{raiseRequiredAtSwitch, "the switch raises the required index of the destination"},
+		{decideMoveOnce, "switch and cancel are one compare-and-set"},
+	})
 }

@@ -17,12 +17,12 @@ const (
 )
 
 const (
-	voteAfterRestart        bug = "a restarted replica votes at once"
-	formFromAnyReplica      bug = "the source need not hold the required position"
-	readRequiredBeforeFence bug = "the required position is read before the epoch is fenced"
-	acceptOldEpoch          bug = "meta commits positions of an old epoch"
-	campaignWithoutEpoch    bug = "a replica without an entry of the epoch may campaign"
-	keepDivergedState       bug = "a replica that applied discarded entries is not wiped"
+	catchUpBeforeVoting ruleSet = 1 << iota
+	formFromRequiredPosition
+	readRequiredAfterFence
+	refuseOldEpoch
+	campaignWithEpochEntry
+	wipeDivergedState
 )
 
 // entries lists the terms of a log's entries, which identify them.
@@ -75,12 +75,17 @@ func compareReplicas(a, b replica) int {
 	return cmp.Or(slices.Compare(a.log.terms[:], b.log.terms[:]), slices.Compare(a.applied.terms[:], b.applied.terms[:]), cmp.Compare(a.term, b.term))
 }
 
-type restartModel struct{ bug bug }
+type restartModel struct{ rules ruleSet }
 
-func (m restartModel) listSteps(s restartState, emitUnsorted func(string, restartState)) {
-	emit := func(step string, next restartState) {
+func (restartModel) getInitialState() restartState {
+	const firstTerm = termsPerEpoch + 1
+	return restartState{epoch: 1, isFormed: true, replicas: [replicaCount]replica{{term: firstTerm}, {term: firstTerm}, {term: firstTerm, isLeader: true}}}
+}
+
+func (m restartModel) listSteps(s restartState, emitUnsorted emitFunc[restartState]) {
+	emit := func(next restartState, format string, arguments ...any) {
 		slices.SortFunc(next.replicas[:], compareReplicas)
-		emitUnsorted(step, next)
+		emitUnsorted(next, format, arguments...)
 	}
 	m.listMetaSteps(s, emit)
 	for i := range replicaCount {
@@ -93,74 +98,76 @@ func (m restartModel) listSteps(s restartState, emitUnsorted func(string, restar
 	}
 }
 
-func (m restartModel) listMetaSteps(s restartState, emit func(string, restartState)) {
-	if next := s; s.prepared.getLastTerm()/termsPerEpoch >= s.epoch || m.bug == acceptOldEpoch {
+func (m restartModel) listMetaSteps(s restartState, emit emitFunc[restartState]) {
+	if next := s; s.prepared.getLastTerm()/termsPerEpoch >= s.epoch || !m.rules.has(refuseOldEpoch) {
 		if s.required.isBehind(s.prepared) {
 			next.required = s.prepared
 		}
 		next.hasLostLog = !next.required.contains(s.required) || !next.required.contains(s.prepared)
 		next.prepared = entries{}
-		emit("commit in meta", next)
+		emit(next, "commit in meta")
 	}
 	if next := s; s.epoch < maxEpoch {
 		next.epoch, next.isFormed = s.epoch+1, false
-		if m.bug != readRequiredBeforeFence {
+		if m.rules.has(readRequiredAfterFence) {
 			next.requiredAtFence = s.required
 		}
-		emit("fence the epoch", next)
+		emit(next, "fence the epoch")
 	}
 }
 
-func (m restartModel) listLocalSteps(s restartState, i int, emit func(string, restartState)) {
+func (m restartModel) listLocalSteps(s restartState, i int, emit emitFunc[restartState]) {
 	current := s.replicas[i]
 	if next := s; current.isLeader && current.log.length < maxEntryCount {
 		next.replicas[i].log = current.log.extend(current.term)
-		emit("propose", next)
+		emit(next, "propose")
 	}
 	next := s
-	if next.replicas[i].isLeader = false; m.bug != voteAfterRestart {
+	if next.replicas[i].isLeader = false; m.rules.has(catchUpBeforeVoting) {
 		next.replicas[i].term = 0
 	}
-	emit("restart", next)
+	emit(next, "restart")
 	for length := uint8(0); !s.hasLostDisk && length < current.log.length; length++ {
 		next.hasLostDisk = true
 		next.replicas[i].log, next.replicas[i].applied = current.log.getPrefix(length), current.applied.getPrefix(length)
-		emit("restart from an old disk", next)
+		emit(next, "restart from an old disk")
 	}
 }
 
 // listPairSteps lists what replica i can do with replica j, the two being a quorum.
-func (m restartModel) listPairSteps(s restartState, i, j int, emit func(string, restartState)) {
+func (m restartModel) listPairSteps(s restartState, i, j int, emit emitFunc[restartState]) {
 	actor, other := s.replicas[i], s.replicas[j]
-	holdsRequired := func(r replica) bool { return r.log.contains(s.requiredAtFence) || m.bug == formFromAnyReplica }
+	holdsRequired := func(r replica) bool {
+		return r.log.contains(s.requiredAtFence) || !m.rules.has(formFromRequiredPosition)
+	}
 	isBestSource := holdsRequired(actor) && (!holdsRequired(other) || !actor.log.isBehind(other.log))
 	if next, term := s, s.epoch*termsPerEpoch; !s.isFormed && isBestSource && actor.log.length < maxEntryCount {
 		next.isFormed = true
 		next.replicas[i] = replica{log: actor.log.extend(term), applied: actor.applied, term: term}
 		next.replicas[j].term, next.replicas[j].isLeader = term, false
-		emit("form from two replicas", next)
+		emit(next, "form from two replicas")
 		third := &next.replicas[replicaCount-i-j]
 		third.term, third.isLeader = term, false
-		emit("form from three replicas", next)
+		emit(next, "form from three replicas")
 	}
 	if actor.term == 0 || actor.getEpoch() != other.getEpoch() || other.term > actor.term {
 		return
 	}
-	mayCampaign := actor.log.getLastTerm()/termsPerEpoch == actor.getEpoch() || m.bug == campaignWithoutEpoch
+	mayCampaign := actor.log.getLastTerm()/termsPerEpoch == actor.getEpoch() || !m.rules.has(campaignWithEpochEntry)
 	if next, term := s, actor.term+1; mayCampaign && !actor.log.isBehind(other.log) && term%termsPerEpoch != 0 {
 		next.replicas[i].term, next.replicas[i].isLeader = term, true
 		next.replicas[j].term, next.replicas[j].isLeader = term, false
-		emit("elect", next)
+		emit(next, "elect")
 	}
 	if next := s; actor.isLeader && actor.log.getLastTerm() == actor.term {
 		next.replicas[i], next.replicas[j] = m.catchUp(actor, actor), m.catchUp(other, actor)
 		next.replicas[i].isLeader = true
-		emit("commit in the group", next)
+		emit(next, "commit in the group")
 		next.prepared = actor.log
-		emit("acknowledge a prepare", next)
+		emit(next, "acknowledge a prepare")
 		if third := &next.replicas[replicaCount-i-j]; third.getEpoch() < actor.getEpoch() {
 			*third = m.catchUp(*third, actor)
-			emit("admit a replica", next)
+			emit(next, "admit a replica")
 		}
 	}
 }
@@ -169,7 +176,7 @@ func (m restartModel) listPairSteps(s restartState, i, j int, emit func(string, 
 func (m restartModel) catchUp(follower, leader replica) replica {
 	applied := leader.log
 	// State is only ever wiped on entering an epoch.
-	if m.bug == keepDivergedState || follower.applied.getLastTerm()/termsPerEpoch == leader.getEpoch() {
+	if !m.rules.has(wipeDivergedState) || follower.applied.getLastTerm()/termsPerEpoch == leader.getEpoch() {
 		copy(applied.terms[:], follower.applied.terms[:min(follower.applied.length, applied.length)])
 	}
 	return replica{log: leader.log, applied: applied, term: leader.term}
@@ -192,8 +199,13 @@ func (m restartModel) findViolation(s restartState) string {
 }
 
 func TestRestartProtocol(t *testing.T) {
-	const firstTerm = termsPerEpoch + 1
-	initial := restartState{epoch: 1, isFormed: true, replicas: [replicaCount]replica{{term: firstTerm}, {term: firstTerm}, {term: firstTerm, isLeader: true}}}
-	checkModel(t, initial, func(planted bug) model[restartState] { return restartModel{planted} },
-		voteAfterRestart, formFromAnyReplica, readRequiredBeforeFence, acceptOldEpoch, campaignWithoutEpoch, keepDivergedState)
+	t.Parallel()
+	checkRules(t, func(rules ruleSet) model[restartState] { return restartModel{rules} }, []namedRule{
+		{catchUpBeforeVoting, "a restarted replica catches up before it votes"},
+		{formFromRequiredPosition, "the source holds the required position"},
+		{readRequiredAfterFence, "the required position is read after the epoch is fenced"},
+		{refuseOldEpoch, "meta refuses positions of an old epoch"},
+		{campaignWithEpochEntry, "only a replica with an entry of the epoch campaigns"},
+		{wipeDivergedState, "a replica that applied discarded entries is wiped"},
+	})
 }
