@@ -105,5 +105,6 @@ func (l *leader) abort(ctx context.Context, request *metapb.AbortRequest) (*meta
 	if err := l.propose(ctx, metapb.MethodAbort, command, nil); err != nil {
 		return nil, err
 	}
+	l.lockQueues.ObserveDecisions()
 	return l.machine.GetStatuses(request.Transactions), nil
 }

@@ -29,6 +29,7 @@ func (s *server) registerHandlers() {
 	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
+	s.registerLockHandlers()
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
 	s.handleBlocking(metapb.MethodRelaySessions, newLeaderHandler(s, (*leader).relaySessionsRequest))
 	s.handleBlocking(metapb.MethodGetJob, newLeaderHandler(s, (*leader).getJob))
@@ -81,13 +82,17 @@ func newLeaderHandler[Request any, Pointer message[Request], Reply proto.Message
 
 // logRequest makes a request a log entry as it is, and answers with the entry's result.
 func (s *server) logRequest(method transport.Method, request []byte, responder transport.Responder) {
-	if s.leader.Load() == nil {
+	leader := s.leader.Load()
+	if leader == nil {
 		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
 		return
 	}
 	s.replica.ProposeAsync(state.WrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
 		if err != nil {
 			result = metapb.EncodeReply(nil, convertProposalError(err))
+		}
+		if method == metapb.MethodCommit {
+			leader.lockQueues.ObserveDecisions()
 		}
 		responder.Reply(result)
 	})

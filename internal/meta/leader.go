@@ -7,15 +7,17 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/lockqueue"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
 )
 
 // leader is the state of one period of leadership.
 type leader struct {
 	*server
-	gateways *gatewayTracker
-	stores   *storeTracker
-	balancer *ranges.Balancer
+	gateways   *gatewayTracker
+	stores     *storeTracker
+	balancer   *ranges.Balancer
+	lockQueues *lockqueue.Queues
 }
 
 func (s *server) leadRepeatedly(ctx context.Context) {
@@ -44,6 +46,7 @@ func (s *server) lead(ctx context.Context) error {
 		GetGroupStatus: s.supervisor.GetGroupStatus, GetFreeDiskShare: stores.getFreeDiskShare,
 	}
 	l := &leader{server: s, gateways: newGatewayTracker(now), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
+	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	leaderGauge.Set(1)
@@ -55,6 +58,7 @@ func (s *server) lead(ctx context.Context) error {
 	duties.Go(func() { s.supervisor.Run(ctx) })
 	duties.Go(func() { ranges.RunMover(ctx, cluster) })
 	duties.Go(func() { l.balancer.Run(ctx) })
+	duties.Go(func() { l.lockQueues.Run(ctx) })
 	duties.Go(func() { repeatDuty(ctx, "updating stores", metapb.HeartbeatInterval/2, l.updateStores) })
 	duties.Go(func() {
 		repeatDuty(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)

@@ -1,0 +1,37 @@
+package metapb
+
+import (
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+// Calls to the leader's lock queues.
+const (
+	MethodWaitForLock transport.Method = 121 // LockWaitRequest; LockWaitReply
+	// MethodReleaseLocks ends a transaction's wait, and makes those that wait for it check their keys again.
+	MethodReleaseLocks transport.Method = 122 // storepb.Transaction; Empty
+)
+
+// NewTransactionRef returns the reference to the owner of intents.
+func NewTransactionRef(record *storepb.Transaction) *TransactionRef {
+	return &TransactionRef{Id: record.GetId(), GatewayId: record.GetGatewayId(), Snapshot: record.GetSnapshot()}
+}
+
+// ListTransactionRefs is NewTransactionRef for each record.
+func ListTransactionRefs(records []*storepb.Transaction) []*TransactionRef {
+	references := make([]*TransactionRef, len(records))
+	for index, record := range records {
+		references[index] = NewTransactionRef(record)
+	}
+	return references
+}
+
+// ListResolutions returns a resolution for each decided transaction. records are those of the request.
+func (r *StatusReply) ListResolutions(records []*storepb.Transaction) (resolutions []*storepb.Resolution) {
+	for index, status := range r.GetStatuses() {
+		if status.Decision != Decision_DECISION_PENDING {
+			resolutions = append(resolutions, &storepb.Resolution{TransactionId: records[index].Id, CommitTimestamp: status.CommitTimestamp})
+		}
+	}
+	return resolutions
+}

@@ -1,0 +1,62 @@
+package lockqueue
+
+import (
+	"cmp"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+)
+
+// edge leads to a waiting transaction, which blocks the previous one with an intent of this sequence.
+type edge struct {
+	*waiter
+	sequence uint32
+}
+
+// breakDeadlocks ends one wait in each cycle that start leads to.
+func (q *Queues) breakDeadlocks(start *waiter) {
+	for q.waiters[start.Transaction.Id] == start {
+		cycle := q.findCycle([]edge{{waiter: start}}, map[*waiter]bool{})
+		if cycle == nil {
+			return
+		}
+		q.finishWait(chooseVictim(cycle))
+	}
+}
+
+// findCycle searches depth first from the end of path. isAcyclic has the waiters that lead to no cycle.
+func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
+	current := path[len(path)-1].waiter
+	for _, found := range current.queue.holders {
+		next := edge{q.waiters[found.Transaction.Id], found.Sequence}
+		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) || next.isReleased() {
+			continue
+		}
+		if index := slices.IndexFunc(path, func(e edge) bool { return e.waiter == next.waiter }); index >= 0 {
+			return append(path[index+1:], next)
+		}
+		if cycle := q.findCycle(append(path, next), isAcyclic); cycle != nil {
+			return cycle
+		}
+	}
+	isAcyclic[current] = true
+	return nil
+}
+
+func (e edge) isReleased() bool {
+	return slices.ContainsFunc(e.Released, func(r *metapb.SequenceRange) bool { return r.After < e.sequence && e.sequence <= r.Through })
+}
+
+// chooseVictim prefers a transaction that can leave the cycle without an error. Among equals it takes the
+// youngest, so the oldest of a cycle never fails.
+func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
+	slices.SortFunc(cycle, func(a, b edge) int {
+		return cmp.Or(cmp.Compare(b.Transaction.Snapshot, a.Transaction.Snapshot), cmp.Compare(b.Transaction.Id, a.Transaction.Id))
+	})
+	for _, member := range cycle {
+		if member.sequence > member.RestartableSequence {
+			return member.waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_RESTART
+		}
+	}
+	return cycle[0].waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK
+}

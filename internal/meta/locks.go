@@ -1,0 +1,33 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+)
+
+func (s *server) registerLockHandlers() {
+	s.handleBlocking(metapb.MethodWaitForLock, newLeaderHandler(s, (*leader).waitForLock))
+	s.handleInline(metapb.MethodReleaseLocks, newLeaderHandler(s, (*leader).releaseLocks))
+}
+
+func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {
+	if request.Transaction == nil || slices.ContainsFunc(request.Holders, func(holder *storepb.LockHolder) bool { return holder.Transaction == nil }) {
+		return nil, errors.New("a lock wait request or one of its holders has no transaction")
+	}
+	blockers := metapb.ListTransactionRefs(request.Blockers)
+	if _, err := l.abort(ctx, &metapb.AbortRequest{Transactions: blockers, OnlyAbandoned: true}); err != nil {
+		return nil, err
+	}
+	reply := l.lockQueues.Wait(ctx, request)
+	reply.Resolutions = slices.Concat(reply.Resolutions, l.machine.GetStatuses(blockers).ListResolutions(request.Blockers))
+	return reply, nil
+}
+
+func (l *leader) releaseLocks(_ context.Context, transaction *storepb.Transaction) (*metapb.Empty, error) {
+	l.lockQueues.Release(transaction.Id)
+	return &metapb.Empty{}, nil
+}
