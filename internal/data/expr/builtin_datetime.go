@@ -122,11 +122,11 @@ func (r registry) addDateTimeFunctions() {
 	for index, t := range timestampTypes {
 		r.addStable("date_trunc", t, newTruncation(t), text, t)
 		r.add("date_bin", t, findBinStart, types.Interval, t, t)
-		r.add("timezone", timestampTypes[1-index], newZoneConversion(t, timestampTypes[1-index]), text, t)
+		r.addStable("timezone", timestampTypes[1-index], newZoneConversion(t, timestampTypes[1-index]), text, t)
 		r.addStable("age", types.Interval, newAge(t), t, t)
 		r.addStable("age", types.Interval, newAge(t), t)
 	}
-	r.add("date_trunc", instant, newTruncation(instant), text, instant, text)
+	r.addStable("date_trunc", instant, newTruncation(instant), text, instant, text)
 	r.add("date_trunc", types.Interval, nil, text, types.Interval)
 	r.add("to_timestamp", instant, convertFromEpoch, types.Float8)
 	r.add("to_timestamp", instant, nil, text, text)
@@ -223,9 +223,11 @@ func newTruncation(t types.Type) evaluator {
 	return func(ctx *Context, values arguments) (_ types.Datum, err error) {
 		unit, location := datetime.ParseUnit(values[0].Text()), getLocation(ctx, t)
 		if !values[2].IsNull() {
-			if location, err = datetime.LoadZone(values[2].Text()); err != nil {
+			zone, err := datetime.LoadZone(values[2].Text(), ctx.Location)
+			if err != nil {
 				return types.Null, err
 			}
+			location = zone.GetLocation(values[1].Int(), false)
 		}
 		if unit == datetime.UnitNone || unit > datetime.UnitMillennium && unit < datetime.UnitTimeZone {
 			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, "unit %q not recognized for type %s", values[0].Text(), t)
@@ -261,11 +263,15 @@ func findBinStart(_ *Context, values arguments) (types.Datum, error) {
 }
 
 func newZoneConversion(source, target types.Type) evaluator {
-	return func(_ *Context, values arguments) (types.Datum, error) {
-		location, err := datetime.LoadZone(values[0].Text())
-		if err != nil && datetime.IsFinite(values[1].Int()) {
+	return func(ctx *Context, values arguments) (types.Datum, error) {
+		if !datetime.IsFinite(values[1].Int()) {
+			return values[1], nil
+		}
+		zone, err := datetime.LoadZone(values[0].Text(), ctx.Location)
+		if err != nil {
 			return types.Null, err
 		}
+		location := zone.GetLocation(values[1].Int(), source == types.Timestamp)
 		return types.NewIntResult(datetime.CheckTimestamp(types.ConvertDateTime(values[1].Int(), source.Kind, target.Kind, location)))
 	}
 }

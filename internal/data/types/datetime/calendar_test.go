@@ -24,7 +24,7 @@ func TestCalendarMatchesStandardLibrary(t *testing.T) {
 }
 
 func TestAddIntervalKeepsLocalTimeOnlyForDays(t *testing.T) {
-	location, err := LoadZone("Europe/Berlin")
+	location, err := LoadSettingZone("Europe/Berlin")
 	require.NoError(t, err)
 	start, err := ParseTimestamp("2024-03-30 12:00", true, 0, location)
 	require.NoError(t, err)

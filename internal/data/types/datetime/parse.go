@@ -1,6 +1,7 @@
 package datetime
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"strconv"
@@ -121,9 +122,9 @@ type literal struct {
 	hasClock    bool
 	clock       int64
 	isBC        bool
-	// hasZone is set if the text names location or, when that is nil, gives offset in seconds.
+	// hasZone is set if the text has zoneName or, when that is empty, gives offset in seconds.
 	hasZone  bool
-	location *time.Location
+	zoneName string
 	offset   int64
 }
 
@@ -273,13 +274,25 @@ func (l *literal) scanWord(input *scanner) error {
 		}
 	}
 	input.rest = start
-	name := input.readWhile(func(character byte) bool { return !isSpace(character) })
-	location, err := LoadZone(name)
-	if l.hasZone || err != nil && !strings.Contains(name, "/") {
+	if l.hasZone {
 		return ErrSyntax
 	}
-	l.hasZone, l.location = true, location
-	return err
+	l.hasZone = true
+	l.zoneName = input.readWhile(func(character byte) bool { return !isSpace(character) })
+	return nil
+}
+
+// parse scans text, and returns the zone that it names, if any.
+func (l *literal) parse(text string, sessionLocation *time.Location) (Zone, error) {
+	scanError := l.scan(text)
+	if l.zoneName == "" {
+		return nil, scanError
+	}
+	zone, err := LoadZone(l.zoneName, sessionLocation)
+	if err != nil && !strings.Contains(l.zoneName, "/") {
+		return nil, ErrSyntax
+	}
+	return zone, cmp.Or(err, scanError)
 }
 
 // expandYear maps a two-digit year to 1970 through 2069.
@@ -349,7 +362,7 @@ func (l *literal) resolve(now int64, location *time.Location) (int64, error) {
 // ParseDate parses a date. now is the UTC timestamp to which words such as "today" refer.
 func ParseDate(text string, now int64, location *time.Location) (int64, error) {
 	var fields literal
-	if err := fields.scan(text); err != nil {
+	if _, err := fields.parse(text, location); err != nil {
 		return 0, err
 	}
 	return fields.resolve(now, location)
@@ -359,7 +372,8 @@ func ParseDate(text string, now int64, location *time.Location) (int64, error) {
 // text without a zone; otherwise a zone in text is ignored.
 func ParseTimestamp(text string, hasZone bool, now int64, location *time.Location) (int64, error) {
 	var fields literal
-	if err := fields.scan(text); err != nil {
+	zone, err := fields.parse(text, location)
+	if err != nil {
 		return 0, err
 	}
 	date, err := fields.resolve(now, location)
@@ -368,8 +382,10 @@ func ParseTimestamp(text string, hasZone bool, now int64, location *time.Locatio
 	}
 	timestamp := ConvertToTimestamp(date) + fields.clock
 	if hasZone {
-		if fields.hasZone {
-			location = fields.location
+		if zone != nil {
+			location = zone.GetLocation(timestamp, true)
+		} else if fields.hasZone {
+			location = time.UTC
 		}
 		timestamp = ConvertToUTC(timestamp, location) - fields.offset*Second
 	}
@@ -385,7 +401,7 @@ func DependsOnSession(text string, hasZone bool) bool {
 	}
 	switch fields.specialWord {
 	case "":
-		return hasZone && !fields.hasZone
+		return hasZone && !fields.hasZone || mayBeSessionAbbreviation(fields.zoneName)
 	case "epoch", "infinity", "-infinity":
 		return false
 	}

@@ -18,15 +18,6 @@ import (
 // maxZoneOffset is the greatest distance of a time zone from UTC, in seconds.
 const maxZoneOffset = 16*3600 - 1
 
-// abbreviationOffsets holds the minutes east of UTC of the common time zone abbreviations.
-var abbreviationOffsets = map[string]int{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60,
-	"cet": 60, "cest": 120, "met": 60, "eet": 120, "eest": 180, "jst": 540, "kst": 540, "hkt": 480,
-	"awst": 480, "acst": 570, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
-	"nst": -210, "ndt": -150, "ast": -240, "adt": -180, "est": -300, "edt": -240, "cst": -360, "cdt": -300,
-	"mst": -420, "mdt": -360, "pst": -480, "pdt": -420, "akst": -540, "akdt": -480, "hst": -600,
-}
-
 var (
 	zoneNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_+-]*(/[A-Za-z0-9_+-]+){0,2}$`)
 	// posixZonePattern matches a POSIX zone without daylight saving time. Its offset is west of UTC.
@@ -55,15 +46,12 @@ func LoadSettingZone(name string) (*time.Location, error) {
 }
 
 // LoadZone returns the zone that AT TIME ZONE or a timestamp literal names, which may be an abbreviation.
-func LoadZone(name string) (*time.Location, error) {
-	if minutes, ok := abbreviationOffsets[strings.ToLower(name)]; ok {
-		if minutes == 0 {
-			return time.UTC, nil
-		}
-		return time.FixedZone("", minutes*60), nil
+func LoadZone(name string, sessionLocation *time.Location) (Zone, error) {
+	if zone := findAbbreviation(name, sessionLocation); zone != nil {
+		return zone, nil
 	}
 	if location := findZone(name); location != nil {
-		return location, nil
+		return Zone{{location: location}}, nil
 	}
 	return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "time zone %q not recognized", name)
 }
