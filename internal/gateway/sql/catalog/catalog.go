@@ -15,8 +15,20 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
-// SchemaName is the only schema that holds tables.
-const SchemaName = "public"
+const (
+	// DatabaseName is the only database.
+	DatabaseName = "ordex"
+	// SchemaName is the only schema that holds tables.
+	SchemaName = "public"
+)
+
+// CheckDatabase refuses the database part of a qualified name unless it is empty or DatabaseName.
+func CheckDatabase(name string) error {
+	if name != "" && name != DatabaseName {
+		return sqlerror.NewUnsupported(`a reference to the database "` + name + `"`)
+	}
+	return nil
+}
 
 // Catalog is the set of tables at one catalog version.
 type Catalog struct {

@@ -25,9 +25,12 @@ type tableConstraint struct {
 }
 
 func checkTableClauses(node *pg.CreateStmt) error {
+	if err := catalog.CheckDatabase(node.Relation.Catalogname); err != nil {
+		return err
+	}
 	switch {
-	case node.Relation.Schemaname != "" && node.Relation.Schemaname != catalog.SchemaName:
-		return sqlerror.Newf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, node.Relation.Schemaname)
+	case isUndefinedSchema(node.Relation.Schemaname):
+		return newUndefinedSchemaError(node.Relation.Schemaname)
 	case node.Relation.Relpersistence != "p":
 		return sqlerror.NewUnsupported("a temporary or unlogged table")
 	case len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil:

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,7 +16,17 @@ func (s *statement) dropObjects(node *pg.DropStmt) error {
 	}
 	var droppedNames []string
 	for _, object := range node.Objects {
-		name := strings.TrimPrefix(strings.Join(listNames(object.GetList().Items), "."), catalog.SchemaName+".")
+		relation, err := convertQualifiedName(listNames(object.GetList().Items))
+		if err != nil {
+			return err
+		}
+		if isUndefinedSchema(relation.Schemaname) {
+			if err := s.skipOrFail(newUndefinedSchemaError(relation.Schemaname), node.MissingOk); err != nil {
+				return err
+			}
+			continue
+		}
+		name := relation.Relname
 		if slices.Contains(droppedNames, name) {
 			continue
 		}

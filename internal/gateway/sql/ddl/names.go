@@ -44,8 +44,27 @@ func newDuplicateRelationError(name string) error {
 	return sqlerror.Newf(pgerrcode.DuplicateTable, `relation "%s" already exists`, name)
 }
 
+// convertQualifiedName returns the relation that the parts of a dotted name identify.
+func convertQualifiedName(parts []string) (*pg.RangeVar, error) {
+	const maxPartCount = 3
+	if len(parts) > maxPartCount {
+		return nil, sqlerror.Newf(pgerrcode.SyntaxError, "improper relation name (too many dotted names): %s", strings.Join(parts, "."))
+	}
+	parts = append(make([]string, maxPartCount-len(parts)), parts...)
+	return &pg.RangeVar{Catalogname: parts[0], Schemaname: parts[1], Relname: parts[2]}, catalog.CheckDatabase(parts[0])
+}
+
+func isUndefinedSchema(name string) bool { return name != "" && name != catalog.SchemaName }
+
+func newUndefinedSchemaError(name string) *sqlerror.Error {
+	return sqlerror.Newf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, name)
+}
+
 // resolveTable returns the table that relation names.
 func (t *Transaction) resolveTable(relation *pg.RangeVar) (*catalog.Table, error) {
+	if err := catalog.CheckDatabase(relation.Catalogname); err != nil {
+		return nil, err
+	}
 	table, err := t.schema.ResolveTable(relation.Schemaname, relation.Relname)
 	if err != nil && t.schema.HasRelation(relation.Relname) && relation.Schemaname == "" {
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not a table`, relation.Relname)

@@ -74,17 +74,6 @@ func ParseExpression(text string) (*pg.Node, error) {
 	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
 }
 
-// FormatExpression returns SQL text that ParseExpression turns back into node.
-func FormatExpression(node *pg.Node) (string, error) {
-	tree, err := pg.Parse("SELECT NULL")
-	if err != nil {
-		return "", err
-	}
-	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = node
-	text, err := pg.Deparse(tree)
-	return strings.TrimPrefix(text, "SELECT "), err
-}
-
 // IsPlannable reports whether node is a SELECT, VALUES, INSERT, UPDATE or DELETE.
 func IsPlannable(node *pg.Node) bool {
 	switch node.GetNode().(type) {

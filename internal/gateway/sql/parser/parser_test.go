@@ -36,7 +36,7 @@ func TestExpressionRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	text, err := FormatExpression(node)
 	require.NoError(t, err)
-	require.Equal(t, "price > 0 AND name <> 'it''s'", text)
+	require.Equal(t, "(price > 0) AND (name <> 'it''s')", text)
 }
 
 // TestDeepStatementsAreRefused uses every rule of the grammar that nests without bound. Each of these

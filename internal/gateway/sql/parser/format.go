@@ -1,0 +1,57 @@
+package parser
+
+import (
+	"crypto/rand"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+// FormatExpression returns SQL text that ParseExpression turns back into node.
+//
+// The deparser omits parentheses that the meaning depends on, and a tree has no node for them. So each
+// nested operation is wrapped in a call, whose random function name is then removed from the text.
+func FormatExpression(node *pg.Node) (string, error) {
+	root := proto.CloneOf(node)
+	var operations []*pg.Node
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if node != root && isOperation(node) {
+			operations = append(operations, node)
+		}
+		if array := node.GetAIndirection().GetArg(); array != nil && array.GetColumnRef() == nil {
+			operations = append(operations, array)
+		}
+		return true
+	})
+	wrapperName := "_" + strings.ToLower(rand.Text())
+	for _, operation := range operations {
+		operation.Node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(wrapperName)}, []*pg.Node{{Node: operation.Node}}, 0).Node
+	}
+	tree, err := pg.Parse("SELECT NULL")
+	if err != nil {
+		return "", err
+	}
+	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = root
+	text, err := pg.Deparse(tree)
+	return strings.ReplaceAll(strings.TrimPrefix(text, "SELECT "), wrapperName, ""), err
+}
+
+// isOperation reports whether the text of node has an operator outside any parentheses.
+func isOperation(node *pg.Node) bool {
+	switch kind := node.Node.(type) {
+	case *pg.Node_AExpr:
+		return kind.AExpr.Kind != pg.A_Expr_Kind_AEXPR_NULLIF
+	case *pg.Node_BoolExpr, *pg.Node_NullTest, *pg.Node_BooleanTest, *pg.Node_CollateClause, *pg.Node_JsonIsPredicate:
+		return true
+	case *pg.Node_SubLink:
+		return kind.SubLink.Testexpr != nil
+	case *pg.Node_FuncCall:
+		return kind.FuncCall.Funcformat == pg.CoercionForm_COERCE_SQL_SYNTAX // Includes AT TIME ZONE.
+	case *pg.Node_AConst:
+		return kind.AConst.GetIval().GetIval() < 0 || strings.HasPrefix(kind.AConst.GetFval().GetFval(), "-")
+	}
+	return false
+}
