@@ -55,6 +55,8 @@ type zonePeriod struct {
 	// start is ignored in the first period.
 	start    time.Time
 	location *time.Location
+	// source is the zone whose history has the period.
+	source *time.Location
 }
 
 // zoneHistories caches listAbbreviations for the zones of the time zone database, by name.
@@ -65,7 +67,7 @@ func (z Zone) GetLocation(timestamp int64, isLocal bool) *time.Location {
 	for _, period := range slices.Backward(z[1:]) {
 		instant := timestamp
 		if isLocal {
-			instant = ConvertToUTC(timestamp, period.location)
+			instant = ConvertToUTC(timestamp, period.source)
 		}
 		if !getTime(instant, time.UTC).Before(period.start) {
 			return period.location
@@ -116,7 +118,7 @@ func listAbbreviations(location *time.Location) map[string]Zone {
 		name, offset := start.Zone()
 		name = zoneWordPattern.FindString(name) // The name of a POSIX zone includes its offset.
 		if periods := zones[name]; periods == nil || GetOffset(0, periods[len(periods)-1].location) != int64(offset) {
-			zones[name] = append(periods, zonePeriod{start, time.FixedZone("", offset)})
+			zones[name] = append(periods, zonePeriod{start, time.FixedZone("", offset), location})
 		}
 		_, end := start.ZoneBounds()
 		if end.IsZero() {
