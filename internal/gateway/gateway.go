@@ -3,6 +3,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -84,9 +86,11 @@ func newServerConfig(config Config) (result pgwire.Config, err error) {
 	isExposed := (&transport.Config{Insecure: config.Insecure}).CheckListenAddress(config.ListenAddress) != nil
 	result = pgwire.Config{RequireTLS: isExposed, MaxConnectionCount: config.MaxConnectionCount, DrainTimeout: config.DrainTimeout}
 	if config.CertsDirectory != "" {
-		if result.TLS, err = config.LoadServerTLSConfig(); err != nil {
+		credentials, err := certs.Load(config.CertsDirectory)
+		if err != nil {
 			return result, err
 		}
+		result.TLS = credentials.NewServerConfig(tls.NoClientCert)
 	}
 	if config.PasswordFile == "" {
 		if isExposed {

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
@@ -25,7 +26,7 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 	directory := t.TempDir()
 	emptyPath := filepath.Join(directory, "empty")
 	require.NoError(t, os.WriteFile(emptyPath, []byte("\n"), 0o600))
-	require.NoError(t, transport.GenerateCertificates(directory, []string{"localhost"}, time.Hour))
+	require.NoError(t, certs.Generate(directory, []string{"localhost"}, time.Hour))
 	for message, config := range map[string]gateway.Config{
 		"without TLS":        {Config: transport.Config{ListenAddress: "0.0.0.0:0"}},
 		"without a password": {Config: transport.Config{ListenAddress: "0.0.0.0:0", CertsDirectory: directory}},

@@ -2,32 +2,13 @@
 // acquires those that only one process can hold.
 package machine
 
-import (
-	"os"
-	"strconv"
-	"strings"
+import "github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/prometheus/procfs"
-)
-
-const (
-	cgroupMemoryLimitPath = "/sys/fs/cgroup/memory.max"
-	// assumedMemoryBytes applies where /proc is absent.
-	assumedMemoryBytes = 8 << 30
-)
-
-// GetMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+// GetMemoryBytes returns the memory of the machine, or the limit of the process's cgroup if that is lower.
 func GetMemoryBytes() int64 {
-	memoryBytes := int64(assumedMemoryBytes)
-	if filesystem, err := procfs.NewDefaultFS(); err == nil {
-		if info, err := filesystem.Meminfo(); err == nil && info.MemTotalBytes != nil {
-			memoryBytes = int64(*info.MemTotalBytes)
-		}
+	memoryBytes, _ := memlimit.FromSystem() // It fails only on systems for which Ordex does not build.
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		memoryBytes = min(memoryBytes, limitBytes)
 	}
-	if text, err := os.ReadFile(cgroupMemoryLimitPath); err == nil {
-		if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			memoryBytes = min(memoryBytes, limitBytes)
-		}
-	}
-	return memoryBytes
+	return int64(memoryBytes)
 }

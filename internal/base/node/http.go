@@ -16,18 +16,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 // startHTTPServer serves the endpoints under the same rule as node traffic: loopback only, unless
-// clients must present a certificate of the cluster or --insecure is set.
+// TLS or --insecure is set.
 func startHTTPServer(config Config, network *transport.Config, isReady func() bool) (*http.Server, error) {
 	address := config.HTTPAddress
 	if err := network.CheckListenAddress(address); err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	tlsConfig, err := network.LoadMutualTLSConfig()
+	credentials, err := certs.Load(network.CertsDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -35,8 +36,8 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+	if credentials != nil {
+		listener = tls.NewListener(listener, credentials.NewServerConfig(tls.VerifyClientCertIfGiven))
 	}
 	server := &http.Server{Handler: newHandler(config.ForeignComponents, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() {
@@ -49,7 +50,7 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 
 func newHandler(foreignComponents []string, isReady func() bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(newGatherer(foreignComponents), promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", restrictPeers(promhttp.HandlerFor(newGatherer(foreignComponents), promhttp.HandlerOpts{}), checkMonitorPeer))
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "healthy\n")
 	})
@@ -60,11 +61,31 @@ func newHandler(foreignComponents []string, isReady func() bool) http.Handler {
 		}
 		_, _ = io.WriteString(writer, "ready\n")
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	// Profiles can hold rows, so they need the credential that opens the data anyway.
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
+		mux.Handle("/debug/pprof/"+name, restrictPeers(handler, certs.CheckNodePeer))
+	}
 	return mux
+}
+
+// restrictPeers refuses the requests over TLS that checkPeer returns an error for.
+func restrictPeers(handler http.Handler, checkPeer func(tls.ConnectionState) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.TLS != nil {
+			if err := checkPeer(*request.TLS); err != nil {
+				http.Error(writer, err.Error(), http.StatusForbidden)
+				return
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	}
+}
+
+func checkMonitorPeer(state tls.ConnectionState) error {
+	if len(state.VerifiedChains) == 0 {
+		return errors.New("the client certificate monitor.crt is required")
+	}
+	return nil
 }
 
 func newGatherer(foreignComponents []string) prometheus.GathererFunc {

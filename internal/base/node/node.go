@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
@@ -51,6 +53,8 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 		return err
 	}
 	slog.SetDefault(logger)
+	// Service managers send SIGHUP to ask for a reload. Certificates and passwords reload without it.
+	signal.Ignore(syscall.SIGHUP)
 	if config.MaxProcs > 0 {
 		runtime.GOMAXPROCS(config.MaxProcs)
 	}

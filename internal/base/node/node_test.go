@@ -2,16 +2,19 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 )
@@ -51,19 +54,34 @@ func TestReadinessFollowsStartAndDrain(t *testing.T) {
 	}))
 }
 
-func TestEndpointsRequireAClientCertificate(t *testing.T) {
+func TestEachEndpointRequiresItsCredential(t *testing.T) {
 	config, network := newTestConfig(t), &transport.Config{CertsDirectory: t.TempDir()}
-	require.NoError(t, transport.GenerateCertificates(network.CertsDirectory, nil, time.Hour))
-	tlsConfig, err := network.LoadMutualTLSConfig()
+	require.NoError(t, certs.Generate(network.CertsDirectory, nil, time.Hour))
+	credentials, err := certs.Load(network.CertsDirectory)
 	require.NoError(t, err)
-	anonymousConfig := tlsConfig.Clone()
-	anonymousConfig.Certificates, anonymousConfig.GetClientCertificate = nil, nil
-	require.NoError(t, Run(t.Context(), config, network, func(func()) error {
-		url := "https://" + config.HTTPAddress + "/metrics"
-		_, err := getStatusCode(&http.Client{Transport: &http.Transport{TLSClientConfig: anonymousConfig}}, url)
-		require.Error(t, err)
-		_, err = getStatusCode(&http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}, url)
-		return err
+	paths := []string{"/health", "/ready", "/metrics", "/debug/pprof/heap", "/debug/pprof/symbol"}
+	require.NoError(t, Run(t.Context(), config, network, func(markReady func()) error {
+		markReady()
+		for certificateName, allowedPaths := range map[string][]string{"": paths[:2], "monitor": paths[:3], "node": paths} {
+			tlsConfig := &tls.Config{RootCAs: credentials.GetNodeConfig().RootCAs}
+			if certificateName != "" {
+				base := filepath.Join(network.CertsDirectory, certificateName)
+				pair, err := tls.LoadX509KeyPair(base+".crt", base+".key")
+				require.NoError(t, err)
+				tlsConfig.Certificates = []tls.Certificate{pair}
+			}
+			client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+			for _, path := range paths {
+				expected := http.StatusForbidden
+				if slices.Contains(allowedPaths, path) {
+					expected = http.StatusOK
+				}
+				code, err := getStatusCode(client, "https://"+config.HTTPAddress+path)
+				require.NoError(t, err)
+				require.Equal(t, expected, code, "%s with the certificate %q", path, certificateName)
+			}
+		}
+		return nil
 	}))
 }
 

@@ -21,7 +21,7 @@ type Config struct {
 	MetaAddresses []string
 	// Zone names the failure domain of the process.
 	Zone string
-	// CertsDirectory enables mutual TLS with the files that GenerateCertificates writes.
+	// CertsDirectory enables mutual TLS with the files that certs.Generate writes.
 	CertsDirectory string
 	// Insecure permits listening beyond loopback without TLS.
 	Insecure bool

@@ -124,8 +124,8 @@ func (n *Node) exchangeHellos(
 		return nil, err
 	}
 	l := &link{socket: s, stream: s}
-	if n.tlsConfig != nil {
-		l.stream, l.isEncrypted = wrapTLS(s, n.tlsConfig), true
+	if n.credentials != nil {
+		l.stream, l.isEncrypted = wrapTLS(s, n.credentials.GetNodeConfig()), true
 	}
 	if _, err := l.stream.Write(local.encode()); err != nil {
 		return nil, fmt.Errorf("sending the handshake (do both nodes use the same --certs-dir?): %w", err)

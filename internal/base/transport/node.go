@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
@@ -30,12 +31,12 @@ var errNodeClosed = errors.New("node is closed")
 
 // Node is the network endpoint of a process.
 type Node struct {
-	config    Config
-	tlsConfig *tls.Config
-	clusterID atomic.Uint64
-	handlers  [256]atomic.Pointer[handler]
-	listener  *net.TCPListener
-	address   string
+	config      Config
+	credentials *certs.Credentials
+	clusterID   atomic.Uint64
+	handlers    [256]atomic.Pointer[handler]
+	listener    *net.TCPListener
+	address     string
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -54,12 +55,12 @@ type peerKey struct {
 
 // NewNode returns a node that can dial. A server then calls Listen, registers handlers and calls Serve.
 func NewNode(config Config) (*Node, error) {
-	tlsConfig, err := config.LoadMutualTLSConfig()
+	credentials, err := certs.Load(config.CertsDirectory)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		config: config, tlsConfig: tlsConfig, address: config.AdvertiseAddress,
+		config: config, credentials: credentials, address: config.AdvertiseAddress,
 		warnings: rate.Sometimes{Interval: warningInterval},
 		peers:    map[peerKey]*Peer{}, connections: map[*Conn]struct{}{},
 	}
@@ -128,6 +129,14 @@ func (n *Node) logWarning(message, address string, err error) {
 
 // Address returns the advertised address. It is valid after Listen, also for port 0.
 func (n *Node) Address() string { return n.address }
+
+// GetCertificateExpiry returns the Unix time at which the node's certificate expires, or 0 without TLS.
+func (n *Node) GetCertificateExpiry() int64 {
+	if n.credentials == nil {
+		return 0
+	}
+	return n.credentials.GetExpiry().Unix()
+}
 
 // Config returns the settings of the node.
 func (n *Node) Config() Config { return n.config }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
@@ -45,7 +46,7 @@ func startNode(t testing.TB, config Config) *Node {
 
 func newTLSConfig(t testing.TB) Config {
 	config := Config{CertsDirectory: t.TempDir()}
-	require.NoError(t, GenerateCertificates(config.CertsDirectory, nil, time.Hour))
+	require.NoError(t, certs.Generate(config.CertsDirectory, nil, time.Hour))
 	return config
 }
 
@@ -204,7 +205,7 @@ func TestTLSRefusesOtherAuthoritiesAndPlaintext(t *testing.T) {
 	require.ErrorContains(t, callEcho(t, startNode(t, Config{}), server.Address()), "--certs-dir")
 	require.ErrorContains(t, callEcho(t, server, startNode(t, Config{}).Address()), "--certs-dir")
 
-	require.NoError(t, GenerateCertificates(config.CertsDirectory, []string{"db.example"}, time.Hour))
+	require.NoError(t, certs.Generate(config.CertsDirectory, []string{"db.example"}, time.Hour))
 	require.NoError(t, callEcho(t, startNode(t, config), server.Address()), "a renewed certificate keeps the authority")
 }
 

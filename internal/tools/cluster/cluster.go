@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
@@ -155,13 +156,17 @@ func (c *Cluster) configureTLS(enabled bool) error {
 		directory := filepath.Join(c.DataDirectory, "certs")
 		c.ClientConfig.CertsDirectory = directory
 		if _, err := os.Stat(directory); err != nil {
-			if err := transport.GenerateCertificates(directory, []string{"127.0.0.1", "localhost"}, certificateValidity); err != nil {
+			if err := certs.Generate(directory, []string{"127.0.0.1", "localhost"}, certificateValidity); err != nil {
 				return err
 			}
 		}
 	}
-	tlsConfig, err := c.ClientConfig.LoadMutualTLSConfig()
-	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	httpTransport := &http.Transport{DisableKeepAlives: true}
+	credentials, err := certs.Load(c.ClientConfig.CertsDirectory)
+	if credentials != nil {
+		httpTransport.TLSClientConfig = credentials.GetNodeConfig().Clone()
+	}
+	c.httpClient = &http.Client{Transport: httpTransport}
 	return err
 }
 
