@@ -53,8 +53,8 @@ func (p page) formatLiteralSQL() string {
 	return p.substitute(func(i int) string { return "'" + p.arguments[i] + "'" })
 }
 
-func (p page) listValues() []interface{} {
-	values := make([]interface{}, len(p.arguments))
+func (p page) listValues() []any {
+	values := make([]any, len(p.arguments))
 	for i, argument := range p.arguments {
 		values[i] = argument
 	}
@@ -239,7 +239,7 @@ func runPgx(r clientRun) {
 	defer connection.Close(ctx)
 	for _, p := range r.pages {
 		for mode := pgx.QueryExecModeCacheStatement; mode <= pgx.QueryExecModeSimpleProtocol; mode++ {
-			rows, _ := connection.Query(ctx, p.text, append([]interface{}{mode}, p.listValues()...)...)
+			rows, _ := connection.Query(ctx, p.text, append([]any{mode}, p.listValues()...)...)
 			ids, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
 				values, err := row.Values()
 				return fmt.Sprint(values[0]), err

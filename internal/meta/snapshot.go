@@ -16,7 +16,7 @@ type snapshotScratch struct {
 	voterIDs []uint64
 }
 
-var snapshotScratches = sync.Pool{New: func() interface{} { return &snapshotScratch{} }}
+var snapshotScratches = sync.Pool{New: func() any { return &snapshotScratch{} }}
 
 // handleSnapshot answers with the latest timestamp. A quorum must confirm the leadership (I1): either
 // the gateway asks witnesses beside this call, or the replica does, once for all concurrent calls.

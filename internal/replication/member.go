@@ -29,7 +29,7 @@ var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "",
 type quietLogger struct{ *raft.DefaultLogger }
 
 // Infof avoids the formatting that DefaultLogger does before it discards a message.
-func (quietLogger) Infof(string, ...interface{}) {}
+func (quietLogger) Infof(string, ...any) {}
 
 // member is the Raft state of a Replica. Only the loop uses it.
 type member struct {

@@ -33,7 +33,7 @@ const (
 // outputBlock has room for the row that crosses the flush threshold.
 type outputBlock [session.MaxOutputBytes + 8<<10]byte
 
-var outputBlocks = sync.Pool{New: func() interface{} { return new(outputBlock) }}
+var outputBlocks = sync.Pool{New: func() any { return new(outputBlock) }}
 
 // output buffers backend messages. It holds a block only between a message and the next flush, so an
 // idle connection has none.

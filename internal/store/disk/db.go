@@ -231,16 +231,16 @@ func (db *DB) GetMetrics() *pebble.Metrics { return db.pebble.Metrics() }
 // logger sends Pebble's messages to slog.
 type logger struct{}
 
-func (logger) Infof(format string, arguments ...interface{}) {
+func (logger) Infof(format string, arguments ...any) {
 	slog.Debug(fmt.Sprintf(format, arguments...), "component", "pebble")
 }
 
-func (logger) Errorf(format string, arguments ...interface{}) {
+func (logger) Errorf(format string, arguments ...any) {
 	slog.Error(fmt.Sprintf(format, arguments...), "component", "pebble")
 }
 
 // Fatalf must not return: Pebble calls it when its manifest cannot be written.
-func (logger) Fatalf(format string, arguments ...interface{}) {
+func (logger) Fatalf(format string, arguments ...any) {
 	slog.Error("stopping after a storage failure", "error", fmt.Sprintf(format, arguments...))
 	os.Exit(1)
 }

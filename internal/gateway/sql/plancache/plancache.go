@@ -41,7 +41,7 @@ var (
 	planCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_plan_cache_plans_total", Help: "Statements that were planned because the plan cache lacked a plan.",
 	})
-	scanners = sync.Pool{New: func() interface{} { return new(parser.Scanner) }}
+	scanners = sync.Pool{New: func() any { return new(parser.Scanner) }}
 )
 
 // Cache maps statement text to plans. C is the caller's compiled form of a plan, a pointer to an
