@@ -8,7 +8,7 @@ answered at the query's snapshot (P1).
 ## Design
 
 Commit records carry the hashes of the key prefixes that they wrote, and reach every gateway with its snapshots. The package
-comment of `internal/gateway/kv/hotcache` has the argument. Rows and short spans are cached, never whole results.
+comment of `internal/gateway/kv/cache` has the argument. Rows and short spans are cached, never whole results.
 
 ## Gain
 

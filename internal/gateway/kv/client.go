@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"ordex.invalid/ordex.git/internal/api/metaclient"
-	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/gateway/kv/hotcache"
+	"ordex.invalid/ordex.git/internal/gateway/kv/cache"
+	"ordex.invalid/ordex.git/internal/gateway/kv/read"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+	"ordex.invalid/ordex.git/internal/gateway/kv/transaction"
 )
 
 const (
@@ -74,33 +73,16 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 // table of recent commits, for tentative reads.
 func (c Config) GetCacheSizeBytes() int {
 	if c.setDefaults(); c.DisableHotCache {
-		return hotcache.MinSizeBytes
+		return cache.MinSizeBytes
 	}
 	return c.HotCacheMebibytes << 20
 }
 
 // Client is the process-wide connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	config Config
-	node   *transport.Node
-	meta   *metaclient.Client
-	mirror *metaclient.Mirror
-
-	cache         *hotcache.Cache
-	recentCommits *recentCommits
-	router        router
-	pageRequests  *dispatcher
-	bulkRequests  *dispatcher
-	writeRequests *writeDispatcher
-	monitor       *monitor
-	resolver      *resolver
-	// lanesByConn maps each open *transport.Conn that carries reads to its *lane.
-	lanesByConn        sync.Map
-	isRefreshingRoutes atomic.Bool
-
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	*route.Cluster
+	reads        *read.Client
+	transactions *transaction.Client
 }
 
 // Open connects to the meta members in the node's configuration and loads the routing state.
@@ -110,45 +92,46 @@ func Open(ctx context.Context, node *transport.Node, config Config) (*Client, er
 	if config.HotCacheMebibytes < 1 || config.HotCacheMebibytes > 1<<20 {
 		return nil, fmt.Errorf("--hot-cache-mib is %d, expected 1 to %d", config.HotCacheMebibytes, 1<<20)
 	}
-	c := &Client{config: config, node: node, meta: metaclient.New(node), cache: hotcache.New(config.GetCacheSizeBytes()), recentCommits: newRecentCommits()}
-	var err error
-	if c.mirror, err = c.meta.OpenMirror(ctx, commitObserver{c.cache, c.recentCommits}); err != nil {
-		c.meta.Close()
+	reads, err := read.Open(ctx, node, read.Config{
+		HedgeDelay: config.HedgeDelay, UnavailableTimeout: config.UnavailableTimeout, PacingInterval: config.PacingInterval,
+		CacheSizeBytes: config.GetCacheSizeBytes(), DisableHotCache: config.DisableHotCache, DisableTentativeReads: config.DisableTentativeReads,
+	})
+	if err != nil {
 		return nil, err
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.router.client = c
-	c.monitor, c.resolver = newMonitor(c), newResolver(c)
-	c.pageRequests, c.bulkRequests = newDispatcher(c, config.PacingInterval), newDispatcher(c, -1)
-	c.writeRequests = newWriteDispatcher(c)
-	c.goroutines.Go(c.resolver.run)
-	node.HandleMessages(readwire.MethodReply, c.newReplyHandler)
-	c.goroutines.Go(c.monitor.run)
-	return c, nil
+	return &Client{Cluster: reads.Cluster, reads: reads, transactions: transaction.NewClient(reads.Cluster, config.WritePacingInterval)}, nil
+}
+
+// NewReader returns a reader for one session.
+func (c *Client) NewReader() *Reader { return c.reads.NewReader() }
+
+// BeginTransaction is transaction.Client.Begin.
+func (c *Client) BeginTransaction(reader *Reader) *Transaction { return c.transactions.Begin(reader) }
+
+// BeginBackfill is transaction.Client.BeginBackfill.
+func (c *Client) BeginBackfill(reader *Reader) *Transaction {
+	return c.transactions.BeginBackfill(reader)
 }
 
 // Close stops the background work of the client, after a short wait for pending resolutions.
 // Every reader has ended.
 func (c *Client) Close() {
-	c.resolver.drain()
-	c.cancel()
-	c.goroutines.Wait()
-	c.mirror.Close()
-	c.meta.Close()
+	c.transactions.Drain()
+	c.Cluster.Close()
 }
 
 // ReserveCounter reserves count consecutive values of the named durable counter, which starts at 1,
 // and returns the first.
 func (c *Client) ReserveCounter(ctx context.Context, name string, count uint64) (uint64, error) {
-	callContext, cancel := context.WithTimeout(ctx, c.config.UnavailableTimeout)
+	callContext, cancel := context.WithTimeout(ctx, c.UnavailableTimeout)
 	defer cancel()
-	first, err := c.meta.ReserveCounter(callContext, name, count, 1)
-	return first, convertMetaError(ctx, err)
+	first, err := c.Meta.ReserveCounter(callContext, name, count, 1)
+	return first, route.ConvertMetaError(ctx, err)
 }
 
 // ListRangeStarts returns the first key of each range of an index. The keys must not be modified.
 func (c *Client) ListRangeStarts(indexID uint32) [][]byte {
-	index := c.mirror.GetLatestView().Ranges.GetIndex(indexID)
+	index := c.Mirror.GetLatestView().Ranges.GetIndex(indexID)
 	if index == nil {
 		return nil
 	}
@@ -157,21 +140,4 @@ func (c *Client) ListRangeStarts(indexID uint32) [][]byte {
 		starts = append(starts, current.Start)
 	}
 	return starts
-}
-
-// refreshView returns a view that is at least as new as meta's state at the time of the call.
-func (c *Client) refreshView(ctx context.Context) (*metaclient.View, error) {
-	snapshot := c.mirror.RequestSnapshot()
-	defer snapshot.Release()
-	return snapshot.Wait(ctx)
-}
-
-// startRouteRefresh updates the latest view in the background. Callers retry, so a failure is ignored.
-func (c *Client) startRouteRefresh() {
-	if c.isRefreshingRoutes.CompareAndSwap(false, true) {
-		c.goroutines.Go(func() {
-			defer c.isRefreshingRoutes.Store(false)
-			_, _ = c.refreshView(c.ctx)
-		})
-	}
 }

@@ -5,23 +5,24 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // GetGatewayID returns the number that identifies this client in the cluster.
-func (c *Client) GetGatewayID() uint64 { return c.mirror.GatewayID() }
+func (c *Client) GetGatewayID() uint64 { return c.Mirror.GatewayID() }
 
 // ServeSessions makes serve answer the other gateways' calls of CallOtherGateways.
 func (c *Client) ServeSessions(serve func(*metapb.SessionsRequest) *metapb.SessionsReply) {
-	transport.HandleProto(c.node, metapb.MethodServeSessions, func(_ context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+	transport.HandleProto(c.Node, metapb.MethodServeSessions, func(_ context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
 		return serve(request), nil
 	})
 }
 
 // CallOtherGateways returns the merged replies of the other gateways that request concerns.
 func (c *Client) CallOtherGateways(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
-	callContext, cancel := context.WithTimeout(ctx, c.config.UnavailableTimeout)
+	callContext, cancel := context.WithTimeout(ctx, c.UnavailableTimeout)
 	defer cancel()
 	request.SenderGatewayId = c.GetGatewayID()
-	reply, err := c.meta.RelaySessionsRequest(callContext, request)
-	return reply, convertMetaError(ctx, err)
+	reply, err := c.Meta.RelaySessionsRequest(callContext, request)
+	return reply, route.ConvertMetaError(ctx, err)
 }

@@ -41,7 +41,7 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "drop_key_on_retry", path: "internal/gateway/kv/settle.go",
+		name: "drop_key_on_retry", path: "internal/gateway/kv/read/settle.go",
 		old: "b.unsent = append(b.unsent, itemIndex)",
 		new: `if itemIndex%8 == 7 { b.settle(it, nil); it.isFound, it.isFiltered = true, true; return }
 			b.unsent = append(b.unsent, itemIndex)`,
@@ -49,7 +49,7 @@ var plantedBugs = []plantedBug{
 		promise: history.Completeness,
 	},
 	{
-		name: "deliver_hedge_twice", path: "internal/gateway/kv/settle.go",
+		name: "deliver_hedge_twice", path: "internal/gateway/kv/read/settle.go",
 		old: "if b.items[m.itemIndex].isSettled {",
 		new: `if b.items[m.itemIndex].isSettled {
 			if it := &b.items[m.itemIndex]; it.isSpan && len(received.Data) > 0 {
@@ -80,7 +80,7 @@ var plantedBugs = []plantedBug{
 	},
 	// These show that the load reaches the caches and shortcuts.
 	{
-		name: "keep_stale_gateway_cache", path: "internal/gateway/kv/hotcache/cache.go",
+		name: "keep_stale_gateway_cache", path: "internal/gateway/kv/cache/cache.go",
 		old: "c.indexWrites[indexID%indexClockCount].Store(timestamp)", new: "_ = indexID",
 		promise: history.Snapshot,
 	},
@@ -90,7 +90,7 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "misdate_named_commit", path: "internal/gateway/kv/recent_commits.go",
+		name: "misdate_named_commit", path: "internal/gateway/kv/read/recent_commits.go",
 		old: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp", new: "PrepareIndex: prepare.Index, Timestamp: commit.Timestamp + 8",
 		promise: history.Snapshot,
 	},
@@ -101,7 +101,7 @@ var plantedBugs = []plantedBug{
 		promise:    history.Completeness,
 	},
 	{
-		name: "trust_tentative_reads", path: "internal/gateway/kv/tentative.go",
+		name: "trust_tentative_reads", path: "internal/gateway/kv/read/tentative.go",
 		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
 		promise: history.Snapshot,
 	},

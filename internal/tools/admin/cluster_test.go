@@ -132,7 +132,7 @@ func TestCheckFindsAMissingIndexEntry(t *testing.T) {
 	table, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
 	require.NoError(t, err)
 	key, _ := table.Indexes[1].Layout.AppendKey(nil, []types.Datum{types.NewInt(100), types.NewInt(3), {}})
-	transaction := reader.BeginTransaction()
+	transaction := client.BeginTransaction(reader)
 	transaction.Delete(key)
 	require.NoError(t, transaction.Commit(ctx))
 

@@ -57,7 +57,7 @@ func divideRanges(starts [][]byte, count int) []keySpan {
 // backfillSpan writes the entries of the rows in span at a fresh snapshot, beneath those of later commits.
 func (s *statement) backfillSpan(table *catalog.Table, index *catalog.Index, span keySpan, checksUniqueness bool) error {
 	return s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error {
-		writes := reader.BeginBackfill()
+		writes := s.manager.client.BeginBackfill(reader)
 		defer writes.Rollback()
 		var sink entrySink = uncheckedSink{writes}
 		if checksUniqueness {

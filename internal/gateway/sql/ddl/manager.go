@@ -108,7 +108,7 @@ func (m *Manager) commitChange(ctx context.Context, build func(*kv.Snapshot) (*m
 			if change == nil || err != nil {
 				return err
 			}
-			transaction := reader.BeginTransaction()
+			transaction := m.client.BeginTransaction(reader)
 			defer transaction.Rollback()
 			transaction.SetCatalogChange(change)
 			err = transaction.Commit(ctx)

@@ -17,7 +17,7 @@ import (
 // GetWrites returns the write buffer, which it creates on first use.
 func (t *Transaction) GetWrites() *kv.Transaction {
 	if t.writes == nil {
-		t.writes = t.reader.BeginTransaction()
+		t.writes = t.services.Client.BeginTransaction(t.reader)
 		if t.GetStatus() == StatusInBlock {
 			t.writes.KeepHistory(t.settings.Current.MemoryBudgetBytes)
 		}

@@ -1,0 +1,42 @@
+package read
+
+import (
+	"bytes"
+
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+)
+
+// FindBoundaries returns, in scan order, the first range boundaries strictly inside the span from start
+// to end, at most maxCount of them. They only suggest where to divide a scan: any division is correct.
+func (r *Reader) FindBoundaries(start, end []byte, reverse bool, maxCount int) (boundaries [][]byte) {
+	index := r.client.Mirror.GetLatestView().Ranges.GetIndex(rangemap.GetIndexID(start))
+	for index != nil && len(boundaries) < maxCount {
+		_, boundary := findFirstRange(index, start, end, reverse)
+		if boundary == nil {
+			break
+		}
+		if boundaries = append(boundaries, boundary); reverse {
+			end = boundary
+		} else {
+			start = boundary
+		}
+	}
+	return boundaries
+}
+
+// findFirstRange returns the group in which a scan begins, and the key at which the scan leaves that
+// group's range, or nil if it ends within the range.
+func findFirstRange(index *rangemap.Index, start, end []byte, reverse bool) (groupID uint32, boundary []byte) {
+	if reverse {
+		first := index.FindBefore(end)
+		if bytes.Compare(first.Start, start) > 0 {
+			boundary = first.Start
+		}
+		return first.GroupID, boundary
+	}
+	first := index.Find(start)
+	if bytes.Compare(first.End, end) < 0 && rangemap.GetIndexID(first.End) == rangemap.GetIndexID(start) {
+		boundary = first.End
+	}
+	return first.GroupID, boundary
+}

@@ -1,0 +1,171 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
+)
+
+var errNothingToWaitFor = errors.New("kv: Wait was called with no batch in progress")
+
+// Catalog is an immutable set of table descriptors.
+type Catalog = metaclient.Catalog
+
+// Snapshot is one position in the commit order, with the catalog as of that position.
+type Snapshot struct {
+	Timestamp   uint64
+	GCWatermark uint64
+	Catalog     *Catalog
+}
+
+// Reader reads at one snapshot at a time. It is reused by a session's queries, on one goroutine.
+type Reader struct {
+	client   *Client
+	pin      *metaclient.Snapshot
+	snapshot Snapshot
+	// isSnapshotSubmitted reports that a flush will send the call of pin.
+	isSnapshotSubmitted bool
+
+	// wake is signaled when an active batch needs attention.
+	wake          chan struct{}
+	activeBatches []*Batch
+	// hasCompletion reports that a batch has completed since the last Wait.
+	hasCompletion    bool
+	examinedKeyCount int
+
+	// lastPageRound belongs to the pacer.
+	lastPageRound uint64
+	// cacheHitCount and cacheMissCount are published once per query.
+	cacheHitCount, cacheMissCount int
+
+	tentativeState
+
+	transaction         Transaction
+	lastCommitTimestamp uint64
+	// RetryAge is the age of the last transaction if a conflict ended it, or 0. ConflictCount counts such
+	// transactions in a row. The reader only carries them from one transaction to the next.
+	RetryAge      uint64
+	ConflictCount int
+}
+
+// NewReader returns a reader for one session.
+func (c *Client) NewReader() *Reader { return &Reader{client: c, wake: make(chan struct{}, 1)} }
+
+// Begin takes a fresh snapshot (I1) and pins it.
+func (r *Reader) Begin(ctx context.Context) error {
+	r.requestSnapshot()
+	view, err := r.waitForSnapshot(ctx)
+	if err != nil {
+		r.End()
+		return err
+	}
+	r.setSnapshot(view)
+	return nil
+}
+
+// requestSnapshot joins the snapshot call of the page dispatcher's next flush.
+func (r *Reader) requestSnapshot() {
+	r.End()
+	r.pin, r.isSnapshotSubmitted = r.client.Mirror.DeferSnapshot(), false
+}
+
+func (r *Reader) submitPageRequests(requests *dispatch.RequestQueue) {
+	r.isSnapshotSubmitted = true
+	r.client.dispatcher.SubmitPageRequests(&r.lastPageRound, requests)
+}
+
+func (r *Reader) waitForSnapshot(ctx context.Context) (*metaclient.View, error) {
+	if !r.isSnapshotSubmitted {
+		r.submitPageRequests(nil)
+	}
+	r.client.dispatcher.BeginWait()
+	defer r.client.dispatcher.EndWait()
+	return r.pin.Wait(ctx)
+}
+
+func (r *Reader) setSnapshot(view *metaclient.View) {
+	r.snapshot = Snapshot{Timestamp: view.Timestamp, GCWatermark: view.GCWatermark, Catalog: view.Catalog}
+}
+
+// End rolls back an unfinished transaction and unpins the snapshot. Every batch was released.
+// It is idempotent.
+func (r *Reader) End() {
+	if r.transaction != nil {
+		r.transaction.Rollback()
+	}
+	if r.pin != nil {
+		r.pin.Release()
+		r.pin = nil
+	}
+	r.hasCompletion, r.isTentative, r.isInvalidated = false, false, false
+	r.examinedKeyCount = 0
+	if r.cacheHitCount+r.cacheMissCount > 0 {
+		cacheHits.Add(float64(r.cacheHitCount))
+		cacheMisses.Add(float64(r.cacheMissCount))
+		r.cacheHitCount, r.cacheMissCount = 0, 0
+	}
+}
+
+// Snapshot returns the snapshot of the last Begin. The next Begin overwrites it.
+func (r *Reader) Snapshot() *Snapshot { return &r.snapshot }
+
+// Wait blocks until some started batch has completed since the last Wait. It drives retries and
+// hedges. If ctx ends, it returns context.Cause(ctx).
+func (r *Reader) Wait(ctx context.Context) error {
+	for {
+		// A batch that completes removes itself, which moves only the batches after it.
+		for i := len(r.activeBatches) - 1; i >= 0; i-- {
+			r.activeBatches[i].advance()
+		}
+		if r.hasCompletion {
+			r.hasCompletion = false
+			return nil
+		}
+		if len(r.activeBatches) == 0 {
+			return errNothingToWaitFor
+		}
+		if err := r.waitForEvent(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForEvent blocks until an active batch can advance.
+func (r *Reader) waitForEvent(ctx context.Context) error {
+	var retryTime monotonic.Instant
+	isPaced := false
+	for _, b := range r.activeBatches {
+		if b.state == batchDeferred {
+			return r.resolveTentativeSnapshot(ctx)
+		}
+		if b.retryTime != 0 && (retryTime == 0 || b.retryTime < retryTime) {
+			retryTime = b.retryTime
+		}
+		isPaced = isPaced || !b.options.Bulk && b.retryTime == 0
+	}
+	var retryTimeout <-chan time.Time
+	if retryTime != 0 {
+		retryTimeout = time.After(retryTime - monotonic.Now())
+	}
+	if isPaced {
+		r.client.dispatcher.BeginWait()
+		defer r.client.dispatcher.EndWait()
+	}
+	select {
+	case <-r.wake:
+	case <-retryTimeout:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (r *Reader) deactivate(b *Batch) {
+	index := slices.Index(r.activeBatches, b)
+	r.activeBatches = slices.Delete(r.activeBatches, index, index+1)
+}

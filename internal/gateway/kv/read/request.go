@@ -1,0 +1,279 @@
+package read
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+// minBackoffCount keeps a batch whose client was stalled from timing out on its first retry.
+const minBackoffCount = 3
+
+// request is the part of a batch that one attempt sends to one store.
+type request struct {
+	// firstMember and lastMember delimit a linked list in Batch.members, in the order of the reply.
+	firstMember, lastMember int32
+	memberCount             int32
+	store                   *route.Store
+	timestamp               uint64
+	isAnswered              bool
+}
+
+// member is one item within one request.
+type member struct {
+	itemIndex, next int32
+	groupID         uint32
+	// boundaryIndex, unless -1, selects the range boundary at which this request cuts the span.
+	boundaryIndex int32
+	replica       *route.Replica
+}
+
+type attemptKind uint8
+
+const (
+	attemptFirst attemptKind = iota
+	attemptRetry
+	attemptHedge
+)
+
+// requestBuilder groups the items of one attempt by store and encodes the requests.
+type requestBuilder struct {
+	batch  *Batch
+	view   *metaclient.View
+	routes *route.Table
+	// index caches the ranges of indexID, since the items of a batch nearly always share an index.
+	index   *rangemap.Index
+	indexID uint32
+	// requestNumbers maps route.Store.index to 1 + the index of the store's request, or 0.
+	requestNumbers []int32
+	commits        []addressedCommit
+	output         dispatch.RequestQueue
+}
+
+var requestBuilderPool = sync.Pool{New: newRequestBuilder}
+
+//nolint:forbidigo // sync.Pool's signature requires the empty interface.
+func newRequestBuilder() any { return &requestBuilder{} }
+
+// sendUnsent sends the unsent items. Those without an untried replica stay and wait for a backoff.
+func (b *Batch) sendUnsent(kind attemptKind) {
+	var failedGroupID uint32
+	b.unsent, failedGroupID = b.send(b.unsent, kind)
+	if len(b.unsent) > 0 && b.state == batchReading {
+		b.scheduleRetry(failedGroupID)
+	}
+}
+
+func (b *Batch) scheduleRetry(failedGroupID uint32) {
+	client, now := b.reader.client, monotonic.Now()
+	if b.backoffCount++; b.backoffCount == 1 {
+		b.firstFailureTime, b.backoff = now, route.NewBackoff()
+	} else if b.backoffCount > minBackoffCount && now-b.firstFailureTime > client.UnavailableTimeout {
+		b.finish(route.NewUnavailableError(failedGroupID, "replica"))
+		return
+	}
+	for _, index := range b.unsent {
+		b.items[index].tried = 0
+	}
+	b.retryTime = now + b.backoff.NextBackOff()
+	client.StartRefresh()
+}
+
+// send routes items with the latest view (I2) and submits one request per store. It returns the
+// items that have no untried replica, in the memory of itemIndexes, and the group of one of them.
+func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32, failedGroupID uint32) {
+	client := b.reader.client
+	builder := requestBuilderPool.Get().(*requestBuilder)
+	builder.batch, builder.view = b, client.Mirror.GetLatestView()
+	builder.routes = client.GetTable(builder.view)
+	builder.requestNumbers = slices.Grow(builder.requestNumbers[:0], len(builder.routes.Stores))[:len(builder.routes.Stores)]
+
+	firstRequest, firstMember := len(b.requests), len(b.members)
+	unroutable = itemIndexes[:0]
+	for _, index := range itemIndexes {
+		if groupID, isRouted := builder.routeItem(index); !isRouted {
+			unroutable, failedGroupID = append(unroutable, index), groupID
+		}
+	}
+	builder.collectCommits(b.members[firstMember:])
+	for index := firstRequest; index < len(b.requests); index++ {
+		builder.requestNumbers[b.requests[index].store.Index] = 0
+		builder.encodeRequest(index)
+	}
+	if requestCount := len(b.requests) - firstRequest; b.state == batchReading {
+		b.countRequests(firstRequest, kind)
+		if kind == attemptFirst {
+			b.inbox.Expect(requestCount, b.reader.wake)
+		}
+		if requestCount > 0 && b.options.Bulk {
+			client.dispatcher.SubmitBulkRequests(&builder.output)
+		} else if requestCount > 0 {
+			b.reader.submitPageRequests(&builder.output)
+		}
+	}
+	builder.output.Reset()
+	builder.commits = builder.commits[:0]
+	builder.batch, builder.view, builder.routes, builder.index = nil, nil, nil, nil
+	requestBuilderPool.Put(builder)
+	return unroutable, failedGroupID
+}
+
+func (b *Batch) countRequests(firstRequest int, kind attemptKind) {
+	requestCount := len(b.requests) - firstRequest
+	b.stats.Requests += requestCount
+	switch kind {
+	case attemptFirst:
+		b.stats.StoresTouched += requestCount
+		return
+	case attemptRetry:
+		b.stats.Retries += requestCount
+		readRetries.Add(float64(requestCount))
+	case attemptHedge:
+		b.stats.Hedges += requestCount
+		readHedges.Add(float64(requestCount))
+	}
+	for _, added := range b.requests[firstRequest:] {
+		if !slices.ContainsFunc(b.requests[:firstRequest], func(earlier request) bool { return earlier.store == added.store }) {
+			b.stats.StoresTouched++
+		}
+	}
+}
+
+// routeItem adds an item to the request of its best untried replica. It reports false if there is none.
+func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bool) {
+	b := r.batch
+	it := &b.items[itemIndex]
+	if it.isSettled {
+		return 0, true
+	}
+	start, end := b.GetItem(int(itemIndex))
+	if it.isSpan && bytes.Compare(start, end) >= 0 {
+		b.settle(it, nil)
+		return 0, true
+	}
+	index := r.findIndex(start)
+	if index == nil {
+		b.finish(route.NewMissingIndexError(r.view, b.timestamp, start))
+		return 0, true
+	}
+	added := member{itemIndex: itemIndex, next: -1, boundaryIndex: -1}
+	if it.isSpan {
+		r.routeSpan(&added, index, start, end)
+	} else {
+		added.groupID = index.FindGroup(start)
+	}
+	group := r.routes.GetGroup(added.groupID)
+	replicaIndex := group.ChooseReplica(it.tried)
+	if replicaIndex < 0 {
+		return added.groupID, false
+	}
+	added.replica = &group.Replicas[replicaIndex]
+	it.tried |= 1 << replicaIndex
+	it.inFlightCount++
+	r.addMember(added.replica.Store, added)
+	return added.groupID, true
+}
+
+func (r *requestBuilder) findIndex(key []byte) *rangemap.Index {
+	if len(key) < rangemap.IndexIDLength {
+		return nil
+	}
+	if indexID := rangemap.GetIndexID(key); r.index == nil || indexID != r.indexID {
+		r.index, r.indexID = r.view.Ranges.GetIndex(indexID), indexID
+	}
+	return r.index
+}
+
+// routeSpan finds the range in which the scan begins, and the boundary at which it leaves that range.
+func (r *requestBuilder) routeSpan(added *member, index *rangemap.Index, start, end []byte) {
+	var boundary []byte
+	added.groupID, boundary = findFirstRange(index, start, end, r.batch.options.Reverse)
+	if boundary != nil {
+		added.boundaryIndex = int32(len(r.batch.boundaries))
+		r.batch.boundaries = append(r.batch.boundaries, boundary)
+	}
+}
+
+func (r *requestBuilder) addMember(store *route.Store, added member) {
+	b := r.batch
+	memberIndex := int32(len(b.members))
+	b.members = append(b.members, added)
+	if number := r.requestNumbers[store.Index]; number != 0 {
+		existing := &b.requests[number-1]
+		b.members[existing.lastMember].next = memberIndex
+		existing.lastMember = memberIndex
+		existing.memberCount++
+		return
+	}
+	b.requests = append(b.requests, request{
+		firstMember: memberIndex, lastMember: memberIndex, memberCount: 1, store: store, timestamp: b.timestamp,
+	})
+	r.requestNumbers[store.Index] = int32(len(b.requests))
+}
+
+// encodeRequest appends a request to the output. Its byte cap is its items' share of what is left.
+func (r *requestBuilder) encodeRequest(requestIndex int) {
+	b := r.batch
+	current := &b.requests[requestIndex]
+	header := readwire.Header{
+		Timestamp: b.timestamp, RouteVersion: r.view.Timestamp,
+		MaxBytes: min(b.options.MaxBytes-b.dataBytes, maxReplyDataBytes) * int(current.memberCount) / b.unsettledCount,
+		Reverse:  b.options.Reverse, Bulk: b.options.Bulk, Program: b.options.Program,
+	}
+	if b.ownWrites != nil {
+		header.TransactionID, header.Sequence = b.transactionID, b.sequence
+	}
+	data := readwire.AppendHeader(r.output.GetData(), &header)
+	for _, commit := range r.commits {
+		if commit.store == current.store {
+			data = readwire.AppendCommit(data, commit.Commit)
+		}
+	}
+	var groupID uint32
+	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+		m := &b.members[memberIndex]
+		if m.groupID != groupID {
+			groupID = m.groupID
+			data = readwire.AppendGroup(data, r.getRequiredPosition(groupID))
+		}
+		start, end := b.GetItem(int(m.itemIndex))
+		if end == nil {
+			data = readwire.AppendPoint(data, start)
+			continue
+		}
+		if m.boundaryIndex >= 0 && b.options.Reverse {
+			start = b.boundaries[m.boundaryIndex]
+		} else if m.boundaryIndex >= 0 {
+			end = b.boundaries[m.boundaryIndex]
+		}
+		data = readwire.AppendSpan(data, start, end, int(b.items[m.itemIndex].rowLimit))
+	}
+	destination := b.reader.client.dispatcher.GetConnection(current.store, b.options.Bulk)
+	r.output.Add(data, destination, b.inbox.NewHandle(requestIndex))
+}
+
+// getRequiredPosition returns what a replica must have applied: the group's required position (I2)
+// and the transaction's own prepares (I6).
+func (r *requestBuilder) getRequiredPosition(groupID uint32) readwire.Group {
+	group := r.routes.GetGroup(groupID).Descriptor
+	required := readwire.Group{ID: groupID}
+	required.RequiredTerm, required.RequiredIndex = group.GetRequired()
+	if t := r.batch.ownWrites; t != nil {
+		position, err := t.GetPosition(group)
+		if err != nil {
+			r.batch.finish(t.Fail(err))
+		}
+		if position != nil {
+			required.RequiredTerm = max(required.RequiredTerm, position.Term)
+			required.RequiredIndex = max(required.RequiredIndex, position.Index)
+		}
+	}
+	return required
+}

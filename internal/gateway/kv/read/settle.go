@@ -1,0 +1,194 @@
+package read
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+const (
+	// maxReplyDataBytes keeps every reply within the frame size limit.
+	maxReplyDataBytes = transport.MaxPayloadBytes * 3 / 4
+	// maxPrefetchBytes fits in a CPU's first-level cache.
+	maxPrefetchBytes = 16 << 10
+	cacheLineBytes   = 64
+)
+
+// advance handles the events that have arrived and sends the retries that are due.
+func (b *Batch) advance() {
+	if b.inbox.IsReady() {
+		b.handleEvents()
+	}
+	if len(b.unsent) > 0 && b.state == batchReading && (b.retryTime == 0 || monotonic.Now() >= b.retryTime) {
+		b.retryTime = 0
+		b.sendUnsent(attemptRetry)
+	}
+	b.finishIfSettled()
+}
+
+func (b *Batch) handleEvents() {
+	b.eventRuns = b.inbox.TakeEvents(b.eventRuns[:0])
+	b.prefetchItems()
+	var overdue []int32
+	for _, run := range b.eventRuns {
+		prefetchBytes(run[:min(len(run), maxPrefetchBytes)])
+		for len(run) > 0 && b.state != batchDone {
+			var e dispatch.Event
+			if e, run = dispatch.DecodeEvent(run); e.Kind == dispatch.EventOverdue {
+				overdue = append(overdue, e.RequestIndex)
+			} else {
+				b.handleEvent(&e)
+			}
+		}
+	}
+	clear(b.eventRuns)
+	// Hedges go last, since the reply to an overdue request may already be here.
+	for _, requestIndex := range overdue {
+		if b.state == batchReading {
+			b.hedge(requestIndex)
+		}
+	}
+}
+
+// prefetchItems is prefetchBytes for the items and members, which replies visit out of order.
+//
+//go:noinline
+func (b *Batch) prefetchItems() (checksum int32) {
+	for i := range min(len(b.items), len(b.members), maxPrefetchBytes/cacheLineBytes) {
+		checksum += b.items[i].rowLimit + b.members[i].next
+	}
+	return checksum
+}
+
+func (b *Batch) finishIfSettled() {
+	switch {
+	case b.unsettledCount > 0 || b.state != batchReading:
+	case b.ownWrites == nil:
+		b.finish(nil)
+	default:
+		// Another writer may have aborted the transaction and removed its intents during the read.
+		b.state, b.retryTime = batchValidating, 0
+		t, destination := b.ownWrites, b.inbox.NewHandle(0)
+		validationError := new(error)
+		b.validationError = validationError
+		b.reader.client.Go(func() {
+			*validationError = t.CheckStillPending()
+			destination.Deliver(dispatch.EventValidated, nil)
+		})
+	}
+}
+
+func (b *Batch) handleEvent(e *dispatch.Event) {
+	switch e.Kind {
+	case dispatch.EventValidated:
+		b.finish(b.ownWrites.Fail(*b.validationError))
+	case dispatch.EventFailure:
+		current := &b.requests[e.RequestIndex]
+		current.isAnswered = true
+		for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+			b.retryItem(b.members[memberIndex].itemIndex)
+		}
+	case dispatch.EventReply:
+		if err := b.handleReply(&b.requests[e.RequestIndex], e.Reply); err != nil {
+			b.finish(err)
+		}
+	}
+}
+
+// retryItem records that one request failed to settle an item.
+func (b *Batch) retryItem(itemIndex int32) {
+	it := &b.items[itemIndex]
+	if it.inFlightCount--; it.inFlightCount == 0 && !it.isSettled {
+		b.unsent = append(b.unsent, itemIndex)
+	}
+}
+
+// hedge repeats the unsettled items of a request at replicas that they have not tried.
+func (b *Batch) hedge(requestIndex int32) {
+	current := &b.requests[requestIndex]
+	if current.isAnswered {
+		return
+	}
+	itemIndexes := make([]int32, 0, current.memberCount)
+	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+		itemIndexes = append(itemIndexes, b.members[memberIndex].itemIndex)
+	}
+	b.send(itemIndexes, attemptHedge)
+}
+
+func (b *Batch) handleReply(current *request, reply []byte) error {
+	current.isAnswered = true
+	var reader readwire.ReplyReader
+	if err := reader.Reset(reply); err != nil {
+		return err
+	}
+	b.stats.KeysRead += reader.KeysRead
+	var received readwire.Result
+	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+		if err := reader.Next(&received); err != nil {
+			return err
+		}
+		m := &b.members[memberIndex]
+		if b.items[m.itemIndex].isSettled {
+			continue
+		}
+		switch received.Code {
+		case readwire.StaleRoute:
+			// Every replica would say the same, so the item waits for a newer view.
+			b.items[m.itemIndex].tried = ^route.ReplicaSet(0)
+			b.retryItem(m.itemIndex)
+		case readwire.Unavailable:
+			m.replica.Avoid()
+			b.retryItem(m.itemIndex)
+		case readwire.SnapshotTooOld:
+			if current.timestamp == b.timestamp {
+				return route.ErrSnapshotTooOld
+			}
+			// The request was sent at a tentative timestamp.
+			b.retryItem(m.itemIndex)
+		case readwire.Failed:
+			return sqlerror.Newf(pgerrcode.InternalError, "group %d failed a read: %s", m.groupID, received.Data)
+		default:
+			b.settleMember(m, &received)
+		}
+	}
+	return nil
+}
+
+func (b *Batch) settleMember(m *member, received *readwire.Result) {
+	it := &b.items[m.itemIndex]
+	// A request and its hedge have separate caps, so their winning results could exceed MaxBytes.
+	if b.dataBytes+len(received.Data) > b.options.MaxBytes {
+		b.settle(it, nil)
+		b.setResume(it, nil, 0)
+		return
+	}
+	b.settle(it, received.Data)
+	switch {
+	case received.Code == readwire.Resume:
+		b.setResume(it, received.ResumeKey, received.NeededBytes)
+	case m.boundaryIndex >= 0:
+		b.setResume(it, b.boundaries[m.boundaryIndex], 0)
+	case !it.isSpan:
+		it.isFound, it.isFiltered = received.Code != readwire.Absent, received.Code == readwire.Filtered
+	}
+	if it.isHot {
+		b.fillCache(int(m.itemIndex))
+	}
+}
+
+// prefetchBytes loads data into the CPU cache. Another core wrote it, and decoding would miss on
+// one line after the other, while these independent loads overlap. The result keeps them from being removed.
+//
+//go:noinline
+func prefetchBytes(data []byte) (checksum byte) {
+	for offset := 0; offset < len(data); offset += cacheLineBytes {
+		checksum += data[offset]
+	}
+	return checksum
+}

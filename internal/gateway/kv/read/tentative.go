@@ -1,0 +1,115 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+)
+
+// maxTentativeItemCount bounds the reads that a restart would waste, and the list that records them.
+const maxTentativeItemCount = 512
+
+// ErrTentativeReadsInvalid means that the catalog or something that was read changed between the
+// tentative timestamp and the snapshot. Confirm returns it, and so may a batch before that.
+var ErrTentativeReadsInvalid = errors.New("a commit overtook the reads at the tentative timestamp")
+
+// tentativeState lets a query read while its snapshot call is in flight, which saves a round trip.
+//
+// The query reads at the gateway's latest timestamp. The snapshot's reply lists every commit since
+// then, with the key prefixes that it wrote. If none of those was read and the catalog is the same,
+// the reads have exactly the results that they would have had at the snapshot (P1, I2).
+type tentativeState struct {
+	isTentative bool
+	// isInvalidated holds from a failed check until Confirm reports it.
+	isInvalidated     bool
+	hasTentativeError bool
+	tentativeReads    []tentativeRead
+}
+
+type tentativeRead struct {
+	prefixHash uint64
+	indexID    uint32
+}
+
+// BeginTentative is Begin for a read-only query, but usually does not wait: Snapshot is an older one
+// until Confirm has returned. Nothing that the query derives, errors included, may have an effect
+// or reach a client before that.
+func (r *Reader) BeginTentative(ctx context.Context) error {
+	view := r.client.Mirror.GetLatestView()
+	// A session is likely to read what it has just written.
+	if r.client.config.DisableTentativeReads || view.Timestamp < r.lastCommitTimestamp {
+		return r.Begin(ctx)
+	}
+	r.requestSnapshot()
+	r.setSnapshot(view)
+	r.tentativeState = tentativeState{isTentative: true, tentativeReads: r.tentativeReads[:0]}
+	return nil
+}
+
+// Confirm waits for the snapshot of BeginTentative. After ErrTentativeReadsInvalid the reader has that
+// snapshot, and the caller plans and runs the query again from the start, without another Begin.
+// Without a tentative snapshot it does nothing.
+func (r *Reader) Confirm(ctx context.Context) error {
+	if err := r.resolveTentativeSnapshot(ctx); err != nil || !r.isInvalidated {
+		return err
+	}
+	r.isInvalidated = false
+	tentativeRestarts.Inc()
+	return ErrTentativeReadsInvalid
+}
+
+// resolveTentativeSnapshot waits for the snapshot, checks the reads so far, and starts or fails the
+// batches that were deferred.
+func (r *Reader) resolveTentativeSnapshot(ctx context.Context) error {
+	if !r.isTentative {
+		return nil
+	}
+	view, err := r.waitForSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	isChanged := func(read tentativeRead) bool {
+		return !r.client.cache.IsUnchanged(read.indexID, read.prefixHash, r.snapshot.Timestamp)
+	}
+	r.isInvalidated = view.Timestamp != r.snapshot.Timestamp &&
+		(view.Catalog.Version != r.snapshot.Catalog.Version || r.hasTentativeError || slices.ContainsFunc(r.tentativeReads, isChanged))
+	r.isTentative = false
+	r.setSnapshot(view)
+	for i := len(r.activeBatches) - 1; i >= 0; i-- {
+		if b := r.activeBatches[i]; r.isInvalidated {
+			b.finish(ErrTentativeReadsInvalid)
+		} else if b.state == batchDeferred {
+			b.startReading()
+		} else {
+			b.timestamp = view.Timestamp
+		}
+	}
+	return nil
+}
+
+// admitBatch reports whether a new, deferred batch should start reading now.
+func (r *Reader) admitBatch(b *Batch) bool {
+	if r.isInvalidated {
+		b.finish(ErrTentativeReadsInvalid)
+		return false
+	}
+	if !r.isTentative {
+		return true
+	}
+	select {
+	case <-r.pin.Done():
+		// An error leaves the batch deferred, and Wait reports it.
+		_ = r.resolveTentativeSnapshot(r.client.Context())
+		return false
+	default:
+	}
+	isCheckable := !b.options.Bulk && len(r.tentativeReads)+len(b.items) <= maxTentativeItemCount &&
+		!slices.ContainsFunc(b.items, func(it item) bool { return it.prefixHash == 0 })
+	for index := 0; isCheckable && index < len(b.items); index++ {
+		it := &b.items[index]
+		r.tentativeReads = append(r.tentativeReads, tentativeRead{it.prefixHash, rangemap.GetIndexID(b.keys[it.startOffset:])})
+	}
+	return isCheckable
+}

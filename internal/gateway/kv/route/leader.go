@@ -1,0 +1,186 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	// leaderCheckInterval is how long a write waits for a presumed leader before, and between,
+	// asking the other replicas whether they follow a new one.
+	leaderCheckInterval = 150 * time.Millisecond
+	// BulkWriteBytes is the request size from which a write uses the bulk connection.
+	BulkWriteBytes = 64 << 10
+	// writeTimeoutFactor times Config.UnavailableTimeout ends a write. It covers re-forming a group.
+	writeTimeoutFactor = 2
+)
+
+var errNoReplica = errors.New("the group has no known replica")
+
+// LeaderCall is an idempotent request to the leader of a group, through all its attempts.
+type LeaderCall struct {
+	cluster *Cluster
+	GroupID uint32
+	method  transport.Method
+	request []byte
+
+	// The current attempt went to target. If it could not be sent, attempt is nil and err says why.
+	route   *Group
+	target  *Replica
+	attempt *transport.PendingCall
+	err     error
+}
+
+// NewLeaderCall appends the first attempt to a connection's buffer. The caller flushes it.
+func (c *Cluster) NewLeaderCall(groupID uint32, method transport.Method, request proto.Message) *LeaderCall {
+	call := &LeaderCall{cluster: c, GroupID: groupID, method: method}
+	// The requests have no string field, so they always marshal.
+	call.request, _ = proto.Marshal(request)
+	call.appendAttempt()
+	return call
+}
+
+func (l *LeaderCall) appendAttempt() {
+	l.route, l.target, l.attempt, l.err = l.cluster.GetLatestTable().GetGroup(l.GroupID), nil, nil, errNoReplica
+	if len(l.route.Replicas) == 0 {
+		return
+	}
+	l.target = &l.route.Replicas[max(l.route.findReplica(l.route.leaderStoreID.Load()), 0)]
+	peer := l.target.Store.WritePeer
+	if len(l.request) >= BulkWriteBytes {
+		peer = l.target.Store.BulkPeer
+	}
+	l.attempt, l.err = peer.AppendCall(l.method, l.request)
+}
+
+// GetConn returns the connection whose buffer holds the current attempt, or nil.
+func (l *LeaderCall) GetConn() *transport.Conn {
+	if l.attempt == nil {
+		return nil
+	}
+	return l.attempt.Conn()
+}
+
+// Flush sends the current attempt without pacing.
+func (l *LeaderCall) Flush() {
+	if conn := l.GetConn(); conn != nil {
+		conn.Flush()
+	}
+}
+
+// Repeat starts another attempt.
+func (l *LeaderCall) Repeat() {
+	l.appendAttempt()
+	l.Flush()
+}
+
+// Wait returns the leader's verdict, following leader changes.
+func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
+	deadline := time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
+	delays := NewBackoff()
+	for attemptCount := 1; ; attemptCount++ {
+		outcome, err := l.waitForAttempt(ctx, deadline)
+		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
+			return outcome, nil
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if l.target != nil {
+			l.route.replaceLeader(l.target.storeID, outcome.GetLeaderStoreId())
+		}
+		switch {
+		case time.Now().After(deadline) && err != nil:
+			return nil, NewUnavailableError(l.GroupID, "leader").WithDetail("The last attempt failed with: " + err.Error() + ".")
+		case time.Now().After(deadline):
+			return nil, NewUnavailableError(l.GroupID, "leader")
+		case attemptCount > len(l.route.Replicas) && !errors.Is(err, context.Canceled):
+			l.cluster.StartRefresh()
+			if err := delays.Sleep(ctx); err != nil {
+				return nil, err
+			}
+		}
+		l.Repeat()
+	}
+}
+
+// waitForAttempt waits for the current attempt. A paused leader never refuses, so the attempt is
+// canceled as soon as another replica is known to lead.
+func (l *LeaderCall) waitForAttempt(ctx context.Context, deadline time.Time) (*storepb.Outcome, error) {
+	if l.attempt == nil {
+		return nil, l.err
+	}
+	if !l.attempt.IsDone() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		route, target, attemptContext := l.route, l.target, ctx
+		watchdog := time.AfterFunc(leaderCheckInterval, func() {
+			defer cancel()
+			l.cluster.waitForOtherLeader(attemptContext, deadline, route, target)
+		})
+		defer watchdog.Stop()
+	}
+	reply, err := l.attempt.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &storepb.Outcome{}
+	return outcome, proto.Unmarshal(reply, outcome)
+}
+
+// replaceLeader moves the hint away from a store that did not act as the leader: to suggestedStoreID
+// if that is another replica, and otherwise to the next one.
+func (g *Group) replaceLeader(failedStoreID, suggestedStoreID uint32) {
+	if suggestedStoreID == failedStoreID || g.findReplica(suggestedStoreID) < 0 {
+		suggestedStoreID = g.Replicas[(g.findReplica(failedStoreID)+1)%len(g.Replicas)].storeID
+	}
+	if current := g.leaderStoreID.Load(); current == failedStoreID || g.findReplica(current) < 0 {
+		g.leaderStoreID.CompareAndSwap(current, suggestedStoreID)
+	}
+}
+
+// waitForOtherLeader returns when the leader hint has moved away from presumed, or at the deadline.
+func (c *Cluster) waitForOtherLeader(ctx context.Context, deadline time.Time, route *Group, presumed *Replica) {
+	for time.Now().Before(deadline) {
+		// The writes that wait for a group share one check per interval.
+		if now, last := monotonic.Now(), route.lastLeaderCheckTime.Load(); now-monotonic.Instant(last) >= leaderCheckInterval/2 &&
+			route.lastLeaderCheckTime.CompareAndSwap(last, int64(now)) {
+			c.checkLeader(ctx, route, presumed)
+		}
+		if route.leaderStoreID.Load() != presumed.storeID || wait.Sleep(ctx, leaderCheckInterval/2) != nil {
+			return
+		}
+	}
+}
+
+// checkLeader sends an empty request to each other replica. A leader accepts it, and a follower names
+// its leader.
+func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed *Replica) {
+	for i := range route.Replicas {
+		other := &route.Replicas[i]
+		if other == presumed {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, leaderCheckInterval)
+		var outcome storepb.Outcome
+		err := other.Store.WritePeer.CallProto(callContext, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
+		cancel()
+		leaderStoreID := outcome.LeaderStoreId
+		if outcome.Code == storepb.Code_CODE_OK {
+			leaderStoreID = other.storeID
+		}
+		if err == nil && leaderStoreID != presumed.storeID && route.findReplica(leaderStoreID) >= 0 {
+			route.replaceLeader(presumed.storeID, leaderStoreID)
+			return
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package route
+
+import (
+	"sync/atomic"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+// replicaAvoidanceTime is how long reads prefer other replicas after one has refused a request.
+const replicaAvoidanceTime = time.Second
+
+// Health orders stores from the best choice to the worst.
+type Health = int32
+
+const (
+	Healthy Health = iota
+	Slow
+	Unreachable
+)
+
+// Store is what the client knows about one store address. It outlives topology changes.
+type Store struct {
+	// Index is dense, so that per-store scratch space can be a slice.
+	Index  int
+	Health atomic.Int32
+	// ReadPeer carries page reads.
+	ReadPeer *transport.Peer
+	// WritePeer carries prepares and resolutions, and BulkPeer the large ones and bulk reads.
+	WritePeer, BulkPeer *transport.Peer
+}
+
+// Replica is one copy of a group.
+type Replica struct {
+	Store   *Store
+	storeID uint32
+	// avoidUntil is the instant until which the replica is a second choice, or 0.
+	avoidUntil atomic.Int64
+}
+
+// Avoid makes reads prefer other replicas for replicaAvoidanceTime.
+func (r *Replica) Avoid() { r.avoidUntil.Store(int64(monotonic.Now() + replicaAvoidanceTime)) }
+
+// getPenalty returns 0 for a replica with no known problem, and more for a worse one.
+func (r *Replica) getPenalty() int {
+	penalty := 2 * int(r.Store.Health.Load())
+	if until := r.avoidUntil.Load(); until != 0 {
+		if monotonic.Now() < monotonic.Instant(until) {
+			return penalty + 3
+		}
+		r.avoidUntil.CompareAndSwap(until, 0)
+	}
+	return penalty
+}
+
+// Group lists the replicas of a group in the order in which reads prefer them.
+type Group struct {
+	Descriptor *metaclient.Group
+	Replicas   []Replica
+	// leaderStoreID is a hint.
+	leaderStoreID       atomic.Uint32
+	lastLeaderCheckTime atomic.Int64
+}
+
+// ReplicaSet is a set of indexes into Group.Replicas.
+type ReplicaSet uint8
+
+const maxReplicaCount = 8
+
+// ChooseReplica returns the index of the best replica outside excluded, or -1.
+func (g *Group) ChooseReplica(excluded ReplicaSet) int {
+	best, bestPenalty := -1, 0
+	for i := range g.Replicas {
+		if excluded&(1<<i) != 0 {
+			continue
+		}
+		penalty := g.Replicas[i].getPenalty()
+		if penalty == 0 {
+			return i
+		}
+		if best < 0 || penalty < bestPenalty {
+			best, bestPenalty = i, penalty
+		}
+	}
+	return best
+}
+
+// findReplica returns the index of the replica on a store, or -1.
+func (g *Group) findReplica(storeID uint32) int {
+	for i := range g.Replicas {
+		if g.Replicas[i].storeID == storeID {
+			return i
+		}
+	}
+	return -1
+}
+
+// Table is the immutable routing form of one topology.
+type Table struct {
+	topology *metaclient.Topology
+	// timestamp is that of the first view seen with this topology.
+	timestamp uint64
+	// groups is indexed by group ID, and the others by Store.index.
+	groups        []*Group
+	GroupsByStore [][]*metaclient.Group
+	Stores        []*Store
+}
+
+// emptyRoute stands for a group that the topology does not list.
+var emptyRoute = &Group{}
+
+func (t *Table) GetGroup(groupID uint32) *Group {
+	if int(groupID) < len(t.groups) && t.groups[groupID] != nil {
+		return t.groups[groupID]
+	}
+	return emptyRoute
+}

@@ -1,0 +1,31 @@
+// Package transaction writes atomically.
+//
+// A Transaction buffers writes, prepares them at the leaders of their groups in parallel, and commits
+// with one record in meta. Conflicts follow wound-wait: an older writer aborts a younger owner and
+// waits for an older one, so waits never form a cycle. Intents are resolved in the background.
+package transaction
+
+import (
+	"time"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+// Client holds what the transactions of a process share. It is safe for concurrent use.
+type Client struct {
+	*route.Cluster
+	writeRequests *writeDispatcher
+	resolver      *resolver
+}
+
+// NewClient starts a client, which runs until cluster is closed. pacingInterval is dispatch.PacingPolicy.FixedInterval.
+func NewClient(cluster *route.Cluster, pacingInterval time.Duration) *Client {
+	c := &Client{Cluster: cluster}
+	c.writeRequests = newWriteDispatcher(c, pacingInterval)
+	c.resolver = newResolver(c)
+	cluster.Go(c.resolver.run)
+	return c
+}
+
+// Drain waits briefly for pending resolutions.
+func (c *Client) Drain() { c.resolver.drain() }

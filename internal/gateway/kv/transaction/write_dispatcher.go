@@ -1,0 +1,56 @@
+package transaction
+
+import (
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
+)
+
+// commitWriteCount is what a batch of commits costs the cluster, in writes: to the leader and a quorum.
+const commitWriteCount = 3
+
+// writePacing has longer intervals than readPacing, because each write starts a Raft round with
+// several fsyncs.
+var writePacing = dispatch.PacingPolicy{IntervalUnit: 150 * time.Microsecond, MaxInterval: 10 * time.Millisecond, IsAligned: true}
+
+// writeDispatcher releases the prepares, resolutions and commits of concurrent transactions together:
+// one write per leader store, and one batch for meta.
+type writeDispatcher struct {
+	client *Client
+	pacer  *dispatch.Pacer
+	// queued and flushing are the connections whose buffers hold calls.
+	queued, flushing map[*transport.Conn]struct{}
+}
+
+func newWriteDispatcher(client *Client, fixedInterval time.Duration) *writeDispatcher {
+	d := &writeDispatcher{client: client, queued: map[*transport.Conn]struct{}{}, flushing: map[*transport.Conn]struct{}{}}
+	policy := writePacing
+	policy.FixedInterval = fixedInterval
+	d.pacer = dispatch.NewPacer(policy, d)
+	return d
+}
+
+// submit schedules a flush of conns, which may include nil, and of every deferred commit.
+// It counts as one session.
+func (d *writeDispatcher) submit(conns ...*transport.Conn) {
+	d.pacer.Submit(func() {
+		for _, conn := range conns {
+			if conn != nil {
+				d.queued[conn] = struct{}{}
+			}
+		}
+	})
+}
+
+func (d *writeDispatcher) TakeQueued() { d.queued, d.flushing = d.flushing, d.queued }
+
+func (d *writeDispatcher) Flush(bool) dispatch.FlushOutcome {
+	for conn := range d.flushing {
+		conn.Flush()
+	}
+	d.client.Meta.SendCommits()
+	writeCount := len(d.flushing) + commitWriteCount
+	clear(d.flushing)
+	return dispatch.FlushOutcome{WriteCount: writeCount}
+}
