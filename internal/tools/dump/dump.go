@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -82,23 +83,23 @@ func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, tab
 	return tag.RowsAffected(), writeIdentityRestarts(ctx, connection, output, table.Name)
 }
 
-// writeIdentityRestarts makes each identity column continue after its highest value.
+// writeIdentityRestarts makes each identity column continue after every value that it has handed out or holds.
 func writeIdentityRestarts(ctx context.Context, connection *pgx.Conn, output io.Writer, tableName string) error {
-	columns, err := queryPairs(ctx, connection,
-		"SELECT column_name, identity_increment FROM information_schema.columns WHERE table_name = $1 AND is_identity = 'YES'", tableName)
+	// CALL takes no parameters, so the driver quotes the name.
+	rows, _ := connection.Query(ctx, "CALL ordex_list_next_identity_values($1)", pgx.QueryExecModeSimpleProtocol, tableName)
+	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Name, NextValue, Increment string }])
 	if err != nil {
 		return err
 	}
 	for _, column := range columns {
 		table, name := pgx.Identifier{tableName}.Sanitize(), pgx.Identifier{column.Name}.Sanitize()
-		var next *int64
-		text := fmt.Sprintf("SELECT max(%s)::bigint + %s FROM %s WHERE %[1]s > 0", name, column.Value, table)
+		var next int64
+		text := fmt.Sprintf("SELECT least(greatest(max(%s)::numeric + %s, %s), %d)::bigint FROM %s",
+			name, column.Increment, column.NextValue, math.MaxInt64, table)
 		if err := connection.QueryRow(ctx, text).Scan(&next); err != nil {
 			return err
 		}
-		if next != nil {
-			fmt.Fprintf(output, "ALTER TABLE %s ALTER COLUMN %s RESTART WITH %d;\n", table, name, *next)
-		}
+		fmt.Fprintf(output, "ALTER TABLE %s ALTER COLUMN %s RESTART WITH %d;\n", table, name, next)
 	}
 	return nil
 }

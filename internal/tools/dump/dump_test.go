@@ -64,7 +64,8 @@ func TestDumpAndRestore(t *testing.T) {
 		client := sqltest.Connect(t, dsn)
 		client.Expect(contentQuery+"; "+indexQuery, expected)
 		client.Expect("SELECT (SELECT sum(amount) FROM debits) = (SELECT sum(amount) FROM credits)", "t")
-		client.Expect("INSERT INTO \"odd;\nname\" (note) VALUES ('next') RETURNING id", "21\nINSERT 0 1")
+		// The gateway may have reserved 21, and a dump cannot tell that from a deleted row.
+		client.Expect("INSERT INTO \"odd;\nname\" (note) VALUES ('next') RETURNING id IN (21, 31)", "t\nINSERT 0 1")
 		client.Expect("INSERT INTO \"odd;\nname\" (note, amount) VALUES ('bad', -1)", "ERROR 23514")
 	}
 	t.Run("into Ordex", func(t *testing.T) { verifyRestore(t, dsn) })
@@ -88,4 +89,18 @@ func TestRestoreKeepsHashBuckets(t *testing.T) {
 	_, err = Write(t.Context(), dsn, &second)
 	require.NoError(t, err)
 	require.Equal(t, first.String(), second.String())
+}
+
+func TestRestoredIdentityContinuesAfterDeletedRows(t *testing.T) {
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE "it's" (note text, id bigserial PRIMARY KEY)`)
+	client.MustRun(`INSERT INTO "it's" SELECT E'PK\x03\x04' FROM generate_series(1, 5000); DELETE FROM "it's" WHERE id > 1`)
+	var dump strings.Builder
+	_, err := Write(t.Context(), dsn, &dump)
+	require.NoError(t, err)
+	client.MustRun(`DROP TABLE "it's"`)
+	_, err = Restore(t.Context(), dsn, strings.NewReader(dump.String()), 1)
+	require.NoError(t, err)
+	client.Expect(`INSERT INTO "it's" VALUES ('next') RETURNING id > 5000`, "t\nINSERT 0 1")
 }

@@ -81,3 +81,18 @@ func (c *Cache) GetNextValue(ctx context.Context, table *catalog.Table, position
 	}
 	return start + stepCount*increment, nil
 }
+
+// GetFirstUnreservedValue returns the value of sequence that follows all that any gateway has reserved.
+func GetFirstUnreservedValue(ctx context.Context, client *kv.Client, sequence catalog.Sequence) (int64, error) {
+	counterValue, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+	return Advance(sequence.First, sequence.Increment, counterValue-1), err
+}
+
+// Advance returns the value stepCount increments after first, or the highest bigint if that is less.
+// first and increment are positive.
+func Advance(first, increment int64, stepCount uint64) int64 {
+	if stepCount > uint64((math.MaxInt64-first)/increment) {
+		return math.MaxInt64
+	}
+	return first + int64(stepCount)*increment
+}

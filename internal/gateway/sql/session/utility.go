@@ -65,6 +65,8 @@ func (s *statementSet) describeUtility(node *pg.Node) ([]planner.ResultColumn, e
 		return explainColumns, nil
 	case *pg.Node_VariableShowStmt:
 		return describeShow(node.VariableShowStmt.Name), nil
+	case *pg.Node_CallStmt:
+		return describeCall(node.CallStmt)
 	case *pg.Node_FetchStmt:
 		if cursor := s.portals.byName[node.FetchStmt.Portalname]; cursor != nil && cursor.prepared != nil && !node.FetchStmt.Ismove {
 			return cursor.prepared.columns, nil
@@ -93,6 +95,8 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 		return p.runExplain(prepared, node.ExplainStmt, isLast)
 	case *pg.Node_CopyStmt:
 		return p.runCopy(prepared, node.CopyStmt)
+	case *pg.Node_CallStmt:
+		return p.runCall(node.CallStmt)
 	case *pg.Node_PrepareStmt:
 		return p.runPrepare(prepared.text, node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
@@ -147,18 +151,28 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	case len(node.Params) != len(target.parameterTypes):
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
 	}
-	arguments := make([]types.Datum, len(node.Params))
-	for i, argument := range node.Params {
-		expression, err := planner.BindDefault(argument, node.Name, target.parameterTypes[i])
-		if err != nil {
-			return nil, err
-		}
-		if arguments[i], err = expression.Eval(&p.context, nil); err != nil {
-			return nil, err
-		}
+	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes)
+	if err != nil {
+		return nil, err
 	}
 	p.context.Parameters, p.parameterCount = arguments, len(arguments)
 	return target, nil
+}
+
+// evaluateArguments returns the values of constant expressions. Errors refer to them by name.
+func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type) ([]types.Datum, error) {
+	arguments := make([]types.Datum, len(nodes))
+	for i, argument := range nodes {
+		expression, err := planner.BindDefault(argument, name, parameterTypes[i])
+		if err != nil {
+			return nil, err
+		}
+		arguments[i], err = expression.Eval(&p.context, nil)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return arguments, nil
 }
 
 func (p *portal) runDeallocate(node *pg.DeallocateStmt) error {

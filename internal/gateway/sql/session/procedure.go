@@ -1,0 +1,118 @@
+package session
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
+)
+
+// procedure is a built-in target of CALL. The command-line tools use them, so that they need only a DSN.
+type procedure struct {
+	parameterTypes []types.Type
+	// columnNames names the columns of the result, which are text.
+	columnNames []string
+	// isReadOnly is false for a procedure whose effects no rollback undoes.
+	isReadOnly bool
+	run        func(p *portal, arguments []types.Datum) (rows [][]string, err error)
+}
+
+var procedures = map[string]procedure{
+	"ordex_list_next_identity_values": {
+		parameterTypes: []types.Type{types.Text}, columnNames: []string{"column_name", "next_value", "increment"}, isReadOnly: true,
+		run: (*portal).listNextIdentityValues,
+	},
+}
+
+func findProcedure(node *pg.CallStmt) (procedure, error) {
+	var names []string
+	for _, name := range node.Funccall.Funcname {
+		names = append(names, name.GetString_().GetSval())
+	}
+	name := strings.Join(names, ".")
+	called, found := procedures[name]
+	if !found || len(called.parameterTypes) != len(node.Funccall.Args) {
+		return called, sqlerror.Newf(pgerrcode.UndefinedFunction, "procedure %s with %d arguments does not exist", name, len(node.Funccall.Args))
+	}
+	return called, nil
+}
+
+func describeCall(node *pg.CallStmt) ([]planner.ResultColumn, error) {
+	called, err := findProcedure(node)
+	return newTextColumns(called.columnNames...), err
+}
+
+func (p *portal) runCall(node *pg.CallStmt) error {
+	called, err := findProcedure(node)
+	if err == nil && !called.isReadOnly {
+		err = p.checkOutsideTransaction("this procedure")
+	}
+	if err != nil {
+		return err
+	}
+	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(arguments, types.Datum.IsNull) {
+		return sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "the arguments of a procedure must not be null")
+	}
+	p.command, p.columns = "CALL", newTextColumns(called.columnNames...)
+	p.isFinal = true
+	rows, err := called.run(p, arguments)
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		values := make([]types.Datum, len(row))
+		for i, text := range row {
+			values[i] = types.NewText(text)
+		}
+		if err := p.holdRow(values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOutsideTransaction precedes a command that commits by itself.
+func (p *portal) checkOutsideTransaction(command string) error {
+	if p.transaction.GetStatus() != transaction.StatusIdle || p.transaction.IsSnapshotUsed() {
+		return sqlerror.New(pgerrcode.ActiveSQLTransaction, command+" cannot run inside a transaction block")
+	}
+	return p.transaction.CheckWritable(command)
+}
+
+func (p *portal) resolveTableArgument(name types.Datum) (*catalog.Table, error) {
+	schema, err := p.transaction.GetCatalog(p.getContext())
+	if err != nil {
+		return nil, err
+	}
+	return schema.ResolveTable("", string(name.Bytes()))
+}
+
+func (p *portal) listNextIdentityValues(arguments []types.Datum) (rows [][]string, err error) {
+	table, err := p.resolveTableArgument(arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	for _, column := range table.Columns {
+		if column.Identity != catalog.IdentityNone && !column.Hidden {
+			value, err := sequence.GetFirstUnreservedValue(p.getContext(), p.engine.services.Client, column.Sequence)
+			if err != nil {
+				return nil, err
+			}
+			rows = append(rows, []string{column.Name, strconv.FormatInt(value, 10), strconv.FormatInt(column.Sequence.Increment, 10)})
+		}
+	}
+	return rows, nil
+}
