@@ -1,0 +1,183 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+)
+
+// controlBlock is struct iocb on a little-endian machine.
+type controlBlock struct {
+	slot                    uint64
+	_, readFlags            uint32
+	_, _                    uint16 // The opcode, where 0 is a read, and the priority.
+	descriptor              uint32
+	address, length, offset uint64
+	_                       uint64
+	flags, eventDescriptor  uint32
+}
+
+// flagEventDescriptor is IOCB_FLAG_RESFD.
+const flagEventDescriptor = 1
+
+// completionEvent is struct io_event.
+type completionEvent struct {
+	slot, _   uint64
+	result, _ int64
+}
+
+// aioQueue is a kernelQueue on a Linux AIO context.
+type aioQueue struct {
+	context         uintptr
+	eventFile       *os.File
+	eventDescriptor uint32
+	complete        func([]*Read)
+	collector       sync.WaitGroup
+
+	// mutex guards slots, which keeps the buffers of the reads in flight reachable, and freeSlots.
+	mutex     sync.Mutex
+	slots     [maxDepth]*Read
+	freeSlots []uint64
+
+	// These belong to the caller of submitReads.
+	blocks   [maxDepth]controlBlock
+	pointers [maxDepth]*controlBlock
+
+	// These belong to the collector.
+	events    [maxDepth]completionEvent
+	completed []*Read
+}
+
+func openKernelQueue(complete func([]*Read)) (kernelQueue, error) {
+	if cpu.IsBigEndian {
+		return nil, errors.ErrUnsupported
+	}
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("eventfd: %w", err)
+	}
+	q := &aioQueue{eventFile: os.NewFile(uintptr(descriptor), "aio"), eventDescriptor: uint32(descriptor), complete: complete}
+	for slot := range uint64(maxDepth) {
+		q.freeSlots = append(q.freeSlots, slot)
+		q.pointers[slot] = &q.blocks[slot]
+	}
+	poller, err := q.eventFile.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, q.eventFile.Close())
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil, errors.Join(fmt.Errorf("io_setup: %w", errno), q.eventFile.Close())
+	}
+	q.collector.Go(func() { q.collectUntilClosed(poller) })
+	return q, nil
+}
+
+func (q *aioQueue) close() error {
+	err := q.eventFile.Close()
+	q.collector.Wait()
+	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0); errno != 0 {
+		return fmt.Errorf("io_destroy: %w", errno)
+	}
+	return err
+}
+
+func (q *aioQueue) submitReads(reads []*Read) (refused []*Read) {
+	refused, blockCount, mayWait := q.fillBlocks(reads)
+	call := unix.RawSyscall
+	if mayWait {
+		call = unix.Syscall
+	}
+	for index := 0; index < blockCount; {
+		count, _, errno := call(unix.SYS_IO_SUBMIT, q.context, uintptr(blockCount-index), uintptr(unsafe.Pointer(&q.pointers[index])))
+		if errno == 0 {
+			submissions.Inc()
+			batchedReads.Add(float64(count))
+			index += int(count)
+			continue
+		}
+		// An error belongs to the first block.
+		q.mutex.Lock()
+		read := q.releaseSlotLocked(q.blocks[index].slot)
+		q.mutex.Unlock()
+		if errno == unix.EOPNOTSUPP {
+			read.File.mode.Store(modeBlocking)
+		}
+		refused = append(refused, read)
+		index++
+	}
+	return refused
+}
+
+// fillBlocks describes the reads that can be asynchronous in q.blocks, and returns the others.
+func (q *aioQueue) fillBlocks(reads []*Read) (refused []*Read, blockCount int, mayWait bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	refused = reads[:0]
+	for _, read := range reads {
+		mode := read.File.mode.Load()
+		if mode == modeBlocking || !isAligned(read.Buffer, read.Offset) {
+			refused = append(refused, read)
+			continue
+		}
+		slot := q.freeSlots[len(q.freeSlots)-1]
+		q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
+		q.slots[slot] = read
+		q.blocks[blockCount] = controlBlock{
+			slot: slot, descriptor: read.File.descriptor, flags: flagEventDescriptor, eventDescriptor: q.eventDescriptor,
+			address: uint64(getAddress(read.Buffer)), length: uint64(len(read.Buffer)), offset: uint64(read.Offset),
+		}
+		if mode == modeNoWait {
+			q.blocks[blockCount].readFlags = unix.RWF_NOWAIT
+		} else {
+			mayWait = true
+		}
+		blockCount++
+	}
+	return refused, blockCount, mayWait
+}
+
+func (q *aioQueue) releaseSlotLocked(slot uint64) *Read {
+	read := q.slots[slot]
+	q.slots[slot] = nil
+	q.freeSlots = append(q.freeSlots, slot)
+	return read
+}
+
+// collectUntilClosed never reads the eventfd: the poller is edge-triggered, and each completion is an edge.
+func (q *aioQueue) collectUntilClosed(poller syscall.RawConn) {
+	// The only error is that of the closed file.
+	_ = poller.Read(func(uintptr) bool {
+		q.collectEvents()
+		return false
+	})
+}
+
+// collectEvents takes all completions, because there are at most as many as q.events holds.
+func (q *aioQueue) collectEvents() {
+	var timeout unix.Timespec
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxDepth, uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&timeout)), 0)
+	// With valid arguments the only error is EINTR, which stands for no events.
+	if errno != 0 || count == 0 {
+		return
+	}
+	wakeUps.Inc()
+	q.mutex.Lock()
+	for _, event := range q.events[:count] {
+		read := q.releaseSlotLocked(event.slot)
+		read.Err = nil
+		if event.result != int64(len(read.Buffer)) {
+			read.Err = errNotRead
+		}
+		q.completed = append(q.completed, read)
+	}
+	q.mutex.Unlock()
+	q.complete(q.completed)
+	clear(q.completed)
+	q.completed = q.completed[:0]
+}

@@ -1,0 +1,47 @@
+package device
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const reservedDescriptorCount = 16 << 10
+
+// growDescriptorTable pays once for a large table. Otherwise the open that doubles it blocks for tens of
+// milliseconds. A failure costs only that.
+var growDescriptorTable = sync.OnceFunc(func() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, reservedDescriptorCount))-1); err == nil {
+		unix.Close(descriptor)
+	}
+})
+
+// OpenFile opens a synced file, for direct reads if its file system has them.
+func OpenFile(path string) (*File, error) {
+	growDescriptorTable()
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return openBuffered(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	descriptor := int(file.Fd())
+	// Both calls only save resources: the pages that writing left in the kernel's cache, and an inode update per read.
+	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+
+	f := &File{reader: file, isDirect: true, descriptor: uint32(descriptor)}
+	f.mode.Store(modeNoWait)
+	var fileSystem unix.Statfs_t
+	if unix.Fstatfs(descriptor, &fileSystem) == nil && (fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC || fileSystem.Type == unix.TMPFS_MAGIC) {
+		f.mode.Store(modeMayWait)
+	}
+	return f, nil
+}

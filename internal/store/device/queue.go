@@ -1,0 +1,206 @@
+package device
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+)
+
+const (
+	// maxDepth bounds the reads in flight. A deeper queue can exceed the device's, on which a submission blocks.
+	maxDepth = 128
+	// maxBackgroundDepth bounds the time for which a foreground read waits behind background reads.
+	maxBackgroundDepth = 64
+	// A read counts toward the depth once, and again for every depthUnitSize bytes.
+	depthUnitSize = 32 << 10
+)
+
+// Read fills Buffer from File at Offset. It is asynchronous only if both are aligned.
+type Read struct {
+	File   *File
+	Offset int64
+	Buffer []byte
+	// Err is the result. A file that ends early gives io.EOF.
+	Err error
+
+	batch *Batch
+}
+
+func (r *Read) getDepth() int { return min(1+len(r.Buffer)/depthUnitSize, maxBackgroundDepth/2) }
+
+// Batch is a set of reads that is reported as a whole.
+type Batch struct {
+	Reads []Read
+	// IsBackground makes the reads wait for those of all other batches.
+	IsBackground bool
+	// Owner is not used by the queue.
+	Owner any
+
+	startedCount, completedCount int
+	next                         *Batch
+}
+
+// batchList is a FIFO queue of the batches that have unstarted reads.
+type batchList struct{ head, tail *Batch }
+
+func (l *batchList) pushBatch(batch *Batch) {
+	batch.next = nil
+	if l.head == nil {
+		l.head = batch
+	} else {
+		l.tail.next = batch
+	}
+	l.tail = batch
+}
+
+// errNotRead is the result of a read that a kernelQueue could not perform. A blocking read then gets
+// the data, or the real error.
+var errNotRead = errors.New("the asynchronous read failed")
+
+// kernelQueue performs up to maxDepth reads at a time, and passes completed ones to the function that it was opened with.
+type kernelQueue interface {
+	// submitReads returns the reads that it has not started. It may reorder reads.
+	submitReads(reads []*Read) (refused []*Read)
+	// close requires that no read is in flight.
+	close() error
+}
+
+// Queue schedules the reads of a process. It is safe for concurrent use.
+type Queue struct {
+	report func(completed []*Batch)
+	// kernel is nil if all reads block.
+	kernel kernelQueue
+	// unreported counts batches.
+	unreported sync.WaitGroup
+
+	mutex                  sync.Mutex
+	foreground, background batchList
+	depth                  int
+	// isSubmitting gives one goroutine the use of submitted.
+	isSubmitting bool
+	submitted    []*Read
+}
+
+// NewQueue returns a queue that passes the batches that have completed together to report. Calls of
+// report can be concurrent, and must not retain the slice. Later completions may wait until it returns.
+func NewQueue(report func(completed []*Batch)) *Queue {
+	q := &Queue{report: report}
+	kernel, err := openKernelQueue(q.completeKernelReads)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		slog.Warn("Linux AIO is unavailable, so reads from disk cost more CPU; check the sysctl fs.aio-max-nr", "error", err)
+	}
+	q.kernel = kernel
+	return q
+}
+
+// Close waits until all batches are reported. Submit must not be called afterwards.
+func (q *Queue) Close() error {
+	q.unreported.Wait()
+	if q.kernel == nil {
+		return nil
+	}
+	return q.kernel.close()
+}
+
+// Submit starts batches, each of which has a read, without waiting for the device. They belong to the
+// queue until they are reported.
+func (q *Queue) Submit(batches ...*Batch) {
+	if len(batches) == 0 {
+		return
+	}
+	q.unreported.Add(len(batches))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, batch := range batches {
+		batch.startedCount, batch.completedCount = 0, 0
+		if batch.IsBackground {
+			q.background.pushBatch(batch)
+		} else {
+			q.foreground.pushBatch(batch)
+		}
+	}
+	q.startReadsLocked()
+}
+
+// startReadsLocked starts as many reads as the depth allows. It releases the mutex during system calls,
+// and then also starts the reads that other goroutines have added.
+func (q *Queue) startReadsLocked() {
+	for !q.isSubmitting {
+		q.submitted = q.takeReadsLocked(q.submitted[:0], &q.foreground, maxDepth)
+		if q.foreground.head == nil {
+			q.submitted = q.takeReadsLocked(q.submitted, &q.background, maxBackgroundDepth)
+		}
+		if len(q.submitted) == 0 {
+			return
+		}
+		q.isSubmitting = true
+		q.mutex.Unlock()
+		refused := q.submitted
+		if q.kernel != nil {
+			refused = q.kernel.submitReads(q.submitted)
+		}
+		for _, read := range refused {
+			go q.readBlocking(read)
+		}
+		clear(q.submitted)
+		q.mutex.Lock()
+		q.isSubmitting = false
+	}
+}
+
+func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) []*Read {
+	for list.head != nil {
+		batch := list.head
+		read := &batch.Reads[batch.startedCount]
+		if q.depth+read.getDepth() > depthLimit {
+			break
+		}
+		q.depth += read.getDepth()
+		read.batch = batch
+		reads = append(reads, read)
+		batch.startedCount++
+		if batch.startedCount == len(batch.Reads) {
+			list.head = batch.next
+		}
+	}
+	return reads
+}
+
+func (q *Queue) readBlocking(read *Read) {
+	count, err := read.File.ReadAt(read.Buffer, read.Offset)
+	read.Err = nil
+	if count < len(read.Buffer) {
+		read.Err = err
+	}
+	q.completeReads([]*Read{read})
+}
+
+func (q *Queue) completeKernelReads(reads []*Read) {
+	succeeded := reads[:0]
+	for _, read := range reads {
+		if read.Err == nil {
+			succeeded = append(succeeded, read)
+		} else {
+			go q.readBlocking(read)
+		}
+	}
+	q.completeReads(succeeded)
+}
+
+func (q *Queue) completeReads(reads []*Read) {
+	var completed []*Batch
+	q.mutex.Lock()
+	for _, read := range reads {
+		q.depth -= read.getDepth()
+		read.batch.completedCount++
+		if read.batch.completedCount == len(read.batch.Reads) {
+			completed = append(completed, read.batch)
+		}
+	}
+	q.startReadsLocked()
+	q.mutex.Unlock()
+	if len(completed) > 0 {
+		q.report(completed)
+		q.unreported.Add(-len(completed))
+	}
+}
