@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // waitForFirstReports keeps a new leader from reporting groups as unavailable only because it has not
@@ -51,6 +52,11 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 			state = "joining"
 		}
 		status.Members = append(status.Members, &metapb.MemberStatus{Address: member.Node.Address, State: state})
+	}
+	for i, address := range l.config.MetaAddresses {
+		if !slices.ContainsFunc(members, func(member replication.Member) bool { return int(member.Node.ID) == i+1 }) {
+			status.Members = append(status.Members, &metapb.MemberStatus{Address: address, State: "silent"})
+		}
 	}
 	for _, store := range view.Topology.ListStores() {
 		last := l.stores.getHeartbeat(store.Id)

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
-	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 // handleControl serves a Coordinator. It answers once the effect is durable.
@@ -81,7 +80,11 @@ func (m *member) form(membership *replicationpb.Membership) error {
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
 	membership.Index = getLastPosition(m.log).Index + 1
-	m.log.Append([]*raftpb.Entry{logstore.NewEntry(getFirstTerm(epoch), membership.GetIndex(), raftpb.EntryNormal, nil)})
+	entry, err := m.newFirstEntry(membership)
+	if err != nil {
+		return err
+	}
+	m.log.Append([]*raftpb.Entry{entry})
 	m.enterEpoch(membership)
 	// Raft takes the log for durable, so the campaign follows the fsync.
 	m.host.afterSync = append(m.host.afterSync, m.campaign)
@@ -92,6 +95,6 @@ func (m *member) describeState(required Position) *replicationpb.ReplicaState {
 	return &replicationpb.ReplicaState{
 		Report: m.buildReport(), PromisedEpoch: m.log.GetPromisedEpoch(), Last: getLastPosition(m.log).encode(),
 		HoldsRequired: m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required),
-		MetaRecord:    m.metaRecord,
+		MetaRecord:    m.metaRecord, LastChange: m.findLastChange(),
 	}
 }

@@ -123,6 +123,7 @@ func (m *member) handleAdmission(admission *replicationpb.Admission) {
 		}
 		m.applier.reload()
 		m.log.Reset(0, 0)
+		m.forgetCommittedChange()
 	}
 	m.enterEpoch(membership)
 }

@@ -2,6 +2,8 @@ package replication
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,37 +80,46 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	if survey.Epoch != r.observedEpoch {
 		r.observedEpoch, r.observedTime = survey.Epoch, time.Now()
 	}
-	canElect := 2*survey.VoterCount > r.memberCount
+	canElect := metaResponses{responses, r.memberCount}.canElect(survey.Epoch)
 	switch {
 	case survey.HasLeader, canElect && min(leaderlessFor, time.Since(r.observedTime)) < electionDeadline:
 		return nil
 	case survey.VoterCount > 0 && time.Since(r.observedTime) < formingDelay:
 		return nil
 	}
-	if err := checkMetaQuorum(responses, r.memberCount); err != nil {
+	return r.formEpoch(ctx, survey.Epoch+1, nodes[:r.memberCount], responses)
+}
+
+// formEpoch fences the members that gave responses, and starts epoch with the voters of its source.
+func (r *metaRecovery) formEpoch(ctx context.Context, epoch uint32, members []Node, responses []Response) error {
+	inspected := metaResponses{responses, r.memberCount}
+	if err := inspected.checkQuorum(); err != nil {
 		return err
 	}
-	voters, responders := nodes[:r.memberCount], ListResponders(responses)
-	for _, node := range responders {
-		voters[node.ID-1] = node
-	}
-	epoch := survey.Epoch + 1
-	fenced := r.coordinator.Fence(ctx, metaGroupID, epoch, Position{}, responders)
-	// Fencing gives every member a promise, so the members are judged by their
-	// state before it, and their logs after it.
-	stillPresent := slices.DeleteFunc(responses, func(before Response) bool {
-		return !slices.Contains(ListResponders(fenced), before.Node)
-	})
-	if err := checkMetaQuorum(stillPresent, r.memberCount); err != nil {
+	fenced := metaResponses{r.coordinator.Fence(ctx, metaGroupID, epoch, Position{}, ListResponders(responses)), r.memberCount}
+	// Fencing gives every member a promise, so only the earlier responses show which directories were empty.
+	fencedNodes := ListResponders(fenced.responses)
+	inspected.responses = slices.DeleteFunc(responses, func(before Response) bool { return !slices.Contains(fencedNodes, before.Node) })
+	clusterID, err := chooseClusterID(fenced.responses)
+	if err := cmp.Or(err, inspected.checkQuorum(), fenced.checkQuorum()); err != nil {
 		return err
 	}
-	clusterID, err := chooseClusterID(fenced)
-	if err != nil {
-		return err
+	source, found := fenced.chooseSource()
+	if !found {
+		return errors.New("no fenced member is a voter")
 	}
-	source, _ := ChooseSource(fenced)
-	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(fenced))
-	return r.coordinator.formFrom(ctx, metaGroupID, source, &replicationpb.Membership{Epoch: epoch, ClusterId: clusterID}, voters, fenced)
+	membership := &replicationpb.Membership{Epoch: epoch, ClusterId: clusterID}
+	voterIDs := fenced.getVoters(source.State.GetLastChange().GetNodeIds())
+	if !slices.Contains(voterIDs, source.Node.ID) {
+		// Only a voter can lead, so the first entry of the epoch is a change that adds the source again.
+		membership.PreviousVoterNodeIds = voterIDs
+	}
+	for _, node := range fencedNodes {
+		members[node.ID-1] = node
+	}
+	voters := slices.DeleteFunc(members, func(node Node) bool { return node != source.Node && !slices.Contains(voterIDs, node.ID) })
+	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(fencedNodes), "voter_count", len(voters))
+	return r.coordinator.formFrom(ctx, metaGroupID, source, membership, voters, fenced.responses)
 }
 
 // chooseClusterID returns the responders' cluster ID, or a new one if none has any. Only a member with an
@@ -137,28 +148,4 @@ func keepOnePerNode(responses []Response) []Response {
 		}
 	}
 	return kept
-}
-
-// checkMetaQuorum returns nil if the most up-to-date of the responders must hold
-// every committed entry. An entry is on a majority of disks, so one member more
-// than a majority includes two of them, of which one may have been rolled back.
-func checkMetaQuorum(responses []Response, memberCount int) error {
-	majority := memberCount/2 + 1
-	hasEntries, nonEmptyCount := false, 0
-	for _, response := range responses {
-		isLogEmpty := response.State.GetLast().GetIndex() == 0
-		hasEntries = hasEntries || !isLogEmpty
-		if !isLogEmpty || response.State.GetPromisedEpoch() > 0 {
-			nonEmptyCount++
-		}
-	}
-	switch needed := min(majority+1, memberCount); {
-	case !hasEntries && len(responses) < memberCount:
-		return fmt.Errorf("a new cluster needs all %d members, but %d answer", memberCount, len(responses))
-	case len(responses) < needed:
-		return fmt.Errorf("recovery needs %d of the %d members, but %d answer", needed, memberCount, len(responses))
-	case hasEntries && nonEmptyCount < memberCount-majority+1:
-		return fmt.Errorf("only %d of the %d members have their data, so acknowledged commits may be missing", nonEmptyCount, memberCount)
-	}
-	return nil
 }

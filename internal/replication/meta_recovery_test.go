@@ -30,10 +30,10 @@ func TestMetaQuorumAlwaysIncludesTheLastCommit(t *testing.T) {
 							state.Last = last.encode()
 						}
 						if responders>>member&1 == 1 {
-							responses = append(responses, Response{State: state})
+							responses = append(responses, Response{Node: Node{ID: uint32(member + 1)}, State: state})
 						}
 					}
-					err := checkMetaQuorum(responses, memberCount)
+					err := metaResponses{responses, memberCount}.checkQuorum()
 					source, _ := ChooseSource(responses)
 					if err == nil && decodePosition(source.State.GetLast()) != last {
 						t.Fatalf("the commit is lost with holders %b, responders %b and damaged disk %d", holders, responders, damaged)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 const learnerSilenceTicks = 4 * followerSilenceTicks
@@ -53,6 +54,9 @@ func (m *member) reconcileMembership() {
 		}
 		// A learner is checked after each acknowledgment, not only at each tick.
 		l.needsReconciliation = l.needsReconciliation || learner.isLearner
+	}
+	if absent := m.findAbsentMetaVoter(); absent != nil {
+		m.removeVoter(absent)
 	}
 }
 
@@ -105,16 +109,35 @@ func (m *member) proposeChange(changeType raftpb.ConfChangeType, subject *replic
 	if changeType != raftpb.ConfChangeRemoveNode {
 		next.Members = append(next.Members, subject)
 	}
-	encoded, err := proto.Marshal(next)
+	if m.groupID == metaGroupID {
+		next.PreviousVoterNodeIds = listVoterNodeIDs(m.configuration.membership)
+	}
+	change, err := newChange(changeType, subject.GetReplicaId(), next)
 	if err == nil {
 		// Raft refuses the change during a leadership transfer. The next tick repeats it.
-		err = m.node.ProposeConfChange(&raftpb.ConfChangeV2{
-			Changes: []*raftpb.ConfChangeSingle{{Type: changeType.Enum(), NodeId: new(subject.GetReplicaId())}},
-			Context: encoded,
-		})
+		err = m.node.ProposeConfChange(change)
 	}
 	m.leading.isChanging = err == nil
 	m.markDirty()
+}
+
+func newChange(changeType raftpb.ConfChangeType, replicaID uint64, result *replicationpb.Membership) (*raftpb.ConfChangeV2, error) {
+	encoded, err := proto.Marshal(result)
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: changeType.Enum(), NodeId: &replicaID}}, Context: encoded}, err
+}
+
+// newFirstEntry returns the entry with which the source starts the epoch of membership.
+func (m *member) newFirstEntry(membership *replicationpb.Membership) (*raftpb.Entry, error) {
+	term, index := getFirstTerm(membership.GetEpoch()), membership.GetIndex()
+	if len(membership.GetPreviousVoterNodeIds()) == 0 {
+		return logstore.NewEntry(term, index, raftpb.EntryNormal, nil), nil
+	}
+	change, err := newChange(raftpb.ConfChangeAddNode, m.replicaID, membership)
+	if err != nil {
+		return nil, err
+	}
+	data, err := proto.Marshal(change)
+	return logstore.NewEntry(term, index, raftpb.EntryConfChangeV2, data), err
 }
 
 // decodeChange returns nil for other entries, and for the changes that the
@@ -123,9 +146,13 @@ func (m *member) decodeChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *repli
 	if entry.GetType() != raftpb.EntryConfChangeV2 || entry.GetIndex() <= m.configuration.membership.GetIndex() {
 		return nil, nil
 	}
+	return decodeChangeEntry(entry)
+}
+
+func decodeChangeEntry(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *replicationpb.Membership) {
 	change, membership := &raftpb.ConfChangeV2{}, &replicationpb.Membership{}
 	if err := errors.Join(proto.Unmarshal(entry.GetData(), change), proto.Unmarshal(change.GetContext(), membership)); err != nil {
-		panic(storageFailure{fmt.Errorf("decode the configuration change at %v of group %d: %w", getEntryPosition(entry), m.groupID, err)})
+		panic(storageFailure{fmt.Errorf("decode the configuration change at %v: %w", getEntryPosition(entry), err)})
 	}
 	membership.Index = entry.GetIndex()
 	return change, membership
@@ -147,6 +174,9 @@ func (m *member) getMembershipAt(applied Position) *replicationpb.Membership {
 }
 
 func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
+	if m.groupID == metaGroupID && entry.GetType() == raftpb.EntryConfChangeV2 {
+		m.recordCommittedChange(decodeVoterChange(entry))
+	}
 	change, membership := m.decodeChange(entry)
 	if change == nil {
 		return

@@ -93,7 +93,7 @@ func (e *episode) chooseMachine() *machine {
 
 func (e *episode) injectFault() {
 	victim := e.chooseMachine()
-	switch e.random.IntN(14) {
+	switch e.random.IntN(16) {
 	case 0:
 		e.crash(victim)
 	case 1, 2:
@@ -126,6 +126,14 @@ func (e *episode) injectFault() {
 			e.addStore()
 		}
 		e.backups[victim] = victim.disk.copyAfterPowerLoss(e.random)
+	case 11, 12:
+		// The next fault hits while meta changes its voters, or afterwards.
+		e.heal()
+		time.Sleep(time.Duration(e.random.Int64N(int64(time.Second))))
+		for _, i := range e.random.Perm(len(e.metas))[:2] {
+			e.isolate(e.metas[i], true, e.random.IntN(2) == 0)
+		}
+		time.Sleep(1900 * time.Millisecond)
 	default:
 		e.heal()
 	}

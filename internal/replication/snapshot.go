@@ -50,6 +50,7 @@ func (m *member) startSnapshot(recipient *peer) {
 		return
 	}
 	header.Position, header.Membership = position.encode(), m.getMembershipAt(position)
+	header.CommittedChange = m.metaRecord.GetCommittedChange()
 	ctx, cancel := context.WithCancel(l.ctx)
 	l.snapshots[recipient.replicaID] = cancel
 	h.outgoingSnapshotCount++
@@ -163,6 +164,7 @@ func (m *member) beginRestore(header *replicationpb.SnapshotHeader) (isNeeded bo
 	case m.host.incomingSnapshotCount >= maxConcurrentSnapshots:
 		return false, errTooManyStreams
 	}
+	m.recordCommittedChange(header.GetCommittedChange())
 	m.isRestoring = true
 	m.host.incomingSnapshotCount++
 	return true, nil

@@ -74,7 +74,7 @@ func (x ControlRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlRequest_Action.Descriptor instead.
 func (ControlRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // LogPosition is the wire form of replication.Position.
@@ -203,9 +203,11 @@ type Membership struct {
 	// In order of admission.
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// Set only in meta's group.
-	ClusterId     uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set in a logged change of meta's group: the nodes that had a voter before it.
+	PreviousVoterNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=previous_voter_node_ids,json=previousVoterNodeIds,proto3" json:"previous_voter_node_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -273,17 +275,87 @@ func (x *Membership) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *Membership) GetPreviousVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.PreviousVoterNodeIds
+	}
+	return nil
+}
+
+// VoterChange is what the recovery of meta needs to know of a logged Membership.
+type VoterChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Position        *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	NodeIds         []uint32               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	PreviousNodeIds []uint32               `protobuf:"varint,3,rep,packed,name=previous_node_ids,json=previousNodeIds,proto3" json:"previous_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *VoterChange) Reset() {
+	*x = VoterChange{}
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterChange) ProtoMessage() {}
+
+func (x *VoterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterChange.ProtoReflect.Descriptor instead.
+func (*VoterChange) Descriptor() ([]byte, []int) {
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VoterChange) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *VoterChange) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *VoterChange) GetPreviousNodeIds() []uint32 {
+	if x != nil {
+		return x.PreviousNodeIds
+	}
+	return nil
+}
+
 // MetaRecord is what a member of meta keeps beside its log.
 type MetaRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last change that the member knows to be committed.
+	CommittedChange *VoterChange `protobuf:"bytes,2,opt,name=committed_change,json=committedChange,proto3" json:"committed_change,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetaRecord) Reset() {
 	*x = MetaRecord{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +367,7 @@ func (x *MetaRecord) String() string {
 func (*MetaRecord) ProtoMessage() {}
 
 func (x *MetaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[3]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +380,7 @@ func (x *MetaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaRecord.ProtoReflect.Descriptor instead.
 func (*MetaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MetaRecord) GetClusterId() uint64 {
@@ -316,6 +388,13 @@ func (x *MetaRecord) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *MetaRecord) GetCommittedChange() *VoterChange {
+	if x != nil {
+		return x.CommittedChange
+	}
+	return nil
 }
 
 // JoinRequest asks the leader for admission.
@@ -331,7 +410,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +422,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[4]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +435,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinRequest) GetGroupId() uint32 {
@@ -403,7 +482,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +494,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +507,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Admission) GetGroupId() uint32 {
@@ -474,14 +553,16 @@ type SnapshotHeader struct {
 	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Position    *LogPosition           `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Includes every change up to position.
-	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Set only in meta's group.
+	CommittedChange *VoterChange `protobuf:"bytes,10,opt,name=committed_change,json=committedChange,proto3" json:"committed_change,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +574,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +587,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetGroupId() uint32 {
@@ -544,6 +625,13 @@ func (x *SnapshotHeader) GetMembership() *Membership {
 	return nil
 }
 
+func (x *SnapshotHeader) GetCommittedChange() *VoterChange {
+	if x != nil {
+		return x.CommittedChange
+	}
+	return nil
+}
+
 // ControlRequest is a call from a coordinator to a replica.
 type ControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +649,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +661,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +674,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlRequest) GetAction() ControlRequest_Action {
@@ -653,14 +741,16 @@ type ReplicaState struct {
 	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	HoldsRequired bool                   `protobuf:"varint,4,opt,name=holds_required,json=holdsRequired,proto3" json:"holds_required,omitempty"`
 	// Set only by members of meta.
-	MetaRecord    *MetaRecord `protobuf:"bytes,5,opt,name=meta_record,json=metaRecord,proto3" json:"meta_record,omitempty"`
+	MetaRecord *MetaRecord `protobuf:"bytes,5,opt,name=meta_record,json=metaRecord,proto3" json:"meta_record,omitempty"`
+	// The last change in the log, or the committed one if that is newer.
+	LastChange    *VoterChange `protobuf:"bytes,6,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +762,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +775,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaState) GetReport() *ReplicaReport {
@@ -723,6 +813,13 @@ func (x *ReplicaState) GetMetaRecord() *MetaRecord {
 	return nil
 }
 
+func (x *ReplicaState) GetLastChange() *VoterChange {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
 var File_internal_api_replicationpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_api_replicationpb_control_proto_rawDesc = "" +
@@ -736,7 +833,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
 	"\x04node\x18\x02 \x01(\v2\x17.ordex.replication.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xb3\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xea\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
@@ -744,11 +841,17 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\x123\n" +
 	"\amembers\x18\x04 \x03(\v2\x19.ordex.replication.MemberR\amembers\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"+\n" +
+	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x125\n" +
+	"\x17previous_voter_node_ids\x18\x06 \x03(\rR\x14previousVoterNodeIds\"\x90\x01\n" +
+	"\vVoterChange\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.ordex.replication.LogPositionR\bposition\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
+	"\x11previous_node_ids\x18\x03 \x03(\rR\x0fpreviousNodeIds\"v\n" +
 	"\n" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x04R\tclusterId\"\xb2\x01\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12I\n" +
+	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xb2\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
@@ -762,7 +865,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x128\n" +
 	"\aapplied\x18\x04 \x01(\v2\x1e.ordex.replication.LogPositionR\aapplied\x12!\n" +
-	"\fhas_diverged\x18\x05 \x01(\bR\vhasDiverged\"\xde\x01\n" +
+	"\fhas_diverged\x18\x05 \x01(\bR\vhasDiverged\"\xa9\x02\n" +
 	"\x0eSnapshotHeader\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x12\n" +
@@ -770,7 +873,9 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x1e.ordex.replication.LogPositionR\bposition\x12=\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
-	"membership\"\xb1\x03\n" +
+	"membership\x12I\n" +
+	"\x10committed_change\x18\n" +
+	" \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xb1\x03\n" +
 	"\x0eControlRequest\x12@\n" +
 	"\x06action\x18\x01 \x01(\x0e2(.ordex.replication.ControlRequest.ActionR\x06action\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
@@ -787,14 +892,16 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\x0eACTION_INSPECT\x10\x00\x12\x10\n" +
 	"\fACTION_FENCE\x10\x01\x12\x0f\n" +
 	"\vACTION_FORM\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"\x8a\x02\n" +
+	"\rACTION_REMOVE\x10\x03\"\xcb\x02\n" +
 	"\fReplicaState\x128\n" +
 	"\x06report\x18\x01 \x01(\v2 .ordex.replication.ReplicaReportR\x06report\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\rR\rpromisedEpoch\x122\n" +
 	"\x04last\x18\x03 \x01(\v2\x1e.ordex.replication.LogPositionR\x04last\x12%\n" +
 	"\x0eholds_required\x18\x04 \x01(\bR\rholdsRequired\x12>\n" +
 	"\vmeta_record\x18\x05 \x01(\v2\x1d.ordex.replication.MetaRecordR\n" +
-	"metaRecordB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
+	"metaRecord\x12?\n" +
+	"\vlast_change\x18\x06 \x01(\v2\x1e.ordex.replication.VoterChangeR\n" +
+	"lastChangeB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
 
 var (
 	file_internal_api_replicationpb_control_proto_rawDescOnce sync.Once
@@ -809,41 +916,46 @@ func file_internal_api_replicationpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_replicationpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_replicationpb_control_proto_goTypes = []any{
 	(ControlRequest_Action)(0), // 0: ordex.replication.ControlRequest.Action
 	(*LogPosition)(nil),        // 1: ordex.replication.LogPosition
 	(*Member)(nil),             // 2: ordex.replication.Member
 	(*Membership)(nil),         // 3: ordex.replication.Membership
-	(*MetaRecord)(nil),         // 4: ordex.replication.MetaRecord
-	(*JoinRequest)(nil),        // 5: ordex.replication.JoinRequest
-	(*Admission)(nil),          // 6: ordex.replication.Admission
-	(*SnapshotHeader)(nil),     // 7: ordex.replication.SnapshotHeader
-	(*ControlRequest)(nil),     // 8: ordex.replication.ControlRequest
-	(*ReplicaState)(nil),       // 9: ordex.replication.ReplicaState
-	(*Node)(nil),               // 10: ordex.replication.Node
-	(*ReplicaReport)(nil),      // 11: ordex.replication.ReplicaReport
+	(*VoterChange)(nil),        // 4: ordex.replication.VoterChange
+	(*MetaRecord)(nil),         // 5: ordex.replication.MetaRecord
+	(*JoinRequest)(nil),        // 6: ordex.replication.JoinRequest
+	(*Admission)(nil),          // 7: ordex.replication.Admission
+	(*SnapshotHeader)(nil),     // 8: ordex.replication.SnapshotHeader
+	(*ControlRequest)(nil),     // 9: ordex.replication.ControlRequest
+	(*ReplicaState)(nil),       // 10: ordex.replication.ReplicaState
+	(*Node)(nil),               // 11: ordex.replication.Node
+	(*ReplicaReport)(nil),      // 12: ordex.replication.ReplicaReport
 }
 var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
-	10, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
+	11, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
 	2,  // 1: ordex.replication.Membership.members:type_name -> ordex.replication.Member
-	2,  // 2: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
-	1,  // 3: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
-	3,  // 4: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
-	1,  // 5: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
-	1,  // 6: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
-	3,  // 7: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
-	0,  // 8: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
-	1,  // 9: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
-	3,  // 10: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	11, // 11: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
-	1,  // 12: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	4,  // 13: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 2: ordex.replication.VoterChange.position:type_name -> ordex.replication.LogPosition
+	4,  // 3: ordex.replication.MetaRecord.committed_change:type_name -> ordex.replication.VoterChange
+	2,  // 4: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
+	1,  // 5: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
+	3,  // 6: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
+	1,  // 7: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
+	1,  // 8: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
+	3,  // 9: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
+	4,  // 10: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
+	0,  // 11: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
+	1,  // 12: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
+	3,  // 13: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
+	12, // 14: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	1,  // 15: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
+	5,  // 16: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	4,  // 17: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }
@@ -858,7 +970,7 @@ func file_internal_api_replicationpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_replicationpb_control_proto_rawDesc), len(file_internal_api_replicationpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

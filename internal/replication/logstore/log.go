@@ -29,6 +29,8 @@ type Log struct {
 	// terms covers baseIndex and all entries.
 	terms     []termRun
 	locations locationList
+	// changeIndexes lists the entries that are configuration changes.
+	changeIndexes []uint64
 	// cache holds the last entries, including all that are not yet synced.
 	cache []*raftpb.Entry
 }
@@ -74,19 +76,25 @@ func (l *Log) holds(term, index uint64) bool {
 // truncateAfter makes the given position the last one, by a reset if the log does not hold it.
 func (l *Log) truncateAfter(term, index uint64) {
 	if !l.holds(term, index) {
-		l.baseIndex, l.terms, l.locations, l.cache = index, []termRun{{index, term}}, locationList{}, nil
+		l.baseIndex, l.terms = index, []termRun{{index, term}}
+		l.locations = locationList{}
+		l.changeIndexes, l.cache = nil, nil
 		return
 	}
 	if removed := int(l.getLastIndex() - index); removed > 0 {
 		// Clipping protects the slices that Entries has returned.
 		l.cache = slices.Clip(l.cache[:max(0, len(l.cache)-removed)])
 		l.locations.dropLast(removed)
+		l.changeIndexes = slices.DeleteFunc(l.changeIndexes, func(changeIndex uint64) bool { return changeIndex > index })
 		l.terms = l.terms[:l.findRun(index)+1]
 	}
 }
 
-func (l *Log) addLocation(term uint64, at location) {
+func (l *Log) addLocation(term uint64, entryType raftpb.EntryType, at location) {
 	l.locations.add(at)
+	if entryType != raftpb.EntryNormal {
+		l.changeIndexes = append(l.changeIndexes, l.getLastIndex())
+	}
 	if l.terms[len(l.terms)-1].term != term {
 		l.terms = append(l.terms, termRun{l.getLastIndex(), term})
 	}
@@ -96,7 +104,7 @@ func (l *Log) writeAfter(term, index uint64, entries []*raftpb.Entry) {
 	l.truncateAfter(term, index)
 	l.store.bufferRecord(recordAppend, l.groupID, term, index, uint64(len(entries)))
 	for _, entry := range entries {
-		l.addLocation(entry.GetTerm(), l.store.bufferEntry(entry))
+		l.addLocation(entry.GetTerm(), entry.GetType(), l.store.bufferEntry(entry))
 	}
 	l.cache = append(l.cache, entries...)
 }
@@ -176,6 +184,19 @@ func (l *Log) ReadBetween(afterTerm, afterIndex, lastTerm, lastIndex, maxBytes u
 	return l.readEntries(afterIndex+1, lastIndex+1, maxBytes)
 }
 
+// ReadLastChange returns the last configuration change among the entries, or nil.
+func (l *Log) ReadLastChange() (*raftpb.Entry, error) {
+	if len(l.changeIndexes) == 0 {
+		return nil, nil
+	}
+	index := l.changeIndexes[len(l.changeIndexes)-1]
+	entries, err := l.Entries(index, index+1, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0], nil
+}
+
 func (l *Log) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= l.baseIndex {
 		return nil, raft.ErrCompacted
@@ -240,6 +261,7 @@ func (l *Log) vacateSegment(segmentNumber uint32, durableIndex uint64) error {
 		l.terms = l.terms[l.findRun(newBase):]
 		l.locations.dropFirst(int(newBase - l.baseIndex))
 		l.cache = l.cache[max(0, len(l.cache)-l.locations.count):]
+		l.changeIndexes = slices.DeleteFunc(l.changeIndexes, func(changeIndex uint64) bool { return changeIndex <= newBase })
 		l.baseIndex = newBase
 	}
 	if lastInSegment == l.baseIndex {

@@ -89,10 +89,10 @@ func (s *Store) replayRecords(records []byte, segmentNumber, end uint32) error {
 			for count := reader.ReadUint64(); count > 0 && reader.Err() == nil; count-- {
 				before := uint32(reader.Len())
 				term := reader.ReadUint64()
-				reader.ReadUint32()
+				entryType := raftpb.EntryType(reader.ReadUint32())
 				reader.ReadBytes()
 				reader.ReadFixed(entryChecksumBytes)
-				log.addLocation(term, location{segment: segmentNumber, offset: end - before, size: before - uint32(reader.Len())})
+				log.addLocation(term, entryType, location{segment: segmentNumber, offset: end - before, size: before - uint32(reader.Len())})
 			}
 		default:
 			return errUnknownRecord

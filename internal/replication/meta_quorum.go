@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// metaResponses holds the answers of meta's members to one call. Package protocolmodel checks its rules.
+type metaResponses struct {
+	responses   []Response
+	memberCount int
+}
+
+// getVoters returns nodeIDs, or all members for a log that records no change.
+func (r metaResponses) getVoters(nodeIDs []uint32) []uint32 {
+	if len(nodeIDs) >= min(minMetaVoterCount, r.memberCount) {
+		return nodeIDs
+	}
+	allIDs := make([]uint32, r.memberCount)
+	for i := range allIDs {
+		allIDs[i] = uint32(i + 1)
+	}
+	return allIDs
+}
+
+func (r metaResponses) selectNodes(nodeIDs []uint32) []Response {
+	return slices.DeleteFunc(slices.Clone(r.responses), func(response Response) bool { return !slices.Contains(nodeIDs, response.Node.ID) })
+}
+
+func (r metaResponses) findNewestChange() (newest *replicationpb.VoterChange) {
+	for _, response := range r.responses {
+		if change := response.State.GetLastChange(); isOlderChange(newest, change) {
+			newest = change
+		}
+	}
+	return newest
+}
+
+// canElect reports whether a majority of the newest voters are running in epoch.
+func (r metaResponses) canElect(epoch uint32) bool {
+	voterIDs := r.getVoters(r.findNewestChange().GetNodeIds())
+	return 2*SurveyGroup(r.selectNodes(voterIDs), epoch).VoterCount > len(voterIDs)
+}
+
+// checkQuorum returns nil if the source that the responders offer must hold every committed entry.
+func (r metaResponses) checkQuorum() error {
+	if !slices.ContainsFunc(r.responses, func(response Response) bool { return response.State.GetLast().GetIndex() > 0 }) {
+		if len(r.responses) < r.memberCount {
+			return fmt.Errorf("a new cluster needs all %d members, but %d answer", r.memberCount, len(r.responses))
+		}
+		return nil
+	}
+	newest := r.findNewestChange()
+	isCommitted := slices.ContainsFunc(r.responses, func(response Response) bool {
+		return !isOlderChange(response.State.GetMetaRecord().GetCommittedChange(), newest)
+	})
+	if err := r.checkVoters(r.getVoters(newest.GetNodeIds())); err != nil || isCommitted {
+		return err
+	}
+	return r.checkVoters(r.getVoters(newest.GetPreviousNodeIds()))
+}
+
+// checkVoters requires one more than a majority of voterIDs. An entry is on a majority of their disks, so
+// the responders include two of those, of which one may have been rolled back.
+func (r metaResponses) checkVoters(voterIDs []uint32) error {
+	responses, majority := r.selectNodes(voterIDs), len(voterIDs)/2+1
+	if requiredCount := min(majority+1, len(voterIDs)); len(responses) < requiredCount {
+		return fmt.Errorf("recovery needs %d of members %v, but %d answer", requiredCount, voterIDs, len(responses))
+	}
+	nonEmpty := slices.DeleteFunc(responses, func(response Response) bool {
+		return response.State.GetLast().GetIndex() == 0 && response.State.GetPromisedEpoch() == 0
+	})
+	if len(nonEmpty) <= len(voterIDs)-majority {
+		return fmt.Errorf("only %d of members %v have their data, so acknowledged commits may be missing", len(nonEmpty), voterIDs)
+	}
+	return nil
+}
+
+// chooseSource returns the most up-to-date responder that is a voter after its last change, or was one before
+// it. The latter can have the only copy of a commit.
+func (r metaResponses) chooseSource() (Response, bool) {
+	return ChooseSource(slices.DeleteFunc(slices.Clone(r.responses), func(response Response) bool {
+		change := response.State.GetLastChange()
+		return !slices.Contains(slices.Concat(r.getVoters(change.GetNodeIds()), change.GetPreviousNodeIds()), response.Node.ID)
+	}))
+}

@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// A restarted member needs a quorum of the others to rejoin (I10). With two of five members down, it
+// would find none. So meta's leader removes silent members from the voters until they return.
+const (
+	minMetaVoterCount = 3
+	// minAbsentCount keeps the voters unchanged while only one member is down.
+	minAbsentCount = 2
+	absenceTicks   = 20
+)
+
+// listVoterNodeIDs returns the ascending IDs of the nodes that have a voter in membership.
+func listVoterNodeIDs(membership *replicationpb.Membership) []uint32 {
+	var nodeIDs []uint32
+	for _, entry := range membership.GetMembers() {
+		if !entry.GetIsLearner() {
+			nodeIDs = append(nodeIDs, entry.GetNode().GetId())
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+// findAbsentMetaVoter returns the next voter that meta's leader removes, or nil.
+func (m *member) findAbsentMetaVoter() *replicationpb.Member {
+	membership := m.configuration.membership
+	if m.groupID != metaGroupID || len(listVoterNodeIDs(membership)) <= minMetaVoterCount {
+		return nil
+	}
+	isPresent := map[uint32]bool{m.host.self.ID: true}
+	for _, other := range m.configuration.peers {
+		if m.host.tick.Load()-other.contactTick.Load() < absenceTicks {
+			isPresent[other.node.ID] = true
+		}
+	}
+	if len(m.assignment.Load().GetVoters())-len(isPresent) < minAbsentCount {
+		return nil
+	}
+	for _, other := range m.configuration.peers {
+		if !other.isLearner && !isPresent[other.node.ID] {
+			return findMember(membership, other.replicaID)
+		}
+	}
+	return nil
+}
+
+func decodeVoterChange(entry *raftpb.Entry) *replicationpb.VoterChange {
+	_, membership := decodeChangeEntry(entry)
+	return &replicationpb.VoterChange{
+		Position: getEntryPosition(entry).encode(), NodeIds: listVoterNodeIDs(membership), PreviousNodeIds: membership.GetPreviousVoterNodeIds(),
+	}
+}
+
+func isOlderChange(change, other *replicationpb.VoterChange) bool {
+	return decodePosition(change.GetPosition()).Less(decodePosition(other.GetPosition()))
+}
+
+// recordCommittedChange makes change durable before it is applied, since a checkpoint can replace its entry
+// from then on. It accepts nil.
+func (m *member) recordCommittedChange(change *replicationpb.VoterChange) {
+	if !isOlderChange(m.metaRecord.GetCommittedChange(), change) {
+		return
+	}
+	m.saveMetaRecord(&replicationpb.MetaRecord{ClusterId: m.metaRecord.GetClusterId(), CommittedChange: change})
+	if err := m.host.syncLogs(); err != nil {
+		panic(storageFailure{err})
+	}
+}
+
+// forgetCommittedChange accompanies the wiping of the log.
+func (m *member) forgetCommittedChange() {
+	if m.groupID == metaGroupID {
+		m.saveMetaRecord(&replicationpb.MetaRecord{ClusterId: m.metaRecord.GetClusterId()})
+	}
+}
+
+// findLastChange returns nil for a store group, and if meta's voters have never changed.
+func (m *member) findLastChange() *replicationpb.VoterChange {
+	if m.groupID != metaGroupID {
+		return nil
+	}
+	entry, err := m.log.ReadLastChange()
+	if err != nil {
+		panic(storageFailure{err})
+	}
+	committed := m.metaRecord.GetCommittedChange()
+	if entry != nil && decodePosition(committed.GetPosition()).Less(getEntryPosition(entry)) {
+		return decodeVoterChange(entry)
+	}
+	return committed
+}
