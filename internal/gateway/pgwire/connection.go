@@ -297,7 +297,7 @@ func (c *connection) handleExecute(body []byte) error {
 		return err
 	}
 	c.isSimpleQuery = false
-	return c.session.Execute(portalName, int64(maxRowCount), c.input.isSyncNext())
+	return c.session.Execute(portalName, int64(maxRowCount))
 }
 
 func (c *connection) handleClose(body []byte) error {

@@ -106,15 +106,6 @@ func (in *input) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-// isSyncNext reports whether a Sync has already arrived after the current message.
-func (in *input) isSyncNext() bool {
-	if in.reader.Buffered() == 0 {
-		return false
-	}
-	next, err := in.reader.Peek(1)
-	return err == nil && next[0] == messageSync
-}
-
 func (in *input) releaseBody() {
 	if in.reservedBytes > 0 {
 		in.pool.Release(in.reservedBytes)

@@ -2,7 +2,10 @@ package pgwire_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +87,19 @@ var exchanges = []messages{
 	execute("SET application_name = 'reported'"),
 	append(execute("COPY t FROM STDIN"), &pgproto3.Sync{}, &pgproto3.CopyData{Data: []byte("9\t")}, &pgproto3.CopyData{Data: []byte("a\n")}, &pgproto3.CopyDone{}),
 	append(execute("COPY t FROM STDIN"), &pgproto3.CopyData{Data: []byte("10\tb\n")}, &pgproto3.CopyFail{Message: "changed my mind"}),
+	// COPY ignores the first Sync, so the failing statement rolls its rows back.
+	slices.Concat(execute("COPY t FROM STDIN"), messages{&pgproto3.Sync{}, &pgproto3.CopyData{Data: []byte("11\tc\n")}, &pgproto3.CopyDone{}},
+		execute("INSERT INTO t VALUES (1)")),
+	// A finished portal has no more rows, or cannot be run.
+	append(execute("INSERT INTO t VALUES (12)"), &pgproto3.Execute{}),
+	append(execute("SET statement_timeout = 0"), &pgproto3.Execute{}),
+	append(execute("INSERT INTO t VALUES (13), (14) RETURNING id"), &pgproto3.Execute{}),
+	{&pgproto3.Parse{Query: "UPDATE t SET name = 'y' WHERE id < 4 RETURNING name"}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{}},
+	append(execute("SHOW statement_timeout"), &pgproto3.Execute{}),
+	append(execute("SELECT 1"), &pgproto3.Execute{}),
+	append(execute(""), &pgproto3.Execute{}),
+	append(execute("CREATE INDEX CONCURRENTLY ON t (name)"), &pgproto3.Close{ObjectType: 'P'}),
+	append(execute("CREATE INDEX CONCURRENTLY ON t (name, id)"), execute("SELECT 1")...),
 	{&pgproto3.CopyData{Data: []byte("stray")}, &pgproto3.CopyDone{}},
 	{&pgproto3.Query{String: "SELECT * FROM t ORDER BY id"}},
 }
@@ -114,6 +130,8 @@ func TestProtocol(t *testing.T) {
 		"a broken COPY commits nothing":                 testBrokenCopy,
 		"an oversized message is refused":               testOversizedMessage,
 		"an idle transaction times out":                 testIdleTimeout,
+		"a half-close ends the session":                 testHalfClose,
+		"a Sync may be late or follow a Close":          testLateSync,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)) })
 	}
@@ -215,4 +233,34 @@ func testIdleTimeout(t *testing.T, _ *cluster.Cluster, client, observer *sqltest
 	client.MustRun("SET idle_in_transaction_session_timeout = '50ms'; BEGIN; DELETE FROM big WHERE id = 1")
 	require.Equal(t, []string{"ErrorResponse 25P03"}, receiveUntil(t, client, "ErrorResponse"))
 	observer.Expect("UPDATE big SET id = 1 WHERE id = 1", "UPDATE 1")
+}
+
+func testHalfClose(t *testing.T, c *cluster.Cluster, _, observer *sqltest.Client) {
+	for _, text := range []string{"BEGIN; DELETE FROM big WHERE id = 2", "SELECT 1"} {
+		client := sqltest.Connect(t, c.DSNs[0])
+		// The request and the end of the stream arrive together, while the gateway is not reading.
+		send(t, client, &pgproto3.Query{String: "SELECT pg_sleep(0.05)"})
+		time.Sleep(10 * time.Millisecond)
+		send(t, client, &pgproto3.Query{String: text})
+		conn := client.Conn()
+		if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
+			conn = encrypted.NetConn()
+		}
+		require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+		observer.WaitUntil(getState(client), "")
+	}
+	observer.Expect("UPDATE big SET id = 2 WHERE id = 2", "UPDATE 1")
+}
+
+// testLateSync relies on DECLARE, which fails exactly if it is taken for the last statement of its transaction.
+func testLateSync(t *testing.T, _ *cluster.Cluster, client, observer *sqltest.Client) {
+	for _, rest := range []messages{{}, {&pgproto3.Close{ObjectType: 'P'}, &pgproto3.Close{ObjectType: 'S'}}, {&pgproto3.Flush{}}} {
+		send(t, client, execute("DECLARE c CURSOR FOR SELECT 1")...)
+		time.Sleep(20 * time.Millisecond)
+		send(t, client, append(rest, &pgproto3.Sync{})...)
+		require.Contains(t, receiveUntil(t, client, "ReadyForQuery"), "ErrorResponse 25P01")
+	}
+	send(t, client, execute("INSERT INTO big VALUES (1)")...)
+	require.Contains(t, receiveUntil(t, client, "ErrorResponse"), "ErrorResponse 23505", "a statement runs without Sync or Flush")
+	observer.Expect("SELECT count(*) FROM big", "1000")
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
@@ -82,14 +83,8 @@ func NewServer(engine *session.Engine, config Config) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	var acceptor sync.WaitGroup
 	acceptor.Go(func() { s.acceptConnections(listener) })
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		select {
-		case <-ticker.C:
-			s.monitorConnections()
-		case <-ctx.Done():
-		}
+	for range wait.Tick(ctx, monitorInterval) {
+		s.monitorConnections()
 	}
 	listener.Close()
 	acceptor.Wait()
@@ -165,6 +160,7 @@ func (s *Server) monitorConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, c := range s.sessions {
+		c.socket.detectHalfClose()
 		if c.state.CompareAndSwap(stateBusy, stateBusyAtTick) || c.state.Load() != stateBusyAtTick {
 			continue
 		}

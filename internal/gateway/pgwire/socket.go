@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,10 +35,12 @@ type socket struct {
 	waitForInput func() (error, bool)
 	stopWaiting  func()
 	// isDrained reports that the last read emptied the kernel's buffer. The end of the stream may have
-	// arrived with those bytes and raises no further notification, but a write then does, so hasWritten
-	// must hold as well before a read is skipped.
+	// arrived with those bytes and raises no further notification. After a full close a write does, so
+	// hasWritten must hold as well before a read is skipped. detectHalfClose covers the other case.
 	isDrained, hasWritten bool
-	unsent                []byte
+	// skippedReadAge is 0 unless Read is waiting without having read. It then counts from 1 the monitor's ticks.
+	skippedReadAge atomic.Int32
+	unsent         []byte
 }
 
 func (s *socket) open() (err error) {
@@ -69,7 +72,12 @@ func (s *socket) release() {
 func (s *socket) shutDown() { _, _ = s.CloseRead(), s.CloseWrite() }
 
 func (s *socket) Read(data []byte) (int, error) {
-	for isEmpty := s.isDrained && s.hasWritten; ; isEmpty = true {
+	isEmpty := s.isDrained && s.hasWritten
+	if isEmpty {
+		s.skippedReadAge.Store(1)
+		defer s.skippedReadAge.Store(0)
+	}
+	for ; ; isEmpty = true {
 		if isEmpty {
 			if err, _ := s.waitForInput(); err != nil {
 				return 0, err
@@ -79,10 +87,19 @@ func (s *socket) Read(data []byte) (int, error) {
 		if errors.Is(err, syscall.EAGAIN) {
 			continue
 		}
-		if s.isDrained, s.hasWritten = byteCount < len(data), false; byteCount == 0 && err == nil {
+		s.isDrained, s.hasWritten = byteCount < len(data), false
+		if byteCount == 0 && err == nil {
 			return 0, io.EOF
 		}
 		return byteCount, err
+	}
+}
+
+// detectHalfClose wakes a Read that has waited for a whole tick although the stream had ended before it
+// began. The monitor calls it at each tick, and it checks each Read once.
+func (s *socket) detectHalfClose() {
+	if !s.skippedReadAge.CompareAndSwap(1, 2) && s.skippedReadAge.CompareAndSwap(2, 0) && s.isPeerClosed() {
+		_ = s.CloseRead() // It raises a notification, and fails only if a reset has raised one.
 	}
 }
 

@@ -141,7 +141,7 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 // so that a conflict or a violation is known before the client sees any.
 func (p *portal) startQuery(plan *cachedPlan, isLast bool) (err error) {
 	p.kind, p.command, p.columns = kindRead, queryCommands[plan.Kind], getResultColumns(plan.Statement)
-	p.countsSentRows = plan.Kind == planner.Select
+	p.countsSentRows = p.columns != nil
 	p.query, err = p.openQuery(plan, false)
 	if err != nil || !isWriting(plan) {
 		return err
@@ -173,6 +173,9 @@ func (p *portal) sendResult(maxRowCount int64) error {
 	if p.columns == nil && p.finalError != nil {
 		return p.finalError
 	} else if p.columns == nil {
+		if p.command != "" {
+			p.finalError = errPortalFinished
+		}
 		return p.client.SendCompletion(p.command, p.rowCount)
 	}
 	if p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {

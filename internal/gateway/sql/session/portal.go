@@ -15,6 +15,8 @@ const (
 	maxReusedParameterBytes = 4 << 10
 )
 
+var errPortalFinished = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the portal cannot be run again")
+
 var errPortalFailed = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the portal cannot be run after its error")
 
 // portal is one execution of a statement. Its remaining rows are those of held, then those of query

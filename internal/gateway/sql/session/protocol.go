@@ -6,6 +6,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 // ExecuteText runs the statements of a query string, and commits its implicit transaction.
@@ -46,14 +47,32 @@ func (s *Session) ExecuteText(text string) error {
 	return s.Sync()
 }
 
-// Execute sends up to maxRowCount rows of a portal, or all of them if it is 0. isSyncNext reports that
-// Sync is the next call, so that an implicit transaction can commit, and be retried, with this statement.
-func (s *Session) Execute(portalName []byte, maxRowCount int64, isSyncNext bool) error {
+// Execute sends up to maxRowCount rows of a portal, or all of them if it is 0.
+func (s *Session) Execute(portalName []byte, maxRowCount int64) error {
 	p, err := s.portals.find(portalName)
 	if err != nil {
 		return err
 	}
-	return p.execute(maxRowCount, isSyncNext)
+	return p.execute(maxRowCount, p.isLastBeforeSync())
+}
+
+// isLastBeforeSync reports whether an implicit transaction can commit, and be retried, with the portal's statement.
+func (p *portal) isLastBeforeSync() bool {
+	prepared := p.prepared
+	// COPY FROM ignores a Sync that precedes its data.
+	if p.isStarted || p.transaction.GetStatus() != transaction.StatusIdle || prepared.utility.GetCopyStmt().GetIsFrom() {
+		return false
+	}
+	switch {
+	case p.transaction.IsSnapshotUsed():
+		return p.client.IsSyncNext(false)
+	case prepared.isQuery:
+		return p.client.IsSyncNext(isWriting(prepared.describedPlan))
+	case prepared.utility.GetIndexStmt().GetConcurrent():
+		// As in PostgreSQL, it commits by itself whatever follows.
+		return true
+	}
+	return p.client.IsSyncNext(prepared.utility != nil && prepared.utility.GetCopyStmt() == nil)
 }
 
 // Description is the shape of a statement or portal.

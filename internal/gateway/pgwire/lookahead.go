@@ -1,0 +1,54 @@
+package pgwire
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// syncWaitTimeout bounds the wait for the message after an Execute. A client can expect no reply before
+// it has sent Sync or Flush, but it may expect the statement to run.
+const syncWaitTimeout = time.Second
+
+// IsSyncNext implements session.Client. It looks past the messages that cannot fail.
+func (c *connection) IsSyncNext(mayWait bool) bool {
+	for offset := 0; ; {
+		header := c.peekInput(offset, headerBytes, mayWait)
+		if header == nil {
+			return false
+		}
+		bodyBytes := int(binary.BigEndian.Uint32(header[1:])) - lengthBytes
+		switch header[0] {
+		case messageSync:
+			return true
+		case messageFlush:
+			if bodyBytes != 0 {
+				return false
+			}
+			mayWait = false
+		case messageClose:
+			if _, _, err := decodeTarget(c.peekInput(offset+headerBytes, max(bodyBytes, 0), mayWait)); err != nil {
+				return false
+			}
+		default:
+			return false
+		}
+		offset += headerBytes + bodyBytes
+	}
+}
+
+// peekInput returns byteCount unread bytes from offset on, or nil. The next read repeats any error.
+func (c *connection) peekInput(offset, byteCount int, mayWait bool) []byte {
+	end := offset + byteCount
+	if end > c.input.reader.Buffered() {
+		if !mayWait || end > inputBufferBytes {
+			return nil
+		}
+		c.socket.setReadDeadline(time.Now().Add(syncWaitTimeout))
+		defer c.socket.setReadDeadline(time.Time{})
+	}
+	data, err := c.input.reader.Peek(end)
+	if err != nil {
+		return nil
+	}
+	return data[offset:]
+}
