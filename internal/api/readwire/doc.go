@@ -3,7 +3,7 @@
 // A request and its reply are each one transport message, matched by a request ID. Replies may
 // arrive in any order. A request is a header and a sequence of records:
 //
-//	header: id u64 | timestamp | route version | flags u8 | max bytes | [transaction u64 | sequence] | program
+//	header: id u64 | timestamp | route version | flags u8 | max bytes | span key limit | [transaction u64 | sequence] | program
 //	commit: 0 | group ID u32 | commit timestamp u64 | prepare index u64
 //	group:  0 | group ID u32 | required term u64 | required index u64
 //	point:  1 | key

@@ -29,7 +29,9 @@ type Header struct {
 	RouteVersion uint64
 	// MaxBytes caps the total length of the Data of all results.
 	MaxBytes int
-	Reverse  bool
+	// SpanKeyLimit, unless 0, caps the keys that each span examines, whether or not it returns them.
+	SpanKeyLimit int
+	Reverse      bool
 	// Bulk keeps the request off the reader goroutine, where it would delay pages.
 	Bulk bool
 	// TransactionID, unless 0, makes that transaction's intents up to Sequence visible.
@@ -78,6 +80,7 @@ func AppendHeader(buffer []byte, header *Header) []byte {
 	buffer = binary.AppendUvarint(buffer, header.Timestamp)
 	buffer = binary.AppendUvarint(buffer, header.RouteVersion)
 	buffer = appendCount(append(buffer, flags), header.MaxBytes)
+	buffer = appendCount(buffer, header.SpanKeyLimit)
 	if header.TransactionID != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, header.TransactionID)
 		buffer = binary.AppendUvarint(buffer, uint64(header.Sequence))
@@ -127,6 +130,7 @@ func (r *RequestReader) Reset(message []byte, header *Header) error {
 	flags := input.ReadFixed8()
 	header.Reverse, header.Bulk = flags&flagReverse != 0, flags&flagBulk != 0
 	header.MaxBytes = readCount(input)
+	header.SpanKeyLimit = readCount(input)
 	header.TransactionID, header.Sequence = 0, 0
 	if flags&flagTransaction != 0 {
 		header.TransactionID = input.ReadFixed64()

@@ -29,6 +29,8 @@ type Options struct {
 	Program []byte
 	// MaxBytes caps all replies together. The only item of a batch may use all of it.
 	MaxBytes int
+	// SpanKeyLimit, unless 0, caps the keys that a store examines for each span.
+	SpanKeyLimit int
 	// Bulk sends the batch on connections that do not delay page queries.
 	Bulk bool
 }

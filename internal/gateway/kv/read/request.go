@@ -225,7 +225,7 @@ func (r *requestBuilder) encodeRequest(requestIndex int) {
 	header := readwire.Header{
 		Timestamp: b.timestamp, RouteVersion: r.view.Timestamp,
 		MaxBytes: min(b.options.MaxBytes-b.dataBytes, maxReplyDataBytes) * int(current.memberCount) / b.unsettledCount,
-		Reverse:  b.options.Reverse, Bulk: b.options.Bulk, Program: b.options.Program,
+		Reverse:  b.options.Reverse, Bulk: b.options.Bulk, Program: b.options.Program, SpanKeyLimit: b.options.SpanKeyLimit,
 	}
 	if b.ownWrites != nil {
 		header.TransactionID, header.Sequence = b.transactionID, b.sequence
