@@ -16,7 +16,7 @@ import (
 func newMetaCommand() *cobra.Command {
 	var config meta.Config
 	return newServerCommand("meta", "Run a meta member: the commit order, the catalog and placement",
-		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+		config.RegisterFlags, &config.Config, nil, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
 			return meta.Run(ctx, config)
 		})
@@ -25,16 +25,17 @@ func newMetaCommand() *cobra.Command {
 func newStoreCommand() *cobra.Command {
 	var config store.Config
 	return newServerCommand("store", "Run a store: replicas of rows and index entries",
-		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+		config.RegisterFlags, &config.Config, nil, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
 			return store.Run(ctx, config)
 		})
 }
 
 func newGatewayCommand() *cobra.Command {
-	var config gateway.Config
+	var availability node.Availability
+	config := gateway.Config{SetAvailabilityCheck: availability.SetCheck}
 	return newServerCommand("gateway", "Run a gateway: the PostgreSQL protocol, the planner and the executor",
-		config.RegisterFlags, &config.Config, func(ctx context.Context, markReady func()) error {
+		config.RegisterFlags, &config.Config, &availability, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
 			return gateway.Run(ctx, config)
 		})
@@ -46,9 +47,9 @@ var foreignComponents = map[string][]string{
 	"gateway": {"meta", "replication", "store"},
 }
 
-func newServerCommand(name, description string, registerFlags func(*pflag.FlagSet), network *transport.Config,
+func newServerCommand(name, description string, registerFlags func(*pflag.FlagSet), network *transport.Config, availability *node.Availability,
 	serve func(ctx context.Context, markReady func()) error) *cobra.Command {
-	config := node.Config{ForeignComponents: foreignComponents[name]}
+	config := node.Config{ForeignComponents: foreignComponents[name], Availability: availability}
 	command := &cobra.Command{
 		Use:   name,
 		Short: description,

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	// A core finishes activeQueriesPerCore pages in about 25 ms.
 	activeQueriesPerCore       = 128
 	minDefaultActiveQueryCount = 256
+	defaultDrainDelay          = 15 * time.Second
 	defaultDrainTimeout        = 10 * time.Second
 )
 
@@ -35,7 +37,9 @@ type Config struct {
 	MaxActiveQueryCount int
 	// SlowQueryThreshold is the duration above which a statement is logged. A negative value logs none.
 	SlowQueryThreshold time.Duration
-	// DrainTimeout is how long open transactions may continue after the context of Run has ended.
+	// DrainDelay is how long the gateway serves all clients after the context of Run has ended. Zero means none.
+	DrainDelay time.Duration
+	// DrainTimeout is how long open transactions may continue after DrainDelay.
 	DrainTimeout time.Duration
 	// HasFixedThreadCount keeps every thread of GOMAXPROCS in use, which lowers the tail latency a little. It is
 	// off because spare threads cost CPU; turn it on where the gateway has its cores to itself and latency
@@ -45,6 +49,8 @@ type Config struct {
 	// catalog. It is off because a table that nobody analyzed can then get a plan that is a hundred times
 	// slower; turn it on to hold plans fixed. See journal/statistics.md.
 	DisableSampling bool
+	// SetAvailabilityCheck, if set, receives the test of whether queries can run.
+	SetAvailabilityCheck func(func(context.Context) error)
 	// Ready, if set, is called once the gateway accepts connections.
 	Ready func()
 }
@@ -63,7 +69,9 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"log statements that run longer than this; a negative value logs none")
 	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", c.HasFixedThreadCount, "always use --gomaxprocs threads, and not only as many as the load needs")
 	flags.BoolVar(&c.DisableSampling, "disable-sampling", c.DisableSampling, "plan only with the statistics of ANALYZE, and do not sample tables in the background")
-	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after SIGTERM")
+	flags.DurationVar(&c.DrainDelay, "drain-delay", defaultDrainDelay,
+		"how long to keep serving after SIGTERM while /ready fails, so that balancers and pools can leave; ends early without clients")
+	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long open transactions may continue after --drain-delay")
 }
 
 // getMaxActiveQueryCount is not part of applyDefaults, since the thread limit is set after the flags are registered.

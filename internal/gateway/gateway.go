@@ -14,6 +14,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/reload"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/pgwire"
@@ -56,10 +57,7 @@ func Run(ctx context.Context, config Config) error {
 		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes,
 		MaxActiveQueryCount: config.getMaxActiveQueryCount(), SlowQueryThreshold: config.SlowQueryThreshold,
 	})
-	server, err := pgwire.NewServer(engine, serverConfig)
-	if err != nil {
-		return err
-	}
+	server := pgwire.NewServer(engine, serverConfig)
 	defer memory.apply(engine.GetMemoryPool())()
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -71,6 +69,9 @@ func Run(ctx context.Context, config Config) error {
 		background.Go(func() { adaptProcessorCount(ctx) })
 	}
 	slog.Info("gateway accepts clients", "address", listener.Addr().String(), "tls", serverConfig.TLS != nil)
+	if config.SetAvailabilityCheck != nil {
+		config.SetAvailabilityCheck(func(ctx context.Context) error { return checkAvailability(ctx, client.Mirror) })
+	}
 	if config.Ready != nil {
 		config.Ready()
 	}
@@ -84,7 +85,7 @@ func newServerConfig(config Config) (result pgwire.Config, err error) {
 		return result, err
 	}
 	isExposed := (&transport.Config{Insecure: config.Insecure}).CheckListenAddress(config.ListenAddress) != nil
-	result = pgwire.Config{RequireTLS: isExposed, MaxConnectionCount: config.MaxConnectionCount, DrainTimeout: config.DrainTimeout}
+	result = pgwire.Config{RequireTLS: isExposed, MaxConnectionCount: config.MaxConnectionCount, DrainDelay: config.DrainDelay, DrainTimeout: config.DrainTimeout}
 	if config.CertsDirectory != "" {
 		credentials, err := certs.Load(config.CertsDirectory)
 		if err != nil {
@@ -98,12 +99,19 @@ func newServerConfig(config Config) (result pgwire.Config, err error) {
 		}
 		return result, nil
 	}
-	content, err := os.ReadFile(config.PasswordFile)
+	password, err := reload.New(func() (string, error) { return readPassword(config.PasswordFile) })
+	result.GetPassword = password.Get
+	return result, err
+}
+
+func readPassword(path string) (string, error) {
+	content, err := os.ReadFile(path)
 	if err != nil {
-		return result, fmt.Errorf("read --password-file: %w", err)
+		return "", fmt.Errorf("read --password-file: %w", err)
 	}
-	if result.Password = strings.TrimRight(string(content), "\r\n"); result.Password == "" {
-		return result, fmt.Errorf("--password-file %s is empty", config.PasswordFile)
+	password := strings.TrimRight(string(content), "\r\n")
+	if password == "" {
+		return "", fmt.Errorf("--password-file %s is empty", path)
 	}
-	return result, nil
+	return password, nil
 }

@@ -39,7 +39,7 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	if credentials != nil {
 		listener = tls.NewListener(listener, credentials.NewServerConfig(tls.VerifyClientCertIfGiven))
 	}
-	server := &http.Server{Handler: newHandler(config.ForeignComponents, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: newHandler(config, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("HTTP server failed", "address", address, "error", err)
@@ -48,9 +48,9 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	return server, nil
 }
 
-func newHandler(foreignComponents []string, isReady func() bool) http.Handler {
+func newHandler(config Config, isReady func() bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", restrictPeers(promhttp.HandlerFor(newGatherer(foreignComponents), promhttp.HandlerOpts{}), checkMonitorPeer))
+	mux.Handle("GET /metrics", restrictPeers(promhttp.HandlerFor(newGatherer(config.ForeignComponents), promhttp.HandlerOpts{}), checkMonitorPeer))
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "healthy\n")
 	})
@@ -61,6 +61,9 @@ func newHandler(foreignComponents []string, isReady func() bool) http.Handler {
 		}
 		_, _ = io.WriteString(writer, "ready\n")
 	})
+	if config.Availability != nil {
+		mux.Handle("GET /available", config.Availability)
+	}
 	// Profiles can hold rows, so they need the credential that opens the data anyway.
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, restrictPeers(handler, certs.CheckNodePeer))

@@ -33,6 +33,8 @@ type Config struct {
 	// ForeignComponents belong to other roles. Their metrics, ordex_<component>_..., are registered
 	// because all roles share one binary, and are left out of /metrics.
 	ForeignComponents []string
+	// Availability is nil except on a gateway.
+	Availability *Availability
 }
 
 // RegisterFlags registers the settings as flags.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,10 +20,27 @@ const (
 	scramIterationCount = 4096
 )
 
-// authenticator verifies SCRAM-SHA-256 proofs. It keeps the password's derived keys only.
-type authenticator struct{ server *scram.Server }
+// authenticator caches the SCRAM-SHA-256 keys of the current password, which are slow to derive.
+type authenticator struct {
+	mutex    sync.Mutex
+	password string
+	server   *scram.Server
+}
 
-func newAuthenticator(password string) (*authenticator, error) {
+func (a *authenticator) beginConversation(password string) (*scram.ServerConversation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.server == nil || password != a.password {
+		server, err := newSCRAMServer(password)
+		if err != nil {
+			return nil, err
+		}
+		a.password, a.server = password, server
+	}
+	return a.server.NewConversation(), nil
+}
+
+func newSCRAMServer(password string) (*scram.Server, error) {
 	client, err := scram.SHA256.NewClient(session.UserName, password, "")
 	if err != nil {
 		// PostgreSQL clients use a password as it is if SASLprep refuses it.
@@ -35,15 +53,14 @@ func newAuthenticator(password string) (*authenticator, error) {
 		return nil, fmt.Errorf("derive SCRAM credentials: %w", err)
 	}
 	// The user name in a SCRAM message is unused: the startup message has the real one.
-	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
-	return &authenticator{server: server}, err
+	return scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
 }
 
 // authenticate returns nil if the client proves to be user. A wrong user name and a wrong password
 // cannot be told apart.
 func (c *connection) authenticate(user string) error {
 	isValid := user == session.UserName
-	if c.server.authenticator != nil {
+	if c.server.config.GetPassword != nil {
 		hasPassword, err := c.exchangeProofs(isValid)
 		if err != nil {
 			return err
@@ -63,7 +80,10 @@ func (c *connection) exchangeProofs(isUserValid bool) (hasPassword bool, err err
 	if err := c.exchangeMessages(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}, &initial); err != nil {
 		return false, err
 	}
-	conversation := c.server.authenticator.server.NewConversation()
+	conversation, err := c.server.authenticator.beginConversation(c.server.config.GetPassword())
+	if err != nil {
+		return false, err
+	}
 	challenge, err := conversation.Step(string(initial.Data))
 	if err != nil || initial.AuthMechanism != scramMechanism {
 		return false, sqlerror.New(pgerrcode.ProtocolViolation, "malformed SCRAM message")

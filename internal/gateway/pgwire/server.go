@@ -29,8 +29,10 @@ import (
 )
 
 const (
-	monitorInterval  = 100 * time.Millisecond
-	acceptRetryDelay = 50 * time.Millisecond
+	monitorInterval = 100 * time.Millisecond
+	// balancerReactionTime is how long a balancer may send new clients to a gateway that has become unready.
+	balancerReactionTime = 3 * time.Second
+	acceptRetryDelay     = 50 * time.Millisecond
 	// maxStartupCount is how many connections beyond the limit may be in their startup exchange, so
 	// that a full server can still receive cancel requests and report why it refuses a client.
 	maxStartupCount = 1024
@@ -40,14 +42,16 @@ var errShutdown = sqlerror.New(pgerrcode.AdminShutdown, "terminating connection 
 
 // Config holds the settings of a Server.
 type Config struct {
-	// Password is that of session.UserName. If it is empty, clients are not authenticated.
-	Password string
+	// GetPassword returns the current password of session.UserName. If it is nil, clients are not authenticated.
+	GetPassword func() string
 	// TLS, if set, is offered to clients.
 	TLS *tls.Config
 	// RequireTLS refuses the clients that do not negotiate TLS.
 	RequireTLS         bool
 	MaxConnectionCount int
-	// DrainTimeout is how long open transactions may continue after the context of Serve has ended.
+	// DrainDelay is how long all clients are served after the context of Serve has ended.
+	DrainDelay time.Duration
+	// DrainTimeout is how long open transactions may continue after DrainDelay.
 	DrainTimeout time.Duration
 }
 
@@ -55,7 +59,7 @@ type Config struct {
 type Server struct {
 	config        Config
 	engine        *session.Engine
-	authenticator *authenticator
+	authenticator authenticator
 	goroutines    sync.WaitGroup
 
 	mutex       sync.Mutex
@@ -65,20 +69,14 @@ type Server struct {
 }
 
 // NewServer returns a server that runs statements on engine.
-func NewServer(engine *session.Engine, config Config) (*Server, error) {
-	server := &Server{
+func NewServer(engine *session.Engine, config Config) *Server {
+	return &Server{
 		config: config, engine: engine,
 		connections: map[*connection]struct{}{}, sessions: map[int32]*connection{},
 	}
-	if config.Password == "" {
-		return server, nil
-	}
-	var err error
-	server.authenticator, err = newAuthenticator(config.Password)
-	return server, err
 }
 
-// Serve accepts connections until ctx ends. It then closes listener, ends each connection once it
+// Serve accepts connections until DrainDelay after ctx ends. It then closes listener, ends each connection once it
 // is outside a transaction or DrainTimeout has passed, and returns when all have ended.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	var acceptor sync.WaitGroup
@@ -86,6 +84,7 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	for range wait.Tick(ctx, monitorInterval) {
 		s.monitorConnections()
 	}
+	s.waitForClientsToLeave()
 	listener.Close()
 	acceptor.Wait()
 	s.drainConnections()
@@ -168,6 +167,19 @@ func (s *Server) monitorConnections() {
 			c.session.GetBackend().Cancel(errDisconnected)
 		} else {
 			c.output.flushIfParked(&s.goroutines)
+		}
+	}
+}
+
+// waitForClientsToLeave lets pools close their connections themselves: one that the server closes fails its next request.
+func (s *Server) waitForClientsToLeave() {
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.DrainDelay)
+	defer cancel()
+	start := time.Now()
+	for range wait.Tick(ctx, monitorInterval) {
+		s.monitorConnections()
+		if time.Since(start) > balancerReactionTime && len(s.listConnections()) == 0 {
+			return
 		}
 	}
 }

@@ -55,6 +55,6 @@ func getRoleFlags(role Role, layout layout, options Options) []string {
 		cacheMebibytes := min(max(machine.GetMemoryBytes()>>20/4/int64(processCount), 16), 2048)
 		return append(flags, "--cache-size", fmt.Sprintf("%dMiB", cacheMebibytes))
 	default:
-		return append(flags, "--password-file", filepath.Join(options.DataDirectory, passwordFileName))
+		return append(flags, "--drain-delay", "0s", "--password-file", filepath.Join(options.DataDirectory, passwordFileName))
 	}
 }
