@@ -32,6 +32,7 @@ func newAdminCommand() *cobra.Command {
 		newScatterCommand(target),
 		newDecommissionCommand(target),
 		newCheckCommand(target),
+		newUpgradeCommand(target),
 	)
 	return command
 }
@@ -65,10 +66,17 @@ func newStatusCommand(target *adminTarget) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if asJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(status)
+		nodes, err := client.GetNodeReport(command.Context())
+		if err != nil {
+			return err
 		}
-		return status.WriteText(command.OutOrStdout(), showGroups)
+		if asJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
+				*admin.Status
+				*admin.NodeReport
+			}{status, nodes})
+		}
+		return errors.Join(status.WriteText(command.OutOrStdout(), showGroups), nodes.WriteWarnings(command.OutOrStdout()))
 	})
 	command.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	command.Flags().BoolVar(&showGroups, "groups", false, "list healthy groups too")

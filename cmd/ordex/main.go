@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newLocalCommand(),
 		newAdminCommand(),
 		newWorkloadCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

@@ -34,6 +34,8 @@ func (s *server) registerHandlers() {
 	s.handleBlocking(metapb.MethodRelaySessions, newLeaderHandler(s, (*leader).relaySessionsRequest))
 	s.handleBlocking(metapb.MethodGetJob, newLeaderHandler(s, (*leader).getJob))
 	s.handleBlocking(metapb.MethodListJobs, newLeaderHandler(s, (*leader).listJobs))
+	s.handleBlocking(metapb.MethodListNodes, newLeaderHandler(s, (*leader).listNodes))
+	s.handleBlocking(metapb.MethodUpgradeCluster, newLeaderHandler(s, (*leader).upgradeCluster))
 	s.handleBlocking(metapb.MethodListMoves, newLeaderHandler(s, (*leader).listMoves))
 	s.handleBlocking(metapb.MethodGetClusterStatus, newLeaderHandler(s, (*leader).getClusterStatus))
 }

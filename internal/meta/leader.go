@@ -39,6 +39,7 @@ func (s *server) lead(ctx context.Context) error {
 			return err
 		}
 	}
+	s.node.RaiseClusterVersion(s.machine.GetClusterVersion())
 	now := time.Now()
 	stores := newStoreTracker(now)
 	cluster := ranges.Cluster{

@@ -92,6 +92,9 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	if s.machine, err = state.Open(vfs.Default, s.config.DataDirectory); err != nil {
 		return nil, err
 	}
+	if err := s.adoptClusterVersion(); err != nil {
+		return nil, err
+	}
 	host, s.replica, err = replication.OpenMetaHost(replication.Config{
 		Directory: filepath.Join(s.config.DataDirectory, "log"),
 		Transport: s.node,

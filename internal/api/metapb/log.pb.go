@@ -941,10 +941,11 @@ type Checkpoint struct {
 	// range_floors maps an index ID to the range count below which nothing merges automatically.
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
-	LastWrites    map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Jobs          []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastWrites     map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Jobs           []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	ClusterVersion uint32            `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1089,6 +1090,13 @@ func (x *Checkpoint) GetJobs() []*JobRecord {
 	return nil
 }
 
+func (x *Checkpoint) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_internal_api_metapb_log_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_log_proto_rawDesc = "" +
@@ -1159,7 +1167,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xd0\b\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xf9\b\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1181,7 +1189,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
 	"lastWrites\x12)\n" +
-	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x1a;\n" +
+	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 const defaultPeerTimeout = 3 * time.Second
@@ -29,6 +31,8 @@ type Config struct {
 	ProxyAddress string
 	// PeerTimeout is how long a peer may stay silent before its connection is closed.
 	PeerTimeout time.Duration
+	// Versions defaults to version.Supported. Tests of upgrades set it.
+	Versions version.Range
 }
 
 // RegisterFlags registers the flags of a server. The current field values are the defaults.

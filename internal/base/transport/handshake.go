@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,12 +11,13 @@ import (
 	"net"
 
 	"golang.org/x/net/proxy"
+
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 const (
-	protocolMagic   = "ORDX"
-	protocolVersion = 2
-	helloBytes      = 16
+	protocolMagic = "ORDX"
+	helloBytes    = 16
 	// classStream marks a connection that carries one stream.
 	classStream Class = 255
 )
@@ -28,10 +30,12 @@ type hello struct {
 	class     Class
 	method    Method
 	clusterID ClusterID
+	// versions runs from the active cluster version to the newest that the sender implements.
+	versions version.Range
 }
 
 func (h hello) encode() []byte {
-	data := binary.LittleEndian.AppendUint16([]byte(protocolMagic), protocolVersion)
+	data := append([]byte(protocolMagic), byte(h.versions.Newest), byte(h.versions.Newest-h.versions.Oldest))
 	return binary.LittleEndian.AppendUint64(append(data, byte(h.class), byte(h.method)), uint64(h.clusterID))
 }
 
@@ -43,10 +47,8 @@ func readHello(reader io.Reader) (hello, error) {
 	if string(data[:4]) != protocolMagic {
 		return hello{}, errors.New("the peer is not an Ordex node, or only one side uses --certs-dir")
 	}
-	if version := binary.LittleEndian.Uint16(data[4:]); version != protocolVersion {
-		return hello{}, fmt.Errorf("the peer uses protocol version %d, expected %d", version, protocolVersion)
-	}
-	result := hello{Class(data[6]), Method(data[7]), ClusterID(binary.LittleEndian.Uint64(data[8:]))}
+	versions := version.Range{Oldest: version.Cluster(data[4] - data[5]), Newest: version.Cluster(data[4])}
+	result := hello{Class(data[6]), Method(data[7]), ClusterID(binary.LittleEndian.Uint64(data[8:])), versions}
 	if result.class >= classCount && result.class != classStream {
 		return hello{}, fmt.Errorf("unknown traffic class %d", result.class)
 	}
@@ -85,7 +87,7 @@ func (n *Node) dial(ctx context.Context, address string, class Class, method Met
 	if _, err := dialer.DialContext(ctx, "tcp", address); err != nil {
 		return nil, err
 	}
-	return n.performHandshake(ctx, direct.connection, tls.Client, hello{class, method, n.ClusterID()})
+	return n.performHandshake(ctx, direct.connection, tls.Client, hello{class: class, method: method, clusterID: n.ClusterID()})
 }
 
 // directDialer keeps the TCP connection that it dials, which a SOCKS5 dialer would hide.
@@ -127,11 +129,18 @@ func (n *Node) exchangeHellos(
 	if n.credentials != nil {
 		l.stream, l.isEncrypted = wrapTLS(s, n.credentials.GetNodeConfig()), true
 	}
+	local.versions = version.Range{Oldest: n.GetClusterVersion(), Newest: n.config.Versions.Newest}
 	if _, err := l.stream.Write(local.encode()); err != nil {
 		return nil, fmt.Errorf("sending the handshake (do both nodes use the same --certs-dir?): %w", err)
 	}
 	if l.remote, err = readHello(l.stream); err != nil {
 		return nil, err
 	}
-	return l, checkClusterID(local.clusterID, l.remote.clusterID)
+	if err := cmp.Or(checkClusterID(local.clusterID, l.remote.clusterID), checkVersions(local.versions, l.remote.versions)); err != nil {
+		return nil, err
+	}
+	if l.remote.clusterID != 0 {
+		n.RaiseClusterVersion(l.remote.versions.Oldest)
+	}
+	return l, nil
 }

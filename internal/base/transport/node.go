@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 const (
@@ -31,12 +33,13 @@ var errNodeClosed = errors.New("node is closed")
 
 // Node is the network endpoint of a process.
 type Node struct {
-	config      Config
-	credentials *certs.Credentials
-	clusterID   atomic.Uint64
-	handlers    [256]atomic.Pointer[handler]
-	listener    *net.TCPListener
-	address     string
+	config         Config
+	credentials    *certs.Credentials
+	clusterID      atomic.Uint64
+	clusterVersion atomic.Uint32
+	handlers       [256]atomic.Pointer[handler]
+	listener       *net.TCPListener
+	address        string
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -59,12 +62,14 @@ func NewNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Versions = cmp.Or(config.Versions, version.Supported)
 	n := &Node{
 		config: config, credentials: credentials, address: config.AdvertiseAddress,
 		warnings: rate.Sometimes{Interval: warningInterval},
 		peers:    map[peerKey]*Peer{}, connections: map[*Conn]struct{}{},
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.HandleCall(methodDescribe, n.describeSelf)
 	n.goroutines.Go(n.monitorConnections)
 	return n, nil
 }
@@ -129,14 +134,6 @@ func (n *Node) logWarning(message, address string, err error) {
 
 // Address returns the advertised address. It is valid after Listen, also for port 0.
 func (n *Node) Address() string { return n.address }
-
-// GetCertificateExpiry returns the Unix time at which the node's certificate expires, or 0 without TLS.
-func (n *Node) GetCertificateExpiry() int64 {
-	if n.credentials == nil {
-		return 0
-	}
-	return n.credentials.GetExpiry().Unix()
-}
 
 // Config returns the settings of the node.
 func (n *Node) Config() Config { return n.config }

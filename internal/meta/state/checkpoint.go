@@ -71,6 +71,7 @@ func (m *Machine) capture() *snapshot {
 	result := &snapshot{view: s.view, transactions: s.transactions.records, checkpoint: &metapb.Checkpoint{
 		Applied:            &metapb.Position{Term: s.applied.Term, Index: s.applied.Index},
 		ClusterId:          s.clusterID,
+		ClusterVersion:     s.clusterVersion,
 		Timestamp:          s.view.Timestamp,
 		GcWatermark:        s.view.GCWatermark,
 		Counters:           maps.Clone(s.counters),
@@ -135,6 +136,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.applied = replication.Position{Term: checkpoint.Applied.GetTerm(), Index: checkpoint.Applied.GetIndex()}
 	s.clusterID, s.placedRangeCount = checkpoint.ClusterId, checkpoint.PlacedRangeCount
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
+	s.clusterVersion = checkpoint.ClusterVersion
 	s.log = feed.NewLog(checkpoint.Timestamp)
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)

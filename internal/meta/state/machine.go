@@ -36,11 +36,12 @@ type Machine struct {
 
 // state is what a checkpoint holds, with the indexes derived from it.
 type state struct {
-	applied   replication.Position
-	clusterID uint64
-	view      feed.View
-	log       *feed.Log
-	counters  map[string]uint64
+	applied        replication.Position
+	clusterID      uint64
+	clusterVersion uint32
+	view           feed.View
+	log            *feed.Log
+	counters       map[string]uint64
 
 	transactions  transactionTable
 	groupProgress map[uint32]*groupProgress
@@ -112,6 +113,7 @@ var commands = map[transport.Method]command{
 	metapb.MethodEndMove:        newCommand((*state).endMove),
 	metapb.MethodBeginJob:       newCommand((*state).beginJob),
 	metapb.MethodUpdateJob:      newCommand((*state).updateJob),
+	metapb.MethodRaiseVersion:   newCommand((*state).raiseVersion),
 	metapb.MethodCollectGarbage: newCommand((*state).collectGarbage),
 }
 

@@ -43,7 +43,7 @@ func newFixture(t *testing.T, metaFlags ...string) *fixture {
 	require.NoError(t, err)
 	f.execute("CREATE TABLE items (id bigint PRIMARY KEY, owner bigint, note text); CREATE INDEX items_by_owner ON items (owner) WITH (hash_buckets = 2)")
 	_, err = f.connection.CopyFrom(t.Context(), pgx.Identifier{"items"}, []string{"id", "owner", "note"},
-		pgx.CopyFromSlice(rowCount, func(i int) ([]interface{}, error) { return []interface{}{i, i % 97, strings.Repeat("x", 100)}, nil }))
+		pgx.CopyFromSlice(rowCount, func(i int) ([]any, error) { return []any{i, i % 97, strings.Repeat("x", 100)}, nil }))
 	require.NoError(t, err)
 	return f
 }

@@ -11,6 +11,8 @@ import (
 var universalAbbreviations = []string{"UTC", "Z", "GMT", "UT", "UCT", "ZULU"}
 
 // abbreviationOffsets holds the minutes east of UTC of the abbreviations that have one meaning.
+//
+//nolint:misspell // Abbreviations are not words.
 var abbreviationOffsets = map[string]int{
 	"ACDT": 630, "ACSST": 630, "ACST": 570, "ACT": -300, "ACWST": 525, "ADT": -180, "AEDT": 660, "AESST": 660, "AEST": 600,
 	"AFT": 270, "AKDT": -480, "AKST": -540, "ALMST": 420, "ALMT": 360, "AMT": -240, "AST": -240, "AWSST": 540, "AWST": 480,
@@ -30,6 +32,8 @@ var abbreviationOffsets = map[string]int{
 }
 
 // abbreviationZones names the zone that defines each abbreviation whose meaning has changed over time.
+//
+//nolint:misspell // Abbreviations are not words.
 var abbreviationZones = map[string]string{
 	"AMST": "Asia/Yerevan", "ANAST": "Asia/Anadyr", "ANAT": "Asia/Anadyr", "ARST": "America/Argentina/Buenos_Aires",
 	"ART": "America/Argentina/Buenos_Aires", "AZST": "Asia/Baku", "AZT": "Asia/Baku", "CKT": "Pacific/Rarotonga",

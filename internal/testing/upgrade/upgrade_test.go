@@ -1,0 +1,167 @@
+// Package upgrade checks that the data and the dumps of released versions open whole.
+package upgrade
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+const (
+	releasedCommit = "cdcf252"
+	writerCount    = 4
+	// minTransferCount is how many commits of each writer precede the kill.
+	minTransferCount = 50
+)
+
+var setupStatements = []string{
+	"CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL CHECK (balance > -1000000))",
+	"INSERT INTO accounts SELECT n, 0 FROM generate_series(0, 9) n",
+	"CREATE TABLE transfers (writer int, number int, note text, PRIMARY KEY (writer, number)) WITH (hash_buckets = 4)",
+	"CREATE INDEX ON transfers (number)",
+	`CREATE TABLE items (id bigserial PRIMARY KEY, code text UNIQUE, price numeric(10, 2), weight float8, token uuid,
+		added_at timestamptz, shelf_life interval, image bytea)`,
+	`INSERT INTO items (code, price, weight, token, added_at, shelf_life, image) SELECT 'item ' || n, n / 7.0, nullif(n % 5, 0),
+		md5(n::text)::uuid, timestamptz '2020-01-01 00:00+00' + n * interval '1 hour', n * interval '1 day', repeat('x', n % 300)::bytea
+		FROM generate_series(1, 20000) n`,
+	"CREATE INDEX ON items (added_at DESC) INCLUDE (price)",
+	"ALTER TABLE items ADD is_listed bool DEFAULT true",
+	"UPDATE items SET is_listed = false WHERE id % 10 = 0",
+	"DELETE FROM items WHERE id % 13 = 0",
+	"CREATE TABLE documents (id int PRIMARY KEY, body text)",
+	"CREATE TABLE dropped (id int); INSERT INTO dropped VALUES (1)",
+	"DROP TABLE dropped",
+}
+
+// Each of these inserts exceeds the memory for intents, so the kill finds some on disk.
+const documentInsert = "INSERT INTO documents SELECT n, repeat(md5(n::text), 300) FROM generate_series(%d, %[1]d + 1999) n"
+
+func runCommand(t *testing.T, directory string, arguments ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%v: %s", arguments[:2], output)
+}
+
+func buildReleasedBinary(t *testing.T) string {
+	moduleDirectory, err := clustertest.GetModuleDirectory()
+	require.NoError(t, err)
+	if exec.Command("git", "cat-file", "-e", releasedCommit).Run() != nil && os.Getenv("CI") == "" {
+		t.Skipf("the git history lacks the commit %s", releasedCommit)
+	}
+	// A fixed source path lets the build cache serve later runs.
+	directory := filepath.Join(moduleDirectory, "bin", "test", releasedCommit)
+	require.NoError(t, os.MkdirAll(directory, 0o755))
+	runCommand(t, moduleDirectory, "git", "archive", "--output", filepath.Join(directory, "source.tar"), releasedCommit)
+	runCommand(t, directory, "tar", "-xf", "source.tar")
+	runCommand(t, directory, "go", "build", "-buildvcs=false", "-o", "ordex", "./cmd/ordex")
+	return filepath.Join(directory, "ordex")
+}
+
+// runTransfers commits until the connection fails, and counts the acknowledged commits.
+func runTransfers(client *sqltest.Client, writer int, acknowledgedCount *atomic.Int64) {
+	for !client.IsClosed() {
+		number := int(acknowledgedCount.Load())
+		outcome := client.Run(fmt.Sprintf(`BEGIN; UPDATE accounts SET balance = balance - 1 WHERE id = %d;
+			UPDATE accounts SET balance = balance + 1 WHERE id = %d; INSERT INTO transfers VALUES (%[1]d, %[3]d, 'paid'); COMMIT`,
+			writer, writerCount+number%3, number))
+		if outcome == "BEGIN\nUPDATE 1\nUPDATE 1\nINSERT 0 1\nCOMMIT" {
+			acknowledgedCount.Add(1)
+		} else {
+			client.Run("ROLLBACK")
+		}
+	}
+}
+
+func TestReleasedDataAndDumpOpenWhole(t *testing.T) {
+	releasedBinary, currentBinary := buildReleasedBinary(t), clustertest.BuildBinary(t)
+	directory, dumpPath := t.TempDir(), filepath.Join(t.TempDir(), "dump")
+	released, err := cluster.StartExternal(t.Context(), []string{releasedBinary}, directory)
+	require.NoError(t, err)
+	defer released.Kill()
+	dsn := released.Gateways[0]
+	client := sqltest.Connect(t, dsn)
+	for _, statement := range setupStatements {
+		client.MustRun(statement)
+	}
+	expectedItems := client.MustRun("SELECT * FROM items ORDER BY added_at DESC")
+	runCommand(t, directory, releasedBinary, "dump", "--dsn", dsn, "--file", dumpPath)
+	checkVersionsRefuseEachOther(t, released.Manifest)
+
+	var acknowledgedCounts [writerCount]atomic.Int64
+	var writers sync.WaitGroup
+	for writer := range writerCount {
+		connection := sqltest.Connect(t, dsn)
+		writers.Go(func() { runTransfers(connection, writer, &acknowledgedCounts[writer]) })
+	}
+	sqltest.Connect(t, dsn).MustRun("BEGIN; SELECT FROM accounts WHERE id = 9 FOR UPDATE; " + fmt.Sprintf(documentInsert, 10000))
+	for writer := range writerCount {
+		require.Eventually(t, func() bool { return acknowledgedCounts[writer].Load() >= minTransferCount }, sqltest.Timeout, time.Millisecond)
+	}
+	client.MustRun(fmt.Sprintf(documentInsert, 0))
+	released.Kill()
+	writers.Wait()
+
+	upgraded := clustertest.Start(t, cluster.Options{DataDirectory: directory})
+	// The second pass opens what the upgrade has written.
+	for range 2 {
+		client = sqltest.Connect(t, upgraded.DSNs[0])
+		client.Expect("SELECT * FROM items ORDER BY added_at DESC", expectedItems)
+		client.Expect("SELECT count(*), max(id), bool_and(body = repeat(md5(id::text), 300)) FROM documents", "2000|1999|t")
+		client.Expect("SELECT sum(balance) FROM accounts", "0")
+		for writer := range writerCount {
+			count := acknowledgedCounts[writer].Load()
+			client.Expect(fmt.Sprintf("SELECT count(*) FROM transfers WHERE writer = %d AND number < %d", writer, count), fmt.Sprint(count))
+			client.Expect(fmt.Sprintf("SELECT balance + (SELECT count(*) FROM transfers WHERE writer = id) FROM accounts WHERE id = %d", writer), "0")
+		}
+		client.Expect("SHOW default_transaction_isolation", "repeatable read\nSHOW")
+		client.Expect("UPDATE accounts SET balance = balance", "UPDATE 10")
+		client.Expect("UPDATE accounts SET balance = -1000000", "ERROR 23514")
+		checkItemConstraints(client)
+		runCommand(t, directory, currentBinary, "admin", "check", "--data-dir", directory)
+		upgraded.KillProcesses()
+		require.NoError(t, upgraded.StartProcesses(t.Context()))
+	}
+	upgraded.Kill()
+
+	restored := sqltest.StartCluster(t)
+	runCommand(t, directory, currentBinary, "restore", "--dsn", restored.DSNs[0], "--file", dumpPath)
+	client = sqltest.Connect(t, restored.DSNs[0])
+	client.Expect("SELECT * FROM items ORDER BY added_at DESC", expectedItems)
+	checkItemConstraints(client)
+}
+
+func checkItemConstraints(client *sqltest.Client) {
+	client.Expect("INSERT INTO items (code) VALUES ('item 7')", "ERROR 23505")
+	client.Expect("BEGIN; INSERT INTO items (code) VALUES ('new') RETURNING id > 20000; ROLLBACK", "BEGIN\nt\nINSERT 0 1\nROLLBACK")
+}
+
+func checkVersionsRefuseEachOther(t *testing.T, released cluster.Manifest) {
+	node, err := transport.NewNode(transport.Config{})
+	require.NoError(t, err)
+	defer node.Close()
+	member := released.Processes[slices.IndexFunc(released.Processes, func(p cluster.ProcessInfo) bool { return p.Role == cluster.RoleMeta })]
+	_, err = node.DescribePeer(t.Context(), node.GetPeer(member.Address, transport.ClassControl))
+	require.ErrorContains(t, err, "the peer implements cluster version 1")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		log, err := os.ReadFile(member.LogPath)
+		require.NoError(collector, err)
+		require.True(collector, bytes.Contains(log, []byte("the peer uses protocol version")))
+	}, sqltest.Timeout, 10*time.Millisecond)
+}
