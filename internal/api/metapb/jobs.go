@@ -1,6 +1,10 @@
 package metapb
 
-import "ordex.invalid/ordex.git/internal/base/transport"
+import (
+	"strings"
+
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
 
 // Methods for bulk jobs. The leader appends the first two to its log.
 const (
@@ -12,3 +16,13 @@ const (
 
 // IsOpen reports whether the job exists and has not ended.
 func (j *Job) IsOpen() bool { return j != nil && j.State < JobState_JOB_STATE_SUCCEEDED }
+
+// GetStateName returns the state as users see it, such as "loading".
+func (j *Job) GetStateName() string {
+	return strings.ToLower(strings.TrimPrefix(j.GetState().String(), "JOB_STATE_"))
+}
+
+// GetKindName returns the kind as users see it, such as "import".
+func (j *Job) GetKindName() string {
+	return strings.ToLower(strings.TrimPrefix(j.GetKind().String(), "JOB_KIND_"))
+}

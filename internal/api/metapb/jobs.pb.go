@@ -700,6 +700,7 @@ type GetJobRequest struct {
 	ItemKind      JobItemKind            `protobuf:"varint,2,opt,name=item_kind,json=itemKind,proto3,enum=ordex.meta.JobItemKind" json:"item_kind,omitempty"`
 	FirstNumber   uint64                 `protobuf:"varint,3,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	LastNumber    uint64                 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	OmitsValues   bool                   `protobuf:"varint,5,opt,name=omits_values,json=omitsValues,proto3" json:"omits_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +761,13 @@ func (x *GetJobRequest) GetLastNumber() uint64 {
 		return x.LastNumber
 	}
 	return 0
+}
+
+func (x *GetJobRequest) GetOmitsValues() bool {
+	if x != nil {
+		return x.OmitsValues
+	}
+	return false
 }
 
 type JobReply struct {
@@ -993,13 +1001,14 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\n" +
 	"step_count\x18\t \x01(\x04R\tstepCount\x120\n" +
 	"\afailure\x18\n" +
-	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\"\xa0\x01\n" +
+	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\"\xc3\x01\n" +
 	"\rGetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x124\n" +
 	"\titem_kind\x18\x02 \x01(\x0e2\x17.ordex.meta.JobItemKindR\bitemKind\x12!\n" +
 	"\ffirst_number\x18\x03 \x01(\x04R\vfirstNumber\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\x04R\n" +
-	"lastNumber\"\xcf\x01\n" +
+	"lastNumber\x12!\n" +
+	"\fomits_values\x18\x05 \x01(\bR\vomitsValues\"\xcf\x01\n" +
 	"\bJobReply\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.ordex.meta.JobR\x03job\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12)\n" +

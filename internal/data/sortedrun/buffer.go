@@ -42,8 +42,11 @@ type Buffer struct {
 // Reset empties b, and makes it full at limitBytes, which is at most 2 GiB.
 func (b *Buffer) Reset(limitBytes int) {
 	b.limitBytes = limitBytes
-	b.records, b.items = b.records[:0], b.items[:0]
+	b.Clear()
 }
+
+// Clear empties b.
+func (b *Buffer) Clear() { b.records, b.items = b.records[:0], b.items[:0] }
 
 // Len returns the number of entries.
 func (b *Buffer) Len() int { return len(b.items) }

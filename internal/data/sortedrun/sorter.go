@@ -59,7 +59,7 @@ func (s *Sorter) spill() error {
 		}
 	}
 	s.runs = append(s.runs, run)
-	s.buffer.Reset(s.buffer.limitBytes)
+	s.buffer.Clear()
 	return nil
 }
 

@@ -133,6 +133,11 @@ func (m *Machine) GetJob(request *metapb.GetJobRequest) *metapb.JobReply {
 	if job != nil {
 		reply.Items = job.listItems(request)
 	}
+	if request.OmitsValues {
+		for i, item := range reply.Items {
+			reply.Items[i] = &metapb.JobItem{Number: item.Number}
+		}
+	}
 	return reply
 }
 

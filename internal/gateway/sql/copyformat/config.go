@@ -44,6 +44,8 @@ const (
 	byteOrderMark = "\ufeff"
 	// binarySignature starts the binary format. Flags and the length of an extension follow it.
 	binarySignature = "PGCOPY\n\xff\r\n\x00"
+	// BinaryHeader is what precedes the rows in the binary format.
+	BinaryHeader = binarySignature + "\x00\x00\x00\x00\x00\x00\x00\x00"
 )
 
 // columnConfig is a column with its FORCE_* options.

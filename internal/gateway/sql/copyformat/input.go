@@ -19,6 +19,8 @@ type input struct {
 	buffer      []byte
 	// unread is the end of buffer that has not been consumed. The current row starts it.
 	unread []byte
+	// readBytes counts the bytes that source has returned.
+	readBytes int64
 	// err is the error of source, or io.EOF, once it has returned one.
 	err error
 }
@@ -46,6 +48,7 @@ func (in *input) fill(length int) (bool, error) {
 		var count int
 		count, in.err = in.source.Read(in.unread[len(in.unread):cap(in.unread)])
 		in.unread = in.unread[:len(in.unread)+count]
+		in.readBytes += int64(count)
 	}
 	if len(in.unread) >= length || errors.Is(in.err, io.EOF) {
 		return len(in.unread) >= length, nil

@@ -1,6 +1,7 @@
 package copyformat
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -35,45 +36,54 @@ func (r *Reader) readBinaryHeader() error {
 	return nil
 }
 
-func (r *Reader) readBinaryFields() error {
+// readBinaryRow consumes one row of the binary format.
+func (r *Reader) readBinaryRow() ([]byte, error) {
 	r.lineNumber++
-	if hasRow, err := r.input.require(1); err != nil {
-		return err
-	} else if !hasRow {
-		return io.EOF // The trailer is optional.
+	if hasRow, err := r.input.require(1); !hasRow {
+		return nil, cmp.Or(err, io.EOF) // The trailer is optional.
 	}
 	if err := r.requireBinary(2); err != nil {
-		return err
+		return nil, err
 	}
 	fieldCount := int(int16(binary.BigEndian.Uint16(r.input.unread)))
 	if fieldCount == -1 {
 		r.input.consume(2)
-		return r.input.checkEnd()
+		return nil, r.input.checkEnd()
 	}
-	if fieldCount != len(r.parsers) {
-		return newFormatError(fmt.Sprintf("row field count is %d, expected %d", fieldCount, len(r.parsers)))
+	if fieldCount != len(r.parsers) && !r.acceptsAnyFieldCount {
+		return nil, newFormatError(fmt.Sprintf("row field count is %d, expected %d", fieldCount, len(r.parsers)))
 	}
 	// Reading more input moves the buffer, so the row is measured before it is sliced.
 	rowLength := 2
 	for range fieldCount {
-		if err := r.requireBinary(rowLength + 4); err != nil {
-			return err
+		if rowLength+4 > len(r.input.unread) {
+			if err := r.requireBinary(rowLength + 4); err != nil {
+				return nil, err
+			}
 		}
 		length := int(int32(binary.BigEndian.Uint32(r.input.unread[rowLength:])))
 		if length < -1 {
-			return newFormatError(fmt.Sprintf("invalid field size %d", length))
+			return nil, newFormatError(fmt.Sprintf("invalid field size %d", length))
 		}
 		rowLength += 4 + max(length, 0)
 	}
 	if err := r.input.checkRowLength(rowLength); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.requireBinary(rowLength); err != nil {
+		return nil, err
+	}
+	return r.input.consume(rowLength), nil
+}
+
+func (r *Reader) readBinaryFields() error {
+	row, err := r.readBinaryRow()
+	if err != nil {
 		return err
 	}
-	row := r.input.consume(rowLength)[2:]
+	row = row[2:]
 	r.fields = r.fields[:0]
-	for range fieldCount {
+	for range r.parsers {
 		length := int(int32(binary.BigEndian.Uint32(row)))
 		end := 4 + max(length, 0)
 		r.fields, row = append(r.fields, field{data: row[4:end], isNull: length < 0}), row[end:]

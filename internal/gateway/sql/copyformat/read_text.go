@@ -23,7 +23,7 @@ func (r *Reader) readTextStart() error {
 		return nil
 	}
 	line, err := r.readTextFields()
-	if err != nil {
+	if err != nil || r.acceptsAnyFieldCount {
 		return err
 	}
 	return r.checkHeader(line)

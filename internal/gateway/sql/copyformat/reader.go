@@ -23,6 +23,10 @@ type Reader struct {
 	parsers     []types.InputFunc
 	input       input
 	isStarted   bool
+	// acceptsAnyFieldCount is set for a Splitter, which does not know the columns.
+	acceptsAnyFieldCount bool
+	// sourceName starts the context of an error.
+	sourceName string
 	// lineEnding is that of the first line, which all lines must share.
 	lineEnding string
 	// lineNumber is the line on which the current row starts, and extraLineCount the number of line
@@ -40,6 +44,7 @@ func NewReader(source io.Reader, config *Config, environment *types.Environment,
 		source = config.characterSet.NewDecoder().Reader(source)
 	}
 	reader := &Reader{config: config, environment: environment, input: input{source: source, maxRowBytes: maxRowBytes}}
+	reader.sourceName = "COPY " + config.tableName
 	for _, column := range config.columns {
 		parse := types.GetInputFunc(column.Type, config.getWireFormat())
 		if column.Type.IsDateTime() && !config.IsBinary() {
@@ -48,6 +53,13 @@ func NewReader(source io.Reader, config *Config, environment *types.Environment,
 		reader.parsers = append(reader.parsers, parse)
 	}
 	return reader
+}
+
+// SetFilePosition declares that the source is the part of a file after its first lineOffset lines. Only
+// the first part of a text or CSV file has a header. A part of a binary file starts with BinaryHeader.
+func (r *Reader) SetFilePosition(fileName string, lineOffset int64) {
+	r.sourceName, r.lineNumber = fileName, lineOffset
+	r.isStarted = lineOffset > 0 && !r.config.IsBinary()
 }
 
 // ReadRow sets row, which has one element per column, to values that are valid until the next
@@ -70,15 +82,18 @@ func (r *Reader) ReadRow(row []types.Datum) error {
 	return nil
 }
 
+func (r *Reader) readStart() error {
+	if r.config.IsBinary() {
+		return r.readBinaryHeader()
+	}
+	return r.readTextStart()
+}
+
 // readFields sets fields to one field per column.
 func (r *Reader) readFields() error {
 	if !r.isStarted {
 		r.isStarted = true
-		readStart := r.readTextStart
-		if r.config.IsBinary() {
-			readStart = r.readBinaryHeader
-		}
-		if err := readStart(); err != nil {
+		if err := r.readStart(); err != nil {
 			return err
 		}
 	}
@@ -104,7 +119,7 @@ func (r *Reader) AddContext(err error) error { return r.AddLineContext(err, r.Ge
 // AddLineContext adds the table and lineNumber to err.
 func (r *Reader) AddLineContext(err error, lineNumber int64) *sqlerror.Error {
 	result := *sqlerror.Convert(err)
-	result.Where = fmt.Sprintf("COPY %s, line %d", r.config.tableName, lineNumber)
+	result.Where = fmt.Sprintf("%s, line %d", r.sourceName, lineNumber)
 	return &result
 }
 

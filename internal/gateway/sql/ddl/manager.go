@@ -27,6 +27,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -39,6 +40,7 @@ const idCounterName = "catalog_id"
 type Manager struct {
 	client *kv.Client
 	pool   *exec.MemoryPool
+	jobs   *bulk.Client
 	latest atomic.Pointer[catalog.Catalog]
 	// privateVersionCount numbers the catalogs that hold uncommitted changes.
 	privateVersionCount atomic.Uint64
@@ -46,7 +48,7 @@ type Manager struct {
 
 // NewManager returns a manager whose scans draw on pool.
 func NewManager(client *kv.Client, pool *exec.MemoryPool) *Manager {
-	manager := &Manager{client: client, pool: pool}
+	manager := &Manager{client: client, pool: pool, jobs: bulk.NewClient(client.Cluster)}
 	manager.latest.Store(catalog.New(0, nil))
 	return manager
 }
@@ -86,6 +88,15 @@ func (m *Manager) newPrivateCatalog(tables []*catalog.Table) *catalog.Catalog {
 func (m *Manager) reserveID(ctx context.Context) (uint32, error) {
 	id, err := m.client.ReserveCounter(ctx, idCounterName, 1)
 	return uint32(id), err
+}
+
+func (m *Manager) reserveIDs(ctx context.Context, count int) ([]uint32, error) {
+	first, err := m.client.ReserveCounter(ctx, idCounterName, uint64(count))
+	ids := make([]uint32, count)
+	for i := range ids {
+		ids[i] = uint32(first) + uint32(i)
+	}
+	return ids, err
 }
 
 // withSnapshot calls use with a reader at a fresh snapshot.

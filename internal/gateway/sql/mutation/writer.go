@@ -3,18 +3,15 @@ package mutation
 import (
 	"bytes"
 
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
+// The size limits of an index entry's key and value.
 const (
-	// MaxKeyBytes limits the encoded key of an index entry.
-	MaxKeyBytes = 4 << 10
-	// MaxRowBytes limits the encoded value of an index entry.
-	MaxRowBytes = 4 << 20
+	MaxKeyBytes = encoding.MaxKeyBytes
+	MaxRowBytes = encoding.MaxValueBytes
 )
 
 // Sink receives writes and copies their bytes. *kv.Transaction implements it.
@@ -95,14 +92,7 @@ func (w *Writer) encodeEntry(index *catalog.Index, row []types.Datum) (isUnique 
 	w.key, isUnique = index.Layout.AppendKey(w.key[:0], row)
 	w.value = index.Layout.AppendValue(w.value[:0], row)
 	w.writtenBytes += len(w.key) + len(w.value)
-	switch {
-	case len(w.key) > MaxKeyBytes:
-		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
-			`index row size %d exceeds maximum %d for index "%s"`, len(w.key), MaxKeyBytes, index.Name)
-	case len(w.value) > MaxRowBytes:
-		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(w.value), MaxRowBytes)
-	}
-	return isUnique, err
+	return isUnique, encoding.CheckEntrySize(index.Name, w.key, w.value)
 }
 
 func (w *Writer) writeNewEntry(isUnique bool) {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -36,6 +38,8 @@ func (p *portal) runCopy(prepared *preparedStatement, node *pg.CopyStmt) (err er
 		return sqlerror.NewUnsupported("COPY with a file or program on the server").WithHint(`Use STDIN or STDOUT, or psql's \copy.`)
 	case node.WhereClause != nil:
 		return sqlerror.NewUnsupported("COPY FROM with WHERE")
+	case node.IsFrom && slices.ContainsFunc(node.Options, isImportOption):
+		err = p.runImportCopy(node)
 	case node.IsFrom:
 		err = p.runCopyFrom(node)
 	default:

@@ -79,7 +79,7 @@ func newCopyTarget(table *catalog.Table, columnNames []*pg.Node) (*copyTarget, e
 }
 
 // buildRow sets row from values and the defaults, and checks it.
-func (t *copyTarget) buildRow(ctx *expr.Context, values, row []types.Datum) (err error) {
+func (t *copyTarget) buildRow(ctx *expr.Context, sequences planner.SequenceSource, values, row []types.Datum) (err error) {
 	for i, position := range t.positions {
 		row[position] = values[i]
 	}
@@ -89,7 +89,7 @@ func (t *copyTarget) buildRow(ctx *expr.Context, values, row []types.Datum) (err
 		}
 	}
 	for _, position := range t.identityPositions {
-		value, err := ctx.Session.(planner.SequenceSource).GetNextValue(t.table.Table, position)
+		value, err := sequences.GetNextValue(t.table.Table, position)
 		if err != nil {
 			return err
 		}
@@ -150,7 +150,7 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 		} else if err != nil {
 			return err
 		}
-		err := target.buildRow(&p.context, values, row)
+		err := target.buildRow(&p.context, p.context.Session.(planner.SequenceSource), values, row)
 		if err == nil {
 			err = writer.InsertRow(target.table.Table, row)
 		}

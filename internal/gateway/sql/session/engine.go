@@ -15,11 +15,9 @@ package session
 import (
 	"context"
 	"io"
-	"log/slog"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -43,8 +41,6 @@ const (
 	MaxOutputBytes = 32 << 10
 	// NoRowCount is the row count of a command whose tag has none.
 	NoRowCount = -1
-
-	cleanupInterval = 5 * time.Second
 )
 
 // Client receives the results of a session. Its methods run on the session's goroutine unless they
@@ -144,14 +140,8 @@ func (e *Engine) GetRegistry() *activity.Registry { return e.registry }
 // GetMemoryPool returns the pool in which a Client reserves large messages.
 func (e *Engine) GetMemoryPool() *exec.MemoryPool { return e.pool }
 
-// RunCleanup removes what the schema changes of dead gateways left, until ctx ends.
-func (e *Engine) RunCleanup(ctx context.Context) {
-	for range wait.Tick(ctx, cleanupInterval) {
-		if err := e.services.Schemas.RemoveAbandonedIndexes(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("cannot remove abandoned indexes", "error", err)
-		}
-	}
-}
+// RunCleanup removes what the jobs and schema changes of dead gateways left, until ctx ends.
+func (e *Engine) RunCleanup(ctx context.Context) { e.services.Schemas.RunCleanup(ctx) }
 
 // RunSampling keeps the planner's estimates current, until ctx ends.
 func (e *Engine) RunSampling(ctx context.Context) {

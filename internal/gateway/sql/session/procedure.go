@@ -31,6 +31,17 @@ var procedures = map[string]procedure{
 		parameterTypes: []types.Type{types.Text}, columnNames: []string{"column_name", "next_value", "increment"}, isReadOnly: true,
 		run: (*portal).listNextIdentityValues,
 	},
+	"ordex_join_import": {
+		parameterTypes: []types.Type{types.Text, types.Int4, types.Int4, types.Int4, types.Text}, columnNames: []string{"job_id"},
+		run: (*portal).joinImport,
+	},
+	"ordex_get_import_status": {
+		parameterTypes: []types.Type{types.Int8, types.Int4}, isReadOnly: true,
+		columnNames: []string{"state", "row_count", "finished_step_count", "step_count", "needs_sample", "needed_parts"},
+		run:         (*portal).getImportStatus,
+	},
+	"ordex_advance_import": {parameterTypes: []types.Type{types.Int8}, columnNames: []string{"job_id"}, run: (*portal).advanceImport},
+	"ordex_cancel_import":  {parameterTypes: []types.Type{types.Text}, columnNames: []string{"job_id"}, run: (*portal).cancelImport},
 }
 
 func findProcedure(node *pg.CallStmt) (procedure, error) {

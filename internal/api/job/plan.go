@@ -1,0 +1,72 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	// SortMemoryBytes is the size of the largest partition that a store sorts without a temporary file.
+	SortMemoryBytes = 192 << 20
+	// PartitionBytes is the estimated size at which a partition is full. It leaves room for the sample's error.
+	PartitionBytes = SortMemoryBytes / 2
+)
+
+// Plan assigns every key of a job's indexes to a partition. It is immutable.
+type Plan struct {
+	JobID uint64
+	// Ranges has partition numbers, which start at 1, in place of group IDs.
+	Ranges         rangemap.Map
+	Partitions     []*bulkpb.Partition
+	StoreAddresses []string
+}
+
+// ReadPlan returns the plan of a job that is loading or building.
+func (r Record) ReadPlan(ctx context.Context) (*Plan, error) {
+	stored := &bulkpb.Plan{}
+	if err := r.ReadItem(ctx, ItemPlan, 0, stored); err != nil {
+		return nil, err
+	}
+	edits, err := rangemap.DecodeEdits(stored.Ranges)
+	return &Plan{r.ID, rangemap.Map{}.Apply(edits), stored.Partitions, stored.StoreAddresses}, err
+}
+
+// IsConnectionError reports whether a call failed without an answer from its store.
+func IsConnectionError(err error) bool {
+	return errors.Is(err, transport.ErrUnavailable) || errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrBufferFull)
+}
+
+// CallStore repeats a call until the store answers. If it stays unreachable, its runs count as lost,
+// and the error has SQLSTATE 40001.
+func CallStore(ctx context.Context, node *transport.Node, address string, method transport.Method, request, reply proto.Message) error {
+	backoff := wait.NewBackoff(20*time.Millisecond, time.Second)
+	// A call may run for long before its connection breaks, so an attempt counts as a short outage at most.
+	const maxAttemptOutage = 5 * time.Second
+	for outage := time.Duration(0); ; {
+		start := time.Now()
+		err := node.GetPeer(address, transport.ClassBulk).CallProto(ctx, method, request, reply)
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !IsConnectionError(err):
+			return err
+		case outage > UnavailableTimeout:
+			return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s, which sorts a part of the job, is unreachable", address).
+				WithDetail(err.Error() + ".")
+		}
+		if err := backoff.Sleep(ctx); err != nil {
+			return err
+		}
+		outage += min(time.Since(start), maxAttemptOutage)
+	}
+}

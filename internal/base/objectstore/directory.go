@@ -1,0 +1,84 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// directory is the Location at a path.
+type directory string
+
+func (d directory) getPath(name string) string { return filepath.Join(string(d), name) }
+
+func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	return openLocalFile(d.getPath(name))
+}
+
+func openLocalFile(path string) (io.ReadSeekCloser, int64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+func (d directory) Write(_ context.Context, name string, content []byte) error {
+	parent := filepath.Dir(d.getPath(name))
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(parent)); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d directory) List(_ context.Context, name string) (names []string, err error) {
+	entries, err := os.ReadDir(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+func (d directory) Remove(_ context.Context, name string) error {
+	if err := os.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

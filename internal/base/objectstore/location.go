@@ -1,0 +1,60 @@
+// Package objectstore reads and writes whole files in a directory or under an s3:// URL.
+//
+// S3 is configured like the AWS tools, by each process's own environment: AWS_ENDPOINT_URL, AWS_REGION, and
+// AWS_ACCESS_KEY_ID with AWS_SECRET_ACCESS_KEY or the shared credentials file. So no location holds a secret.
+package objectstore
+
+import (
+	"context"
+	"io"
+	"path"
+	"strings"
+)
+
+// Location holds files whose names are relative paths. Errors about a missing file match fs.ErrNotExist.
+type Location interface {
+	// Open returns a file and its size.
+	Open(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
+	// Write creates or replaces a file, atomically and durably.
+	Write(ctx context.Context, name string, content []byte) error
+	// List returns the names of the files in a directory, without that directory, in ascending order.
+	List(ctx context.Context, directory string) ([]string, error)
+	// Remove deletes a file, if it exists.
+	Remove(ctx context.Context, name string) error
+}
+
+// IsURL reports whether address is not a path.
+func IsURL(address string) bool { return strings.Contains(address, "://") }
+
+// OpenLocation returns the location at a path or an s3://BUCKET/PREFIX URL.
+func OpenLocation(address string) (Location, error) {
+	if IsURL(address) {
+		return openBucket(address)
+	}
+	return directory(address), nil
+}
+
+// OpenFile opens the file at a path or an s3://BUCKET/KEY URL.
+func OpenFile(ctx context.Context, address string) (file io.ReadSeekCloser, sizeBytes int64, err error) {
+	if !IsURL(address) {
+		return openLocalFile(address)
+	}
+	parent, name := path.Split(address)
+	location, err := openBucket(parent)
+	if err != nil {
+		return nil, 0, err
+	}
+	return location.Open(ctx, name)
+}
+
+// Read returns the content of a file.
+func Read(ctx context.Context, location Location, name string) ([]byte, error) {
+	file, sizeBytes, err := location.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content := make([]byte, sizeBytes)
+	_, err = io.ReadFull(file, content)
+	return content, err
+}

@@ -1,0 +1,39 @@
+package encoding
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// The size limits of an index entry.
+const (
+	MaxKeyBytes   = 4 << 10
+	MaxValueBytes = 4 << 20
+)
+
+// CheckEntrySize returns the error for an entry that exceeds a size limit.
+func CheckEntrySize(indexName string, key, value []byte) error {
+	switch {
+	case len(key) > MaxKeyBytes:
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, `index row size %d exceeds maximum %d for index "%s"`, len(key), MaxKeyBytes, indexName)
+	case len(value) > MaxValueBytes:
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(value), MaxValueBytes)
+	}
+	return nil
+}
+
+// Entry is an index entry whose buffers are reused.
+type Entry struct {
+	Key, Value []byte
+	// IsUnique is as in IndexLayout.AppendKey.
+	IsUnique bool
+}
+
+// Encode sets e to the entry of a table row, and checks its size.
+func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum) error {
+	e.Key, e.IsUnique = layout.AppendKey(e.Key[:0], row)
+	e.Value = layout.AppendValue(e.Value[:0], row)
+	return CheckEntrySize(indexName, e.Key, e.Value)
+}

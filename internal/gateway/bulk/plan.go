@@ -1,0 +1,108 @@
+package bulk
+
+import (
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// Plan takes a job to the loading state. Its indexes are split by samples, and at requiredSplitKeys.
+func (j Job) Plan(ctx context.Context, indexIDs []uint32, samples []*bulkpb.Sample, requiredSplitKeys [][]byte) error {
+	view, err := j.cluster.RefreshView(ctx)
+	if err != nil {
+		return err
+	}
+	sample := mergeSamples(samples)
+	_, err = j.Update(ctx, &metapb.UpdateJobRequest{
+		ExpectedState: job.StateSampling, State: job.StatePlanning,
+		SplitKeys: chooseSplitKeys(sample, indexIDs, requiredSplitKeys, len(view.Topology.ListGroups())),
+	})
+	if err != nil {
+		return err
+	}
+	view, err = j.cluster.RefreshView(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := buildPlan(view, indexIDs, sample)
+	if err != nil {
+		return err
+	}
+	_, err = j.Update(ctx, &metapb.UpdateJobRequest{
+		ExpectedState: job.StatePlanning, State: job.StateLoading, AddedItems: []*metapb.JobItem{job.NewItem(job.ItemPlan, 0, plan)},
+	})
+	return err
+}
+
+// GetPlan returns the plan of a job that is loading or building.
+func (j Job) GetPlan(ctx context.Context) (*job.Plan, error) {
+	if plan := j.lastPlan.Load(); plan != nil && plan.JobID == j.ID {
+		return plan, nil
+	}
+	plan, err := j.ReadPlan(ctx)
+	if err == nil {
+		j.lastPlan.Store(plan)
+	}
+	return plan, err
+}
+
+func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) (*bulkpb.Plan, error) {
+	plan := &bulkpb.Plan{}
+	var edits []rangemap.Edit
+	var weights []float64
+	for _, indexID := range indexIDs {
+		lastNumberByGroup := map[uint32]uint32{}
+		for current := range view.Ranges.Clip(rangemap.GetIndexStart(indexID), rangemap.GetIndexStart(indexID+1)) {
+			weight := sample.clip(current.Start, current.End).sumWeights()
+			number := lastNumberByGroup[current.GroupID]
+			if number == 0 || weights[number-1]+weight/2 > job.PartitionBytes {
+				plan.Partitions = append(plan.Partitions, &bulkpb.Partition{GroupId: current.GroupID})
+				weights = append(weights, 0)
+				number = uint32(len(weights))
+				lastNumberByGroup[current.GroupID] = number
+			}
+			weights[number-1] += weight
+			edits = append(edits, rangemap.Edit{Start: current.Start, GroupID: number})
+		}
+	}
+	rangemap.SortEdits(edits)
+	plan.Ranges = rangemap.AppendEdits(nil, edits)
+
+	loads, storeIndexes := storeLoads{}, map[uint32]uint32{}
+	for i, partition := range plan.Partitions {
+		store, err := loads.assign(view.Topology, partition.GroupId, weights[i])
+		if err != nil {
+			return nil, err
+		}
+		if _, found := storeIndexes[store.Id]; !found {
+			storeIndexes[store.Id] = uint32(len(plan.StoreAddresses))
+			plan.StoreAddresses = append(plan.StoreAddresses, store.Address)
+		}
+		partition.StoreIndex = storeIndexes[store.Id]
+	}
+	return plan, nil
+}
+
+// storeLoads maps a store ID to the weight of the work that it has been assigned.
+type storeLoads map[uint32]float64
+
+// assign gives work to the live store of a group that has the least.
+func (l storeLoads) assign(topology *feed.Topology, groupID uint32, weight float64) (best *metapb.Store, err error) {
+	for _, storeID := range topology.GetGroup(groupID).StoreIds {
+		if store := topology.GetStore(storeID); store.Live && !store.Replaced && (best == nil || l[storeID] < l[best.Id]) {
+			best = store
+		}
+	}
+	if best == nil {
+		return nil, sqlerror.Newf(pgerrcode.SystemError, "group %d has no live store", groupID)
+	}
+	l[best.Id] += weight + 1
+	return best, nil
+}

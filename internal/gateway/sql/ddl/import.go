@@ -1,0 +1,191 @@
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	// importTimeout is how long an interrupted import can be resumed.
+	importTimeout = time.Hour
+	// MaxImportShardCount and MaxImportPartCount limit the clients of an import, and the parts of each.
+	MaxImportShardCount = 4096
+	MaxImportPartCount  = 1 << 16
+	// precheckRangeCount is the number of ranges in which a starting import looks for rows. Publishing checks all.
+	precheckRangeCount = 64
+)
+
+// Import is a job that fills an empty table. It builds new indexes, which then replace the table's, as in TRUNCATE.
+//
+// Its input comes from a fixed number of shards, one per client. Each shard sends a sample of its rows
+// and, once all samples have given the plan, its parts.
+type Import struct {
+	manager *Manager
+	job     bulk.Job
+	// Status is the job's record when the Import was opened.
+	Status     *metapb.Job
+	definition *bulkpb.ImportDefinition
+	// original is the table as the job found it. Table has the job's index IDs.
+	original, Table *catalog.Table
+}
+
+// JoinImport registers a shard with the open import of table, which it begins if there is none, and returns the job's ID.
+func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *catalog.Table, shardIndex, shardCount uint32, shard *bulkpb.Shard) (uint64, error) {
+	if shardIndex >= shardCount || shardCount > MaxImportShardCount || shard.PartCount > MaxImportPartCount {
+		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "shard %d/%d with %d parts is invalid: an import has at most %d shards of %d parts",
+			shardIndex, shardCount, shard.PartCount, MaxImportShardCount, MaxImportPartCount)
+	}
+	var span keySpan
+	if starts := m.client.ListRangeStarts(table.GetPrimaryIndex().ID); len(starts) > precheckRangeCount {
+		span.end = starts[precheckRangeCount]
+	}
+	if err := m.checkEmpty(ctx, reader, table, span); err != nil {
+		return 0, err
+	}
+	descriptor, err := encodeImportDescriptor(table)
+	if err != nil {
+		return 0, err
+	}
+	indexIDs, err := m.reserveIDs(ctx, len(table.Indexes))
+	if err != nil {
+		return 0, err
+	}
+	definition := &bulkpb.ImportDefinition{TableId: table.ID, TableDescriptor: descriptor, ShardCount: shardCount}
+	joined, err := m.jobs.BeginJob(ctx, &metapb.Job{
+		Kind: metapb.JobKind_JOB_KIND_IMPORT, Key: getImportKey(table), Description: table.Name, State: job.StateSampling,
+		IndexIds: indexIDs, TimeoutSeconds: uint32(importTimeout.Seconds()),
+	}, job.NewItem(job.ItemDefinition, 0, definition))
+	if err != nil {
+		return 0, err
+	}
+	if err := checkSameImport(ctx, joined, job.ItemDefinition, 0, definition); err != nil {
+		return 0, err
+	}
+	_, err = joined.Update(ctx, &metapb.UpdateJobRequest{AddedItems: []*metapb.JobItem{job.NewItem(job.ItemShard, uint64(shardIndex), shard)}})
+	if err != nil {
+		return 0, err
+	}
+	return joined.ID, checkSameImport(ctx, joined, job.ItemShard, uint64(shardIndex), shard)
+}
+
+func getImportKey(table *catalog.Table) string { return fmt.Sprintf("import/%d", table.ID) }
+
+// encodeImportDescriptor returns the properties of table that must not change during an import.
+func encodeImportDescriptor(table *catalog.Table) ([]byte, error) {
+	for _, index := range table.Indexes {
+		if index.State == catalog.IndexBuilding {
+			return nil, sqlerror.Newf(pgerrcode.ObjectInUse, `cannot import into table "%s" while an index is being created on it`, table.Name)
+		}
+	}
+	table = table.Clone()
+	table.Statistics = nil
+	return table.EncodeDescriptor()
+}
+
+func checkSameImport(ctx context.Context, joined bulk.Job, kind metapb.JobItemKind, number uint64, expected proto.Message) error {
+	stored := expected.ProtoReflect().New().Interface()
+	if err := joined.ReadItem(ctx, kind, number, stored); err != nil || proto.Equal(stored, expected) {
+		return err
+	}
+	return sqlerror.Newf(pgerrcode.ObjectInUse, "job %d is importing into the table, with other input, shards or table definition", joined.ID).
+		WithHint("Repeat its command to resume it, or run ordex import --cancel.")
+}
+
+// CancelImport ends the open import of table, and returns its job ID, or 0 if there is none.
+func (m *Manager) CancelImport(ctx context.Context, table *catalog.Table) (uint64, error) {
+	jobs, err := m.jobs.ListJobs(ctx)
+	for _, open := range jobs {
+		if open.IsOpen() && open.Key == getImportKey(table) {
+			return open.Id, m.jobs.GetJob(open.Id).Cancel(ctx)
+		}
+	}
+	return 0, err
+}
+
+// OpenImport returns the import with a job ID. If it has succeeded, only Status is set.
+func (m *Manager) OpenImport(ctx context.Context, jobID uint64) (*Import, error) {
+	i := &Import{manager: m, job: m.jobs.GetJob(jobID), definition: &bulkpb.ImportDefinition{}}
+	reply, err := i.job.GetItems(ctx, job.ItemDefinition, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	i.Status = reply.Job
+	if i.Status.Kind != metapb.JobKind_JOB_KIND_IMPORT {
+		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "job %d is not an import", jobID)
+	}
+	if !i.Status.IsOpen() {
+		return i, nil
+	}
+	if err := proto.Unmarshal(reply.Items[0].Value, i.definition); err != nil {
+		return nil, err
+	}
+	i.original, err = catalog.DecodeDescriptor(i.definition.TableId, 0, i.definition.TableDescriptor)
+	if err != nil {
+		return nil, err
+	}
+	i.Table = replaceIndexIDs(i.original, i.Status.IndexIds)
+	return i, nil
+}
+
+func replaceIndexIDs(table *catalog.Table, indexIDs []uint32) *catalog.Table {
+	table = table.Clone()
+	for position, index := range table.Indexes {
+		index.ID = indexIDs[position]
+	}
+	table.BuildLayouts()
+	return table
+}
+
+// getPartNumber returns the item number of a part.
+func getPartNumber(shardIndex, partIndex uint32) uint64 {
+	return uint64(shardIndex)<<32 | uint64(partIndex)
+}
+
+// NeedsSample reports whether the job waits for the sample of a shard.
+func (i *Import) NeedsSample(ctx context.Context, shardIndex uint32) (bool, error) {
+	if i.Status.State != job.StateSampling {
+		return false, nil
+	}
+	count, err := i.job.CountItems(ctx, job.ItemSample, uint64(shardIndex), uint64(shardIndex))
+	return count == 0, err
+}
+
+// ListNeededParts returns the indexes of the parts of a shard that the job waits for.
+func (i *Import) ListNeededParts(ctx context.Context, shardIndex uint32) (partIndexes []uint32, err error) {
+	if i.Status.State != job.StateLoading {
+		return nil, nil
+	}
+	shards, err := i.job.GetItems(ctx, job.ItemShard, uint64(shardIndex), uint64(shardIndex))
+	if err != nil || len(shards.Items) == 0 {
+		return nil, err
+	}
+	shard := &bulkpb.Shard{}
+	if err := proto.Unmarshal(shards.Items[0].Value, shard); err != nil {
+		return nil, err
+	}
+	parts, err := i.job.GetItems(ctx, job.ItemPart, getPartNumber(shardIndex, 0), getPartNumber(shardIndex, math.MaxUint32))
+	if err != nil || parts.Job.State != job.StateLoading {
+		return nil, err
+	}
+	for partIndex := range shard.PartCount {
+		if len(parts.Items) > 0 && parts.Items[0].Number == getPartNumber(shardIndex, partIndex) {
+			parts.Items = parts.Items[1:]
+		} else {
+			partIndexes = append(partIndexes, partIndex)
+		}
+	}
+	return partIndexes, nil
+}

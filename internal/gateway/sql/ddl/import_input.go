@@ -1,0 +1,173 @@
+package ddl
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
+)
+
+// minSenderBytes is the memory with which a part is sent when the gateway has none to spare.
+const minSenderBytes = 4 << 20
+
+// RowSource yields the checked rows of a sample or a part.
+type RowSource interface {
+	// ReadRow returns a table row that is valid until the next call, or io.EOF.
+	ReadRow() ([]types.Datum, error)
+	// GetLineNumber and AddContext refer to the last row.
+	GetLineNumber() int64
+	AddContext(err error) error
+}
+
+// ImportPart describes a part of an import's input.
+type ImportPart struct {
+	ShardIndex, PartIndex uint32
+	FileName              string
+	// LineOffset is the number of lines of the file before the part.
+	LineOffset int64
+	// IdentityPositions lists the identity columns whose values come from the input.
+	IdentityPositions []int
+}
+
+// visitRows calls visit for every row of source.
+func visitRows(source RowSource, visit func(row []types.Datum) error) error {
+	for {
+		row, err := source.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = visit(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// getShard returns a registered shard of a job that must be in state.
+func (i *Import) getShard(ctx context.Context, state metapb.JobState, shardIndex uint32) (*bulkpb.Shard, error) {
+	if i.Status.State != state {
+		return nil, job.NewStateError(i.Status)
+	}
+	shard := &bulkpb.Shard{}
+	return shard, i.job.ReadItem(ctx, job.ItemShard, uint64(shardIndex), shard)
+}
+
+// GetShardCount returns the number of clients.
+func (i *Import) GetShardCount() int { return int(i.definition.ShardCount) }
+
+// AddSample records rows that were drawn evenly from the shardRowCount rows of a shard.
+func (i *Import) AddSample(ctx context.Context, shardIndex uint32, shardRowCount int64, source RowSource) (rowCount int64, err error) {
+	if _, err := i.getShard(ctx, job.StateSampling, shardIndex); err != nil {
+		return 0, err
+	}
+	if err := i.manager.pool.Reserve(ctx, bulk.SamplerMemoryBytes); err != nil {
+		return 0, err
+	}
+	defer i.manager.pool.Release(bulk.SamplerMemoryBytes)
+	var sampler bulk.Sampler
+	var entry encoding.Entry
+	err = visitRows(source, func(row []types.Datum) error {
+		rowCount++
+		for _, index := range i.Table.Indexes {
+			// The part that has the row reports an error, with its line.
+			if entry.Encode(index.Layout, index.Name, row) == nil {
+				sampler.Add(entry.Key, entry.Value, 1)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	sample := sampler.Finish(float64(shardRowCount)/float64(max(rowCount, 1)), i.GetShardCount())
+	_, err = i.job.Update(ctx, &metapb.UpdateJobRequest{
+		ExpectedState: job.StateSampling, AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSample, uint64(shardIndex), sample)},
+	})
+	return rowCount, err
+}
+
+// AddPart sends the entries of a part to the stores. A bad row ends the job.
+func (i *Import) AddPart(ctx context.Context, input ImportPart, source RowSource) (rowCount int64, err error) {
+	shard, err := i.getShard(ctx, job.StateLoading, input.ShardIndex)
+	if err != nil {
+		return 0, err
+	}
+	if input.PartIndex >= shard.PartCount {
+		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "part %d is invalid: shard %d has %d parts", input.PartIndex, input.ShardIndex, shard.PartCount)
+	}
+	defer i.job.KeepAlive(ctx, importTimeout)()
+	part, err := i.sendEntries(ctx, input, source)
+	if err != nil {
+		return 0, i.job.FailUnlessTransient(ctx, err)
+	}
+	item := job.NewItem(job.ItemPart, getPartNumber(input.ShardIndex, input.PartIndex), part)
+	item.RowCount = part.EntryCount / uint64(len(i.Table.Indexes))
+	_, err = i.job.Update(ctx, &metapb.UpdateJobRequest{ExpectedState: job.StateLoading, AddedItems: []*metapb.JobItem{item}})
+	return int64(item.RowCount), err
+}
+
+func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSource) (*bulkpb.Part, error) {
+	plan, err := i.job.GetPlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetSenderMemoryBytes())
+	if err != nil {
+		return nil, err
+	}
+	defer i.manager.pool.Release(memoryBytes)
+	sender := job.NewSender(ctx, i.manager.client.Node, plan, memoryBytes)
+	defer sender.Close()
+	var entry encoding.Entry
+	maximums := make([]int64, len(input.IdentityPositions))
+	err = visitRows(source, func(row []types.Datum) error {
+		for _, index := range i.Table.Indexes {
+			if err := entry.Encode(index.Layout, index.Name, row); err != nil {
+				return source.AddContext(err)
+			}
+			var line uint32
+			if entry.IsUnique {
+				line = uint32(source.GetLineNumber() - input.LineOffset)
+			}
+			sender.Add(entry.Key, entry.Value, line)
+		}
+		for k, position := range input.IdentityPositions {
+			maximums[k] = max(maximums[k], row[position].Int())
+		}
+		return sender.FlushIfFull()
+	})
+	if err != nil {
+		return nil, err
+	}
+	part, err := sender.Finish()
+	if err != nil {
+		return nil, err
+	}
+	part.FileName, part.LineOffset = input.FileName, input.LineOffset
+	part.IdentityMaximums = map[uint32]int64{}
+	for k, position := range input.IdentityPositions {
+		part.IdentityMaximums[uint32(position)] = maximums[k]
+	}
+	return part, nil
+}
+
+// reserveSenderMemory takes up to preferredBytes from what queries leave of the pool.
+func (m *Manager) reserveSenderMemory(ctx context.Context, preferredBytes int) (int, error) {
+	for byteCount := preferredBytes; byteCount > minSenderBytes; byteCount -= byteCount / 4 {
+		if m.pool.TryReserveSpare(byteCount) {
+			return byteCount, nil
+		}
+	}
+	return minSenderBytes, m.pool.Reserve(ctx, minSenderBytes)
+}

@@ -1,0 +1,161 @@
+package ddl
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+)
+
+// Advance takes the job to its next state, unless it waits for input.
+func (i *Import) Advance(ctx context.Context) error {
+	if _, err := i.job.Update(ctx, &metapb.UpdateJobRequest{}); err != nil {
+		return err
+	}
+	defer i.job.KeepAlive(ctx, importTimeout)()
+	var err error
+	switch i.Status.State {
+	case job.StateSampling, job.StatePlanning:
+		err = i.planIfSampled(ctx)
+	case job.StateLoading:
+		err = i.sealIfLoaded(ctx)
+	case job.StateBuilding:
+		err = i.buildAndPublish(ctx)
+	}
+	return i.job.FailUnlessTransient(ctx, err)
+}
+
+func (i *Import) planIfSampled(ctx context.Context) error {
+	if count, err := i.job.CountItems(ctx, job.ItemSample, 0, math.MaxUint64); err != nil || count < i.GetShardCount() {
+		return err
+	}
+	samples, _, err := job.ReadItems[bulkpb.Sample](ctx, i.job.Record, job.ItemSample)
+	if err != nil {
+		return err
+	}
+	if _, err := i.manager.client.RefreshView(ctx); err != nil {
+		return err
+	}
+	// The table's ranges reflect its hash buckets, and any splits that the user asked for.
+	var splitKeys [][]byte
+	for position, index := range i.original.Indexes {
+		for _, start := range i.manager.client.ListRangeStarts(index.ID) {
+			splitKeys = append(splitKeys, append(encoding.AppendIndexID(nil, i.Status.IndexIds[position]), start[encoding.IndexIDLength:]...))
+		}
+	}
+	return i.job.Plan(ctx, i.Status.IndexIds, samples, splitKeys)
+}
+
+func (i *Import) sealIfLoaded(ctx context.Context) error {
+	shards, _, err := job.ReadItems[bulkpb.Shard](ctx, i.job.Record, job.ItemShard)
+	if err != nil {
+		return err
+	}
+	partCount := 0
+	for _, shard := range shards {
+		partCount += int(shard.PartCount)
+	}
+	parts, items, err := job.ReadItems[bulkpb.Part](ctx, i.job.Record, job.ItemPart)
+	if err != nil || len(parts) < partCount {
+		return err
+	}
+	lostIndexes, err := i.job.Seal(ctx, parts)
+	if len(lostIndexes) == 0 {
+		return err
+	}
+	update := &metapb.UpdateJobRequest{ExpectedState: job.StateLoading}
+	for _, index := range lostIndexes {
+		update.RemovedItems = append(update.RemovedItems, items[index])
+	}
+	_, err = i.job.Update(ctx, update)
+	return err
+}
+
+func (i *Import) buildAndPublish(ctx context.Context) error {
+	seal := &bulkpb.Seal{}
+	if err := i.job.ReadItem(ctx, job.ItemSeal, 0, seal); err != nil {
+		return err
+	}
+	_, err := i.job.Build(ctx, false)
+	if duplicate, isDuplicate := errors.AsType[*bulk.DuplicateKeyError](err); isDuplicate {
+		violation, first, second := mutation.NewUniqueViolation(i.Table, duplicate.Key), duplicate.Rows[0], duplicate.Rows[1]
+		violation.Detail += fmt.Sprintf(" It is also in %s, line %d.", first.FileName, first.LineNumber)
+		violation.Where = fmt.Sprintf("%s, line %d", second.FileName, second.LineNumber)
+		return violation
+	}
+	if err != nil {
+		return err
+	}
+	err = i.manager.commitJobChange(ctx, i.job, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
+		return i.buildPublication(ctx, reader, schema, seal.Parts)
+	})
+	if sqlerror.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState) {
+		return i.job.Fail(ctx, err)
+	}
+	return err
+}
+
+// buildPublication returns the change that replaces the table's indexes, if they are still empty at the commit.
+func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema *catalog.Catalog, parts []*bulkpb.Part) (*metapb.CatalogChange, error) {
+	current, found := schema.GetTable(i.Table.Name)
+	var descriptor []byte
+	if found && current.ID == i.Table.ID {
+		descriptor, _ = encodeImportDescriptor(current) // An error also means that the table has changed.
+	}
+	if !bytes.Equal(descriptor, i.definition.TableDescriptor) {
+		return nil, sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" was altered, truncated or dropped during the import`, i.Table.Name)
+	}
+	if err := i.manager.checkEmpty(ctx, reader, current, keySpan{}); err != nil {
+		return nil, err
+	}
+	s := &statement{Transaction: &Transaction{manager: i.manager}, ctx: ctx}
+	next := i.Table.Clone()
+	for position := range next.Columns {
+		var maximum int64
+		for _, part := range parts {
+			maximum = max(maximum, part.IdentityMaximums[uint32(position)])
+		}
+		if column := &next.Columns[position]; column.Identity != catalog.IdentityNone && maximum >= column.Sequence.First {
+			if err := s.restartSequenceAfter(&column.Sequence, maximum); err != nil {
+				return nil, err
+			}
+		}
+	}
+	change, err := newTableChange(current, next, false)
+	change.RequiresNoWrites = true
+	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}, DroppedCounters: s.droppedCounters}, err
+}
+
+// restartSequenceAfter makes restarted continue after value, which is at least its first, and after all that it has handed out.
+func (s *statement) restartSequenceAfter(restarted *catalog.Sequence, value int64) error {
+	unreserved, err := sequence.GetFirstUnreservedValue(s.ctx, s.manager.client, *restarted)
+	if err != nil {
+		return err
+	}
+	stepCount := uint64((value-restarted.First)/restarted.Increment) + 1
+	return s.restartSequence(restarted, max(unreserved, sequence.Advance(restarted.First, restarted.Increment, stepCount)))
+}
+
+func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *catalog.Table, span keySpan) error {
+	s := &statement{Transaction: &Transaction{manager: m}, ctx: ctx, evaluation: &expr.Context{}}
+	return s.scanIndex(reader, table, table.GetPrimaryIndex(), nil, span, func([]types.Datum) error {
+		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `cannot import into table "%s" because it is not empty`, table.Name).
+			WithHint("Use COPY to add rows to it, or TRUNCATE it first.")
+	})
+}

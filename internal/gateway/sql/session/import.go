@@ -1,0 +1,72 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// joinImport takes a table name, a shard's index, the shard count, and the shard's part count and fingerprint.
+func (p *portal) joinImport(arguments []types.Datum) ([][]string, error) {
+	table, err := p.resolveTableArgument(arguments[0])
+	if err == nil {
+		err = p.transaction.UseSnapshot(p.getContext())
+	}
+	if err != nil {
+		return nil, err
+	}
+	shard := &bulkpb.Shard{PartCount: uint32(arguments[3].Int()), Fingerprint: string(arguments[4].Bytes())}
+	jobID, err := p.engine.services.Schemas.JoinImport(p.getContext(), p.transaction.GetReader(), table,
+		uint32(arguments[1].Int()), uint32(arguments[2].Int()), shard)
+	return formatRow(jobID), err
+}
+
+// getImportStatus takes a job ID and a shard's index.
+func (p *portal) getImportStatus(arguments []types.Datum) ([][]string, error) {
+	ctx, shardIndex := p.getContext(), uint32(arguments[1].Int())
+	job, err := p.engine.services.Schemas.OpenImport(ctx, uint64(arguments[0].Int()))
+	if err != nil {
+		return nil, err
+	}
+	needsSample, err := job.NeedsSample(ctx, shardIndex)
+	if err != nil {
+		return nil, err
+	}
+	partIndexes, err := job.ListNeededParts(ctx, shardIndex)
+	status := job.Status
+	return formatRow(status.GetStateName(), status.RowCount, status.FinishedStepCount, status.StepCount,
+		needsSample, strings.Trim(fmt.Sprint(partIndexes), "[]")), err
+}
+
+// advanceImport takes a job ID.
+func (p *portal) advanceImport(arguments []types.Datum) ([][]string, error) {
+	job, err := p.engine.services.Schemas.OpenImport(p.getContext(), uint64(arguments[0].Int()))
+	if err != nil {
+		return nil, err
+	}
+	return formatRow(job.Status.Id), job.Advance(p.getContext())
+}
+
+// cancelImport takes a table name. It returns no row if the table has no open import.
+func (p *portal) cancelImport(arguments []types.Datum) ([][]string, error) {
+	table, err := p.resolveTableArgument(arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	jobID, err := p.engine.services.Schemas.CancelImport(p.getContext(), table)
+	if jobID == 0 {
+		return nil, err
+	}
+	return formatRow(jobID), err
+}
+
+// formatRow returns the result of a procedure with one row.
+func formatRow(values ...any) [][]string {
+	row := make([]string, len(values))
+	for i, value := range values {
+		row[i] = fmt.Sprint(value)
+	}
+	return [][]string{row}
+}

@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+
+	"ordex.invalid/ordex.git/internal/base/objectstore"
+)
+
+// inputFile is a file that can be read more than once.
+type inputFile struct {
+	name      string
+	sizeBytes int64
+	// spooled is the unlinked copy of a pipe, and otherwise nil.
+	spooled *os.File
+}
+
+// openInputFile accepts a path, an s3:// URL, or "-" for standard input.
+func openInputFile(ctx context.Context, name string) (*inputFile, error) {
+	if name == "-" {
+		return spoolPipe("standard input", os.Stdin)
+	}
+	file, sizeBytes, err := objectstore.OpenFile(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.Seek(0, io.SeekCurrent); errors.Is(err, syscall.ESPIPE) {
+		return spoolPipe(name, file)
+	}
+	return &inputFile{name: name, sizeBytes: sizeBytes}, nil
+}
+
+func spoolPipe(name string, pipe io.Reader) (_ *inputFile, err error) {
+	file := &inputFile{name: name}
+	file.spooled, err = os.CreateTemp("", "ordex-import-*")
+	if err == nil {
+		err = os.Remove(file.spooled.Name())
+	}
+	if err == nil {
+		file.sizeBytes, err = io.Copy(file.spooled, pipe)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
+	}
+	return file, nil
+}
+
+type readCloser struct {
+	io.Reader
+	close func() error
+}
+
+func (r readCloser) Close() error { return r.close() }
+
+// openBytes returns the stored bytes from start up to end.
+func (f *inputFile) openBytes(ctx context.Context, start, end int64) (io.ReadCloser, error) {
+	if f.spooled != nil {
+		return io.NopCloser(io.NewSectionReader(f.spooled, start, end-start)), nil
+	}
+	file, sizeBytes, err := objectstore.OpenFile(ctx, f.name)
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes != f.sizeBytes {
+		err = fmt.Errorf("%s changed during the import: it has %d bytes, expected %d", f.name, sizeBytes, f.sizeBytes)
+	} else if start > 0 {
+		_, err = file.Seek(start, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return readCloser{&exactReader{io.LimitedReader{R: file, N: end - start}, f.name}, file.Close}, nil
+}
+
+// exactReader fails if its source ends before the limit.
+type exactReader struct {
+	io.LimitedReader
+	fileName string
+}
+
+func (r *exactReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.LimitedReader.Read(buffer)
+	if errors.Is(err, io.EOF) && r.N > 0 {
+		err = fmt.Errorf("%s was truncated during the import", r.fileName)
+	}
+	return byteCount, err
+}
+
+// decompress returns the content of a whole file, which it recognizes as gzip or zstd by its first bytes.
+// Closing the content closes stored.
+func decompress(stored io.ReadCloser) (content io.ReadCloser, isCompressed bool, err error) {
+	const bufferBytes = 16 << 10
+	source := bufio.NewReaderSize(stored, bufferBytes)
+	signature, err := source.Peek(4)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+	case bytes.HasPrefix(signature, []byte("\x1f\x8b")):
+		content, err = gzip.NewReader(source)
+	case bytes.Equal(signature, []byte("\x28\xb5\x2f\xfd")):
+		var decoder *zstd.Decoder
+		decoder, err = zstd.NewReader(source, zstd.WithDecoderConcurrency(1))
+		content = decoder.IOReadCloser()
+	default:
+		return readCloser{source, stored.Close}, false, nil
+	}
+	if err != nil {
+		return nil, false, errors.Join(err, stored.Close())
+	}
+	decompressor := content
+	return readCloser{decompressor, func() error { return errors.Join(decompressor.Close(), stored.Close()) }}, true, nil
+}
+
+// openContent returns the whole file, decompressed.
+func (f *inputFile) openContent(ctx context.Context) (io.ReadCloser, error) {
+	stored, err := f.openBytes(ctx, 0, f.sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	content, _, err := decompress(stored)
+	return content, err
+}

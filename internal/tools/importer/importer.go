@@ -1,0 +1,264 @@
+// Package importer is the client of an import. It needs only a DSN: it drives the job with CALL
+// statements, and sends the sample and the parts with COPY. docs/import.md specifies that protocol.
+//
+// The client keeps no state. It asks the job what it still needs from this shard and sends that, so
+// starting, retrying and resuming are the same loop.
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+)
+
+const (
+	maxDefaultConnectionCount = 8
+	// maxJobCount bounds the attempts at an import whose stores lose its sorted runs.
+	maxJobCount      = 4
+	progressInterval = 500 * time.Millisecond
+)
+
+// The phases that Options.OnProgress reports. The first two count bytes, and the last partitions.
+const (
+	PhaseSampling = "Sampling"
+	PhaseSending  = "Sending"
+	PhaseBuilding = "Building"
+)
+
+// Options configures an import. DSNs and Table are required.
+type Options struct {
+	DSNs  []string
+	Table string
+	// Columns lists the columns of the input, by default all.
+	Columns     []string
+	CopyOptions []copyformat.Option
+	// ShardCount clients import together, each with its own input. Shard 0 also drives the job.
+	ShardIndex, ShardCount int
+	// ConnectionCount is by default one per core, up to 8 per DSN.
+	ConnectionCount int
+	// RetryTimeout is how long failing steps are retried, 5 minutes by default.
+	RetryTimeout time.Duration
+	// OnProgress may be called concurrently.
+	OnProgress func(phase string, finished, total int64)
+}
+
+// GetConnectionCount returns the number of parts that are sent at once.
+func (o Options) GetConnectionCount() int {
+	if o.ConnectionCount > 0 {
+		return o.ConnectionCount
+	}
+	return min(machine.GetCoreCount(), maxDefaultConnectionCount*max(len(o.DSNs), 1))
+}
+
+func (o Options) reportProgress(phase string, finished, total int64) {
+	if o.OnProgress != nil && total > 0 {
+		o.OnProgress(phase, min(finished, total), total)
+	}
+}
+
+// Input is the rows of one shard.
+type Input struct {
+	// Fingerprint differs between inputs with other parts.
+	Fingerprint string
+	// Sample is COPY data, without a header line, with rows drawn evenly from about RowCount.
+	Sample   []byte
+	RowCount int64
+	Parts    []Part
+}
+
+// Part is COPY data that is sent as a whole, and again after a failure.
+type Part struct {
+	// FileName, and the LineOffset lines of the file before the part, appear in errors.
+	FileName   string
+	LineOffset int64
+	SizeBytes  int64
+	Open       func(context.Context) (io.ReadCloser, error)
+}
+
+// Result describes a finished import.
+type Result struct {
+	// RowCount covers all shards. SentRowCount is what this call sent.
+	RowCount, SentRowCount int64
+	RetryCount             int64
+}
+
+type importer struct {
+	Options
+	input        Input
+	control      *session
+	jobID        uint64
+	sentRowCount atomic.Int64
+	// firstDSNIndex rotates, so that a retry uses another gateway.
+	firstDSNIndex int
+	// status is the latest of the job.
+	status status
+}
+
+// Run imports input, or resumes its import, and returns when the whole table is published.
+func Run(ctx context.Context, options Options, input Input) (result Result, err error) {
+	options.ShardCount = max(options.ShardCount, 1)
+	i := &importer{Options: options, input: input, control: &session{dsns: options.DSNs, dsnIndex: options.ShardIndex}}
+	defer i.control.close()
+	backoff := wait.NewBackoff(5*time.Millisecond, time.Second)
+	lastSuccessTime := time.Now()
+	for jobCount := 1; ; {
+		previousState, previousRowCount := i.status.state, i.sentRowCount.Load()
+		stepStartTime := time.Now()
+		err := i.runStep(ctx)
+		// A step that ran for minutes has made progress, even if it then failed.
+		if err == nil || i.sentRowCount.Load() > previousRowCount || time.Since(stepStartTime) > 2*time.Minute {
+			lastSuccessTime = time.Now()
+		}
+		switch {
+		case err == nil && i.status.state == stateSucceeded:
+			result.RowCount, result.SentRowCount = i.status.rowCount, i.sentRowCount.Load()
+			return result, nil
+		case err == nil:
+		case ctx.Err() != nil:
+			return result, context.Cause(ctx)
+		case getSQLState(err) == pgerrcode.SerializationFailure && jobCount < maxJobCount:
+			slog.Warn("restarting the import", "error", err)
+			jobCount++
+			result.RetryCount++
+			i.jobID = 0
+			i.sentRowCount.Store(0)
+		case isTransient(err) && time.Since(lastSuccessTime) < cmp.Or(options.RetryTimeout, 5*time.Minute):
+			slog.Warn("retrying a step of the import", "error", err)
+			result.RetryCount++
+		default:
+			return result, explainError(err)
+		}
+		if i.status.state != previousState {
+			backoff.Reset()
+		}
+		if err := backoff.Sleep(ctx); err != nil {
+			return result, err
+		}
+	}
+}
+
+// runStep gives the job what it needs from this shard.
+func (i *importer) runStep(ctx context.Context) (err error) {
+	if i.jobID == 0 {
+		i.jobID, err = i.control.join(ctx, i.Options, i.input)
+		if err != nil {
+			return err
+		}
+	}
+	i.status, err = i.control.getStatus(ctx, i.jobID, i.ShardIndex)
+	if err != nil {
+		return err
+	}
+	i.reportProgress(PhaseBuilding, i.status.finishedStepCount, i.status.stepCount)
+	if i.status.needsSample {
+		_, err = i.control.copyFrom(ctx, bytes.NewReader(i.input.Sample), i.formatCopy("import_sample_of %d", i.input.RowCount))
+	}
+	if err == nil {
+		err = i.sendParts(ctx, i.status.neededParts)
+	}
+	if err == nil && i.ShardIndex == 0 && i.status.state != stateSucceeded {
+		err = i.advance(ctx)
+	}
+	if getSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+		return nil // The job has left its state, and its next status says how.
+	}
+	return err
+}
+
+func (i *importer) sendParts(ctx context.Context, partIndexes []int) error {
+	var totalBytes int64
+	for _, index := range partIndexes {
+		totalBytes += i.input.Parts[index].SizeBytes
+	}
+	var startedCount, sentBytes atomic.Int64
+	onRead := func(byteCount int) { i.reportProgress(PhaseSending, sentBytes.Add(int64(byteCount)), totalBytes) }
+	// One gateway's failure must not discard the parts in progress on the others.
+	var transientErr atomic.Pointer[error]
+	group, ctx := errgroup.WithContext(ctx)
+	i.firstDSNIndex++
+	for worker := range min(i.GetConnectionCount(), len(partIndexes)) {
+		group.Go(func() error {
+			sender := &session{dsns: i.DSNs, dsnIndex: i.firstDSNIndex + i.ShardIndex + worker}
+			defer sender.close()
+			for next := startedCount.Add(1); next <= int64(len(partIndexes)); next = startedCount.Add(1) {
+				err := i.sendPart(ctx, sender, partIndexes[next-1], onRead)
+				if isTransient(err) {
+					transientErr.Store(&err)
+					return nil
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || transientErr.Load() == nil {
+		return err
+	}
+	return *transientErr.Load()
+}
+
+func (i *importer) sendPart(ctx context.Context, sender *session, index int, onRead func(byteCount int)) error {
+	part := i.input.Parts[index]
+	file, err := part.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source := &observedReader{source: file, onRead: onRead}
+	rowCount, err := sender.copyFrom(ctx, source,
+		i.formatCopy("import_part %d, import_file %s, import_line_offset %d", index, quoteText(part.FileName), part.LineOffset))
+	i.sentRowCount.Add(rowCount)
+	return cmp.Or(source.err, err)
+}
+
+// advance runs the job's next step on the gateway, and meanwhile reports its progress.
+func (i *importer) advance(ctx context.Context) error {
+	reportContext, stopReports := context.WithCancel(ctx)
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	defer stopReports()
+	if i.OnProgress != nil {
+		observer := &session{dsns: i.DSNs, dsnIndex: i.control.dsnIndex}
+		reporting.Go(func() {
+			defer observer.close()
+			for range wait.Tick(reportContext, progressInterval) {
+				// The step reports errors.
+				current, _ := observer.getStatus(reportContext, i.jobID, i.ShardIndex)
+				i.reportProgress(PhaseBuilding, current.finishedStepCount, current.stepCount)
+			}
+		})
+	}
+	_, err := i.control.call(ctx, "ordex_advance_import(%d)", i.jobID)
+	return err
+}
+
+// observedReader reports each read, and keeps the error that the driver would only send to the server.
+type observedReader struct {
+	source io.Reader
+	onRead func(byteCount int)
+	err    error
+}
+
+func (r *observedReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	r.onRead(byteCount)
+	if !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return byteCount, err
+}

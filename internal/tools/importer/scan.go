@@ -1,0 +1,130 @@
+package importer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+)
+
+const (
+	// An uncompressed file is divided into about partsPerFile parts, so that several connections can send it.
+	partsPerFile = 16
+	minPartBytes = 4 << 20
+	maxPartBytes = 4 << 30
+)
+
+// fileScan is what one pass learns about a file.
+type fileScan struct {
+	contentHash uint64
+	rowCount    int64
+	parts       []Part
+}
+
+// ScanFiles reads files once, to sample their rows and to find the bounds of their parts. Seeking would be
+// faster, but an offset in a CSV file does not tell whether it is inside a quoted value.
+func ScanFiles(ctx context.Context, options Options, names []string) (Input, error) {
+	// The gateway checks the options that name columns.
+	copyOptions := slices.DeleteFunc(slices.Clone(options.CopyOptions), func(option copyformat.Option) bool { return option.Columns != nil })
+	config, err := copyformat.NewConfig(options.Table, nil, copyOptions, true)
+	if err != nil {
+		return Input{}, explainError(err)
+	}
+	files := make([]*inputFile, len(names))
+	var totalBytes int64
+	for index, name := range names {
+		files[index], err = openInputFile(ctx, name)
+		if err != nil {
+			return Input{}, err
+		}
+		totalBytes += files[index].sizeBytes
+	}
+	var readBytes atomic.Int64
+	onRead := func(byteCount int) {
+		options.reportProgress(PhaseSampling, readBytes.Add(int64(byteCount)), totalBytes)
+	}
+	var sample rowSample
+	scans := make([]fileScan, len(files))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(options.GetConnectionCount())
+	for index, file := range files {
+		group.Go(func() error { return scans[index].read(ctx, file, config, &sample, onRead) })
+	}
+	if err := group.Wait(); err != nil {
+		return Input{}, explainError(err)
+	}
+	input := Input{Sample: sample.format(config.IsBinary())}
+	fingerprint := sha256.New()
+	fmt.Fprintln(fingerprint, options.Columns, options.CopyOptions)
+	for _, scan := range scans {
+		input.RowCount += scan.rowCount
+		input.Parts = append(input.Parts, scan.parts...)
+		fmt.Fprintln(fingerprint, scan.contentHash)
+	}
+	input.Fingerprint = fmt.Sprintf("%x", fingerprint.Sum(nil))
+	return input, nil
+}
+
+func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat.Config, sample *rowSample, onRead func(int)) error {
+	stored, err := file.openBytes(ctx, 0, file.sizeBytes)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { stored.Close() })()
+	hash := xxhash.New()
+	content, isCompressed, err := decompress(readCloser{&observedReader{source: io.TeeReader(stored, hash), onRead: onRead}, stored.Close})
+	if err != nil {
+		return fmt.Errorf("%s: %w", file.name, err)
+	}
+	defer content.Close()
+	splitter := copyformat.NewSplitter(content, file.name, config, 2*encoding.MaxValueBytes)
+	partBytes := min(max(file.sizeBytes/partsPerFile, minPartBytes), maxPartBytes)
+	var partStart, lineOffset int64
+	for ; ; s.rowCount++ {
+		row, err := splitter.ReadRow()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		// At the end of a part, an empty line would be taken for a trailing one.
+		if len(row) == 0 {
+			continue
+		}
+		sample.offer(row)
+		if end, lineCount := splitter.GetPosition(); end-partStart >= partBytes && end < file.sizeBytes && !isCompressed {
+			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))
+			partStart, lineOffset = end, lineCount
+		}
+	}
+	s.contentHash = hash.Sum64()
+	last := newPlainPart(file, partStart, file.sizeBytes, lineOffset, config.IsBinary())
+	if isCompressed {
+		last.SizeBytes, _ = splitter.GetPosition()
+		last.Open = file.openContent
+	}
+	s.parts = append(s.parts, last)
+	return nil
+}
+
+func newPlainPart(file *inputFile, start, end, lineOffset int64, isBinary bool) Part {
+	open := func(ctx context.Context) (io.ReadCloser, error) {
+		content, err := file.openBytes(ctx, start, end)
+		if err != nil || start == 0 || !isBinary {
+			return content, err
+		}
+		return readCloser{io.MultiReader(strings.NewReader(copyformat.BinaryHeader), content), content.Close}, nil
+	}
+	return Part{FileName: file.name, LineOffset: lineOffset, SizeBytes: end - start, Open: open}
+}

@@ -1,0 +1,195 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	stateSucceeded = "succeeded"
+)
+
+var errConnection = errors.New("the connection to the gateway failed")
+
+// session is a connection that is opened on demand. After a failure it moves to the next DSN.
+type session struct {
+	dsns       []string
+	dsnIndex   int
+	connection *pgconn.PgConn
+}
+
+func (s *session) close() {
+	if s.connection != nil {
+		_ = s.connection.Conn().Close()
+		s.connection = nil
+	}
+}
+
+func (s *session) run(ctx context.Context, statement func() error) (err error) {
+	if s.connection == nil {
+		connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		s.connection, err = pgconn.Connect(connectContext, s.dsns[s.dsnIndex%len(s.dsns)])
+	}
+	if err == nil {
+		err = statement()
+	}
+	if err != nil && (s.connection == nil || s.connection.IsClosed()) {
+		s.close()
+		s.dsnIndex++
+		return fmt.Errorf("%w: %w", errConnection, err)
+	}
+	return err
+}
+
+// query returns the first row of a statement, or nil.
+func (s *session) query(ctx context.Context, text string) (row []string, err error) {
+	err = s.run(ctx, func() error {
+		results, err := s.connection.Exec(ctx, text).ReadAll()
+		if err == nil && len(results[0].Rows) > 0 {
+			for _, value := range results[0].Rows[0] {
+				row = append(row, string(value))
+			}
+		}
+		return err
+	})
+	return row, err
+}
+
+func (s *session) call(ctx context.Context, format string, arguments ...any) ([]string, error) {
+	return s.query(ctx, "CALL "+fmt.Sprintf(format, arguments...))
+}
+
+func (s *session) copyFrom(ctx context.Context, source io.Reader, statement string) (rowCount int64, err error) {
+	err = s.run(ctx, func() error {
+		tag, err := s.connection.CopyFrom(ctx, source, statement)
+		rowCount = tag.RowsAffected()
+		return err
+	})
+	return rowCount, err
+}
+
+func (s *session) join(ctx context.Context, options Options, input Input) (jobID uint64, err error) {
+	row, err := s.call(ctx, "ordex_join_import(%s, %d, %d, %d, %s)",
+		quoteText(options.Table), options.ShardIndex, options.ShardCount, len(input.Parts), quoteText(input.Fingerprint))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(row[0], 10, 64)
+}
+
+// status is the state of a job, and what it needs from one shard.
+type status struct {
+	state                                  string
+	rowCount, finishedStepCount, stepCount int64
+	needsSample                            bool
+	neededParts                            []int
+}
+
+func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (result status, err error) {
+	row, err := s.call(ctx, "ordex_get_import_status(%d, %d)", jobID, shardIndex)
+	if err != nil {
+		return result, err
+	}
+	_, err = fmt.Sscan(strings.Join(row, " "), &result.state, &result.rowCount, &result.finishedStepCount, &result.stepCount, &result.needsSample)
+	for text := range strings.FieldsSeq(row[len(row)-1]) {
+		index, parseErr := strconv.Atoi(text)
+		result.neededParts = append(result.neededParts, index)
+		err = errors.Join(err, parseErr)
+	}
+	return result, err
+}
+
+// CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error.
+func CheckTable(ctx context.Context, options Options) error {
+	checker := &session{dsns: options.DSNs}
+	defer checker.close()
+	_, err := checker.query(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteNames([]string{options.Table})))
+	return explainError(err)
+}
+
+// Cancel ends the open import into a table, and returns its job ID, or 0 if there is none.
+func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
+	canceler := &session{dsns: options.DSNs}
+	defer canceler.close()
+	row, err := canceler.call(ctx, "ordex_cancel_import(%s)", quoteText(options.Table))
+	if row == nil {
+		return 0, explainError(err)
+	}
+	return strconv.ParseUint(row[0], 10, 64)
+}
+
+// formatCopy returns a COPY into the job, with further options.
+func (i *importer) formatCopy(format string, arguments ...any) string {
+	target := quoteNames([]string{i.Table})
+	if len(i.Columns) > 0 {
+		target += " (" + quoteNames(i.Columns) + ")"
+	}
+	options := []string{fmt.Sprintf("import_job %d, import_shard %d", i.jobID, i.ShardIndex), fmt.Sprintf(format, arguments...)}
+	for _, option := range i.CopyOptions {
+		value := quoteText(option.Value)
+		if option.Columns != nil {
+			value = "(" + quoteNames(option.Columns) + ")"
+		}
+		options = append(options, option.Name+" "+value)
+	}
+	return fmt.Sprintf("COPY %s FROM STDIN (%s)", target, strings.Join(options, ", "))
+}
+
+func quoteText(text string) string {
+	return "'" + strings.ReplaceAll(strings.ToValidUTF8(text, "?"), "'", "''") + "'"
+}
+
+func quoteNames(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = pgx.Identifier{name}.Sanitize()
+	}
+	return strings.Join(quoted, ", ")
+}
+
+func getSQLState(err error) string {
+	if cause, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return cause.Code
+	}
+	return ""
+}
+
+func isTransient(err error) bool {
+	code := getSQLState(err)
+	return errors.Is(err, errConnection) ||
+		code == pgerrcode.SystemError || code == pgerrcode.InsufficientResources || code == pgerrcode.StatementCompletionUnknown
+}
+
+// explainError adds the fields of an SQL error that its message lacks, such as the file and line.
+func explainError(err error) error {
+	var fields sqlerror.Error
+	if cause, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		fields = sqlerror.Error{Where: cause.Where, Detail: cause.Detail, Hint: cause.Hint}
+	} else if cause, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError {
+		fields = *cause
+	}
+	if fields.Where != "" {
+		err = fmt.Errorf("%s: %w", fields.Where, err)
+	}
+	if fields.Detail != "" {
+		err = fmt.Errorf("%w\nDETAIL: %s", err, fields.Detail)
+	}
+	if fields.Hint != "" {
+		err = fmt.Errorf("%w\nHINT: %s", err, fields.Hint)
+	}
+	return err
+}
