@@ -33,6 +33,18 @@ const (
 
 // measureSchemas runs queries unlike the shop's on both servers, and checks every answer against PostgreSQL's.
 func (s *Suite) measureSchemas(ctx context.Context) error {
+	return s.runOnEmptyServers(ctx, schemaCacheBytes, func(filter *regexp.Regexp, ordex, postgres *Server) error {
+		for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk"} {
+			if err := s.measureSchema(ctx, name, filter, ordex, postgres); err != nil {
+				return fmt.Errorf("schema %s: %w", name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// runOnEmptyServers calls run with the query filter, a new cluster, and a new PostgreSQL with cacheBytes of shared_buffers.
+func (s *Suite) runOnEmptyServers(ctx context.Context, cacheBytes int64, run func(filter *regexp.Regexp, ordex, postgres *Server) error) error {
 	filter, err := regexp.Compile(s.QueryFilter)
 	if err != nil {
 		return fmt.Errorf("query filter: %w", err)
@@ -43,17 +55,12 @@ func (s *Suite) measureSchemas(ctx context.Context) error {
 		return err
 	}
 	defer ordex.Stop()
-	postgres, err := s.StartPostgres(ctx, schemaCacheBytes)
+	postgres, err := s.StartPostgres(ctx, cacheBytes)
 	if err != nil {
 		return err
 	}
 	defer postgres.Stop()
-	for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk"} {
-		if err := s.measureSchema(ctx, name, filter, ordex, postgres); err != nil {
-			return fmt.Errorf("schema %s: %w", name, err)
-		}
-	}
-	return nil
+	return run(filter, ordex, postgres)
 }
 
 func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.Regexp, ordex, postgres *Server) error {

@@ -19,7 +19,7 @@ import (
 type Options struct {
 	// Scenarios lists the names to run. Empty means all.
 	Scenarios []string
-	// QueryFilter is a regular expression that selects queries of the schemas scenario by title.
+	// QueryFilter is a regular expression that selects queries of the schemas and shop-queries scenarios by title.
 	QueryFilter string
 	// Binary is the ordex binary under test. The default is the running executable.
 	Binary string
@@ -69,6 +69,7 @@ var scenarios = []scenario{
 	{"export", (*Suite).measureExport},
 	{"load", (*Suite).measureLoad},
 	{"schemas", (*Suite).measureSchemas},
+	{"shop-queries", (*Suite).measureShopQueries},
 }
 
 // ListScenarios returns the names of the scenarios.
