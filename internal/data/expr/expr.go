@@ -36,6 +36,7 @@ type Context struct {
 	Parameters    []types.Datum
 	// Session may be nil if no session function is called.
 	Session Session
+	executionCache
 }
 
 // Session gives functions access to the client's session.

@@ -67,7 +67,7 @@ func TestLikeMatchesRegularExpression(t *testing.T) {
 		pattern := rapid.StringMatching(`([aé%_]|\\%){0,6}`).Draw(t, "pattern")
 		reference := regexp.MustCompile("^" + translator.Replace(pattern) + "$")
 		for _, text := range rapid.SliceOfN(rapid.StringMatching(`[aé%]{0,6}`), 20, 20).Draw(t, "texts") {
-			isMatch := matchLike(text, pattern, false)
+			isMatch := matchPattern(text, pattern)
 			require.Equal(t, reference.MatchString(text), isMatch, text)
 			require.True(t, !isMatch || strings.HasPrefix(text, string(AppendLikePrefix(nil, []byte(pattern)))))
 		}

@@ -3,7 +3,6 @@ package expr
 import (
 	"fmt"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -54,7 +53,7 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 		return nil, err
 	}
 	test := &function{name: name + " " + getQuantifierName(isAll), syntax: operatorSyntax, result: types.Bool, acceptsNull: true,
-		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
+		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
 			if values[1].IsNull() {
 				return types.Null, nil
 			}
@@ -63,7 +62,7 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 				if err := CheckLikePattern(pattern.Text()); err != nil {
 					return types.Null, err
 				}
-				isMatch := matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase)
+				isMatch := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase)
 				if state.add(values[0].IsNull() || pattern.IsNull(), isMatch != operator.isNegated) {
 					break
 				}
@@ -78,7 +77,7 @@ func (l *Like) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 	if isNull {
 		return types.Null, err
 	}
-	return types.NewBool(matchLike(text.Text(), pattern.Text(), l.IgnoreCase)), CheckLikePattern(pattern.Text())
+	return types.NewBool(ctx.matchLike(text.Text(), pattern.Text(), l.IgnoreCase)), CheckLikePattern(pattern.Text())
 }
 
 func (l *Like) String() string {
@@ -100,36 +99,6 @@ func CheckLikePattern(pattern string) error {
 		return errTrailingEscape
 	}
 	return nil
-}
-
-// matchLike backtracks only to the latest %, so its time is at most len(text) * len(pattern).
-func matchLike(text, pattern string, ignoreCase bool) bool {
-	var retryText, retryPattern string
-	canRetry := false
-	for text != "" {
-		if pattern != "" && pattern[0] == '%' {
-			if pattern = pattern[1:]; pattern == "" {
-				return true
-			}
-			retryText, retryPattern, canRetry = text, pattern, true
-			continue
-		}
-		actual, actualSize := utf8.DecodeRuneInString(text)
-		literal := strings.TrimPrefix(pattern, `\`)
-		expected, expectedSize := utf8.DecodeRuneInString(literal)
-		switch {
-		case expectedSize > 0 && (pattern[0] == '_' || actual == expected ||
-			ignoreCase && unicode.ToLower(actual) == unicode.ToLower(expected)):
-			text, pattern = text[actualSize:], literal[expectedSize:]
-		case canRetry:
-			_, skippedSize := utf8.DecodeRuneInString(retryText)
-			retryText = retryText[skippedSize:]
-			text, pattern = retryText, retryPattern
-		default:
-			return false
-		}
-	}
-	return strings.TrimLeft(pattern, "%") == ""
 }
 
 // AppendLikePrefix appends the bytes with which every match of pattern starts.

@@ -94,9 +94,10 @@ func newQuantifier(isAll bool) quantifier { return quantifier{isAll, types.NewBo
 
 // add records the outcome of one test, and reports whether it decides the result.
 func (q *quantifier) add(isNull, isTrue bool) (isDecided bool) {
+	isDecided = !isNull && isTrue != q.isAll
 	if isNull {
 		q.result = types.Null
-	} else if isDecided = isTrue != q.isAll; isDecided {
+	} else if isDecided {
 		q.result = types.NewBool(isTrue)
 	}
 	return isDecided
@@ -106,6 +107,9 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 	left, err := q.Left.Eval(ctx, row)
 	if err != nil {
 		return types.Null, err
+	}
+	if list := q.findSortedList(ctx); list != nil {
+		return list.test(ctx, left)
 	}
 	state := newQuantifier(q.IsAll)
 	testElement := func(element types.Datum) (isDone bool) {
@@ -119,7 +123,8 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 	if constructor, ok := q.Array.(*ArrayConstructor); ok {
 		// Building the array would allocate for every row.
 		for _, element := range constructor.Elements {
-			if value, err = element.Eval(ctx, row); testElement(value) {
+			value, err = element.Eval(ctx, row)
+			if testElement(value) {
 				break
 			}
 		}

@@ -66,6 +66,7 @@ func (e *Evaluator) Load(program []byte) error {
 			return newProgramError("an operand is not a value of its type")
 		}
 	}
+	e.context.StartCaching()
 	e.current = template
 	return nil
 }

@@ -75,13 +75,16 @@ func (o operand) evaluate(ctx *expr.Context) (types.Datum, error) {
 		return value, err
 	case o.isLikePattern:
 		return value, expr.CheckLikePattern(value.Text())
+	case o.expression.Type().IsArray:
 	case o.convert == nil:
 		return value, nil
-	case !o.expression.Type().IsArray:
+	default:
 		return o.convertValue(ctx, value)
 	}
-	elements := types.AppendElements(nil, value)
-	for index := 0; index < len(elements) && err == nil; index++ {
+	// A store sorts a long list for each request, which takes linear time if it is sorted already.
+	elements, compare := types.AppendElements(nil, value), types.GetComparator(o.expression.Type().Element())
+	slices.SortFunc(elements, func(left, right types.Datum) int { return types.CompareInOrder(compare, left, right, false, false) })
+	for index := 0; index < len(elements) && o.convert != nil && err == nil; index++ {
 		if !elements[index].IsNull() {
 			elements[index], err = o.convertValue(ctx, elements[index])
 		}

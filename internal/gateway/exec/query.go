@@ -85,6 +85,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	}
 	q.options, q.storage, q.context = options, storage, options.Context
 	q.receivedBytes, q.longestWait, q.isEnded, q.err = 0, 0, false, nil
+	q.context.StartCaching()
 	q.root.open(demand{})
 	return q, nil
 }
@@ -171,6 +172,7 @@ func (q *Query) Close() {
 	for _, result := range q.sharedResults {
 		result.close()
 	}
+	q.context.StopCaching()
 	q.budget.close()
 	if q.profiles == nil {
 		clear(q.row)
