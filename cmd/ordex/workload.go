@@ -53,26 +53,18 @@ func newWorkloadInitCommand() *cobra.Command {
 }
 
 func newWorkloadRunCommand() *cobra.Command {
-	var options workload.RunOptions
+	options := workload.RunOptions{Duration: 10 * time.Second, PageLimit: 20 * time.Millisecond, JoinLimit: 50 * time.Millisecond}
 	command := &cobra.Command{Use: "run --dsn URL", Short: "Drive a mix and verify every answer; fails on a wrong answer", Args: cobra.NoArgs}
 	flags := command.Flags()
 	registerDSNFlag(flags, &options.DSNs)
-	flags.StringVar(&options.Mix, "mix", "peak", "one of "+strings.Join(workload.ListMixes(), ", "))
+	flags.StringArrayVar(&options.PeerDSNs, "peer-dsn", nil, "URL of another gateway, through which acknowledged writes are reread at once; repeatable")
+	registerLoadFlags(flags, &options)
 	flags.Float64Var(&options.Rate, "rate", 0, "open loop: reads per second of this process, with writes on top (default: closed loop)")
 	flags.IntVar(&options.ConnectionCount, "connections", 64, "number of connections; an open loop needs several times rate x latency")
 	flags.IntVar(&options.WriteConnectionCount, "write-connections", 0, "open loop: additional connections for writes (default: a quarter of --connections)")
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the measurement")
-	flags.DurationVar(&options.Warmup, "warmup", 0, "verified but unmeasured load before the measurement")
-	flags.BoolVar(&options.Literal, "literal", false, "send SQL text with inlined values instead of prepared statements")
-	flags.DurationVar(&options.PageLimit, "page-limit", 20*time.Millisecond, "latency limit of single-table pages")
-	flags.DurationVar(&options.JoinLimit, "join-limit", 50*time.Millisecond, "latency limit of joins")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Second, "time after which a request and its connection are abandoned")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", time.Second, "open loop: drop a request, as a miss, that waits this long for a connection")
 	flags.Var(&options.Shard, "shard", "identifies this process among drivers that run at the same time; each needs its own")
-	flags.Func("start-at", "start of the warmup, as RFC 3339 or Unix seconds; give all shards the same", func(text string) (err error) {
-		options.StartTime, err = parseStartTime(text)
-		return err
-	})
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the requests (default: random)")
 	flags.StringVar(&options.WriteLogPath, "write-log", "", "file that records the writes for 'workload verify'")
 	showTimeline := flags.Bool("timeline", false, "print one line per second during the run")
@@ -88,6 +80,21 @@ func newWorkloadRunCommand() *cobra.Command {
 		return reportResult(result)
 	}
 	return command
+}
+
+// registerLoadFlags registers the flags that `fleet run` shares. The current field values are the defaults.
+func registerLoadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
+	flags.StringVar(&options.Mix, "mix", "peak", "one of "+strings.Join(workload.ListMixes(), ", "))
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "verified but unmeasured load before the measurement")
+	flags.DurationVar(&options.PageLimit, "page-limit", options.PageLimit, "latency limit of single-table pages")
+	flags.DurationVar(&options.JoinLimit, "join-limit", options.JoinLimit, "latency limit of joins")
+	flags.BoolVar(&options.Balance, "balance", false, "move requests off a slow gateway, to the --peer-dsn gateways or else the other --dsn")
+	flags.BoolVar(&options.Literal, "literal", false, "send SQL text with inlined values instead of prepared statements")
+	flags.Func("start-at", "start of the warmup, as RFC 3339 or Unix seconds; give all shards the same", func(text string) (err error) {
+		options.StartTime, err = parseStartTime(text)
+		return err
+	})
 }
 
 func parseStartTime(text string) (time.Time, error) {
@@ -167,7 +174,8 @@ func newWorkloadVerifyCommand() *cobra.Command {
 		Use:   "verify --dsn URL WRITE_LOG...",
 		Short: "Check that the database holds every write that 'run --write-log' recorded",
 		Long: "Check that the database holds every write that 'run --write-log' recorded.\n\n" +
-			"List the logs oldest first. No run whose log is absent may have written since.",
+			"List the logs oldest first. No run of the same shard whose log is absent may have written since.\n" +
+			"The log of a driver that was killed is valid.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	registerDSNFlag(command.Flags(), &dsns)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -62,9 +61,8 @@ type Cluster struct {
 	// DataDirectory is absolute.
 	DataDirectory string
 
-	lockFile   *os.File
-	ports      Ports
-	httpClient *http.Client
+	lockFile *os.File
+	ports    Ports
 }
 
 // Start starts every process, waits until all are ready, and writes cluster.json.
@@ -139,7 +137,7 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 	c.Stores = c.createProcesses(RoleStore, layout, options)
 	c.Gateways = c.createProcesses(RoleGateway, layout, options)
 	for _, gateway := range c.Gateways {
-		c.DSNs = append(c.DSNs, c.formatDSN(gateway.Address, password))
+		c.DSNs = append(c.DSNs, FormatDSN(gateway.Address, password, c.ClientConfig.CertsDirectory))
 	}
 	if err := c.StartProcesses(ctx); err != nil {
 		return err
@@ -161,21 +159,19 @@ func (c *Cluster) configureTLS(enabled bool) error {
 			}
 		}
 	}
-	httpTransport := &http.Transport{DisableKeepAlives: true}
-	credentials, err := certs.Load(c.ClientConfig.CertsDirectory)
-	if credentials != nil {
-		httpTransport.TLSClientConfig = credentials.GetNodeConfig().Clone()
-	}
-	c.httpClient = &http.Client{Transport: httpTransport}
-	return err
+	return nil
 }
 
-func (c *Cluster) formatDSN(address, password string) string {
+// FormatDSN returns the connection URL of a gateway. password and certsDirectory may be empty.
+func FormatDSN(address, password, certsDirectory string) string {
 	query := url.Values{"sslmode": {"disable"}}
-	if directory := c.ClientConfig.CertsDirectory; directory != "" {
-		query = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {filepath.Join(directory, "ca.crt")}}
+	if certsDirectory != "" {
+		query = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {filepath.Join(certsDirectory, "ca.crt")}}
 	}
 	dsn := url.URL{Scheme: "postgres", User: url.UserPassword("ordex", password), Host: address, Path: "ordex", RawQuery: query.Encode()}
+	if password == "" {
+		dsn.User = url.User("ordex")
+	}
 	return dsn.String()
 }
 

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"io"
+	"net"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -39,12 +40,12 @@ func BenchmarkNewestPage(b *testing.B) {
 	var input bytes.Reader
 	w := worker{
 		driver: &driver{writer: &writer{}}, page: pageChecker{shop: s},
-		client: &client{frontend: pgproto3.NewFrontend(&input, io.Discard)},
 	}
+	c := &connection{client: &client{connection: &net.TCPConn{}, frontend: pgproto3.NewFrontend(&input, io.Discard)}, gateways: []*gateway{{}}}
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index = (index + 1) % len(answers) {
 		input.Reset(answers[index])
-		if err := w.readPage(pageRequest{operation: operationNewest, ownerID: int64(index + 1)}, 0); err != nil {
+		if err := w.readPage(c, pageRequest{operation: operationNewest, ownerID: int64(index + 1)}, 0); err != nil {
 			b.Fatal(err)
 		}
 	}

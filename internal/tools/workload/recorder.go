@@ -71,7 +71,8 @@ func (r *recorder) record(kind operation, scheduledTime, latency time.Duration, 
 }
 
 func (r *recorder) recordWrongAnswer(err error) {
-	if r.result.WrongAnswerCount++; len(r.result.WrongAnswers) < maxExampleCount {
+	r.result.WrongAnswerCount++
+	if len(r.result.WrongAnswers) < maxExampleCount {
 		r.result.WrongAnswers = append(r.result.WrongAnswers, err.Error())
 	}
 }
@@ -96,6 +97,16 @@ func (r *recorder) recordError(err error) *ErrorResult {
 	}
 	result.Count++
 	return result
+}
+
+func (r *recorder) recordFreshnessCheck(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.result.FreshnessCheckCount++
+	} else if errors.Is(err, ErrWrongAnswer) {
+		r.recordWrongAnswer(err)
+	}
 }
 
 func (r *recorder) recordReconnect(err error) {

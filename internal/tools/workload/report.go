@@ -32,6 +32,9 @@ func (r *Result) WriteReport(output io.Writer) {
 	for _, client := range slices.Sorted(maps.Keys(r.Exports)) {
 		fmt.Fprintf(output, "Export, %s client: %s\n", client, r.Exports[client])
 	}
+	if r.FreshnessCheckCount > 0 {
+		fmt.Fprintf(output, "Writes reread through another gateway: %d\n", r.FreshnessCheckCount)
+	}
 	if r.ReconnectCount+r.FailedReconnectCount > 0 {
 		fmt.Fprintf(output, "Reconnects: %d, failed attempts: %d\n", r.ReconnectCount, r.FailedReconnectCount)
 	}

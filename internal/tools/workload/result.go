@@ -39,6 +39,8 @@ type Result struct {
 	WrongAnswers         []string `json:"wrong_answers,omitempty"`
 	ReconnectCount       int64    `json:"reconnect_count"`
 	FailedReconnectCount int64    `json:"failed_reconnect_count"`
+	// FreshnessCheckCount counts the writes that another gateway showed right after their acknowledgment.
+	FreshnessCheckCount int64 `json:"freshness_check_count"`
 
 	// Operations is keyed by query or write name, such as newest or checkout.
 	Operations map[string]*OperationResult `json:"operations"`
@@ -133,7 +135,8 @@ func (r *Result) summarize() {
 		result.Latency.summarize()
 	}
 	for index := range r.Timeline {
-		if r.Timeline[index].summarize(r.Rate == 0); r.Timeline[index].IsDegraded {
+		r.Timeline[index].summarize(r.Rate == 0)
+		if r.Timeline[index].IsDegraded {
 			r.DegradedSecondCount++
 		}
 	}
@@ -177,6 +180,7 @@ func (r *Result) add(other *Result) {
 	r.Seconds = max(r.Seconds, other.Seconds)
 	r.ReconnectCount += other.ReconnectCount
 	r.FailedReconnectCount += other.FailedReconnectCount
+	r.FreshnessCheckCount += other.FreshnessCheckCount
 	r.WrongAnswerCount += other.WrongAnswerCount
 	r.WrongAnswers = append(r.WrongAnswers, other.WrongAnswers...)
 	r.WrongAnswers = r.WrongAnswers[:min(len(r.WrongAnswers), maxExampleCount)]

@@ -19,6 +19,12 @@ import (
 type RunOptions struct {
 	// DSNs share the connections evenly. A broken connection moves on to the next DSN.
 	DSNs []string
+	// PeerDSNs are other gateways. Each gets one connection that rereads writes as soon as they are acknowledged.
+	PeerDSNs []string
+	// Balance pairs each connection with one to another gateway, of PeerDSNs if there are any, which takes
+	// over as the first becomes slower. It is off because it doubles the connections and hides a slow gateway
+	// from the result; set it to measure what an application's pool would see (journal/client-balancing.md).
+	Balance bool
 	// Mix is one of ListMixes. The default is peak.
 	Mix string
 	// Rate is this driver's reads per second in an open loop, and writes come on top.
@@ -43,7 +49,7 @@ type RunOptions struct {
 	MaxQueueDelay time.Duration
 	// Seed determines the requests. The default is random.
 	Seed uint64
-	// WriteLogPath, if set, receives the outcome of every write, for VerifyWrites.
+	// WriteLogPath, if set, records every write, for VerifyWrites.
 	WriteLogPath string
 
 	// OnMeasurementStart and OnMeasurementEnd are called at the bounds of Duration.
@@ -58,6 +64,9 @@ func (o *RunOptions) normalize() error {
 	}
 	if o.Rate < 0 || min(o.ConnectionCount, o.WriteConnectionCount) < 0 || min(o.Warmup, o.Duration, o.PageLimit, o.JoinLimit, o.Timeout, o.MaxQueueDelay) < 0 {
 		return errors.New("the rate, connection counts, durations and limits must not be negative")
+	}
+	if o.Balance && len(o.DSNs)+len(o.PeerDSNs) < 2 {
+		return errors.New("--balance needs a second --dsn or a --peer-dsn")
 	}
 	o.Mix = cmp.Or(o.Mix, "peak")
 	o.ConnectionCount = cmp.Or(o.ConnectionCount, 64)
@@ -82,6 +91,8 @@ type driver struct {
 	clock    clock
 	writer   *writer
 	recorder *recorder
+	// writtenCustomerIDs passes acknowledged writes to the freshness checks that are idle.
+	writtenCustomerIDs chan int64
 }
 
 // Run drives a mix against a shop that Load has loaded. Errors of single requests and wrong
@@ -91,7 +102,7 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 	if err := options.normalize(); err != nil {
 		return nil, err
 	}
-	d := &driver{options: options}
+	d := &driver{options: options, writtenCustomerIDs: make(chan int64)}
 	var err error
 	if d.mix, err = findMix(options.Mix); err != nil {
 		return nil, err
@@ -99,8 +110,8 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 	if d.shop, err = OpenShop(ctx, options.DSNs[0]); err != nil {
 		return nil, err
 	}
-	ctx, closeConnections := context.WithCancel(ctx)
-	defer closeConnections()
+	ctx, closeConnections := context.WithCancelCause(ctx)
+	defer closeConnections(nil)
 	workers := d.createWorkers()
 	if err := connectWorkers(ctx, workers); err != nil {
 		return nil, err
@@ -114,13 +125,37 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 		// Adding the offset keeps the monotonic reading.
 		d.clock.start = d.clock.start.Add(options.StartTime.Sub(d.clock.start))
 	}
-	d.writer = &writer{shop: d.shop, shard: options.Shard, clock: d.clock, log: log, reservedIDs: map[int64]struct{}{}}
+	d.writer = &writer{shop: d.shop, shard: options.Shard, clock: d.clock, log: log, abortRun: closeConnections, reservedIDs: map[int64]struct{}{}}
 	d.recorder = newRecorder(&d.options)
-	return d.run(ctx, workers), log.close()
+	result := d.run(ctx, workers)
+	if cause := context.Cause(ctx); errors.Is(cause, errWriteLog) {
+		return result, errors.Join(cause, log.close())
+	}
+	return result, log.close()
+}
+
+func newGateways(dsns []string) (gateways []*gateway) {
+	for _, dsn := range dsns {
+		gateways = append(gateways, &gateway{dsn: dsn})
+	}
+	return gateways
+}
+
+// newConnections spreads the workers evenly over gateways, and the alternates of each gateway evenly over the others.
+func (d *driver) newConnections(workerIndex int, gateways, peers []*gateway) []*connection {
+	primary := &connection{gateways: gateways, gatewayIndex: d.options.Shard.Index + workerIndex}
+	if !d.options.Balance {
+		return []*connection{primary}
+	}
+	if len(peers) == 0 {
+		peers = slices.DeleteFunc(slices.Clone(gateways), func(other *gateway) bool { return other == primary.getGateway() })
+	}
+	return []*connection{primary, {gateways: peers, gatewayIndex: workerIndex / len(gateways)}}
 }
 
 func (d *driver) createWorkers() []*worker {
 	var workers []*worker
+	gateways, peers := newGateways(d.options.DSNs), newGateways(d.options.PeerDSNs)
 	var streamCount uint64
 	newRandom := func() *rand.Rand {
 		streamCount++
@@ -130,7 +165,7 @@ func (d *driver) createWorkers() []*worker {
 		for range count {
 			workers = append(workers, &worker{
 				driver: d, random: newRandom(), schedule: schedule, writeProbability: writeProbability, statements: statements,
-				dsnIndex: d.options.Shard.Index + len(workers), page: pageChecker{shop: d.shop},
+				connections: d.newConnections(len(workers), gateways, peers), page: pageChecker{shop: d.shop},
 			})
 		}
 	}
@@ -146,6 +181,12 @@ func (d *driver) createWorkers() []*worker {
 	default:
 		addWorkers(options.ConnectionCount, nil, 0, readStatements)
 	}
+	for index := range peers {
+		workers = append(workers, &worker{
+			driver: d, checksFreshness: true, statements: []*statement{pageQueries[operationNewest].statement},
+			connections: []*connection{{gateways: peers, gatewayIndex: index}}, page: pageChecker{shop: d.shop},
+		})
+	}
 	return workers
 }
 
@@ -153,7 +194,9 @@ func connectWorkers(ctx context.Context, workers []*worker) error {
 	var group errgroup.Group
 	group.SetLimit(32)
 	for _, w := range workers {
-		group.Go(func() error { return w.connect(ctx) })
+		for _, c := range w.connections {
+			group.Go(func() error { return w.connect(ctx, c) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("open %d connections: %w", len(workers), err)
@@ -164,10 +207,14 @@ func connectWorkers(ctx context.Context, workers []*worker) error {
 func (d *driver) getEnd() time.Duration { return d.options.Warmup + d.options.Duration }
 
 func (d *driver) run(ctx context.Context, workers []*worker) *Result {
-	var group sync.WaitGroup
+	var group, freshnessChecks sync.WaitGroup
 	d.clock.sleepUntil(ctx, 0)
 	for _, w := range workers {
-		group.Go(func() { w.run(ctx) })
+		if w.checksFreshness {
+			freshnessChecks.Go(func() { w.checkFreshness(ctx) })
+		} else {
+			group.Go(func() { w.run(ctx) })
+		}
 	}
 	exportContext, stopExports := context.WithCancel(ctx)
 	if d.mix.hasExports {
@@ -178,6 +225,8 @@ func (d *driver) run(ctx context.Context, workers []*worker) *Result {
 	measuredDuration := d.observeMeasurement(ctx)
 	stopExports()
 	group.Wait()
+	close(d.writtenCustomerIDs)
+	freshnessChecks.Wait()
 	return d.recorder.finish(d.clock.start.Add(d.options.Warmup), measuredDuration)
 }
 

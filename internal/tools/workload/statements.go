@@ -81,16 +81,21 @@ func newStatement(name, sql string, parameterTypes ...uint32) *statement {
 	return &statement{name: name, sql: sql, parameterTypes: parameterTypes, fragments: placeholderPattern.Split(sql, -1)}
 }
 
-func newInsertStatement(table string, columns []uint32, rowCount int) *statement {
+// formatPlaceholderRows returns a list such as "($1, $2), ($3, $4)".
+func formatPlaceholderRows(columnCount, rowCount int) string {
 	var rows []string
 	for rowIndex := range rowCount {
 		var placeholders []string
-		for column := range columns {
-			placeholders = append(placeholders, "$"+strconv.Itoa(rowIndex*len(columns)+column+1))
+		for column := range columnCount {
+			placeholders = append(placeholders, "$"+strconv.Itoa(rowIndex*columnCount+column+1))
 		}
 		rows = append(rows, "("+strings.Join(placeholders, ", ")+")")
 	}
-	sql := fmt.Sprintf("INSERT INTO %s VALUES %s", table, strings.Join(rows, ", "))
+	return strings.Join(rows, ", ")
+}
+
+func newInsertStatement(table string, columns []uint32, rowCount int) *statement {
+	sql := fmt.Sprintf("INSERT INTO %s VALUES %s", table, formatPlaceholderRows(len(columns), rowCount))
 	return newStatement(fmt.Sprintf("insert_%s_%d", table, rowCount), sql, slices.Repeat(columns, rowCount)...)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,12 +12,27 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
-var (
-	readOrderStatement      = newStatement("read_order", `SELECT * FROM orders WHERE id = $1`, int8Type)
-	readLineItemsStatement  = newStatement("read_line_items", `SELECT * FROM line_items WHERE order_id = $1 ORDER BY line_number`, int8Type)
-	findByCustomerStatement = newStatement("find_by_customer", `SELECT id FROM orders WHERE customer_id = $1 AND created_at = $2`, int8Type, timeType)
-	findBySellerStatement   = newStatement("find_by_seller", `SELECT id FROM orders WHERE seller_id = $1 AND created_at = $2`, int8Type, timeType)
+const (
+	// verifyBatchSize orders are checked together. A shorter batch is padded with zeros, which match no row.
+	verifyBatchSize       = 200
+	verifyConnectionCount = 32
 )
+
+var (
+	readOrdersStatement     = newBatchStatement("read_orders", `SELECT * FROM orders WHERE id IN (%s) ORDER BY id`, int8Type)
+	readLineItemsStatement  = newBatchStatement("read_line_items", `SELECT * FROM line_items WHERE order_id IN (%s) ORDER BY order_id, line_number`, int8Type)
+	findByCustomerStatement = newIndexStatement("customer_id")
+	findBySellerStatement   = newIndexStatement("seller_id")
+)
+
+func newBatchStatement(name, format string, columns ...uint32) *statement {
+	return newStatement(name, fmt.Sprintf(format, formatPlaceholderRows(len(columns), verifyBatchSize)), slices.Repeat(columns, verifyBatchSize)...)
+}
+
+func newIndexStatement(ownerColumn string) *statement {
+	return newBatchStatement("find_by_"+ownerColumn, `SELECT o.id FROM (VALUES %s) v (owner_id, created_at)
+JOIN orders o ON o.`+ownerColumn+` = v.owner_id AND o.created_at = v.created_at ORDER BY o.id`, int8Type, timeType)
+}
 
 // VerifyResult counts the orders that VerifyWrites checked.
 type VerifyResult struct {
@@ -29,15 +43,15 @@ type VerifyResult struct {
 }
 
 // VerifyWrites checks the rows and index entries of every order in the write logs. The logs must
-// be in chronological order, and must include every run since the first of them.
+// be in chronological order, and must include every run of their shards since the first of them.
 func VerifyWrites(ctx context.Context, dsns, logPaths []string) (VerifyResult, error) {
 	var result VerifyResult
 	if len(dsns) == 0 {
 		return result, errNoDSN
 	}
-	statesByID := map[int64]loggedState{}
+	logged := map[int64]loggedOrder{}
 	for _, path := range logPaths {
-		if err := readWriteLog(path, statesByID); err != nil {
+		if err := readWriteLog(path, logged); err != nil {
 			return result, err
 		}
 	}
@@ -45,33 +59,27 @@ func VerifyWrites(ctx context.Context, dsns, logPaths []string) (VerifyResult, e
 	if err != nil {
 		return result, err
 	}
-	states := slices.Collect(maps.Values(statesByID))
-	for _, state := range states {
-		if !s.IsOrderID(state.id) {
-			return result, fmt.Errorf("the write log has order %d, which is not of this shop", state.id)
-		} else if state.isKnown {
+	for id, order := range logged {
+		if !s.IsOrderID(id) {
+			return result, fmt.Errorf("the write log has order %d, which is not of this shop", id)
+		} else if order.isKnown() {
 			result.KnownCount++
 		}
 	}
-	result.UnknownCount = len(states) - result.KnownCount
+	result.UnknownCount = len(logged) - result.KnownCount
 
-	const connectionCount = 16
-	statements := []*statement{readOrderStatement, readLineItemsStatement, findByCustomerStatement, findBySellerStatement}
-	var claimedCount atomic.Int64
+	batches := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(logged)), verifyBatchSize))
+	statements := []*statement{readOrdersStatement, readLineItemsStatement, findByCustomerStatement, findBySellerStatement}
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range connectionCount {
+	for first := range min(verifyConnectionCount, len(batches)) {
 		group.Go(func() error {
-			c, err := dialClient(ctx, dsns[index%len(dsns)], false, statements)
+			c, err := dialClient(ctx, dsns[first%len(dsns)], false, statements)
 			if err != nil {
 				return err
 			}
 			defer c.close()
-			for err == nil {
-				next := int(claimedCount.Add(1)) - 1
-				if next >= len(states) {
-					return nil
-				}
-				err = verifyOrder(c, s, states[next])
+			for index := first; index < len(batches) && err == nil; index += verifyConnectionCount {
+				err = verifyOrders(c, s, batches[index], logged)
 			}
 			return err
 		})
@@ -79,65 +87,77 @@ func VerifyWrites(ctx context.Context, dsns, logPaths []string) (VerifyResult, e
 	return result, group.Wait()
 }
 
-// verifyOrder reads an order, its lines and its index entries at one snapshot.
-func verifyOrder(c *client, s *shop.Shop, logged loggedState) error {
+// verifyOrders reads the orders with ids, which ascend, with their lines and index entries at one snapshot.
+func verifyOrders(c *client, s *shop.Shop, ids []int64, logged map[int64]loggedOrder) error {
 	c.setTimeout(time.Now(), time.Minute)
 	if err := c.executeSQL("BEGIN ISOLATION LEVEL REPEATABLE READ"); err != nil {
 		return err
 	}
-	order := s.GetOrder(logged.id)
-	actual, err := readOrderState(c, &order)
+	var idValues [verifyBatchSize]argument
+	for index, id := range ids {
+		idValues[index].number = id
+	}
+	states, err := readOrderStates(c, s, idValues[:])
 	if err != nil {
 		return err
 	}
-	isAsLogged := actual.exists == logged.exists && (!actual.exists || actual == logged.orderState)
-	if logged.isKnown && !isAsLogged || !actual.exists && order.Mutability != shop.Checkout {
-		return newWrongAnswer(fmt.Sprintf("the last write left %+v, but the table has %+v", logged, actual))
+	var customerKeys, sellerKeys [2 * verifyBatchSize]argument
+	var expectedLines, expectedIDs []argument
+	for index, id := range ids {
+		order, actual := s.GetOrder(id), states[id]
+		if !logged[id].allowsState(actual) || !actual.exists && order.Mutability != shop.Checkout {
+			return newWrongAnswer(fmt.Sprintf("the writes of order %d allow %+v, but the table has %+v", id, logged[id].states, actual))
+		}
+		if actual.exists {
+			order.CreatedAt = actual.createdAt
+			expectedLines = appendLineItemValues(expectedLines, s, id)
+			expectedIDs = append(expectedIDs, argument{number: id})
+		}
+		customerKeys[2*index].number, customerKeys[2*index+1].number = order.CustomerID, order.CreatedAt
+		sellerKeys[2*index].number, sellerKeys[2*index+1].number = order.SellerID, order.CreatedAt
 	}
-
-	var lineValues, indexValues []argument
-	if actual.exists {
-		lineValues, indexValues = appendLineItemValues(nil, s, order.ID), []argument{{number: order.ID}, {number: order.ID}}
-	}
-	c.queue(readLineItemsStatement, argument{number: order.ID})
-	if err := expectNumbers(c, lineItemColumns, lineValues); err != nil {
-		return fmt.Errorf("line items of order %d: %w", order.ID, err)
-	}
-	c.queue(findByCustomerStatement, argument{number: order.CustomerID}, argument{number: actual.createdAt})
-	c.queue(findBySellerStatement, argument{number: order.SellerID}, argument{number: actual.createdAt})
-	if err := expectNumbers(c, []uint32{int8Type}, indexValues); err != nil {
-		return fmt.Errorf("index entries of order %d: %w", order.ID, err)
+	for _, check := range []struct {
+		statement           *statement
+		arguments, expected []argument
+	}{
+		{readLineItemsStatement, idValues[:], expectedLines},
+		{findByCustomerStatement, customerKeys[:], expectedIDs},
+		{findBySellerStatement, sellerKeys[:], expectedIDs},
+	} {
+		c.queue(check.statement, check.arguments...)
+		if err := expectNumbers(c, check.expected); err != nil {
+			return fmt.Errorf("%s for orders %d to %d: %w", check.statement.name, ids[0], ids[len(ids)-1], err)
+		}
 	}
 	return c.executeSQL("COMMIT")
 }
 
-func readOrderState(c *client, order *shop.Order) (orderState, error) {
-	state := orderState{orderVersion: orderVersion{id: order.ID, createdAt: order.CreatedAt}}
-	c.queue(readOrderStatement, argument{number: order.ID})
+// readOrderStates returns the orders that exist among ids.
+func readOrderStates(c *client, s *shop.Shop, ids []argument) (map[int64]orderState, error) {
+	states := map[int64]orderState{}
+	var scratch []byte
+	c.queue(readOrdersStatement, ids...)
 	_, err := c.execute(func(r *row) error {
-		if state.exists || len(r.values) != len(orderColumns) {
-			return newWrongAnswer(fmt.Sprintf("order %d has the unexpected row %s", order.ID, r))
+		if len(r.values) != len(orderColumns) || !slices.Contains(ids, argument{number: r.getInt64(0)}) || states[r.getInt64(0)].exists {
+			return newWrongAnswer("unexpected row " + r.String())
 		}
-		status, isValidStatus := parseStatus(order, r.values[4])
-		state.exists, state.createdAt, state.status = true, r.getTime(3), status
-		var scratch []byte
-		if !isValidStatus || !isValidCreatedAt(order, state.createdAt) || checkConstantColumns(r, order, &scratch) != nil {
-			return newWrongAnswer(fmt.Sprintf("order %+v has the row %s", *order, r))
+		order := s.GetOrder(r.getInt64(0))
+		status, isValidStatus := parseStatus(&order, r.values[4])
+		states[order.ID] = orderState{orderVersion: orderVersion{id: order.ID, createdAt: r.getTime(3), status: status}, exists: true}
+		if !isValidStatus || !isValidCreatedAt(&order, r.getTime(3)) || checkConstantColumns(r, &order, &scratch) != nil {
+			return newWrongAnswer(fmt.Sprintf("order %+v has the row %s", order, r))
 		}
 		return nil
 	})
-	return state, err
+	return states, err
 }
 
 // expectNumbers executes the queued statements and compares their integer columns, row by row.
-func expectNumbers(c *client, columns []uint32, expected []argument) error {
+func expectNumbers(c *client, expected []argument) error {
 	var actual []argument
 	_, err := c.execute(func(r *row) error {
-		if len(r.values) != len(columns) {
-			return newWrongAnswer("unexpected row " + r.String())
-		}
-		for column, oid := range columns {
-			if oid == int4Type {
+		for column, value := range r.values {
+			if len(value) == 4 {
 				actual = append(actual, argument{number: r.getInt32(column)})
 			} else {
 				actual = append(actual, argument{number: r.getInt64(column)})

@@ -13,45 +13,72 @@ const reconnectDelay = 100 * time.Millisecond
 
 var errDropped = errors.New("no connection became free within the maximum queue delay")
 
-// worker sends one request at a time on one connection.
+// worker sends one request at a time.
 type worker struct {
 	*driver
 	random           *rand.Rand
 	schedule         *schedule // nil in a closed loop
 	writeProbability float64
 	statements       []*statement
+	// checksFreshness makes the worker read only what other workers have just written.
+	checksFreshness bool
 
-	dsnIndex int
-	client   *client
-	page     pageChecker
+	// connections holds the primary one, and with RunOptions.Balance an alternate.
+	connections []*connection
+	page        pageChecker
 }
 
-func (w *worker) connect(ctx context.Context) error {
-	c, err := dialClient(ctx, w.options.DSNs[w.dsnIndex%len(w.options.DSNs)], w.options.Literal, w.statements)
+// connection is a client of one of several gateways. When it breaks, it moves on to the next.
+type connection struct {
+	*client
+	gateways     []*gateway
+	gatewayIndex int
+}
+
+func (c *connection) getGateway() *gateway { return c.gateways[c.gatewayIndex%len(c.gateways)] }
+
+func (w *worker) connect(ctx context.Context, c *connection) error {
+	connected, err := dialClient(ctx, c.getGateway().dsn, w.options.Literal, w.statements)
 	if err == nil {
-		w.client = c
+		c.client = connected
 	}
 	return err
 }
 
-// reconnect tries the DSNs in turn until one works or the run has ended.
+// reconnect tries the gateways in turn until each connection works or the run has ended.
 func (w *worker) reconnect(ctx context.Context) {
-	for ctx.Err() == nil && w.clock.getElapsed() < w.getEnd() {
-		w.dsnIndex++
-		err := w.connect(ctx)
-		w.recorder.recordReconnect(err)
-		if err == nil {
-			return
+	for _, c := range w.connections {
+		for c.isBroken && ctx.Err() == nil && w.clock.getElapsed() < w.getEnd() {
+			c.gatewayIndex++
+			err := w.connect(ctx, c)
+			w.recorder.recordReconnect(err)
+			if err != nil {
+				sleep(ctx, reconnectDelay)
+			}
 		}
-		sleep(ctx, reconnectDelay)
+	}
+}
+
+func (w *worker) chooseConnection(now time.Duration) *connection {
+	primary, alternate := w.connections[0], w.connections[len(w.connections)-1]
+	if primary != alternate && rand.Float64() < getAlternateShare(primary.getGateway(), alternate.getGateway(), now) {
+		return alternate
+	}
+	return primary
+}
+
+// checkFreshness reads a customer's newest orders the moment that a write of theirs is acknowledged on another gateway.
+func (w *worker) checkFreshness(ctx context.Context) {
+	for customerID := range w.writtenCustomerIDs {
+		w.reconnect(ctx)
+		err := w.readPage(w.connections[0], pageRequest{operation: operationNewest, ownerID: customerID}, w.clock.getElapsed())
+		w.recorder.recordFreshnessCheck(err)
 	}
 }
 
 func (w *worker) run(ctx context.Context) {
 	for {
-		if w.client.isBroken {
-			w.reconnect(ctx)
-		}
+		w.reconnect(ctx)
 		scheduledTime := w.clock.getElapsed()
 		if w.schedule != nil {
 			scheduledTime = w.schedule.claim()
@@ -73,15 +100,23 @@ func (w *worker) sendRequest(scheduledTime time.Duration) (operation, error) {
 		kind = w.mix.drawWrite(w.random)
 	}
 	sendTime := w.clock.getElapsed()
-	if w.client.isBroken || sendTime-scheduledTime > w.options.MaxQueueDelay {
+	c := w.chooseConnection(sendTime)
+	if c.isBroken || sendTime-scheduledTime > w.options.MaxQueueDelay {
 		return kind, errDropped
 	}
-	w.client.setTimeout(w.clock.start.Add(sendTime), w.options.Timeout)
 	if kind.isRead() {
-		return kind, w.readPage(w.drawPageRequest(kind, sendTime), sendTime)
+		return kind, w.readPage(c, w.drawPageRequest(kind, sendTime), sendTime)
 	}
 	write := w.writer.chooseWrite(kind, w.random)
-	return write.operation, w.writer.execute(w.client, &write)
+	c.setTimeout(w.clock.start.Add(sendTime), w.options.Timeout)
+	err := w.writer.execute(c.client, &write)
+	if err == nil {
+		select {
+		case w.writtenCustomerIDs <- write.order.CustomerID:
+		default:
+		}
+	}
+	return write.operation, err
 }
 
 func (w *worker) drawPageRequest(kind operation, elapsed time.Duration) pageRequest {
@@ -103,12 +138,19 @@ func (w *worker) drawPageRequest(kind operation, elapsed time.Duration) pageRequ
 	return request
 }
 
-func (w *worker) readPage(request pageRequest, sendTime time.Duration) error {
+func (w *worker) readPage(c *connection, request pageRequest, sendTime time.Duration) error {
 	w.page.reset(request)
-	w.page.queueQuery(w.client)
-	if _, err := w.client.execute(w.page.checkRow); err != nil {
+	w.page.queueQuery(c.client)
+	c.setTimeout(w.clock.start.Add(sendTime), w.options.Timeout)
+	c.getGateway().recordRequest(sendTime)
+	_, err := c.execute(w.page.checkRow)
+	now := w.clock.getElapsed()
+	if err != nil {
+		// A quick refusal must not attract requests.
+		c.getGateway().recordReply(now, max(now-sendTime, w.options.JoinLimit))
 		return err
 	}
+	c.getGateway().recordReply(now, now-sendTime)
 	if err := w.page.checkEnd(); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -14,12 +16,15 @@ import (
 // maxDeletableCount bounds the list of checkouts from which deletes choose.
 const maxDeletableCount = 4096
 
+var errWriteLog = errors.New("cannot extend the write log")
+
 // writer chooses the writes of one driver and tracks their outcomes. It is safe for concurrent use.
 type writer struct {
-	shop  *shop.Shop
-	shard Shard
-	clock clock
-	log   *writeLog // nil if writes are not recorded
+	shop     *shop.Shop
+	shard    Shard
+	clock    clock
+	log      *writeLog // nil if writes are not recorded
+	abortRun context.CancelCauseFunc
 
 	byCustomer, bySeller expectationTable
 
@@ -106,6 +111,10 @@ func (w *writer) takeDeletableOrder(random *rand.Rand) int64 {
 
 // execute runs a write that chooseWrite returned.
 func (w *writer) execute(c *client, write *write) error {
+	if err := w.log.recordAttempt(write.state); err != nil {
+		w.abortRun(fmt.Errorf("%w: %w", errWriteLog, err))
+		return err
+	}
 	w.setExpectation(&write.order, write.state, unknownSince)
 	expectedRowCount := w.queueStatements(c, write)
 	rowCount, err := c.execute(rejectRow)
@@ -142,7 +151,6 @@ func (w *writer) queueStatements(c *client, write *write) (rowCount int64) {
 func (w *writer) recordOutcome(write *write, err error) {
 	state := write.state
 	if code := getSQLState(err); err != nil && (code == "" || code == pgerrcode.StatementCompletionUnknown) {
-		w.log.append(state, false)
 		return // the order stays reserved
 	}
 	// A failed checkout or delete must have had no effect. The state before a failed update is not known.
@@ -151,7 +159,9 @@ func (w *writer) recordOutcome(write *write, err error) {
 	}
 	if err == nil || write.order.Mutability == shop.Checkout {
 		w.setExpectation(&write.order, state, w.clock.getElapsed())
-		w.log.append(state, true)
+		if err := w.log.recordOutcome(state); err != nil {
+			w.abortRun(fmt.Errorf("%w: %w", errWriteLog, err))
+		}
 	}
 
 	w.mutex.Lock()
