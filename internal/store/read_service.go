@@ -76,8 +76,16 @@ func (s *readService) register() {
 	s.server.node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler {
 		return &readConnection{service: s, conn: conn, worker: worker{reader: s.server.engine.NewReader()}}
 	})
+	s.server.node.HandleMessages(readwire.MethodCancel, func(*transport.Conn) transport.MessageHandler { return cancellationHandler{} })
 	transport.HandleProto(s.server.node, storepb.MethodChecksum, s.handleChecksum)
 }
+
+// cancellationHandler lets cancelled requests finish.
+type cancellationHandler struct{}
+
+func (cancellationHandler) HandleMessage([]byte) error { return nil }
+func (cancellationHandler) EndBurst()                  {}
+func (cancellationHandler) Close()                     {}
 
 // execute leaves the reply to request in w.reply.
 func (w *worker) execute(request []byte, limits mvcc.Limits) (err error) {

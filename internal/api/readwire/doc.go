@@ -4,14 +4,13 @@
 // arrive in any order. A request is a header and a sequence of records:
 //
 //	header: id u64 | timestamp | route version | flags u8 | max bytes | span key limit | [transaction u64 | sequence] | program
-//	commit: 0 | group ID u32 | commit timestamp u64 | prepare index u64
-//	group:  0 | group ID u32 | required term u64 | required index u64
+//	commit: 3 | group ID | commit timestamp | prepare index
+//	group:  0 | group ID | required term | required index
 //	point:  1 | key
 //	span:   2 | start | end | row limit
 //
 // A group record applies to the items after it, so one request can address every group of a store.
-// Commit records precede the first group record. They share its layout, so a store that does not know
-// them takes each for a group without items.
+// Commit records precede the first group record.
 //
 // A reply is the request ID, one result per item in request order, and the count of keys read:
 //
@@ -34,6 +33,8 @@ import (
 const (
 	MethodRequest transport.Method = 80
 	MethodReply   transport.Method = 81
+	// MethodCancel carries the IDs, as u64, of abandoned requests of its connection. The store may omit their replies.
+	MethodCancel transport.Method = 200
 )
 
 // ErrMalformed reports a message that this package did not encode.

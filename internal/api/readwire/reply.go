@@ -23,8 +23,10 @@ const (
 	// StaleRoute means that the route version predates a move out of the group.
 	StaleRoute
 	// Unavailable means that this replica cannot answer now, and another may: it does not exist,
-	// lags behind the required position, is overloaded, or could not learn an intent's status.
+	// lags behind the required position, has a damaged file, or could not learn an intent's status.
 	Unavailable
+	// Overloaded means that the store's queue is full. The gateway retries later, under its budget (I18).
+	Overloaded
 	// SnapshotTooOld means that the timestamp is below the GC watermark.
 	SnapshotTooOld
 	// Failed means that no replica would answer. Data holds the error message.
@@ -156,7 +158,7 @@ func AppendRefusal(buffer, request []byte, code Code) ([]byte, error) {
 	return buffer, reader.Err()
 }
 
-var codeNames = [...]string{"complete", "absent", "filtered", "resume", "stale route", "unavailable", "snapshot too old", "failed"}
+var codeNames = [...]string{"complete", "absent", "filtered", "resume", "stale route", "unavailable", "overloaded", "snapshot too old", "failed"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {

@@ -17,9 +17,8 @@ const (
 	tagGroup = iota
 	tagPoint
 	tagSpan
+	tagCommit
 )
-
-const groupRecordBytes = 1 + 4 + 8 + 8
 
 // Header holds what the items of a request share.
 type Header struct {
@@ -32,7 +31,7 @@ type Header struct {
 	// SpanKeyLimit, unless 0, caps the keys that each span examines, whether or not it returns them.
 	SpanKeyLimit int
 	Reverse      bool
-	// Bulk keeps the request off the reader goroutine, where it would delay pages.
+	// Bulk makes the request yield to all others, and keeps it from displacing cached pages.
 	Bulk bool
 	// TransactionID, unless 0, makes that transaction's intents up to Sequence visible.
 	TransactionID uint64
@@ -90,14 +89,12 @@ func AppendHeader(buffer []byte, header *Header) []byte {
 
 // AppendCommit names a commit. It follows the header or another commit.
 func AppendCommit(buffer []byte, commit Commit) []byte {
-	return AppendGroup(buffer, Group{commit.GroupID, commit.Timestamp, commit.PrepareIndex})
+	return varint.Append(append(buffer, tagCommit), uint64(commit.GroupID), commit.Timestamp, commit.PrepareIndex)
 }
 
 // AppendGroup sets the group of the items that follow. A group may be set more than once.
 func AppendGroup(buffer []byte, group Group) []byte {
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, tagGroup), group.ID)
-	buffer = binary.LittleEndian.AppendUint64(buffer, group.RequiredTerm)
-	return binary.LittleEndian.AppendUint64(buffer, group.RequiredIndex)
+	return varint.Append(append(buffer, tagGroup), uint64(group.ID), group.RequiredTerm, group.RequiredIndex)
 }
 
 // AppendPoint adds a read of one key.
@@ -116,8 +113,8 @@ type RequestReader struct {
 	Group    Group
 	input    varint.Reader
 	hasGroup bool
-	// records are all that follow the header.
-	records []byte
+	// commits are the commit records.
+	commits []byte
 }
 
 // Reset decodes the header of message and positions the reader before the first item.
@@ -137,26 +134,36 @@ func (r *RequestReader) Reset(message []byte, header *Header) error {
 		header.Sequence = uint32(input.ReadUint64())
 	}
 	header.Program = input.ReadBytes()
-	r.records = input.GetRest()
+	records := input.GetRest()
+	for skipTag(input, tagCommit) {
+		readCommit(input)
+	}
+	r.commits = records[:len(records)-input.Len()]
 	if flags&^allFlags != 0 {
 		input.Fail()
 	}
 	return r.Err()
 }
 
-func startsWithGroup(records []byte) bool {
-	return len(records) >= groupRecordBytes && records[0] == tagGroup
+// skipTag consumes the next byte of input if it is tag.
+func skipTag(input *varint.Reader, tag byte) bool {
+	if input.Len() == 0 || input.GetRest()[0] != tag {
+		return false
+	}
+	input.ReadFixed8()
+	return true
 }
 
-func decodeGroup(record []byte) Group {
-	return Group{binary.LittleEndian.Uint32(record[1:]), binary.LittleEndian.Uint64(record[5:]), binary.LittleEndian.Uint64(record[13:])}
+func readCommit(input *varint.Reader) Commit {
+	return Commit{GroupID: input.ReadUint32(), Timestamp: input.ReadUint64(), PrepareIndex: input.ReadUint64()}
 }
 
 // FindCommitTimestamp returns the timestamp that the request names for a prepare of the current group, or 0.
 func (r *RequestReader) FindCommitTimestamp(prepareIndex uint64) uint64 {
-	for rest := r.records; startsWithGroup(rest) && startsWithGroup(rest[groupRecordBytes:]); rest = rest[groupRecordBytes:] {
-		if record := decodeGroup(rest); record.ID == r.Group.ID && record.RequiredIndex == prepareIndex {
-			return record.RequiredTerm
+	for input := varint.NewReader(r.commits); skipTag(&input, tagCommit); {
+		commit := readCommit(&input)
+		if commit.GroupID == r.Group.ID && commit.PrepareIndex == prepareIndex {
+			return commit.Timestamp
 		}
 	}
 	return 0
@@ -165,8 +172,9 @@ func (r *RequestReader) FindCommitTimestamp(prepareIndex uint64) uint64 {
 // Next decodes the next item. It returns false at the end of the request and on an error.
 func (r *RequestReader) Next(item *Item) bool {
 	input := &r.input
-	for startsWithGroup(input.GetRest()) {
-		r.Group, r.hasGroup = decodeGroup(input.ReadFixed(groupRecordBytes)), true
+	for skipTag(input, tagGroup) {
+		r.Group = Group{ID: input.ReadUint32(), RequiredTerm: input.ReadUint64(), RequiredIndex: input.ReadUint64()}
+		r.hasGroup = true
 	}
 	if input.Len() == 0 {
 		return false
