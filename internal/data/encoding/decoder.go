@@ -136,18 +136,27 @@ func newCorruptionError(key []byte) error {
 	return sqlerror.Newf(pgerrcode.DataCorrupted, "index entry %s is malformed or has an unknown format version", FormatKey(key))
 }
 
-// SkipsVariableLengthField reports whether d leaves out a stored column of layout that can be long.
-// Only then does a projection save more than it costs.
-func (d *Decoder) SkipsVariableLengthField(layout *IndexLayout) bool {
+// GetFieldMask returns a mask with bit i set if d decodes field i of the value. Bit 63 stands for all later fields too.
+func (d *Decoder) GetFieldMask() (mask uint64) {
+	for index, slot := range d.valueSlots {
+		if slot != noSlot {
+			mask |= 1 << min(index, 63)
+		}
+	}
+	return mask
+}
+
+// ListSkippedTypes returns the types of the stored columns of layout that d leaves out.
+func (d *Decoder) ListSkippedTypes(layout *IndexLayout) (skipped []types.Type) {
 	index := -len(layout.StoredColumns)
 	layout.visitValueFields(func(int, types.Datum) { index++ })
 	for _, column := range layout.StoredColumns {
-		if !column.Type.IsScalar() && (index >= len(d.valueSlots) || d.valueSlots[index] == noSlot) {
-			return true
+		if index >= len(d.valueSlots) || d.valueSlots[index] == noSlot {
+			skipped = append(skipped, column.Type)
 		}
 		index++
 	}
-	return false
+	return skipped
 }
 
 // AppendProjection appends a value from which d decodes the same columns as from value. The other

@@ -25,6 +25,8 @@ type compiledTemplate struct {
 	filter        expr.Expr
 	aggregation   *compiledAggregation
 	sampleLevel   int
+	// skippedFields is the complement of the decoders' field masks.
+	skippedFields uint64
 }
 
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
@@ -52,7 +54,8 @@ func (e *Evaluator) Load(program []byte) error {
 		if template, err = compileTemplate(bytes.Clone(source.Bytes())); err != nil {
 			return err
 		}
-		if e.cachedBytes += len(template.source); e.cache == nil || e.cachedBytes > maxCachedBytes {
+		e.cachedBytes += len(template.source)
+		if e.cache == nil || e.cachedBytes > maxCachedBytes {
 			e.cache, e.cachedBytes = map[string]*compiledTemplate{}, len(template.source)
 		}
 		e.cache[string(template.source)] = template
@@ -69,6 +72,15 @@ func (e *Evaluator) Load(program []byte) error {
 	e.context.StartCaching()
 	e.current = template
 	return nil
+}
+
+// GetSkippedFields returns the fields of a value on which no result depends, as the complement of an
+// encoding.Decoder's field mask.
+func (e *Evaluator) GetSkippedFields() uint64 {
+	if e.current == nil {
+		return 0
+	}
+	return e.current.skippedFields
 }
 
 // Apply reports whether an entry passes the filter, and returns its projected value, which is
@@ -143,7 +155,21 @@ func compileTemplate(source []byte) (_ *compiledTemplate, err error) {
 	if len(remaining) > 1 {
 		template.aggregation, err = compileAggregation(remaining[1:])
 	}
+	if err == nil && template.projection != nil {
+		template.skippedFields = ^template.getFieldMask()
+	}
 	return template, err
+}
+
+func (t *compiledTemplate) getFieldMask() uint64 {
+	mask := t.projection.GetFieldMask()
+	if t.filterDecoder != nil {
+		mask |= t.filterDecoder.GetFieldMask()
+	}
+	if t.aggregation != nil {
+		mask |= t.aggregation.decoder.GetFieldMask()
+	}
+	return mask
 }
 
 // parseNode consumes one node and its operands from *nodes.

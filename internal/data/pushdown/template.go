@@ -114,10 +114,13 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 		return nil, err
 	}
 	var packedProjection, packedFilterDecoder types.Datum
-	if projection.SkipsVariableLengthField(layout) {
-		packedProjection = types.NewBytes(projection.AppendPacked(nil))
-	} else if filter == nil && aggregation == nil {
+	skippedTypes := projection.ListSkippedTypes(layout)
+	// By itself, a projection saves more than it costs only if it drops a field that can be long.
+	if filter == nil && aggregation == nil && !slices.ContainsFunc(skippedTypes, func(skipped types.Type) bool { return !skipped.IsScalar() }) {
 		return nil, nil
+	}
+	if len(skippedTypes) > 0 {
+		packedProjection = types.NewBytes(projection.AppendPacked(nil))
 	}
 
 	state := &compiler{available: slots}

@@ -3,11 +3,9 @@ package segment
 import (
 	"cmp"
 	"io"
-	"slices"
 )
 
 const (
-	defaultReadSize = 256 << 10
 	// firstDecodeCount is the number of rows that are decoded after a seek. It doubles with each further step.
 	firstDecodeCount = 4
 	maxDecodeCount   = 256
@@ -19,21 +17,21 @@ type IteratorOptions struct {
 	Start, End []byte
 	// ReadSize limits read-ahead, and so the buffer, unless one page is larger. The default is 256 KiB.
 	ReadSize int
+	// Source, if not nil, replaces the reads of the file.
+	Source PageSource
+	// SkippedFields need not be decoded.
+	SkippedFields FieldMask
 }
 
 // Iterator reads a file in either direction with blocking reads. A seek reads one page, and the size of
 // each sequential read doubles. The zero value is ready for Reset.
 type Iterator struct {
-	file    io.ReaderAt
+	file    fileSource
 	index   *Index
 	options IteratorOptions
 	// The bounds overlap the pages [firstPage, pageLimit).
 	firstPage, pageLimit int
 	err                  error
-
-	// buffer has the pages [firstBufferedPage, bufferedPageLimit).
-	buffer                               []byte
-	firstBufferedPage, bufferedPageLimit int
 
 	// page is page number pageNumber, or that is -1. Its rows [firstRow, rowLimit) are within the bounds.
 	page               Page
@@ -57,8 +55,11 @@ func NewIterator(file io.ReaderAt, index *Index, options IteratorOptions) *Itera
 
 // Reset is like NewIterator, but reuses the buffers of it.
 func (it *Iterator) Reset(file io.ReaderAt, index *Index, options IteratorOptions) {
-	options.ReadSize = cmp.Or(options.ReadSize, defaultReadSize)
-	*it = Iterator{file: file, index: index, options: options, buffer: it.buffer, page: it.page, pageNumber: -1, rows: it.rows}
+	it.file = fileSource{file: file, index: index, readSize: cmp.Or(options.ReadSize, defaultReadSize), buffer: it.file.buffer[:0]}
+	it.index, it.options = index, options
+	it.err = nil
+	it.pageNumber = -1
+	it.isValid = false
 	it.firstPage, it.pageLimit = index.FindPages(options.Start, options.End)
 }
 
@@ -80,14 +81,14 @@ func (it *Iterator) First() bool { return it.SeekGE(it.options.Start) }
 // Last moves to the greatest key.
 func (it *Iterator) Last() bool {
 	it.decodeCount = firstDecodeCount
-	return it.loadPage(it.pageLimit-1, 0) && it.moveTo(it.rowLimit-1, -1)
+	return it.loadPage(it.pageLimit-1, -1) && it.moveTo(it.rowLimit-1, -1)
 }
 
 // SeekGE moves to the least key that is at least key.
 func (it *Iterator) SeekGE(key []byte) bool {
 	it.decodeCount = firstDecodeCount
 	first, _ := it.index.FindPages(key, nil)
-	if !it.loadPage(max(first, it.firstPage), 0) {
+	if !it.loadPage(max(first, it.firstPage), 1) {
 		return false
 	}
 	row, _ := it.page.SeekKey(key)
@@ -97,7 +98,7 @@ func (it *Iterator) SeekGE(key []byte) bool {
 // SeekLT moves to the greatest key that is less than key.
 func (it *Iterator) SeekLT(key []byte) bool {
 	it.decodeCount = firstDecodeCount
-	if !it.loadPage(min(it.index.countPagesBefore(key), it.pageLimit)-1, 0) {
+	if !it.loadPage(min(it.index.countPagesBefore(key), it.pageLimit)-1, -1) {
 		return false
 	}
 	row, _ := it.page.SeekKey(key)
@@ -150,7 +151,7 @@ func (it *Iterator) moveTo(row, direction int) bool {
 
 func (it *Iterator) decodeRows(first, limit int) bool {
 	it.firstDecodedRow = first
-	it.err = it.page.DecodeRows(&it.rows, first, limit, AllFields)
+	it.err = it.page.DecodeRows(&it.rows, first, limit, ^it.options.SkippedFields)
 	return it.err == nil
 }
 
@@ -159,7 +160,7 @@ func (it *Iterator) checkPage() bool {
 	return it.err == nil
 }
 
-// loadPage makes a page current and unpositions the iterator. direction is that of the scan, or 0 for a seek.
+// loadPage makes a page current and unpositions the iterator. direction is that of the scan, or 0 for one key.
 func (it *Iterator) loadPage(number, direction int) bool {
 	it.isValid = false
 	if it.err != nil || number < it.firstPage || number >= it.pageLimit {
@@ -185,30 +186,19 @@ func (it *Iterator) loadPage(number, direction int) bool {
 }
 
 func (it *Iterator) parsePage(number, direction int) error {
-	if number < it.firstBufferedPage || number >= it.bufferedPageLimit {
-		if err := it.readPages(number, direction); err != nil {
-			return err
-		}
+	source := it.options.Source
+	if source == nil {
+		source = &it.file
 	}
-	data := it.buffer[it.index.PageOffset(number)-it.index.PageOffset(it.firstBufferedPage):][:it.index.PageSize(number)]
-	if err := it.index.VerifyPage(number, data); err != nil {
+	last := number
+	if direction > 0 {
+		last = it.pageLimit - 1
+	} else if direction < 0 {
+		last = it.firstPage
+	}
+	data, err := source.GetPage(number, last)
+	if err != nil {
 		return err
 	}
 	return it.page.Load(it.index, data)
-}
-
-// readPages fills the buffer with a page and its successors in direction.
-func (it *Iterator) readPages(number, direction int) error {
-	maxSize := min(2*len(it.buffer), it.options.ReadSize)
-	last, size := number, it.index.PageSize(number)
-	for next := number + direction; direction != 0 && next >= it.firstPage && next < it.pageLimit; next += direction {
-		if size+it.index.PageSize(next) > maxSize {
-			break
-		}
-		size += it.index.PageSize(next)
-		last = next
-	}
-	it.firstBufferedPage, it.bufferedPageLimit = min(number, last), max(number, last)+1
-	it.buffer = slices.Grow(it.buffer[:0], size)[:size]
-	return readFull(it.file, it.buffer, it.index.PageOffset(it.firstBufferedPage))
 }
