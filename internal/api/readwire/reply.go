@@ -3,6 +3,7 @@ package readwire
 import (
 	"encoding/binary"
 	"math/bits"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/base/varint"
 )
@@ -44,16 +45,29 @@ type Result struct {
 	NeededBytes int
 }
 
-const replyHeaderBytes = 8 + 4
+const replyHeaderBytes = 8 + 4 + 4
 
 // AppendReplyHeader begins the reply to request id.
 func AppendReplyHeader(buffer []byte, id uint64) []byte {
-	return append(binary.LittleEndian.AppendUint64(buffer, id), 0, 0, 0, 0)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, id), 0)
 }
 
 // SetKeysRead records in reply, which begins with its header, how many keys the store examined.
 func SetKeysRead(reply []byte, count int) {
 	binary.LittleEndian.PutUint32(reply[8:], uint32(count))
+}
+
+// SetServiceTime records in reply the time since its request reached the store's kernel.
+func SetServiceTime(reply []byte, duration time.Duration) {
+	binary.LittleEndian.PutUint32(reply[12:], uint32(min(max(duration.Microseconds(), 0), maxCount)))
+}
+
+// GetServiceTime returns what SetServiceTime has recorded, or 0 if reply is malformed.
+func GetServiceTime(reply []byte) time.Duration {
+	if len(reply) < replyHeaderBytes {
+		return 0
+	}
+	return time.Duration(binary.LittleEndian.Uint32(reply[12:])) * time.Microsecond
 }
 
 // AppendComplete adds a result with code Complete.
