@@ -1,0 +1,77 @@
+# shellcheck shell=bash
+# Functions that install what the tests and linters need. Source this from the repository root.
+
+readonly tools_directory=$PWD/.tools
+# As root, the tests run PostgreSQL as the user nobody, which may be unable to read the checkout.
+readonly conda_directory=${TMPDIR:-/tmp}/ordex-tools-$EUID
+
+# A download can fail for reasons outside the repository. Checks and tests are never retried.
+retry_download() {
+	local delay_seconds
+	for delay_seconds in 5 20; do
+		"$@" && return
+		echo "failed, retrying in $delay_seconds s: $*" >&2
+		sleep "$delay_seconds"
+	done
+	"$@"
+}
+
+install_debian_packages() {
+	local sudo=()
+	[[ $EUID -eq 0 ]] || sudo=(sudo)
+	retry_download "${sudo[@]}" apt-get update -qq
+	retry_download "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@"
+}
+
+# install_conda_package NAME VERSION PROGRAM puts the package's programs on PATH, or fails without micromamba.
+install_conda_package() {
+	local prefix=$conda_directory/$1-$2
+	if [[ ! -x $prefix/bin/$3 ]]; then
+		command -v micromamba >/dev/null || return
+		retry_download micromamba create -q -y -p "$prefix" -c conda-forge "$1=$2" || return
+	fi
+	export PATH=$prefix/bin:$PATH
+}
+
+# The reference for results.
+install_postgres() {
+	if [[ -z ${ORDEX_POSTGRES_BIN:-} ]]; then
+		if install_conda_package postgresql 18 postgres; then
+			ORDEX_POSTGRES_BIN=$(dirname "$(command -v postgres)")
+		else
+			compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || install_debian_packages postgresql
+			ORDEX_POSTGRES_BIN=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)
+		fi
+	fi
+	export ORDEX_POSTGRES_BIN
+	"$ORDEX_POSTGRES_BIN/postgres" --version
+}
+
+install_s3_server() {
+	install_conda_package minio-server 2025.01.20 minio || command -v minio >/dev/null || {
+		echo "The tests of S3 need minio on PATH, or micromamba to install it from conda-forge." >&2
+		return 1
+	}
+}
+
+# The drivers and the balancer with which the gateway is tested.
+install_clients() {
+	local packages=()
+	export PATH=$PATH:/usr/sbin
+	/usr/bin/python3 -c 'import psycopg' 2>/dev/null || packages+=(python3-psycopg)
+	[[ -e /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
+	command -v javap >/dev/null || packages+=(default-jdk-headless)
+	command -v npm >/dev/null || packages+=(nodejs npm)
+	command -v haproxy >/dev/null || packages+=(haproxy)
+	((${#packages[@]} == 0)) || install_debian_packages "${packages[@]}"
+	[[ -d $tools_directory/node/node_modules/pg-cursor ]] ||
+		retry_download npm install --no-save --no-audit --no-fund --prefix "$tools_directory/node" pg@8.23.1 pg-cursor@2.22.1
+}
+
+install_linter() {
+	local version=2.15.0
+	export PATH=$tools_directory/bin:$PATH
+	if [[ $(golangci-lint version --short 2>/dev/null) != *"$version" ]]; then
+		GOBIN=$tools_directory/bin retry_download go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$version"
+	fi
+}
