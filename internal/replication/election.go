@@ -29,6 +29,7 @@ func (m *member) getLeaderSilenceTicks() int64 {
 func (m *member) handleTick() {
 	// A reader that lost the race for the applier's mutex may have missed its notification.
 	m.applier.notifyReaders()
+	m.reviewLoggedFiles()
 	if m.leading != nil {
 		m.handleLeaderTick()
 		return

@@ -48,6 +48,8 @@ type Config struct {
 	// Self is this process and its advertised address.
 	Self     Node
 	Settings Settings
+	// Files is nil if no command or snapshot names a file.
+	Files FileStore
 }
 
 // environment is what a Host depends on. A simulation replaces it.
@@ -67,6 +69,7 @@ func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time
 type Host struct {
 	self             Node
 	network          network
+	fileStore        FileStore
 	tickInterval     time.Duration
 	openStateMachine func(groupID uint32) (StateMachine, error)
 
@@ -114,7 +117,7 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 		return nil, err
 	}
 	h := &Host{
-		self: config.Self, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		self: config.Self, fileStore: config.Files, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		snapshotLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
 		reportNeeded:    make(chan struct{}, 1),
 		inbox:           inbox{wakeUp: make(chan struct{}, 1)},
@@ -155,6 +158,9 @@ func (h *Host) getOrAddReplica(groupID uint32) (*Replica, error) {
 		return nil, fmt.Errorf("open the state machine of group %d: %w", groupID, err)
 	}
 	replica := newReplica(h, h.logs.OpenLog(groupID), stateMachine)
+	if err := replica.member.retainReplayedFiles(); err != nil {
+		return nil, err
+	}
 	replicas := maps.Clone(h.getReplicas())
 	replicas[groupID] = replica
 	h.replicas.Store(&replicas)
@@ -170,6 +176,7 @@ func (h *Host) removeReplica(replica *Replica) error {
 		return fmt.Errorf("wipe group %d: %w", replica.groupID, err)
 	}
 	h.logs.RemoveLog(replica.groupID)
+	h.afterSync = append(h.afterSync, replica.member.releaseFiles)
 	replica.logger.Info("removed the replica")
 	return nil
 }

@@ -62,6 +62,7 @@ type member struct {
 	// metaRecord is nil in a store group. It is replaced, never modified.
 	metaRecord *replicationpb.MetaRecord
 
+	files    fileEntries
 	election election
 	leading  *leadership
 }
@@ -199,7 +200,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
-		if m.isRestoring {
+		if m.isRestoring || !m.admitAppend(message) {
 			return
 		}
 		m.recordAppend(message)
@@ -254,10 +255,13 @@ func (m *member) handleHeartbeat(source link, beat heartbeat) {
 // beginReady takes Raft's output, and does the part that precedes the fsync.
 func (m *member) beginReady() {
 	acceptedCount := m.stepProposals()
-	if m.hasReady = m.node.HasReady(); !m.hasReady {
+	m.hasReady = m.node.HasReady()
+	if !m.hasReady {
+		m.retainLoggedFiles(nil)
 		return
 	}
 	m.ready = m.node.Ready()
+	m.retainLoggedFiles(m.ready.Entries)
 	if m.ready.HardState != nil {
 		m.term = m.ready.GetTerm()
 	}

@@ -54,9 +54,10 @@ func (m *member) startSnapshot(recipient *peer) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	l.snapshots[recipient.replicaID] = cancel
 	h.outgoingSnapshotCount++
+	others := m.listPeerAddresses(recipient.replicaID)
 	h.goroutines.Go(func() {
 		defer cancel()
-		err := m.sendSnapshot(ctx, recipient.node.Address, header, snapshot)
+		err := m.sendSnapshot(ctx, recipient.node.Address, others, header, snapshot)
 		h.inbox.addTask(func() {
 			h.outgoingSnapshotCount--
 			delete(l.snapshots, recipient.replicaID)
@@ -80,7 +81,12 @@ func (m *member) finishSnapshot(recipient *peer, position Position, err error) {
 	m.node.ReportSnapshot(recipient.replicaID, raft.SnapshotFinish)
 }
 
-func (r *Replica) sendSnapshot(ctx context.Context, address string, header *replicationpb.SnapshotHeader, snapshot Snapshot) error {
+func (r *Replica) sendSnapshot(ctx context.Context, address string, others []string, header *replicationpb.SnapshotHeader, snapshot Snapshot) error {
+	if r.host.fileStore != nil {
+		if err := r.host.fileStore.Send(ctx, snapshot, address, others); err != nil {
+			return errors.Join(err, snapshot.Close())
+		}
+	}
 	err := r.host.network.sendSnapshot(ctx, address, func(writer io.Writer) error {
 		limited := bufio.NewWriterSize(limitedWriter{ctx, r.host.snapshotLimiter, writer}, snapshotChunkBytes)
 		if _, err := protodelim.MarshalTo(limited, header); err != nil {

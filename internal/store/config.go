@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/merger"
 )
 
 const (
@@ -30,6 +31,7 @@ type Config struct {
 	// RowCachePercent is the share of CacheBytes for rows; the rest holds file blocks. 0 disables the row cache.
 	RowCachePercent int
 	Replication     replication.Settings
+	Merger          merger.Settings
 	// Ready, if set, is called once the store has registered with meta and accepts requests.
 	Ready func()
 }
@@ -43,6 +45,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
 	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of --cache-size that holds rows instead of file blocks; 0 disables the row cache")
 	c.Replication.RegisterFlags(flags)
+	c.Merger.RegisterFlags(flags)
 	flags.Func("cache-size", "memory for caches, as a `size` such as 512MiB (default: a quarter of the machine's memory, at most 2GiB)",
 		func(text string) error {
 			size, err := humanize.ParseBytes(text)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
@@ -32,7 +33,7 @@ type groupSize struct {
 func (s *server) runHeartbeats(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watermarks := make(chan uint64, 1)
+	watermarks := make(chan *storepb.CollectGarbageRequest, 1)
 	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
 	ticker := time.NewTicker(metapb.HeartbeatInterval)
 	defer ticker.Stop()
@@ -47,7 +48,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 		default:
 			s.host.FollowInstructions(reply.Instructions)
 			select {
-			case watermarks <- reply.GcWatermark:
+			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
 			default:
 			}
 		}

@@ -2,13 +2,13 @@ package store
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/store/merger"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -21,21 +21,22 @@ const (
 	maxStatusBatch = 1024
 )
 
-// runMaintenance sweeps intents and collects garbage in the groups that the store leads, once for
-// each GC watermark that it receives.
-func (s *server) runMaintenance(ctx context.Context, watermarks <-chan uint64) {
-	var previous uint64
+// runMaintenance starts the store's background work. It sweeps intents in the groups that the store leads,
+// and logs their GC watermarks, once for each watermark that it receives.
+func (s *server) runMaintenance(ctx context.Context, watermarks <-chan *storepb.CollectGarbageRequest) {
+	s.tasks.Go(func() { merger.Run(ctx, s.engine, s.config.Merger) })
+	s.tasks.Go(func() { s.runFileRemoval(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case watermark := <-watermarks:
 			for _, group := range s.listLedGroups() {
-				if err := errors.Join(s.sweepIntents(ctx, group), s.collectGarbage(ctx, group, previous, watermark)); err != nil {
+				s.logWatermark(group, watermark)
+				if err := s.sweepIntents(ctx, group); err != nil {
 					slog.Debug("maintenance was interrupted", "group_id", group.ID(), "error", err)
 				}
 			}
-			previous = watermark
 		}
 	}
 }
@@ -92,23 +93,8 @@ func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*
 	return nil
 }
 
-// collectGarbage logs nothing for a group without garbage, so an idle group stays idle. One lazy
-// command suffices unless garbage is left from the previous watermark.
-func (s *server) collectGarbage(ctx context.Context, group *mvcc.Group, previousWatermark, watermark uint64) error {
-	request, replica := &storepb.CollectGarbageRequest{GcWatermark: watermark}, s.host.GetReplica(group.ID())
-	if replica == nil || !group.HasGarbage(watermark) {
-		return nil
-	}
-	if !group.HasGarbage(previousWatermark) {
-		replica.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandCollectGarbage, request))
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
-	defer cancel()
-	for {
-		outcome, err := s.propose(ctx, group.ID(), mvcc.CommandCollectGarbage, request)
-		if err != nil || !outcome.HasMoreGarbage {
-			return err
-		}
+func (s *server) logWatermark(group *mvcc.Group, watermark *storepb.CollectGarbageRequest) {
+	if replica := s.host.GetReplica(group.ID()); replica != nil && group.NeedsWatermark(watermark) {
+		replica.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandCollectGarbage, watermark))
 	}
 }

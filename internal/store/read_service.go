@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
-	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -65,7 +64,7 @@ func newReadService(server *server) *readService {
 	coreCount := int64(runtime.GOMAXPROCS(0))
 	return &readService{
 		server:    server,
-		statuses:  &statusFetcher{meta: server.meta, engine: server.engine},
+		statuses:  server.statuses,
 		deferred:  semaphore.NewWeighted(deferredBudgetBytes),
 		bulkSlots: semaphore.NewWeighted(min(max(coreCount/2, 1), maxBulkSlots)),
 		pageSlots: semaphore.NewWeighted(pageSlotCount),
@@ -77,7 +76,6 @@ func (s *readService) register() {
 		return &readConnection{service: s, conn: conn, worker: worker{reader: s.server.engine.NewReader()}}
 	})
 	s.server.node.HandleMessages(readwire.MethodCancel, func(*transport.Conn) transport.MessageHandler { return cancellationHandler{} })
-	transport.HandleProto(s.server.node, storepb.MethodChecksum, s.handleChecksum)
 }
 
 // cancellationHandler lets cancelled requests finish.

@@ -20,6 +20,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
@@ -37,7 +38,10 @@ type server struct {
 	node     *transport.Node
 	meta     *metaclient.Client
 	db       *disk.DB
+	files    *files.Directory
+	copier   *files.Copier
 	engine   *mvcc.Engine
+	statuses *statusFetcher
 	host     *replication.Host
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
@@ -80,7 +84,18 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 		}
 		defer func() { err = errors.Join(err, cache.Close()) }()
 	}
-	s.engine = mvcc.NewEngine(s.db, cache)
+	if err := s.checkIdentity(); err != nil {
+		return err
+	}
+	s.files, err = files.Open(nil, filepath.Join(s.config.DataDirectory, databaseDirectory, segmentDirectory))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.files.Close()) }()
+	s.engine, err = mvcc.OpenEngine(s.db, s.files, cache)
+	if err != nil {
+		return err
+	}
 	defer s.engine.Close()
 	if s.node, err = transport.NewNode(s.config.Config); err != nil {
 		return err
@@ -98,9 +113,11 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 		}
 		return err
 	}
+	s.copier, s.statuses = s.newCopier(), &statusFetcher{meta: s.meta, engine: s.engine}
 	s.host, err = replication.OpenStoreHost(replication.Config{
 		Directory: filepath.Join(s.config.DataDirectory, logDirectory),
 		Transport: s.node,
+		Files:     logFiles{s},
 		Settings:  s.config.Replication,
 		Self:      replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
@@ -110,6 +127,7 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 	newReadService(s).register()
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
+	s.copier.RegisterHandlers()
 	s.node.Serve()
 	defer registerStorageMetrics(s.db, s.engine)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
@@ -124,17 +142,18 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 	return errors.Join(err, s.host.Close())
 }
 
-// register loads the identity, and tells meta the store's address. It waits for meta.
-func (s *server) register(ctx context.Context) (err error) {
-	directory := s.config.DataDirectory
+// checkIdentity precedes every change to the stored data.
+func (s *server) checkIdentity() error {
 	groupIDs, err := s.db.ListGroups()
-	if err != nil {
-		return err
+	if err == nil {
+		s.identity, err = loadIdentity(s.config.DataDirectory, len(groupIDs) > 0)
 	}
-	s.identity, err = loadIdentity(directory, len(groupIDs) > 0)
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+// register tells meta the store's address. It waits for meta.
+func (s *server) register(ctx context.Context) error {
+	directory := s.config.DataDirectory
 	if s.identity.ClusterID != 0 {
 		s.node.SetClusterID(transport.ClusterID(s.identity.ClusterID))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -28,14 +29,15 @@ const (
 
 func (s *server) registerTransferHandlers() {
 	transport.HandleProto(s.node, storepb.MethodTransfer, s.handleTransfer)
-	transport.HandleProto(s.node, storepb.MethodImport, func(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
-		outcome, err := s.propose(ctx, request.Move.GetDestinationGroupId(), mvcc.CommandImport, request)
-		if err != nil {
-			return buildRedirection(err), nil
-		}
-		return outcome, nil
-	})
+	transport.HandleProto(s.node, storepb.MethodImport, s.handleImport)
+	transport.HandleProto(s.node, storepb.MethodAttach, s.handleAttach)
 	transport.HandleProto(s.node, storepb.MethodMeasure, s.handleMeasure)
+	transport.HandleProto(s.node, storepb.MethodChecksum, s.handleChecksum)
+}
+
+func (s *server) handleImport(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
+	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: []string{request.SourceAddress}}
+	return s.proposeWithFiles(ctx, request.Move.GetDestinationGroupId(), mvcc.GetImportKind(request), request, fetch), nil
 }
 
 func (s *server) handleMeasure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
@@ -60,6 +62,9 @@ type transfer struct {
 // errRefused ends a transfer whose reply holds the refusal.
 var errRefused = errors.New("a step of the move was refused")
 
+// errHasWholeView ends an export that an earlier transfer has completed.
+var errHasWholeView = errors.New("the destination has a whole view of the move")
+
 func (s *server) handleTransfer(ctx context.Context, request *storepb.TransferRequest) (*storepb.TransferReply, error) {
 	if request.Move == nil || len(request.DestinationAddresses) == 0 {
 		return nil, errors.New("a transfer needs a move and destination addresses")
@@ -83,13 +88,13 @@ func (t *transfer) run(ctx context.Context) error {
 		return errRefused
 	}
 	send := func(request *storepb.ImportRequest) error { return t.sendImport(ctx, request) }
-	if err := t.group.Export(move, false, send); err != nil {
+	if err := t.group.Export(ctx, move, false, send); err != nil && !errors.Is(err, errHasWholeView) {
 		return err
 	}
 	if err := t.freeze(ctx); err != nil {
 		return err
 	}
-	if err := t.group.Export(move, true, send); err != nil {
+	if err := t.group.Export(ctx, move, true, send); err != nil {
 		return err
 	}
 	// The remainder is complete only if the replica was not re-formed before it was read.
@@ -141,6 +146,7 @@ func (t *transfer) freeze(ctx context.Context) error {
 func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, importRetryTimeout)
 	defer cancel()
+	request.SourceAddress = t.server.node.Address()
 	addresses := t.request.DestinationAddresses
 	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {
 		outcome := &storepb.Outcome{}
@@ -149,12 +155,13 @@ func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportReques
 		cancel()
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
 			t.reply.CopiedBytes += uint64(len(request.Versions))
-			return replaceOutcome(&t.reply.Destination, outcome)
+			if err := replaceOutcome(&t.reply.Destination, outcome); err != nil || !outcome.HasWholeView {
+				return err
+			}
+			return errHasWholeView
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("no leader of group %d accepted an import: %w", request.Move.DestinationGroupId, errors.Join(err, ctx.Err()))
-		case <-time.After(importRetryDelay):
+		if wait.Sleep(ctx, importRetryDelay) != nil {
+			return fmt.Errorf("no leader of group %d accepted an import: %s: %w", request.Move.DestinationGroupId, outcome.Message, errors.Join(err, ctx.Err()))
 		}
 	}
 }

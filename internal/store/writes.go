@@ -92,7 +92,8 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
 	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
-	if !isBulk && !isYielding {
+	readsFiles := kind == mvcc.CommandPrepare && replica.IsLeader() && group.NeedsInsertCheck(findWrites(request))
+	if !isBulk && !isYielding && !readsFiles {
 		replica.ProposeBuffered(command, appendReply, responder.Conn())
 		return
 	}
@@ -106,7 +107,17 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		for start := time.Now(); isYielding && group.IsResolving() && time.Since(start) < yieldTimeout; {
 			time.Sleep(yieldPollInterval)
 		}
-		respond(s.proposeBulk(context.Background(), replica, command))
+		if readsFiles {
+			command, err = addInsertCheck(context.Background(), group, command)
+		}
+		switch {
+		case err != nil:
+			respond(replication.Position{}, nil, err)
+		case isBulk || isYielding:
+			respond(s.proposeBulk(context.Background(), replica, command))
+		default:
+			replica.ProposeBuffered(command, appendReply, responder.Conn())
+		}
 	})
 }
 

@@ -21,15 +21,23 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ImportRequest copies versions into the destination of a move, and begins the move there.
+// ImportRequest copies files or versions into the destination of a move, and begins the move there.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Move  *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// versions is a sequence of: key, timestamp as a uvarint, stored value.
 	Versions []byte `protobuf:"bytes,2,opt,name=versions,proto3" json:"versions,omitempty"`
-	// is_remainder marks versions that may supersede those of earlier requests.
-	IsRemainder   bool   `protobuf:"varint,3,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
-	GcWatermark   uint64 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	// is_remainder marks the versions that were written since the move began. They follow the view.
+	IsRemainder         bool      `protobuf:"varint,3,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	GcWatermark         uint64    `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	UnpublishedIndexIds []uint32  `protobuf:"varint,5,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	Extents             []*Extent `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
+	// view_id names the view of the source from which a request other than the remainder was read. Replicas differ in
+	// their files, so a move accepts only one (I20). It is 0 in the logs of the first release.
+	ViewId      uint64 `protobuf:"fixed64,7,opt,name=view_id,json=viewId,proto3" json:"view_id,omitempty"`
+	IsEndOfView bool   `protobuf:"varint,8,opt,name=is_end_of_view,json=isEndOfView,proto3" json:"is_end_of_view,omitempty"`
+	// source_address is the store that has the files of extents.
+	SourceAddress string `protobuf:"bytes,9,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,12 +100,49 @@ func (x *ImportRequest) GetGcWatermark() uint64 {
 	return 0
 }
 
-// CollectGarbageRequest raises a group's GC watermark and deletes a bounded number of versions.
+func (x *ImportRequest) GetUnpublishedIndexIds() []uint32 {
+	if x != nil {
+		return x.UnpublishedIndexIds
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetViewId() uint64 {
+	if x != nil {
+		return x.ViewId
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetIsEndOfView() bool {
+	if x != nil {
+		return x.IsEndOfView
+	}
+	return false
+}
+
+func (x *ImportRequest) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+// CollectGarbageRequest raises a group's GC watermark. Each replica merges up to it in its own time.
 type CollectGarbageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GcWatermark   uint64                 `protobuf:"varint,1,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GcWatermark uint64                 `protobuf:"varint,1,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	// unpublished_index_ids could still get attachments at gc_watermark, so they are not merged.
+	UnpublishedIndexIds []uint32 `protobuf:"varint,2,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CollectGarbageRequest) Reset() {
@@ -137,6 +182,13 @@ func (x *CollectGarbageRequest) GetGcWatermark() uint64 {
 	return 0
 }
 
+func (x *CollectGarbageRequest) GetUnpublishedIndexIds() []uint32 {
+	if x != nil {
+		return x.UnpublishedIndexIds
+	}
+	return nil
+}
+
 // GroupState is the rarely changing, stored state of a group.
 type GroupState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -146,8 +198,10 @@ type GroupState struct {
 	// Steps of moves below min_active_move_id or in finished_move_ids are refused.
 	MinActiveMoveId uint64   `protobuf:"varint,4,opt,name=min_active_move_id,json=minActiveMoveId,proto3" json:"min_active_move_id,omitempty"`
 	FinishedMoveIds []uint64 `protobuf:"varint,5,rep,packed,name=finished_move_ids,json=finishedMoveIds,proto3" json:"finished_move_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// unpublished_index_ids belong to gc_watermark.
+	UnpublishedIndexIds []uint32 `protobuf:"varint,10,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -215,6 +269,13 @@ func (x *GroupState) GetFinishedMoveIds() []uint64 {
 	return nil
 }
 
+func (x *GroupState) GetUnpublishedIndexIds() []uint32 {
+	if x != nil {
+		return x.UnpublishedIndexIds
+	}
+	return nil
+}
+
 // MoveState is an unfinished move from or to a group.
 type MoveState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -222,7 +283,10 @@ type MoveState struct {
 	IsFrozen bool                   `protobuf:"varint,2,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
 	// draining_ids are the transactions that had intents in the spans at the last freeze command.
 	// Only they may still write there.
-	DrainingIds   []uint64 `protobuf:"fixed64,3,rep,packed,name=draining_ids,json=drainingIds,proto3" json:"draining_ids,omitempty"`
+	DrainingIds []uint64 `protobuf:"fixed64,3,rep,packed,name=draining_ids,json=drainingIds,proto3" json:"draining_ids,omitempty"`
+	// The destination is importing the view with view_id, and has all of it once has_whole_view is set.
+	ViewId        uint64 `protobuf:"fixed64,4,opt,name=view_id,json=viewId,proto3" json:"view_id,omitempty"`
+	HasWholeView  bool   `protobuf:"varint,5,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +340,20 @@ func (x *MoveState) GetDrainingIds() []uint64 {
 		return x.DrainingIds
 	}
 	return nil
+}
+
+func (x *MoveState) GetViewId() uint64 {
+	if x != nil {
+		return x.ViewId
+	}
+	return 0
+}
+
+func (x *MoveState) GetHasWholeView() bool {
+	if x != nil {
+		return x.HasWholeView
+	}
+	return false
 }
 
 // SpilledTransaction is the stored record of a transaction whose intents exceed the memory limit.
@@ -380,25 +458,35 @@ var File_internal_api_storepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\n" +
-	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"\x98\x01\n" +
+	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/files.proto\x1a internal/api/storepb/store.proto\"\xe0\x02\n" +
 	"\rImportRequest\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12!\n" +
 	"\fis_remainder\x18\x03 \x01(\bR\visRemainder\x12!\n" +
-	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\":\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\x122\n" +
+	"\x15unpublished_index_ids\x18\x05 \x03(\rR\x13unpublishedIndexIds\x12-\n" +
+	"\aextents\x18\x06 \x03(\v2\x13.ordex.store.ExtentR\aextents\x12\x17\n" +
+	"\aview_id\x18\a \x01(\x06R\x06viewId\x12#\n" +
+	"\x0eis_end_of_view\x18\b \x01(\bR\visEndOfView\x12%\n" +
+	"\x0esource_address\x18\t \x01(\tR\rsourceAddress\"n\n" +
 	"\x15CollectGarbageRequest\x12!\n" +
-	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\"\xe2\x01\n" +
+	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x122\n" +
+	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\x96\x02\n" +
 	"\n" +
 	"GroupState\x12*\n" +
 	"\x11min_route_version\x18\x01 \x01(\x04R\x0fminRouteVersion\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x12,\n" +
 	"\x05moves\x18\x03 \x03(\v2\x16.ordex.store.MoveStateR\x05moves\x12+\n" +
 	"\x12min_active_move_id\x18\x04 \x01(\x04R\x0fminActiveMoveId\x12*\n" +
-	"\x11finished_move_ids\x18\x05 \x03(\x04R\x0ffinishedMoveIds\"r\n" +
+	"\x11finished_move_ids\x18\x05 \x03(\x04R\x0ffinishedMoveIds\x122\n" +
+	"\x15unpublished_index_ids\x18\n" +
+	" \x03(\rR\x13unpublishedIndexIds\"\xb1\x01\n" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
-	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\"\x96\x02\n" +
+	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\x12\x17\n" +
+	"\aview_id\x18\x04 \x01(\x06R\x06viewId\x12$\n" +
+	"\x0ehas_whole_view\x18\x05 \x01(\bR\fhasWholeView\"\x96\x02\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -431,18 +519,20 @@ var file_internal_api_storepb_state_proto_goTypes = []any{
 	(*MoveState)(nil),             // 3: ordex.store.MoveState
 	(*SpilledTransaction)(nil),    // 4: ordex.store.SpilledTransaction
 	(*Move)(nil),                  // 5: ordex.store.Move
-	(*Transaction)(nil),           // 6: ordex.store.Transaction
+	(*Extent)(nil),                // 6: ordex.store.Extent
+	(*Transaction)(nil),           // 7: ordex.store.Transaction
 }
 var file_internal_api_storepb_state_proto_depIdxs = []int32{
 	5, // 0: ordex.store.ImportRequest.move:type_name -> ordex.store.Move
-	3, // 1: ordex.store.GroupState.moves:type_name -> ordex.store.MoveState
-	5, // 2: ordex.store.MoveState.move:type_name -> ordex.store.Move
-	6, // 3: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 1: ordex.store.ImportRequest.extents:type_name -> ordex.store.Extent
+	3, // 2: ordex.store.GroupState.moves:type_name -> ordex.store.MoveState
+	5, // 3: ordex.store.MoveState.move:type_name -> ordex.store.Move
+	7, // 4: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_state_proto_init() }
@@ -451,6 +541,7 @@ func file_internal_api_storepb_state_proto_init() {
 		return
 	}
 	file_internal_api_storepb_control_proto_init()
+	file_internal_api_storepb_files_proto_init()
 	file_internal_api_storepb_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -312,8 +312,8 @@ type Outcome struct {
 	// unfinished lists the large transactions of a ResolveRequest that still have intents in the
 	// group, since one request does bounded work. Repeat the request for them.
 	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
-	// has_more_garbage means that repeating a CollectGarbageRequest would delete more.
-	HasMoreGarbage bool `protobuf:"varint,9,opt,name=has_more_garbage,json=hasMoreGarbage,proto3" json:"has_more_garbage,omitempty"`
+	// has_whole_view answers an import: the destination needs only the remainder.
+	HasWholeView bool `protobuf:"varint,9,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
 	// With CODE_BLOCKED, holders hold key in modes that conflict with requested_mode.
 	Holders       []*LockHolder `protobuf:"bytes,12,rep,name=holders,proto3" json:"holders,omitempty"`
 	RequestedMode LockMode      `protobuf:"varint,13,opt,name=requested_mode,json=requestedMode,proto3,enum=ordex.store.LockMode" json:"requested_mode,omitempty"`
@@ -411,9 +411,9 @@ func (x *Outcome) GetUnfinished() []uint64 {
 	return nil
 }
 
-func (x *Outcome) GetHasMoreGarbage() bool {
+func (x *Outcome) GetHasWholeView() bool {
 	if x != nil {
-		return x.HasMoreGarbage
+		return x.HasWholeView
 	}
 	return false
 }
@@ -464,6 +464,8 @@ type PrepareRequest struct {
 	LocksOnConflict bool `protobuf:"varint,7,opt,name=locks_on_conflict,json=locksOnConflict,proto3" json:"locks_on_conflict,omitempty"`
 	// previous_index is set only in a spilled record: the log index of the transaction's previous one.
 	PreviousIndex uint64 `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
+	InsertCheck   *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +556,75 @@ func (x *PrepareRequest) GetPreviousIndex() uint64 {
 	return 0
 }
 
+func (x *PrepareRequest) GetInsertCheck() *InsertCheck {
+	if x != nil {
+		return x.InsertCheck
+	}
+	return nil
+}
+
+// InsertCheck tells which keys of a prepare's inserts existed in a state at or after a log position.
+type InsertCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// existing_keys ascend.
+	ExistingKeys  [][]byte `protobuf:"bytes,3,rep,name=existing_keys,json=existingKeys,proto3" json:"existing_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InsertCheck) Reset() {
+	*x = InsertCheck{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InsertCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InsertCheck) ProtoMessage() {}
+
+func (x *InsertCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InsertCheck.ProtoReflect.Descriptor instead.
+func (*InsertCheck) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InsertCheck) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *InsertCheck) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *InsertCheck) GetExistingKeys() [][]byte {
+	if x != nil {
+		return x.ExistingKeys
+	}
+	return nil
+}
+
 // UndoRequest removes a transaction's intents with sequences in (after_sequence, through_sequence].
 // It is idempotent. No prepare of the transaction has a higher sequence yet.
 type UndoRequest struct {
@@ -574,7 +645,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +657,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +670,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UndoRequest) GetGroupId() uint32 {
@@ -663,7 +734,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +746,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +759,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resolution) GetTransactionId() uint64 {
@@ -717,7 +788,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +800,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +813,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveRequest) GetGroupId() uint32 {
@@ -774,7 +845,7 @@ type BackfillRequest struct {
 
 func (x *BackfillRequest) Reset() {
 	*x = BackfillRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +857,7 @@ func (x *BackfillRequest) String() string {
 func (*BackfillRequest) ProtoMessage() {}
 
 func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +870,7 @@ func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRequest.ProtoReflect.Descriptor instead.
 func (*BackfillRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackfillRequest) GetGroupId() uint32 {
@@ -845,7 +916,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xe5\x03\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xe1\x03\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -856,12 +927,12 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\b \x03(\x06R\n" +
-	"unfinished\x12(\n" +
-	"\x10has_more_garbage\x18\t \x01(\bR\x0ehasMoreGarbage\x121\n" +
+	"unfinished\x12$\n" +
+	"\x0ehas_whole_view\x18\t \x01(\bR\fhasWholeView\x121\n" +
 	"\aholders\x18\f \x03(\v2\x17.ordex.store.LockHolderR\aholders\x12<\n" +
 	"\x0erequested_mode\x18\r \x01(\x0e2\x15.ordex.store.LockModeR\rrequestedMode\x12!\n" +
 	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
-	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\"\xba\x02\n" +
+	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\"\xf7\x02\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -870,7 +941,12 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x06writes\x18\x05 \x01(\fR\x06writes\x12%\n" +
 	"\x0eread_timestamp\x18\x06 \x01(\x04R\rreadTimestamp\x12*\n" +
 	"\x11locks_on_conflict\x18\a \x01(\bR\x0flocksOnConflict\x12%\n" +
-	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\"\x99\x02\n" +
+	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x12;\n" +
+	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\"\\\n" +
+	"\vInsertCheck\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
+	"\rexisting_keys\x18\x03 \x03(\fR\fexistingKeys\"\x99\x02\n" +
 	"\vUndoRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12%\n" +
@@ -925,7 +1001,7 @@ func file_internal_api_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_api_storepb_store_proto_goTypes = []any{
 	(Code)(0),               // 0: ordex.store.Code
 	(LockMode)(0),           // 1: ordex.store.LockMode
@@ -933,26 +1009,28 @@ var file_internal_api_storepb_store_proto_goTypes = []any{
 	(*LockHolder)(nil),      // 3: ordex.store.LockHolder
 	(*Outcome)(nil),         // 4: ordex.store.Outcome
 	(*PrepareRequest)(nil),  // 5: ordex.store.PrepareRequest
-	(*UndoRequest)(nil),     // 6: ordex.store.UndoRequest
-	(*Resolution)(nil),      // 7: ordex.store.Resolution
-	(*ResolveRequest)(nil),  // 8: ordex.store.ResolveRequest
-	(*BackfillRequest)(nil), // 9: ordex.store.BackfillRequest
+	(*InsertCheck)(nil),     // 6: ordex.store.InsertCheck
+	(*UndoRequest)(nil),     // 7: ordex.store.UndoRequest
+	(*Resolution)(nil),      // 8: ordex.store.Resolution
+	(*ResolveRequest)(nil),  // 9: ordex.store.ResolveRequest
+	(*BackfillRequest)(nil), // 10: ordex.store.BackfillRequest
 }
 var file_internal_api_storepb_store_proto_depIdxs = []int32{
-	2, // 0: ordex.store.LockHolder.transaction:type_name -> ordex.store.Transaction
-	1, // 1: ordex.store.LockHolder.mode:type_name -> ordex.store.LockMode
-	0, // 2: ordex.store.Outcome.code:type_name -> ordex.store.Code
-	2, // 3: ordex.store.Outcome.blockers:type_name -> ordex.store.Transaction
-	3, // 4: ordex.store.Outcome.holders:type_name -> ordex.store.LockHolder
-	1, // 5: ordex.store.Outcome.requested_mode:type_name -> ordex.store.LockMode
-	2, // 6: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
-	2, // 7: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
-	7, // 8: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: ordex.store.LockHolder.transaction:type_name -> ordex.store.Transaction
+	1,  // 1: ordex.store.LockHolder.mode:type_name -> ordex.store.LockMode
+	0,  // 2: ordex.store.Outcome.code:type_name -> ordex.store.Code
+	2,  // 3: ordex.store.Outcome.blockers:type_name -> ordex.store.Transaction
+	3,  // 4: ordex.store.Outcome.holders:type_name -> ordex.store.LockHolder
+	1,  // 5: ordex.store.Outcome.requested_mode:type_name -> ordex.store.LockMode
+	2,  // 6: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
+	6,  // 7: ordex.store.PrepareRequest.insert_check:type_name -> ordex.store.InsertCheck
+	2,  // 8: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
+	8,  // 9: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_store_proto_init() }
@@ -966,7 +1044,7 @@ func file_internal_api_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_store_proto_rawDesc), len(file_internal_api_storepb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

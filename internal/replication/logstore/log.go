@@ -33,6 +33,8 @@ type Log struct {
 	changeIndexes []uint64
 	// cache holds the last entries, including all that are not yet synced.
 	cache []*raftpb.Entry
+	// markedIndexes had marked entries when they were replayed.
+	markedIndexes []uint64
 }
 
 // GroupID returns the ID of the log's group.
@@ -257,13 +259,7 @@ func (l *Log) vacateSegment(segmentNumber uint32, durableIndex uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lastInSegment := l.baseIndex + l.countEntriesUpTo(segmentNumber)
-	if newBase := min(lastInSegment, durableIndex); newBase > l.baseIndex {
-		l.terms = l.terms[l.findRun(newBase):]
-		l.locations.dropFirst(int(newBase - l.baseIndex))
-		l.cache = l.cache[max(0, len(l.cache)-l.locations.count):]
-		l.changeIndexes = slices.DeleteFunc(l.changeIndexes, func(changeIndex uint64) bool { return changeIndex <= newBase })
-		l.baseIndex = newBase
-	}
+	l.dropThrough(min(lastInSegment, durableIndex))
 	if lastInSegment == l.baseIndex {
 		return nil
 	}

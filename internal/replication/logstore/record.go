@@ -90,7 +90,9 @@ func (s *Store) replayRecords(records []byte, segmentNumber, end uint32) error {
 				before := uint32(reader.Len())
 				term := reader.ReadUint64()
 				entryType := raftpb.EntryType(reader.ReadUint32())
-				reader.ReadBytes()
+				if IsMarked(reader.ReadBytes()) {
+					log.markedIndexes = append(log.markedIndexes, log.getLastIndex()+1)
+				}
 				reader.ReadFixed(entryChecksumBytes)
 				log.addLocation(term, entryType, location{segment: segmentNumber, offset: end - before, size: before - uint32(reader.Len())})
 			}

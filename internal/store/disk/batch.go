@@ -80,6 +80,12 @@ func (b *Batch) DeleteVersions(space Space, start, end []byte) {
 	_ = b.get().DeleteRange(b.key, b.end, nil)
 }
 
+// DeleteVersionsThrough removes all versions of the keys in [first, last]. No version has timestamp 0.
+func (b *Batch) DeleteVersionsThrough(space Space, first, last []byte) {
+	b.key, b.end = space.appendBound(b.key[:0], first), space.appendVersionKey(b.end[:0], last, 0)
+	_ = b.get().DeleteRange(b.key, b.end, nil)
+}
+
 // Commit makes the writes visible to new cursors, without making them durable, and empties the batch.
 func (b *Batch) Commit() error {
 	batch := b.get()

@@ -214,7 +214,7 @@ func (c *Cursor) ScanVersions(space Space, start, end []byte, visit func(Version
 // GetSharedPrefix returns the index ID and first column that all keys in [start, end) share, or nil.
 func GetSharedPrefix(start, end []byte) []byte {
 	prefix := start[:encoding.GetPrefixLength(start)]
-	if !bytes.HasPrefix(end, prefix) || encoding.GetPrefixLength(end) != len(prefix) {
+	if end == nil || !bytes.HasPrefix(end, prefix) || encoding.GetPrefixLength(end) != len(prefix) {
 		return nil
 	}
 	return prefix
@@ -235,19 +235,6 @@ func (c *Cursor) Scan(space Space, start, end []byte, timestamp uint64, reverse 
 	default:
 		c.setBounds()
 		c.scanForward(space, timestamp, false, visit)
-	}
-}
-
-// ScanPrefix is Scan of all keys with prefix as their index ID and first column.
-func (c *Cursor) ScanPrefix(space Space, prefix []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
-	c.lower = space.appendRecordKey(c.lower[:0], prefix)
-	c.upper = comparer.ImmediateSuccessor(c.upper[:0], c.lower)
-	if reverse {
-		c.setBounds()
-		c.scanBackward(space, timestamp, visit)
-	} else {
-		c.clearBounds()
-		c.scanForward(space, timestamp, true, visit)
 	}
 }
 

@@ -71,6 +71,7 @@ type DB struct {
 // Open opens or creates the database in config.Directory.
 func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
+	db.pacer.shared = db.NewTaskPacer()
 	db.options = db.buildOptions(config)
 	err := machine.Acquire(func() (err error) {
 		db.pebble, err = pebble.Open(config.Directory, db.options)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,9 @@ type pacer struct {
 	readCount, lastReadTime atomic.Int64
 	// urgentCount is the number of writers that wait for flushes or compactions.
 	urgentCount atomic.Int32
+
+	sharedMutex sync.Mutex
+	shared      TaskPacer
 }
 
 // NoteReads tells the DB that queries have read count items.
@@ -55,6 +59,13 @@ func (db *DB) NewTaskPacer() TaskPacer {
 		return TaskPacer{}
 	}
 	return TaskPacer{&db.pacer, time.Now()}
+}
+
+// PauseBackgroundWork is PauseIfDue for goroutines that share one slice, such as those that copy files.
+func (db *DB) PauseBackgroundWork() {
+	db.pacer.sharedMutex.Lock()
+	defer db.pacer.sharedMutex.Unlock()
+	db.pacer.shared.PauseIfDue()
 }
 
 // PauseIfDue sleeps if the task has used its slice.

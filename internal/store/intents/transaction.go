@@ -71,6 +71,11 @@ func (t *Transaction) IsStatusKnown(timestamp uint64) bool {
 	return t.getVisibility(timestamp) != visibilityUnknown
 }
 
+// IsInvisible reports whether a reader at timestamp is known to skip the transaction's intents.
+func (t *Transaction) IsInvisible(timestamp uint64) bool {
+	return t.getVisibility(timestamp) == invisible
+}
+
 type visibility uint8
 
 const (

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -50,7 +52,11 @@ func (s *benchmarkStore) openWithCaches(blockBytes, rowBytes int64) {
 	require.NoError(s.t, err)
 	s.cache, err = rowcache.New(rowBytes)
 	require.NoError(s.t, err)
-	if s.engine = NewEngine(s.db, s.cache); rowBytes == 0 {
+	s.files, err = files.Open(nil, filepath.Join(s.directory, "segments"))
+	require.NoError(s.t, err)
+	s.engine, err = OpenEngine(s.db, s.files, s.cache)
+	require.NoError(s.t, err)
+	if rowBytes == 0 {
 		s.engine.cache = nil
 	}
 	s.engine.warmer.delay = time.Hour

@@ -4,6 +4,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -88,23 +89,28 @@ func (r *Reader) recordHit(record *rowcache.Record) {
 	r.Statistics.CacheHitCount++
 }
 
-// getStoredVersion returns the stored value of the current point at the request's timestamp, or nil.
-func (r *Reader) getStoredVersion(group *Group, hash uint64) []byte {
+// getEntry returns the state of the current point at the request's timestamp.
+func (r *Reader) getEntry(group *Group, hash uint64) layout.Entry {
 	key := rowcache.Key{Hash: hash, Kind: rowcache.KindPoint, Bytes: r.item.Start}
 	record, isUsable := r.lookUp(group, &key)
 	if record != nil && record.Timestamp <= r.Header.Timestamp {
 		r.recordHit(record)
-		return record.GetBody()
+		return layout.DecodeVersion(disk.Version{Value: record.GetBody()})
 	}
-	space := group.getSpace(spaceVersions)
 	r.useDisk(group)
 	if isUsable && record == nil {
-		newest := r.cursor.GetVersion(space, key.Bytes, disk.MaxTimestamp)
-		if r.stage(group, &key, newest.Timestamp, newest.Value); newest.Timestamp <= r.Header.Timestamp {
-			return newest.Value
+		newest := r.merged.Get(key.Bytes, disk.MaxTimestamp)
+		r.stage(group, &key, newest.Timestamp, r.filler.encodePoint(newest))
+		if newest.Timestamp <= r.Header.Timestamp {
+			return newest
 		}
 	}
-	return r.cursor.GetVersion(space, key.Bytes, r.Header.Timestamp).Value
+	return r.merged.Get(key.Bytes, r.Header.Timestamp)
+}
+
+func (f *filler) encodePoint(entry layout.Entry) []byte {
+	f.window = append(append(f.window[:0], entry.GetHeader()...), entry.Value...)
+	return f.window
 }
 
 // scanCached feeds the current span, which lies under prefix, to r.span from a cached or newly read
@@ -154,8 +160,8 @@ func (r *Reader) readWindow(group *Group, prefix []byte, keyLimit int) (window r
 	// Deleted keys count too, so that the work is bounded.
 	stepsLeft := 2 * min(keyLimit, rowcache.MaxBodyBytes/encoding.IndexIDLength)
 	f.builder.Reset()
-	r.cursor.ScanPrefix(group.getSpace(spaceVersions), prefix, disk.MaxTimestamp, reverse, func(version disk.Version) bool {
-		value, exists := getLiveValue(version.Value)
+	r.merged.Scan(prefix, getPrefixEnd(prefix), disk.MaxTimestamp, reverse, func(version layout.Entry) bool {
+		value, exists := version.Value, version.IsLive
 		switch stepsLeft--; {
 		case stepsLeft < 0 || f.builder.Len() == keyLimit:
 			edges = rowcache.GetNearEdge(reverse)
@@ -201,7 +207,7 @@ func (r *Reader) scanWindow(window rowcache.Window) bool {
 // stage keeps a record that the cursor has read, for publishStaged.
 func (r *Reader) stage(group *Group, key *rowcache.Key, timestamp uint64, body []byte) {
 	f := &r.filler
-	if r.cursor.Err() != nil || len(key.Bytes) > rowcache.MaxKeyBytes || len(body) > rowcache.MaxBodyBytes {
+	if r.merged.Err() != nil || !r.view.IsCurrent() || r.view.IsCleared() || len(key.Bytes) > rowcache.MaxKeyBytes || len(body) > rowcache.MaxBodyBytes {
 		return
 	}
 	start := len(f.bytes)
@@ -231,7 +237,7 @@ func (r *Reader) publishStaged() (isComplete bool) {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
 	for _, staged := range f.records {
-		if staged.group.changedAt <= staged.changeCount {
+		if !staged.group.HasChangedSince(staged.changeCount) {
 			key := rowcache.Key{Hash: staged.hash, Namespace: staged.group.cacheNamespace, Kind: staged.kind, Bytes: f.bytes[staged.keyStart:staged.keyEnd]}
 			staged.group.cachedIndexes.add(key.Bytes)
 			engine.cache.Put(&key, staged.timestamp, f.bytes[staged.keyEnd:staged.end], 0)

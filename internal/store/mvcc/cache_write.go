@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -79,7 +80,7 @@ func (c *command) invalidate(key []byte) {
 // noteEmptyPrefix makes the command cache the absence of write's prefix. The resolution then updates
 // that record, so a new row is cached before it is first read.
 func (c *command) noteEmptyPrefix(write storepb.Write) {
-	empty := emptyPrefix{rowcache.KindPoint, bytes.Clone(getPrefix(write.Key)), len(liveHeader) + len(write.Value)}
+	empty := emptyPrefix{rowcache.KindPoint, bytes.Clone(getPrefix(write.Key)), 1 + len(write.Value)}
 	if len(empty.prefix) < len(write.Key) {
 		empty.kind, empty.spareBytes = rowcache.KindSpan, expectedChildCount*(len(write.Key)+len(write.Value))
 	}
@@ -124,8 +125,7 @@ func (c *command) noteDropped(spans []*storepb.Span) {
 // spans are sorted and disjoint.
 func (c *command) noteReturned(spans []*storepb.Span) {
 	if slices.ContainsFunc(c.group.releasedSpans, func(released *storepb.Span) bool {
-		next := findSpanAtOrAfter(spans, released.Start)
-		return next != nil && bytes.Compare(next.Start, released.End) < 0
+		return overlaps(spans, released.Start, released.End)
 	}) {
 		c.group.releasedSpans, c.cache.isNamespaceStale = nil, true
 	}
@@ -170,7 +170,7 @@ func (e *Engine) updateCacheLocked(namespace uint32, update cacheUpdate) {
 	editor := &e.cacheEditor
 	point, span := getCacheKeys(namespace, update.Key)
 	if e.cache.Get(&point) != nil {
-		editor.body = append(append(editor.body[:0], getHeader(update.Write)...), update.Value...)
+		editor.body = append(append(editor.body[:0], layout.Entry{IsLive: hasValue(update.Write)}.GetHeader()...), update.Value...)
 		e.cache.Put(&point, update.timestamp, editor.body, 0)
 	}
 	record := e.cache.Get(&span)

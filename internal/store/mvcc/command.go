@@ -12,7 +12,9 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 // retainedWriteCount is the capacity above which an idle group releases its buffers.
@@ -27,7 +29,10 @@ type command struct {
 	position replication.Position
 	batch    *disk.Batch
 	cursor   disk.Cursor
-	intents  *intents.Command
+	settled  layout.Cursor
+	// insertCheck is that of the current prepare, if it is valid on this replica.
+	insertCheck *storepb.InsertCheck
+	intents     *intents.Command
 	// isSampled makes the writes count as load. Only the proposer's replica samples them.
 	isSampled bool
 
@@ -42,6 +47,9 @@ type command struct {
 // effects are the changes in memory that follow the commit of a command's batch.
 type effects struct {
 	state *storepb.GroupState
+	list  *layout.List
+	// The command holds references to the files that it adds to the list, and to those that it removes.
+	acquired, unlisted []*files.File
 	// hasNewData is set if the batch has versions.
 	hasNewData bool
 	cache      cacheChanges
@@ -87,12 +95,14 @@ func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, e
 	case CommandBackfill:
 		return decodeAndRun(request, c.backfill), nil
 	case CommandCollectGarbage:
-		return decodeAndRun(request, c.collectGarbage), nil
+		return decodeAndRun(request, c.raiseWatermark), nil
 	case CommandBeginExport:
 		return decodeAndRun(request, c.beginExport), nil
 	case CommandFreeze:
 		return decodeAndRun(request, c.freeze), nil
-	case CommandImport:
+	case CommandAttach:
+		return decodeAndRun(request, c.attach), nil
+	case CommandImport, CommandImportFiles:
 		return decodeAndRun(request, c.importVersions), nil
 	case CommandFinishMove:
 		return decodeAndRun(request, c.finishMove), nil
@@ -100,7 +110,7 @@ func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, e
 	return nil, fmt.Errorf("unknown command kind %d: the log was written by a newer version", kind)
 }
 
-func decodeAndRun[Request interface{}, Pointer interface {
+func decodeAndRun[Request any, Pointer interface {
 	*Request
 	proto.Message
 }](encoded []byte, run func(Pointer) *storepb.Outcome) *storepb.Outcome {
@@ -138,24 +148,21 @@ func (c *command) editState() *storepb.GroupState {
 func (c *command) commit() error {
 	group, engine := c.group, c.group.engine
 	// A cursor that failed has returned wrong answers.
-	if err := errors.Join(engine.db.Err(), c.intents.Err()); err != nil {
+	if err := errors.Join(engine.db.Err(), c.intents.Err(), c.settled.Err()); err != nil {
 		return err
 	}
-	if c.state != nil {
-		c.batch.PutRecord(group.getSpace(spaceState), stateRecord, appendMessage(nil, c.state))
-		engine.mutex.Lock()
-		group.setStateLocked(c.state)
-		engine.mutex.Unlock()
-	}
+	c.publishView()
+	files.ReleaseAll(c.acquired)
 	if !c.batch.IsEmpty() {
 		if err := c.commitBatch(c.position); err != nil {
 			return err
 		}
 	}
+	engine.unlisted.add(c.unlisted)
 	c.intents.Publish()
 	c.publishToCache()
 	engine.mutex.Lock()
-	group.applied = c.position
+	group.applied.Store(new(c.position))
 	c.cacheEmptyPrefixesLocked()
 	engine.droppedIndexIDs = append(engine.droppedIndexIDs, c.cache.droppedIndexIDs...)
 	if len(c.cache.invalidated)+len(c.cache.droppedIndexIDs) > 0 {
@@ -179,28 +186,36 @@ func (c *command) commitBatch(position replication.Position) error {
 	group := c.group
 	c.intents.WriteCheckpoint()
 	group.checkpointed = position
+	group.newestTimestamp.Store(group.intents.GetNewestTimestamp())
 	c.name = checkpoint{position, group.intents.GetNewestTimestamp()}.appendTo(c.name[:0])
 	c.batch.PutRecord(group.getSpace(spaceState), appliedRecord, c.name)
 	return c.batch.Commit()
 }
 
-// putVersion stores a committed write, and notes it for GC, for the moves that include it and for
+// putVersion stores a committed write, and records it for the moves that include it and for
 // the row cache. isSmall permits updating the cache: write is the newest version of its key, and
 // stays valid until the command ends. The caller updates Group.recent.
 func (c *command) putVersion(write storepb.Write, timestamp uint64, isSmall bool) {
-	group, header := c.group, getHeader(write)
-	c.batch.PutVersion(group.getSpace(spaceVersions), write.Key, timestamp, header, write.Value)
+	group := c.group
+	version := layout.Entry{Key: write.Key, Value: write.Value, Timestamp: timestamp, IsLive: write.Kind.HasValue()}
+	c.addToDelta(version)
 	if isSmall && group.engine.cache != nil {
 		c.cache.updates = append(c.cache.updates, cacheUpdate{write, timestamp})
 	} else {
 		c.invalidate(write.Key)
 	}
-	c.hasNewData = true
-	if write.Kind != storepb.Insert {
-		c.noteGarbage(write.Key, timestamp)
-	}
 	if move := findMove(group.state, write.Key); move != nil && move.Move.SourceGroupId == group.id {
 		c.name = append(appendUint64s(c.name[:0], move.Move.Id, timestamp), write.Key...)
-		c.batch.PutRecord(group.getSpace(spaceRemainder), c.name, slices.Concat(header, write.Value))
+		c.batch.PutRecord(group.getSpace(spaceRemainder), c.name, slices.Concat(version.GetHeader(), write.Value))
 	}
+}
+
+// addToDelta is the only way by which a version is written, so that no filter or merge misses one (I20).
+func (c *command) addToDelta(version layout.Entry) {
+	c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, version.GetHeader(), version.Value)
+	c.getList().Find(version.Key).Delta.Add(version)
+	if c.group.merge != nil {
+		c.group.merge.recordVersion(version)
+	}
+	c.hasNewData = true
 }

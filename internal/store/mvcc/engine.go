@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
@@ -15,16 +17,20 @@ const maxGroupID = 1 << 22
 
 // Engine holds the groups of one store. It is safe for concurrent use.
 type Engine struct {
-	db     *disk.DB
-	limits intents.Limits
-	load   loadSampler
-	warmer *warmer
+	db            *disk.DB
+	files         *files.Directory
+	unlisted      unlistedFiles
+	limits        intents.Limits
+	installLimits installLimits
+	load          loadSampler
+	warmer        *warmer
+
+	// groups is indexed by ID, and replaced under mutex. A removed replica stays as an empty group.
+	groups atomic.Pointer[[]*Group]
+	// changeCount counts the publications of new stored data. It dates cursors.
+	changeCount atomic.Uint64
 
 	mutex sync.RWMutex
-	// groups is indexed by ID. A removed replica stays as an empty group.
-	groups []*Group
-	// changeCount counts the publications of new stored data. It dates cursors.
-	changeCount uint64
 	// cache is nil if it is disabled. Each record equals the newest versions that are published.
 	cache              *rowcache.Cache
 	cacheEditor        cacheEditor
@@ -33,12 +39,25 @@ type Engine struct {
 	staleNamespaces, droppedIndexIDs []uint32
 }
 
-// NewEngine returns an engine without groups. cache may be nil. Close the engine before db and cache.
-func NewEngine(db *disk.DB, cache *rowcache.Cache) *Engine {
-	engine := &Engine{db: db, cache: cache, limits: intents.DefaultLimits}
+// OpenEngine loads every group in db, so that their files stay in directory. cache may be nil.
+// Close the engine before its arguments.
+func OpenEngine(db *disk.DB, directory *files.Directory, cache *rowcache.Cache) (*Engine, error) {
+	engine := &Engine{db: db, files: directory, cache: cache, limits: intents.DefaultLimits, installLimits: defaultInstallLimits}
+	engine.groups.Store(new([]*Group))
 	engine.warmer = newWarmer(engine)
-	return engine
+	groupIDs, err := db.ListGroups()
+	for index := 0; index < len(groupIDs) && err == nil; index++ {
+		_, err = engine.OpenGroup(groupIDs[index])
+	}
+	if err != nil {
+		engine.Close()
+		return nil, err
+	}
+	return engine, nil
 }
+
+// GetChangeCount dates a cursor that is opened after the call.
+func (e *Engine) GetChangeCount() uint64 { return e.changeCount.Load() }
 
 // GetCachedBytes returns the total size of the records in the row cache.
 func (e *Engine) GetCachedBytes() int {
@@ -65,29 +84,22 @@ func (e *Engine) OpenGroup(id uint32) (*Group, error) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if missing := int(id) + 1 - len(e.groups); missing > 0 {
-		e.groups = append(e.groups, make([]*Group, missing)...)
-	}
-	e.groups[id] = group
+	groups := slices.Clone(*e.groups.Load())
+	groups = append(groups, make([]*Group, max(int(id)+1-len(groups), 0))...)
+	groups[id] = group
+	e.groups.Store(&groups)
 	return group, nil
 }
 
-// GetGroup returns an open group, or nil.
+// GetGroup returns an open group, or nil. It takes no lock.
 func (e *Engine) GetGroup(id uint32) *Group {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return e.getGroupLocked(id)
-}
-
-func (e *Engine) getGroupLocked(id uint32) *Group {
-	if int(id) >= len(e.groups) {
-		return nil
+	if groups := *e.groups.Load(); int(id) < len(groups) {
+		return groups[id]
 	}
-	return e.groups[id]
+	return nil
 }
 
-func (e *Engine) listGroups() []*Group {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(e.groups), func(group *Group) bool { return group == nil })
+// ListGroups returns the open groups.
+func (e *Engine) ListGroups() []*Group {
+	return slices.DeleteFunc(slices.Clone(*e.groups.Load()), func(group *Group) bool { return group == nil })
 }

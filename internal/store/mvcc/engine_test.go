@@ -13,8 +13,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/replication"
-	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 var wholeIndex = []*storepb.Span{{Start: buildKey(1), End: buildKey(2)}}
@@ -112,7 +112,7 @@ func TestLatePrepareDoesNotReviveAResolvedTransaction(t *testing.T) {
 	s.commit(1, 5, newPut(key, "old"))
 	s.commit(1, 6, storepb.Write{Kind: storepb.Delete, Key: key})
 	requireCode(t, storepb.Code_CODE_CONFLICT, s.prepare(1, 5, 4, newPut(key, "old")))
-	s.apply(1, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: 6})
+	s.settle(1, 6)
 	require.Zero(t, s.countVersions(1))
 	requireCode(t, storepb.Code_CODE_SNAPSHOT_TOO_OLD, s.prepare(1, 5, 4, newPut(key, "old")))
 }
@@ -164,7 +164,7 @@ func TestStepsOfAFinishedMoveChangeNothing(t *testing.T) {
 	s.commit(1, 5, newPut(point.Start, "value"))
 	for _, minActiveID := range []uint64{0, 5} {
 		s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: &storepb.Move{Id: 10 + minActiveID, MinActiveId: minActiveID, SourceGroupId: 1}})
-		versions := appendVersion(nil, disk.Version{Key: point.Start, Timestamp: 6, Value: tombstoneHeader})
+		versions := appendVersion(nil, layout.Entry{Key: point.Start, Timestamp: 6})
 		requireCode(t, storepb.Code_CODE_STALE_MOVE, s.apply(1, CommandImport, &storepb.ImportRequest{Move: incoming, Versions: versions}))
 		requireCode(t, storepb.Code_CODE_STALE_MOVE, s.apply(1, CommandBeginExport, outgoing))
 		requireCode(t, storepb.Code_CODE_OK, s.apply(1, CommandFinishMove, &storepb.FinishMoveRequest{Move: outgoing, SwitchTimestamp: 2}))
@@ -307,11 +307,12 @@ func FuzzApply(f *testing.F) {
 	f.Add(EncodeCommand(CommandResolve, buildResolve(1, 2)))
 	f.Add(EncodeCommand(CommandBackfill, &storepb.BackfillRequest{Timestamp: 1, Writes: writes}))
 	f.Add(EncodeCommand(CommandBeginExport, move))
-	f.Add(EncodeCommand(CommandImport, &storepb.ImportRequest{Move: move, Versions: appendVersion(nil, disk.Version{Key: buildKey(1, 1), Timestamp: 1, Value: liveHeader})}))
+	f.Add(EncodeCommand(CommandImport, &storepb.ImportRequest{Move: move, Versions: appendVersion(nil, layout.Entry{Key: buildKey(1, 1), Timestamp: 1, IsLive: true})}))
 	f.Add(EncodeCommand(CommandFinishMove, &storepb.FinishMoveRequest{Move: move, SwitchTimestamp: 1}))
+	f.Add(EncodeCommand(CommandAttach, &storepb.AttachRequest{RouteVersion: 1, Extents: []*storepb.Extent{{Start: buildKey(1), End: buildKey(2)}}}))
 	s := newTestStore(f, intents.DefaultLimits)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if len(data) == 0 || CommandKind(data[0]) < CommandPrepare || CommandKind(data[0]) > CommandUndo {
+		if len(data) == 0 || CommandKind(data[0]) < CommandPrepare || CommandKind(data[0]) > CommandUndo && CommandKind(data[0]) != CommandAttach {
 			return
 		}
 		s := *s

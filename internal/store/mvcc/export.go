@@ -1,58 +1,133 @@
 package mvcc
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"math"
+	"math/rand/v2"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
-// exportChunkBytes is the size of the versions in one import request.
-const exportChunkBytes = 1 << 20
+const (
+	// exportChunkBytes is the size of the versions in one import request, and exportFileBytes that of its files.
+	exportChunkBytes = 1 << 20
+	exportFileBytes  = 32 << 20
+	// A part of a file below this fraction of it is sent as a new file.
+	rewrittenFileShare = 4
+)
 
 // ErrStaleMove means that the group has finished, cancelled or never begun a move.
 var ErrStaleMove = errors.New("the move is not in progress in this group")
 
-// Export passes the versions of an outgoing move to send, in at least one request, which is valid
-// until send returns. With isRemainder it passes only those written since CommandBeginExport.
-func (g *Group) Export(move *storepb.Move, isRemainder bool, send func(*storepb.ImportRequest) error) error {
-	var cursor disk.Cursor
-	defer cursor.Close()
-	g.engine.mutex.RLock()
-	state := g.state
-	cursor.Open(g.engine.db, disk.ReadView)
-	g.engine.mutex.RUnlock()
-	if findMoveByID(state, move.Id) == nil {
+// exporter turns one view of a move's spans into import requests.
+type exporter struct {
+	group   *Group
+	view    *View
+	delta   disk.Cursor
+	pacer   scanPacer
+	send    func(*storepb.ImportRequest) error
+	request *storepb.ImportRequest
+	// fileBytes is the size of the files of request, and rewritten has those that were written for it.
+	fileBytes int64
+	rewritten []*files.File
+}
+
+// Export passes the files and versions of an outgoing move to send, in at least one request, which is valid, and
+// keeps its files, until send returns. With isRemainder it passes only the versions written since CommandBeginExport.
+func (g *Group) Export(ctx context.Context, move *storepb.Move, isRemainder bool, send func(*storepb.ImportRequest) error) error {
+	e := &exporter{group: g, pacer: g.engine.newScanPacer(ctx), send: send}
+	e.view, _ = g.openView(&e.delta)
+	defer e.close()
+	if findMoveByID(e.view.state, move.Id) == nil {
 		return ErrStaleMove
 	}
-
-	request := &storepb.ImportRequest{Move: move, IsRemainder: isRemainder, GcWatermark: state.GcWatermark}
-	var err error
-	pacer, keyCount := g.engine.db.NewTaskPacer(), 0
-	addVersion := func(version disk.Version) bool {
-		// Writers wait for the remainder.
-		if keyCount++; keyCount%pacedKeyCount == 0 && !isRemainder {
-			pacer.PauseIfDue()
-		}
-		if len(request.Versions) >= exportChunkBytes {
-			err = send(request)
-			request.Versions = request.Versions[:0]
-		}
-		request.Versions = appendVersion(request.Versions, version)
-		return err == nil
+	e.request = &storepb.ImportRequest{
+		Move: move, IsRemainder: isRemainder, GcWatermark: e.view.GCWatermark, UnpublishedIndexIds: e.view.state.UnpublishedIndexIds,
 	}
+	add := e.addView
 	if isRemainder {
-		cursor.ScanRecords(g.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1), func(name, value []byte) bool {
-			return addVersion(disk.Version{Key: name[16:], Timestamp: binary.BigEndian.Uint64(name[8:]), Value: value})
-		})
-	} else {
-		for index := 0; index < len(move.Spans) && err == nil; index++ {
-			cursor.ScanVersions(g.getSpace(spaceVersions), move.Spans[index].Start, move.Spans[index].End, addVersion)
-		}
+		add = e.addRemainder
 	}
-	if err := errors.Join(err, cursor.Err()); err != nil {
+	if err := errors.Join(add(), e.delta.Err()); err != nil {
 		return err
 	}
-	return send(request)
+	return e.flush()
+}
+
+func (e *exporter) close() {
+	files.ReleaseAll(e.rewritten)
+	e.delta.Close()
+	e.view.Release()
+}
+
+func (e *exporter) flush() error {
+	err := e.send(e.request)
+	files.ReleaseAll(e.rewritten)
+	e.request.Versions, e.request.Extents = e.request.Versions[:0], nil
+	e.fileBytes, e.rewritten = 0, nil
+	return err
+}
+
+func (e *exporter) addView() (err error) {
+	e.request.ViewId = rand.Uint64() | 1
+	for _, span := range e.request.Move.Spans {
+		for _, extent := range e.view.ListSettled(span.Start, span.End) {
+			if err := e.addExtent(extent); err != nil {
+				return err
+			}
+		}
+		e.delta.ScanVersions(e.group.getSpace(spaceVersions), span.Start, span.End, func(stored disk.Version) bool {
+			version := layout.DecodeVersion(stored)
+			err = errors.Join(e.pacer.step(version.Size()), e.addVersion(version))
+			return err == nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	e.request.IsEndOfView = true
+	return nil
+}
+
+// addRemainder is not paced, because writers wait for it.
+func (e *exporter) addRemainder() (err error) {
+	moveID := e.request.Move.Id
+	e.delta.ScanRecords(e.group.getSpace(spaceRemainder), appendUint64s(nil, moveID), appendUint64s(nil, moveID+1), func(name, value []byte) bool {
+		err = e.addVersion(layout.DecodeVersion(disk.Version{Key: name[16:], Timestamp: binary.BigEndian.Uint64(name[8:]), Value: value}))
+		return err == nil
+	})
+	return err
+}
+
+func (e *exporter) addVersion(version layout.Entry) (err error) {
+	if len(e.request.Versions) >= exportChunkBytes {
+		err = e.flush()
+	}
+	e.request.Versions = appendVersion(e.request.Versions, version)
+	return err
+}
+
+func (e *exporter) addExtent(extent layout.Extent) (err error) {
+	if extent.EstimateSettled().Size <= extent.File.Size()/rewrittenFileShare {
+		extent.File, _, err = e.group.engine.writeFile(func(builder *layout.FileBuilder) ([]byte, error) {
+			var cursor layout.Cursor
+			cursor.Reset(e.view.List, &e.delta, e.group.getSpace(spaceVersions))
+			return builder.AddMerged(&cursor, extent, 0, math.MaxInt64, e.pacer.step)
+		})
+		if extent.File == nil {
+			return err
+		}
+		e.rewritten = append(e.rewritten, extent.File)
+	}
+	e.request.Extents = append(e.request.Extents, extent.Encode())
+	e.fileBytes += extent.File.Size()
+	if e.fileBytes >= exportFileBytes {
+		return e.flush()
+	}
+	return nil
 }

@@ -17,7 +17,9 @@ import (
 const (
 	// spaceRemainder has the versions written to outgoing spans: move ID, timestamp, key -> value.
 	spaceRemainder = 'd'
-	// spaceGarbage lists the versions that supersede another: timestamp, key -> nothing.
+	// spaceExtents has the extents with a file: start -> Extent.
+	spaceExtents = 'e'
+	// spaceGarbage listed the superseded versions in format version 2.
 	spaceGarbage = 'g'
 	// spaceState has the records appliedRecord and stateRecord.
 	spaceState = 's'
@@ -28,13 +30,13 @@ const (
 var (
 	appliedRecord = []byte("applied")
 	stateRecord   = []byte("state")
-
-	liveHeader      = []byte{1}
-	tombstoneHeader = []byte{0}
 )
 
 // formatVersion starts the applied record, and covers all of a group's spaces.
-const formatVersion = 2
+const formatVersion = 3
+
+// minFormatVersion had no files. Its other spaces are read as they are.
+const minFormatVersion = 2
 
 const appliedRecordBytes = 1 + 8 + 8 + 8
 
@@ -55,8 +57,8 @@ func (g *Group) readCheckpoint(cursor *disk.Cursor) (checkpoint, error) {
 	if record == nil {
 		return checkpoint{}, cursor.Err()
 	}
-	if len(record) != appliedRecordBytes || record[0] != formatVersion {
-		return checkpoint{}, fmt.Errorf("applied record %x does not have format version %d", record, formatVersion)
+	if len(record) != appliedRecordBytes || record[0] < minFormatVersion || record[0] > formatVersion {
+		return checkpoint{}, fmt.Errorf("applied record %x does not have a format version from %d to %d", record, minFormatVersion, formatVersion)
 	}
 	position := replication.Position{Term: binary.BigEndian.Uint64(record[1:]), Index: binary.BigEndian.Uint64(record[9:])}
 	return checkpoint{position, binary.BigEndian.Uint64(record[17:])}, nil
@@ -72,21 +74,6 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 // hasValue is false for a delete and for a lock.
 func hasValue(write storepb.Write) bool {
 	return write.Kind.HasValue()
-}
-
-func getHeader(write storepb.Write) []byte {
-	if hasValue(write) {
-		return liveHeader
-	}
-	return tombstoneHeader
-}
-
-// getLiveValue returns the value of a stored version, unless it is absent or a tombstone.
-func getLiveValue(stored []byte) (value []byte, isLive bool) {
-	if len(stored) == 0 || stored[0] != liveHeader[0] {
-		return nil, false
-	}
-	return stored[1:], true
 }
 
 // CommandKind is the first byte of a log entry. The encoded request follows.
@@ -105,6 +92,10 @@ const (
 	// CommandResolveInKeyOrder is CommandResolve with another order, and so other steps, for spilled intents.
 	CommandResolveInKeyOrder CommandKind = 9  // ResolveRequest
 	CommandUndo              CommandKind = 10 // UndoRequest
+
+	// These commands name files (I22).
+	CommandAttach      CommandKind = replication.MinFileCommand     // AttachRequest
+	CommandImportFiles CommandKind = replication.MinFileCommand + 1 // ImportRequest
 )
 
 // EncodeCommand returns the log entry for a request. Its result is an encoded storepb.Outcome.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/hex"
+	"io"
 	"testing"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
@@ -37,6 +40,7 @@ type testStore struct {
 	fs     *vfs.MemFS
 	limits intents.Limits
 	db     *disk.DB
+	files  *files.Directory
 	cache  *rowcache.Cache
 	engine *Engine
 	reader *Reader
@@ -55,7 +59,11 @@ func (s *testStore) open() {
 	require.NoError(s.t, err)
 	s.cache, err = rowcache.New(0)
 	require.NoError(s.t, err)
-	s.engine = NewEngine(s.db, s.cache)
+	s.files, err = files.Open(s.fs, "data/segments")
+	require.NoError(s.t, err)
+	s.engine, err = OpenEngine(s.db, s.files, s.cache)
+	require.NoError(s.t, err)
+	s.engine.installLimits = installLimits{survivorBytes: 200, pointDeletionCount: 3}
 	s.engine.limits, s.engine.warmer.missCount = s.limits, 20
 	s.engine.warmer.delay = time.Hour
 	s.reader = s.engine.NewReader()
@@ -64,6 +72,7 @@ func (s *testStore) open() {
 func (s *testStore) close() {
 	s.reader.EndBurst()
 	s.engine.Close()
+	require.NoError(s.t, s.files.Close())
 	require.NoError(s.t, s.db.Close())
 	require.NoError(s.t, s.cache.Close())
 }
@@ -186,8 +195,44 @@ func (s *testStore) countVersions(groupID uint32) (count int) {
 func (s *testStore) copyGroup(source *testStore, groupID uint32) {
 	snapshot, err := source.getGroup(groupID).OpenSnapshot()
 	require.NoError(s.t, err)
+	s.copyFiles(source, snapshot.(*ReplicaSnapshot).ListFiles())
 	var stream bytes.Buffer
 	require.NoError(s.t, snapshot.Write(&stream))
 	require.NoError(s.t, snapshot.Close())
 	require.NoError(s.t, s.getGroup(groupID).RestoreSnapshot(source.getGroup(groupID).GetAppliedPosition(), &stream))
+}
+
+// copyFiles leaves the copies without a reference.
+func (s *testStore) copyFiles(source *testStore, checksums [][]byte) {
+	for _, checksum := range checksums {
+		original := source.files.Acquire(segment.Checksum(checksum))
+		writer, err := s.files.Create()
+		require.NoError(s.t, err)
+		_, err = io.Copy(writer, io.NewSectionReader(original.Device, 0, original.Size()))
+		require.NoError(s.t, err)
+		copied, err := writer.Commit(original.Checksum)
+		require.NoError(s.t, err)
+		writer.Abort()
+		files.ReleaseAll([]*files.File{original, copied})
+	}
+}
+
+// mergeAll settles all versions of a group that its watermark permits.
+func (s *testStore) mergeAll(groupID uint32, fileBytes int64) {
+	for start := []byte{}; start != nil; {
+		var err error
+		start, err = s.getGroup(groupID).Merge(s.t.Context(), start, nil, fileBytes)
+		require.NoError(s.t, err)
+	}
+}
+
+// settle raises the watermark of a group and merges it.
+func (s *testStore) settle(groupID uint32, watermark uint64) {
+	s.apply(groupID, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: watermark})
+	s.mergeAll(groupID, 1<<20)
+}
+
+// removeUnreferenced ignores grace periods.
+func (s *testStore) removeUnreferenced() {
+	require.NoError(s.t, s.files.RemoveUnreferenced(time.Now().Add(files.GracePeriod)))
 }

@@ -16,6 +16,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
@@ -105,6 +107,7 @@ func (m *model) runStep() {
 		require.NoError(m.t, group.MakeDurable(group.GetAppliedPosition()))
 	case choice < 106:
 		m.follower.crash()
+		m.retainLoggedFiles()
 		for groupID := uint32(1); groupID <= 2; groupID++ {
 			for _, data := range m.logs[groupID][m.follower.getGroup(groupID).GetAppliedPosition().Index:] {
 				m.follower.applyEntry(groupID, data)
@@ -114,8 +117,38 @@ func (m *model) runStep() {
 		m.follower.copyGroup(m.leader, 1+m.random.Uint32N(2))
 	case choice < 122:
 		m.runWarmerStep()
+	case choice < 134:
+		m.changeLayout([]*testStore{m.leader, m.follower}[m.random.IntN(2)])
 	default:
 		m.checkRead()
+	}
+}
+
+// changeLayout does background work on one replica, which no read or outcome may show (I19).
+func (m *model) changeLayout(store *testStore) {
+	group := store.getGroup(1 + m.random.Uint32N(2))
+	switch m.random.IntN(6) {
+	case 0:
+		require.NoError(m.t, store.engine.ReleaseUnlisted())
+	case 1, 2:
+		for _, extent := range group.list.Extents() {
+			require.NoError(m.t, group.Survey(m.t.Context(), extent.Start, 1<<m.random.IntN(30)))
+		}
+	default:
+		_, err := group.Merge(m.t.Context(), group.list.Find(m.pickKey()).Start, nil, 1<<m.random.IntN(18))
+		require.NoError(m.t, err)
+	}
+	store.removeUnreferenced()
+}
+
+// retainLoggedFiles does what the follower's log does after a restart.
+func (m *model) retainLoggedFiles() {
+	for groupID, log := range m.logs {
+		for _, data := range log {
+			if data[0] >= replication.MinFileCommand {
+				m.follower.getGroup(uint32(groupID)).AcquireEntryFiles(data)
+			}
+		}
 	}
 }
 
@@ -274,8 +307,12 @@ func (m *model) resolveAll() {
 }
 
 func (m *model) copyMove(isRemainder bool) {
-	require.NoError(m.t, m.leader.getGroup(m.owner).Export(m.move, isRemainder, func(request *storepb.ImportRequest) error {
-		require.Equal(m.t, storepb.Code_CODE_OK, m.apply(m.move.DestinationGroupId, CommandImport, request).Code)
+	source := []*testStore{m.leader, m.follower}[m.random.IntN(2)]
+	require.NoError(m.t, source.getGroup(m.owner).Export(m.t.Context(), m.move, isRemainder, func(request *storepb.ImportRequest) error {
+		m.leader.copyFiles(source, storepb.ListChecksums(request.Extents))
+		m.follower.copyFiles(source, storepb.ListChecksums(request.Extents))
+		m.follower.getGroup(m.move.DestinationGroupId).AcquireEntryFiles(EncodeCommand(CommandImportFiles, request))
+		require.Equal(m.t, storepb.Code_CODE_OK, m.apply(m.move.DestinationGroupId, GetImportKind(request), request).Code)
 		return nil
 	}))
 }
@@ -410,8 +447,7 @@ func (m *model) checkGarbageIsCollected() {
 		m.advanceMove()
 	}
 	m.resolveAll()
-	for m.apply(m.owner, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: m.timestamp}).HasMoreGarbage {
-	}
+	m.apply(m.owner, CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: m.timestamp})
 	liveCount := 0
 	for key := range m.history {
 		if _, exists := m.getValue(key, m.timestamp, nil, 0); exists {
@@ -420,7 +456,14 @@ func (m *model) checkGarbageIsCollected() {
 	}
 	require.Positive(m.t, liveCount)
 	for _, store := range []*testStore{m.leader, m.follower} {
-		require.Equal(m.t, liveCount, store.countVersions(m.owner))
+		store.mergeAll(m.owner, 1<<20)
+		var settled segment.Estimate
+		for _, extent := range store.getGroup(m.owner).list.Extents() {
+			settled = settled.Add(extent.EstimateSettled())
+		}
+		require.EqualValues(m.t, liveCount, settled.EntryCount)
+		require.Zero(m.t, store.countVersions(m.owner))
+		require.Empty(m.t, store.getGroup(3-m.owner).list.ListSettled(nil, nil))
 		require.Zero(m.t, store.countVersions(3-m.owner))
 		require.Zero(m.t, store.getGroup(m.owner).intents.GetMemoryBytes())
 	}

@@ -6,9 +6,9 @@ import (
 	"sort"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 // findSpanAtOrAfter returns the first of the sorted spans that ends after key, or nil.
@@ -23,6 +23,11 @@ func findSpanAtOrAfter(spans []*storepb.Span, key []byte) *storepb.Span {
 func containsKey(spans []*storepb.Span, key []byte) bool {
 	span := findSpanAtOrAfter(spans, key)
 	return span != nil && bytes.Compare(span.Start, key) <= 0
+}
+
+func overlaps(spans []*storepb.Span, start, end []byte) bool {
+	span := findSpanAtOrAfter(spans, start)
+	return span != nil && bytes.Compare(span.Start, end) < 0
 }
 
 // findMove returns the unfinished move that includes key, or nil.
@@ -68,10 +73,13 @@ func (c *command) checkMove(move *storepb.Move, groupID uint32) *storepb.Outcome
 	return nil
 }
 
-func (c *command) beginMove(move *storepb.Move) {
+func (c *command) beginMove(move *storepb.Move, viewID uint64) {
 	if findMoveByID(c.group.state, move.Id) == nil {
 		state := c.editState()
-		state.Moves = append(state.Moves, &storepb.MoveState{Move: move})
+		state.Moves = append(state.Moves, &storepb.MoveState{Move: move, ViewId: viewID})
+		for _, span := range move.Spans {
+			c.group.cancelMerge(layout.Extent{Start: span.Start, End: span.End})
+		}
 	}
 }
 
@@ -79,7 +87,7 @@ func (c *command) beginMove(move *storepb.Move) {
 func (c *command) beginExport(move *storepb.Move) *storepb.Outcome {
 	refusal := c.checkMove(move, move.SourceGroupId)
 	if refusal == nil {
-		c.beginMove(move)
+		c.beginMove(move, 0)
 	}
 	return refusal
 }
@@ -106,49 +114,6 @@ func (g *Group) FindOwners(spans []*storepb.Span) []*intents.Transaction {
 	cursor.Open(g.engine.db, disk.ReadView)
 	defer cursor.Close()
 	return g.intents.FindOwners(spans, &cursor, &g.engine.limits)
-}
-
-func appendVersion(packed []byte, version disk.Version) []byte {
-	return varint.AppendBytes(varint.Append(varint.AppendBytes(packed, version.Key), version.Timestamp), version.Value)
-}
-
-// decodeVersions returns views of the versions that appendVersion packed.
-func decodeVersions(packed []byte) (versions []disk.Version, ok bool) {
-	for input := varint.NewReader(packed); input.Len() > 0; {
-		version := disk.Version{Key: input.ReadBytes(), Timestamp: input.ReadUint64(), Value: input.ReadBytes()}
-		if input.Err() != nil || !intents.IsValidKey(version.Key) || version.Timestamp == 0 || len(version.Value) == 0 {
-			return nil, false
-		}
-		versions = append(versions, version)
-	}
-	return versions, true
-}
-
-func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcome {
-	if refusal := c.checkMove(request.Move, request.Move.GetDestinationGroupId()); refusal != nil {
-		return refusal
-	}
-	versions, ok := decodeVersions(request.Versions)
-	if !ok || slices.ContainsFunc(versions, func(v disk.Version) bool { return !containsKey(request.Move.Spans, v.Key) }) {
-		return refuseInvalid("the imported versions are malformed or outside the spans of the move")
-	}
-	c.beginMove(request.Move)
-	c.noteReturned(request.Move.Spans)
-	if request.GcWatermark > c.group.state.GcWatermark {
-		c.editState().GcWatermark = request.GcWatermark
-	}
-	for index, version := range versions {
-		c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, nil, version.Value)
-		c.invalidate(version.Key)
-		c.group.intents.RecordVersions(version.Timestamp)
-		// The version after the last is in the next request, and may have the same key.
-		hasOlder := index+1 == len(versions) || bytes.Equal(version.Key, versions[index+1].Key)
-		if _, isLive := getLiveValue(version.Value); hasOlder || !isLive || request.IsRemainder {
-			c.noteGarbage(version.Key, version.Timestamp)
-		}
-	}
-	c.hasNewData = true
-	return nil
 }
 
 // finishMove follows meta's decision. It also deletes dropped indexes, which are switched moves
@@ -185,10 +150,10 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 	}
 	if isSource && isSwitched || !isSource && !isSwitched && hasBegun {
 		for _, span := range move.Spans {
-			c.batch.DeleteVersions(group.getSpace(spaceVersions), span.Start, span.End)
+			c.clearSpan(span)
 		}
-		c.hasNewData = true
-		if c.noteReleased(move.Spans); move.DestinationGroupId == 0 {
+		c.noteReleased(move.Spans)
+		if move.DestinationGroupId == 0 {
 			c.noteDropped(move.Spans)
 		}
 	}

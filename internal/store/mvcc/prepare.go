@@ -9,9 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
-// ascendingLookupCount is the number of writes from which ordered seeks beat bloom filters.
-const ascendingLookupCount = 32
-
 // admitWrites decodes packed into c.writes, and checks that the group accepts writes to their keys.
 func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transactionID uint64) *storepb.Outcome {
 	var err error
@@ -42,41 +39,21 @@ func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transaction
 	return nil
 }
 
-// getNewestVersion returns the newest committed version of key, which is one of c.writes.
-func (c *command) getNewestVersion(key []byte) disk.Version {
-	if len(c.writes) >= ascendingLookupCount {
-		return c.getCursor().GetNewestAscending(c.group.getSpace(spaceVersions), key)
-	}
-	return c.getCursor().GetVersion(c.group.getSpace(spaceVersions), key, disk.MaxTimestamp)
-}
-
-// isPrefixEmpty reports whether a small insert is known to be the first under its prefix, as the
-// children of a new parent are. Then one seek serves them all, and the row cache learns of them.
-func (c *command) isPrefixEmpty(write storepb.Write) bool {
-	if write.Kind != storepb.Insert || len(c.writes) >= ascendingLookupCount {
-		return false
-	}
-	if prefix := getPrefix(write.Key); !bytes.Equal(prefix, c.checkedPrefix) {
-		c.checkedPrefix = append(c.checkedPrefix[:0], prefix...)
-		if c.isCheckedPrefixEmpty = !c.getCursor().HasPrefix(c.group.getSpace(spaceVersions), prefix); c.isCheckedPrefixEmpty {
-			c.noteEmptyPrefix(write)
-		}
-	}
-	return c.isCheckedPrefixEmpty
-}
-
 // committedVersions implements intents.Versions.
 type committedVersions struct{ *command }
 
 func (v committedVersions) GetCursor() *disk.Cursor { return v.getCursor() }
 
+// FindNewest needs the files only for an insert: their entries are older than any snapshot that is admitted (I19).
 func (v committedVersions) FindNewest(write storepb.Write) (timestamp uint64, exists bool) {
 	if v.isPrefixEmpty(write) {
 		return 0, false
 	}
 	version := v.getNewestVersion(write.Key)
-	_, exists = getLiveValue(version.Value)
-	return version.Timestamp, exists
+	if version.Timestamp == 0 && write.Kind == storepb.Insert {
+		return 0, v.isSettled(write.Key)
+	}
+	return version.Timestamp, version.IsLive
 }
 
 func (v committedVersions) PutVersion(write storepb.Write, timestamp uint64, isSmall bool) {
@@ -94,7 +71,8 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 	if c.isSampled && len(c.writes) > 0 {
 		c.group.engine.load.recordWrites(c.group.id, c.writes)
 	}
-	c.checkedPrefix = c.checkedPrefix[:0]
+	c.beginLookups(request.InsertCheck)
+	request.InsertCheck = nil
 	return c.intents.Prepare(request, c.writes)
 }
 
@@ -112,6 +90,7 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 	if refusal := c.admitWrites(request.Writes, request.RouteVersion, request.Timestamp, 0); refusal != nil {
 		return refusal
 	}
+	c.settled.Reset(c.group.list, c.getCursor(), c.group.getSpace(spaceVersions))
 	for _, write := range c.writes {
 		if !hasValue(write) {
 			return refuseInvalid("a backfill has only puts and inserts")
@@ -119,11 +98,7 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 		if write.Kind != storepb.Insert {
 			continue
 		}
-		version := c.getNewestVersion(write.Key)
-		if version.Timestamp > request.Timestamp {
-			version = c.getCursor().GetVersion(c.group.getSpace(spaceVersions), write.Key, request.Timestamp)
-		}
-		if value, isLive := getLiveValue(version.Value); isLive && !bytes.Equal(value, write.Value) {
+		if entry := c.settled.Get(write.Key, request.Timestamp); entry.IsLive && !bytes.Equal(entry.Value, write.Value) {
 			return refuse(storepb.Code_CODE_DUPLICATE_KEY, write.Key)
 		}
 	}

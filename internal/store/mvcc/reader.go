@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -53,6 +54,9 @@ type Reader struct {
 	evaluator pushdown.Evaluator
 	combiner  pushdown.Combiner
 	cursor    disk.Cursor
+	// view is that of the current item, and merged reads it through cursor.
+	view   *View
+	merged layout.Cursor
 	// cursorChangeCount is engine.changeCount when the cursor was opened.
 	cursorChangeCount uint64
 	isLocked          bool
@@ -122,9 +126,29 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 // EndBurst fills the row cache and releases the cursor. An idle Reader must not keep one, since it
 // pins files and memtables.
 func (r *Reader) EndBurst() {
-	r.cursor.Close()
+	r.closeCursor()
 	r.engine.db.NoteReads(r.Statistics.ItemCount)
 	r.publishStaged()
+}
+
+func (r *Reader) closeCursor() {
+	r.cursor.Close()
+	if r.view != nil {
+		r.view.Release()
+		r.view = nil
+	}
+}
+
+// refreshView makes the current view of group the reader's.
+func (r *Reader) refreshView(group *Group) {
+	if r.view == group.view.Load() && r.merged.Err() == nil {
+		return
+	}
+	if r.view != nil {
+		r.view.Release()
+	}
+	r.view = group.AcquireView()
+	r.merged.Reset(r.view.List, &r.cursor, group.getSpace(spaceVersions))
 }
 
 func appendCode(reply []byte, code readwire.Code) []byte {
@@ -151,9 +175,9 @@ func (r *Reader) unlock() {
 
 // refreshCursor gives the cursor a view at least as new as the published state of group.
 func (r *Reader) refreshCursor(group *Group) {
-	if !r.cursor.IsOpen() || group.changedAt > r.cursorChangeCount {
+	if !r.cursor.IsOpen() || group.HasChangedSince(r.cursorChangeCount) {
+		r.cursorChangeCount = r.engine.GetChangeCount()
 		r.cursor.Open(r.engine.db, disk.ReadView)
-		r.cursorChangeCount = r.engine.changeCount
 	}
 }
 
@@ -170,26 +194,39 @@ func (r *Reader) useDisk(group *Group) {
 // checkGroup returns the group of the current item, or nil and the reason to refuse the item (I3).
 func (r *Reader) checkGroup() (*Group, readwire.Code) {
 	target := &r.request.Group
-	group := r.engine.getGroupLocked(target.ID)
-	switch {
-	case group == nil:
+	group := r.engine.GetGroup(target.ID)
+	if group == nil {
 		return nil, readwire.Unavailable
-	case !group.applied.Covers(replication.Position{Term: target.RequiredTerm, Index: target.RequiredIndex}):
+	}
+	r.refreshView(group)
+	switch {
+	case !group.GetAppliedPosition().Covers(replication.Position{Term: target.RequiredTerm, Index: target.RequiredIndex}):
 		if !slices.Contains(r.Obstacles.Lagging, *target) {
 			r.Obstacles.Lagging = append(r.Obstacles.Lagging, *target)
 		}
 		return nil, readwire.Unavailable
-	case group.minRouteVersion == routeVersionCleared:
+	case r.view.IsCleared():
 		return nil, readwire.Unavailable
-	case r.Header.RouteVersion < group.minRouteVersion:
+	case r.Header.RouteVersion < r.view.MinRouteVersion:
 		return nil, readwire.StaleRoute
-	case r.Header.Timestamp < group.gcWatermark:
+	case r.Header.Timestamp < r.view.GCWatermark:
 		return nil, readwire.SnapshotTooOld
 	}
 	return group, readwire.Complete
 }
 
+// readItem repeats the current item if its view was replaced meanwhile.
 func (r *Reader) readItem(reply []byte) []byte {
+	for budget := r.budget; ; r.budget = budget {
+		extended := r.readItemOnce(reply)
+		if r.view == nil || r.view.IsCurrent() {
+			return extended
+		}
+		r.closeCursor()
+	}
+}
+
+func (r *Reader) readItemOnce(reply []byte) []byte {
 	item := &r.item
 	if len(item.Start) < encoding.IndexIDLength || max(len(item.Start), len(item.End)) > disk.MaxKeyBytes {
 		return appendFailure(reply, fmt.Errorf("key of %d or %d bytes is outside the limits of %d to %d",
@@ -242,11 +279,11 @@ func (r *Reader) readPoint(reply []byte, group *Group) []byte {
 			return r.appendPoint(reply, writes[0].Value, hasValue(writes[0].Write))
 		}
 	}
-	value, exists := getLiveValue(r.getStoredVersion(group, getPointHash(key, prefixLength, prefixHash)))
-	if r.cursor.Err() != nil {
+	entry := r.getEntry(group, getPointHash(key, prefixLength, prefixHash))
+	if r.merged.Err() != nil {
 		return appendCode(reply, readwire.Unavailable)
 	}
-	return r.appendPoint(reply, value, exists)
+	return r.appendPoint(reply, entry.Value, entry.IsLive)
 }
 
 func (r *Reader) appendPoint(reply, value []byte, exists bool) []byte {
@@ -281,13 +318,10 @@ func (r *Reader) readSpan(reply []byte, group *Group) []byte {
 	r.span.reset()
 	if prefix == nil || !r.scanCached(group, prefix, prefixHash) {
 		r.useDisk(group)
-		r.cursor.Scan(group.getSpace(spaceVersions), r.overlay.Start, r.overlay.End, r.Header.Timestamp, r.Header.Reverse,
-			func(version disk.Version) bool {
-				value, exists := getLiveValue(version.Value)
-				return r.span.merge(version.Key, value, exists)
-			})
+		r.merged.Scan(r.overlay.Start, r.overlay.End, r.Header.Timestamp, r.Header.Reverse,
+			func(entry layout.Entry) bool { return r.span.merge(entry.Key, entry.Value, entry.IsLive) })
 	}
-	if r.cursor.Err() != nil {
+	if r.merged.Err() != nil {
 		return appendCode(reply, readwire.Unavailable)
 	}
 	return r.span.finish(reply)

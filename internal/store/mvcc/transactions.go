@@ -14,12 +14,12 @@ func (g *Group) ListTransactions() (replication.Position, []*intents.Transaction
 	// The engine's lock keeps a later entry from publishing, and so from removing resolved intents.
 	g.engine.mutex.RLock()
 	defer g.engine.mutex.RUnlock()
-	return g.applied, g.intents.ListTransactions()
+	return g.GetAppliedPosition(), g.intents.ListTransactions()
 }
 
 // ListUndecided returns up to limit transactions, of any group, that may need a status at timestamp.
 func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*intents.Transaction) {
-	for _, group := range e.listGroups() {
+	for _, group := range e.ListGroups() {
 		transactions = group.intents.AppendUndecided(transactions, timestamp, limit)
 	}
 	return transactions

@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
@@ -132,7 +133,7 @@ func (w *warmer) considerAllIndexes() {
 	var cursor disk.Cursor
 	cursor.Open(w.engine.db, disk.ReadView)
 	defer cursor.Close()
-	for _, group := range w.engine.listGroups() {
+	for _, group := range w.engine.ListGroups() {
 		for start := []byte{}; start != nil; {
 			from := start
 			start = nil
@@ -194,7 +195,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 		}
 		w.engine.cache.Populate()
 		next := reader.stageIndex(target, start, warmStepKeys)
-		reader.cursor.Close()
+		reader.closeCursor()
 		if reader.publishStaged() || attempt == maxWarmAttempts {
 			start, attempt = next, 0
 		}
@@ -207,6 +208,7 @@ func (w *warmer) runPass(target warmTarget) uint64 {
 // the next start, or nil at the end of the index or of the unused room.
 func (r *Reader) stageIndex(target warmTarget, start []byte, keyLimit int) (next []byte) {
 	r.lock()
+	r.refreshView(target.group)
 	hasRoom := r.engine.cache.HasUnusedRoom()
 	if r.useDisk(target.group); !hasRoom {
 		return nil
@@ -227,7 +229,7 @@ func (r *Reader) stageIndex(target warmTarget, start []byte, keyLimit int) (next
 	}
 	f.builder.Reset()
 	end := encoding.AppendKeyEnd(encoding.AppendIndexID(nil, target.indexID))
-	r.cursor.Scan(target.group.getSpace(spaceVersions), start, end, disk.MaxTimestamp, false, func(version disk.Version) bool {
+	r.merged.Scan(start, end, disk.MaxTimestamp, false, func(version layout.Entry) bool {
 		keyCount++
 		if target.kind == rowcache.KindPoint || !bytes.Equal(getPrefix(version.Key), prefix) {
 			if finishWindow(); keyCount > keyLimit {
@@ -240,10 +242,10 @@ func (r *Reader) stageIndex(target warmTarget, start []byte, keyLimit int) (next
 			prefix, timestamp = append(prefix[:0], getPrefix(version.Key)...), 0
 		}
 		timestamp = max(timestamp, version.Timestamp)
-		switch value, exists := getLiveValue(version.Value); {
+		switch value, exists := version.Value, version.IsLive; {
 		case !exists:
 		case target.kind == rowcache.KindPoint:
-			stage(version.Key, version.Timestamp, version.Value)
+			stage(version.Key, version.Timestamp, f.encodePoint(version))
 		case !f.builder.Add(version.Key, value, rowcache.MaxBodyBytes):
 			// Only a query can tell which end of a large prefix to cache.
 			f.builder.Reset()

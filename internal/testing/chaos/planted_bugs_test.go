@@ -37,7 +37,7 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		name: "ignore_required_index", path: "internal/store/mvcc/reader.go",
-		old: "case !group.applied.Covers(", new: "case false && !group.applied.Covers(",
+		old: "case !group.GetAppliedPosition().Covers(", new: "case false && !group.GetAppliedPosition().Covers(",
 		promise: history.Snapshot,
 	},
 	{

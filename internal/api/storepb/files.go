@@ -1,0 +1,22 @@
+package storepb
+
+import "ordex.invalid/ordex.git/internal/base/transport"
+
+// Calls and streams that concern segment files.
+const (
+	MethodAttach     transport.Method = 135 // AttachRequest to a leader; Outcome
+	MethodReadFiles  transport.Method = 136 // a stream of ReadFileRequest
+	MethodFetchFiles transport.Method = 137 // a stream of one FetchFilesRequest; empty chunks until it is done
+)
+
+// ListChecksums returns the distinct files that extents name.
+func ListChecksums(extents []*Extent) (checksums [][]byte) {
+	isListed := map[string]bool{"": true}
+	for _, extent := range extents {
+		if !isListed[string(extent.Checksum)] {
+			isListed[string(extent.Checksum)] = true
+			checksums = append(checksums, extent.Checksum)
+		}
+	}
+	return checksums
+}

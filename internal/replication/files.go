@@ -1,0 +1,202 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
+)
+
+const (
+	// MinFileCommand is the least first byte of a command that can name files.
+	MinFileCommand = logstore.MinMarkedByte
+	// fileFetchRetryDelay is how long appends are ignored after a fetch has failed.
+	fileFetchRetryDelay = 500 * time.Millisecond
+	// fileReviewTicks is how often a replica looks for entries whose files can go.
+	fileReviewTicks = 20
+)
+
+// FileStore holds the files that commands and snapshots name outside the log (I22). A replica appends such
+// an entry only once it has the files, and keeps them while its log has the entry. A proposer must have them.
+type FileStore interface {
+	// Acquire keeps the files that a command names, without I/O. isComplete reports that all are durable.
+	Acquire(groupID uint32, command []byte) (files EntryFiles, isComplete bool)
+	// Fetch copies the files that commands name from the nodes at addresses.
+	Fetch(ctx context.Context, commands [][]byte, addresses []string, isNewReplica bool) error
+	// Send gives the node at recipient the files of snapshot. The nodes at others may have some of them too.
+	Send(ctx context.Context, snapshot Snapshot, recipient string, others []string) error
+}
+
+// EntryFiles keeps the files of one command.
+type EntryFiles interface {
+	// IsObsolete reports that the group's state, which includes the command, no longer needs some of them.
+	IsObsolete() bool
+	Release()
+}
+
+// fileEntries is what a member knows of the entries that name files.
+type fileEntries struct {
+	logged []fileEntry
+	// admitted keeps the files of the appends that were stepped, until they are logged.
+	admitted []EntryFiles
+	// cancelFetch is not nil while a fetch runs, for an append of fetchTerm.
+	fetchTerm    uint64
+	cancelFetch  context.CancelFunc
+	isTruncating bool
+}
+
+type fileEntry struct {
+	position Position
+	files    EntryFiles
+}
+
+// WaitForCopyRate delays byteCount bytes of a file, at most 256 KiB, that this process sends to a new replica.
+func (h *Host) WaitForCopyRate(ctx context.Context, byteCount int) error {
+	return h.snapshotLimiter.WaitN(ctx, byteCount)
+}
+
+func (m *member) namesFiles(entry *raftpb.Entry) bool {
+	return logstore.IsMarked(entry.GetData()) && m.host.fileStore != nil && entry.GetType() == raftpb.EntryNormal
+}
+
+// admitAppend reports whether the replica has the files of message. Otherwise it fetches them. Meanwhile it ignores
+// all appends, since rejecting the later ones would make the leader repeat them in a loop.
+func (m *member) admitAppend(message *raftpb.Message) bool {
+	if m.files.cancelFetch != nil {
+		if message.GetTerm() > m.files.fetchTerm {
+			m.files.cancelFetch()
+		}
+		return false
+	}
+	var incomplete [][]byte
+	for _, entry := range message.GetEntries() {
+		if m.namesFiles(entry) && entry.GetIndex() > m.committed.Index && !m.log.Holds(entry.GetTerm(), entry.GetIndex()) {
+			files, isComplete := m.host.fileStore.Acquire(m.groupID, entry.GetData())
+			m.files.admitted = append(m.files.admitted, files)
+			if !isComplete {
+				incomplete = append(incomplete, entry.GetData())
+			}
+			m.markDirty()
+		}
+	}
+	if len(incomplete) > 0 && message.GetTerm() >= m.term {
+		m.files.fetchTerm = message.GetTerm()
+		m.startFileFetch(incomplete, message.GetFrom())
+	}
+	return len(incomplete) == 0
+}
+
+// listPeerAddresses returns the addresses of the other members, except the one with excludedID.
+func (m *member) listPeerAddresses(excludedID uint64) (addresses []string) {
+	for _, other := range m.configuration.peers {
+		if other.replicaID != excludedID && other.node.ID != m.host.self.ID && (m.leading == nil || m.host.isResponsive(other)) {
+			addresses = append(addresses, other.node.Address)
+		}
+	}
+	return addresses
+}
+
+func (m *member) startFileFetch(commands [][]byte, leaderID uint64) {
+	addresses, isLearner := m.listPeerAddresses(leaderID), !m.configuration.isVoter
+	if leader := m.configuration.getPeer(leaderID); leader != nil {
+		addresses = slices.Insert(addresses, 0, leader.node.Address)
+	}
+	ctx, cancel := context.WithCancel(m.host.ctx)
+	m.files.cancelFetch = cancel
+	m.host.goroutines.Go(func() {
+		defer cancel()
+		if err := m.host.fileStore.Fetch(ctx, commands, addresses, isLearner); err != nil && ctx.Err() == nil {
+			m.logger.Warn("fetching the files of log entries failed", "error", err)
+			_ = wait.Sleep(ctx, fileFetchRetryDelay)
+		}
+		m.host.inbox.addTask(func() { m.files.cancelFetch = nil })
+	})
+}
+
+// retainLoggedFiles is called with the entries, if any, that a Ready appends.
+func (m *member) retainLoggedFiles(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if m.namesFiles(entry) {
+			files, _ := m.host.fileStore.Acquire(m.groupID, entry.GetData())
+			m.files.logged = append(m.files.logged, fileEntry{getEntryPosition(entry), files})
+		}
+	}
+	for _, files := range m.files.admitted {
+		files.Release()
+	}
+	m.files.admitted = nil
+}
+
+// retainReplayedFiles runs before anything can remove a file. An applied entry whose files are gone was truncated before the restart.
+func (m *member) retainReplayedFiles() error {
+	entries, err := m.log.TakeMarkedEntries()
+	for _, entry := range entries {
+		if !m.namesFiles(entry) {
+			continue
+		}
+		files, isComplete := m.host.fileStore.Acquire(m.groupID, entry.GetData())
+		m.files.logged = append(m.files.logged, fileEntry{getEntryPosition(entry), files})
+		if !isComplete && entry.GetIndex() <= m.committed.Index {
+			m.log.DropThrough(entry.GetIndex())
+		}
+	}
+	return err
+}
+
+// reviewLoggedFiles releases the files of entries that have left the log. An idle log is never truncated by
+// its size, so it is also truncated through the last applied entry that keeps an obsolete file.
+func (m *member) reviewLoggedFiles() {
+	if len(m.files.logged) == 0 || (m.host.tick.Load()+int64(m.groupID))%fileReviewTicks != 0 {
+		return
+	}
+	firstIndex, _ := m.log.FirstIndex()
+	var obsolete Position
+	m.files.logged = slices.DeleteFunc(m.files.logged, func(entry fileEntry) bool {
+		index := entry.position.Index
+		if index < firstIndex || !m.log.Holds(entry.position.Term, index) {
+			entry.files.Release()
+			return true
+		}
+		if index <= min(m.committed.Index, m.GetAppliedPosition().Index) && !m.hasFollowerBelow(index) && entry.files.IsObsolete() {
+			obsolete = entry.position
+		}
+		return false
+	})
+	if obsolete.Index != 0 && !m.files.isTruncating {
+		m.files.isTruncating = true
+		replicaID := m.replicaID
+		m.host.goroutines.Go(func() { m.truncateThrough(obsolete, replicaID) })
+	}
+}
+
+// truncateThrough does nothing to a later incarnation, whose state may have been wiped (I7).
+func (r *Replica) truncateThrough(position Position, replicaID uint64) {
+	if err := r.applier.stateMachine.MakeDurable(position); err != nil {
+		r.host.stopOnError(fmt.Errorf("make group %d durable up to %v: %w", r.groupID, position, err))
+		return
+	}
+	r.host.inbox.addTask(func() {
+		m := &r.member
+		m.files.isTruncating = false
+		if m.replicaID == replicaID && m.committed.Index >= position.Index && m.log.Holds(position.Term, position.Index) {
+			m.log.DropThrough(position.Index)
+		}
+	})
+}
+
+// releaseFiles follows the durable removal of the replica's log.
+func (m *member) releaseFiles() {
+	if m.files.cancelFetch != nil {
+		m.files.cancelFetch()
+	}
+	m.retainLoggedFiles(nil)
+	for _, entry := range m.files.logged {
+		entry.files.Release()
+	}
+	m.files.logged = nil
+}

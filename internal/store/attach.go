@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+// slowReplicaTimeout is how long an entry that names files waits for the last replica to have them. That
+// replica then fetches them when the entry arrives, and lags meanwhile.
+const slowReplicaTimeout = 3 * time.Second
+
+func (s *server) handleAttach(ctx context.Context, request *storepb.AttachRequest) (*storepb.Outcome, error) {
+	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: request.SourceAddresses}
+	request.SourceAddresses = nil
+	return s.proposeWithFiles(ctx, request.GroupId, mvcc.CommandAttach, request, fetch), nil
+}
+
+// proposeWithFiles copies files to the replicas of a group that this store leads, and then logs the command that names them (I22).
+func (s *server) proposeWithFiles(ctx context.Context, groupID uint32, kind mvcc.CommandKind, request proto.Message, fetch *storepb.FetchFilesRequest) *storepb.Outcome {
+	if _, err := files.ParseChecksums(fetch.Checksums); err != nil {
+		return &storepb.Outcome{Code: storepb.Code_CODE_INVALID, Message: err.Error()}
+	}
+	fetched, err := s.distributeFiles(ctx, groupID, fetch)
+	if err != nil {
+		return buildRedirection(err)
+	}
+	defer files.ReleaseAll(fetched)
+	// The references must last until the entry is appended or refused, even if the caller has gone.
+	outcome, err := s.propose(context.WithoutCancel(ctx), groupID, kind, request)
+	if err != nil {
+		return buildRedirection(err)
+	}
+	return outcome
+}
+
+// distributeFiles returns references to files once this store has them, and the other replicas have had their time.
+func (s *server) distributeFiles(ctx context.Context, groupID uint32, fetch *storepb.FetchFilesRequest) ([]*files.File, error) {
+	replica := s.host.GetReplica(groupID)
+	if replica == nil {
+		return nil, replication.ErrStopped
+	}
+	_, members := replica.AppendMembers(nil)
+	if len(members) == 0 {
+		return nil, &replication.NotLeaderError{GroupID: groupID, Leader: replica.GetLeader()}
+	}
+	followerContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	followers := slices.DeleteFunc(members[1:], func(member replication.Member) bool { return !member.IsResponsive })
+	results := make(chan error, len(followers))
+	for _, follower := range followers {
+		go func() { results <- s.copier.RequestFetch(followerContext, follower.Node.Address, fetch) }()
+	}
+	fetched, err := s.copier.Fetch(ctx, fetch)
+	if err != nil {
+		return nil, err
+	}
+	for range followers {
+		if <-results == nil {
+			defer time.AfterFunc(slowReplicaTimeout, cancel).Stop()
+		}
+	}
+	return fetched, nil
+}

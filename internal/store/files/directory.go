@@ -1,0 +1,279 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/device"
+)
+
+const (
+	// GracePeriod is how long a file without references stays after a restart or a copy.
+	GracePeriod = time.Minute
+
+	segmentSuffix   = ".seg"
+	temporarySuffix = ".tmp"
+	// openConcurrency overlaps the device reads of the indexes at start-up.
+	openConcurrency = 16
+)
+
+var lastFileID atomic.Uint64
+
+// Directory holds the segment files of a store. It is safe for concurrent use.
+type Directory struct {
+	// Models caches the text models of the files that this store writes.
+	Models segment.Models
+
+	fileSystem vfs.FS
+	// isDirect is set if the files can be read from the operating system, past its cache.
+	isDirect bool
+	path     string
+	handle   vfs.File
+
+	// renameMutex orders the renames and removals of files. It precedes mutex.
+	renameMutex sync.Mutex
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	names map[segment.Checksum]*name
+}
+
+// Open opens or creates the directory at path, and every file in it. fileSystem is nil except in tests.
+func Open(fileSystem vfs.FS, path string) (*Directory, error) {
+	d := &Directory{fileSystem: cmp.Or(fileSystem, vfs.Default), isDirect: fileSystem == nil, path: path, names: map[segment.Checksum]*name{}}
+	if err := d.openHandle(); err != nil {
+		return nil, fmt.Errorf("open segment directory %s: %w", path, err)
+	}
+	if err := d.openFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the files in %s: %w", path, err), d.Close())
+	}
+	return d, nil
+}
+
+func (d *Directory) openHandle() error {
+	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	parent, err := d.fileSystem.OpenDir(d.fileSystem.PathDir(d.path))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	d.handle, err = d.fileSystem.OpenDir(d.path)
+	return err
+}
+
+func (d *Directory) openFiles() error {
+	// The previous process may have stopped between a rename and its sync.
+	if err := d.handle.Sync(); err != nil {
+		return err
+	}
+	fileNames, err := d.fileSystem.List(d.path)
+	if err != nil {
+		return err
+	}
+	var openers errgroup.Group
+	openers.SetLimit(openConcurrency)
+	for _, fileName := range fileNames {
+		openers.Go(func() error {
+			if strings.HasSuffix(fileName, temporarySuffix) {
+				return d.fileSystem.Remove(d.fileSystem.PathJoin(d.path, fileName))
+			}
+			text, isSegment := strings.CutSuffix(fileName, segmentSuffix)
+			if checksum, err := segment.ParseChecksum(text); isSegment && err == nil {
+				file := d.add(d.openFile(checksum))
+				d.StartGrace(file)
+				file.Release()
+			}
+			return nil
+		})
+	}
+	return openers.Wait()
+}
+
+func (d *Directory) getPath(checksum segment.Checksum) string {
+	return d.fileSystem.PathJoin(d.path, checksum.String()+segmentSuffix)
+}
+
+// openFile reports a failure through File.Err.
+func (d *Directory) openFile(checksum segment.Checksum) *File {
+	file := &File{ID: lastFileID.Add(1), Checksum: checksum}
+	if err := d.readIndex(file); err != nil {
+		file.openError = fmt.Errorf("open segment file %v: %w", checksum, err)
+		file.ReportDamage(err)
+	}
+	return file
+}
+
+func (d *Directory) readIndex(file *File) error {
+	path := d.getPath(file.Checksum)
+	info, err := d.fileSystem.Stat(path)
+	if err != nil {
+		return err
+	}
+	file.size = info.Size()
+	opened, err := d.openDevice(path)
+	if err != nil {
+		return err
+	}
+	index, err := segment.ReadIndex(opened, file.size)
+	if err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	file.Index, file.Device = index, opened
+	return nil
+}
+
+func (d *Directory) openDevice(path string) (*device.File, error) {
+	if d.isDirect {
+		return device.OpenFile(path)
+	}
+	file, err := d.fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return device.WrapFile(file), nil
+}
+
+// add makes file the current one of its name, and acquires it.
+func (d *Directory) add(file *File) *File {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.addLocked(file)
+}
+
+func (d *Directory) addLocked(file *File) *File {
+	file.name = cmp.Or(d.names[file.Checksum], &name{})
+	file.name.files = append(file.name.files, file)
+	d.names[file.Checksum] = file.name
+	file.Retain()
+	return file
+}
+
+// Acquire returns a reference to a durable file, or nil if it is absent or damaged. It does no I/O.
+func (d *Directory) Acquire(checksum segment.Checksum) *File {
+	file := d.AcquireEvenIfDamaged(checksum)
+	if file != nil && file.GetDamage() != nil {
+		file.Release()
+		return nil
+	}
+	return file
+}
+
+// AcquireEvenIfDamaged returns a reference to a file, or nil if it is absent.
+func (d *Directory) AcquireEvenIfDamaged(checksum segment.Checksum) *File {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	found := d.names[checksum]
+	if found == nil {
+		return nil
+	}
+	found.getCurrent().Retain()
+	return found.getCurrent()
+}
+
+// AcquireListed acquires a file for a list, which ends its grace period. If it is absent, the result is a damaged file.
+func (d *Directory) AcquireListed(checksum segment.Checksum) *File {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if found := d.names[checksum]; found != nil {
+		found.retainUntil = time.Time{}
+		found.getCurrent().Retain()
+		return found.getCurrent()
+	}
+	file := &File{ID: lastFileID.Add(1), Checksum: checksum, openError: fmt.Errorf("open segment file %v: %w", checksum, fs.ErrNotExist)}
+	file.ReportDamage(fs.ErrNotExist)
+	return d.addLocked(file)
+}
+
+// StartGrace keeps files, of which some may be nil, until GracePeriod has passed or a list has acquired them.
+func (d *Directory) StartGrace(files ...*File) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, file := range files {
+		if file != nil {
+			file.name.retainUntil = time.Now().Add(GracePeriod)
+		}
+	}
+}
+
+// RemoveUnreferenced deletes the files without a reference whose grace period has ended at now.
+func (d *Directory) RemoveUnreferenced(now time.Time) error {
+	d.renameMutex.Lock()
+	defer d.renameMutex.Unlock()
+	var removed []*name
+	d.mutex.Lock()
+	for checksum, candidate := range d.names {
+		if candidate.referenceCount.Load() == 0 && !now.Before(candidate.retainUntil) {
+			delete(d.names, checksum)
+			removed = append(removed, candidate)
+		}
+	}
+	d.mutex.Unlock()
+	if len(removed) == 0 {
+		return nil
+	}
+	var errs []error
+	for _, unreferenced := range removed {
+		errs = append(errs, unreferenced.close())
+		if err := d.fileSystem.Remove(d.getPath(unreferenced.getCurrent().Checksum)); !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(append(errs, d.handle.Sync())...)
+}
+
+func (n *name) close() (err error) {
+	for _, file := range n.files {
+		if file.Device != nil {
+			err = errors.Join(err, file.Device.Close())
+		}
+	}
+	return err
+}
+
+// Usage describes the contents of a Directory.
+type Usage struct {
+	FileCount, DamagedCount int
+	DiskBytes, IndexBytes   int64
+}
+
+// GetUsage returns the totals over all files.
+func (d *Directory) GetUsage() (usage Usage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, named := range d.names {
+		file := named.getCurrent()
+		usage.FileCount++
+		usage.DiskBytes += file.size
+		if file.Index != nil {
+			usage.IndexBytes += int64(file.Index.MemorySize())
+		}
+		if file.GetDamage() != nil {
+			usage.DamagedCount++
+		}
+	}
+	return usage
+}
+
+// Close closes all files. None may be in use.
+func (d *Directory) Close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	err := d.handle.Close()
+	for _, named := range d.names {
+		err = errors.Join(err, named.close())
+	}
+	return err
+}

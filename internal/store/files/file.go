@@ -1,0 +1,76 @@
+package files
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/device"
+)
+
+// File is an open segment file. Its fields do not change, and it is safe for concurrent use.
+type File struct {
+	// ID is unique in the process. A repaired file gets a new one.
+	ID       uint64
+	Checksum segment.Checksum
+	// Index and Device are nil if Err is not.
+	Index  *segment.Index
+	Device *device.File
+
+	name      *name
+	size      int64
+	openError error
+	damage    atomic.Pointer[error]
+}
+
+// name is a checksum in the directory. References belong to it, so that they outlast a repair.
+type name struct {
+	referenceCount atomic.Int64
+	// The last of files is current, and the others are damaged. Directory.mutex guards both fields.
+	files       []*File
+	retainUntil time.Time
+}
+
+func (n *name) getCurrent() *File { return n.files[len(n.files)-1] }
+
+// Size returns the length of the file in bytes, or 0 if it is missing.
+func (f *File) Size() int64 { return f.size }
+
+// Err returns the reason for which the file could not be opened, or nil.
+func (f *File) Err() error { return f.openError }
+
+// Retain adds a reference. The caller must hold one.
+func (f *File) Retain() { f.name.referenceCount.Add(1) }
+
+// Release gives up a reference.
+func (f *File) Release() {
+	if f.name.referenceCount.Add(-1) < 0 {
+		panic(fmt.Sprintf("segment file %v was released more often than it was acquired", f.Checksum))
+	}
+}
+
+// ReleaseAll releases each file that is not nil.
+func ReleaseAll(files []*File) {
+	for _, file := range files {
+		if file != nil {
+			file.Release()
+		}
+	}
+}
+
+// ReportDamage records that a read of the file failed with err. Its other pages stay readable.
+func (f *File) ReportDamage(err error) {
+	if f.damage.CompareAndSwap(nil, &err) {
+		slog.Error("a segment file is damaged", "file", f.Checksum.String(), "error", err)
+	}
+}
+
+// GetDamage returns the first error that was reported, or nil.
+func (f *File) GetDamage() error {
+	if damage := f.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package files
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/segment"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// keepaliveInterval is how often a store shows that a fetch on behalf of another still runs.
+	keepaliveInterval = time.Second
+)
+
+// RegisterHandlers lets other stores read this store's files, and make it fetch theirs.
+func (c *Copier) RegisterHandlers() {
+	c.Node.HandleStream(storepb.MethodReadFiles, c.serveReads)
+	c.Node.HandleStream(storepb.MethodFetchFiles, c.serveFetch)
+}
+
+func (c *Copier) serveReads(ctx context.Context, stream *transport.Stream) error {
+	for {
+		chunk, err := stream.Receive()
+		request := &storepb.ReadFileRequest{}
+		if err := errors.Join(err, proto.Unmarshal(chunk, request)); err != nil {
+			return err
+		}
+		if err := c.sendFile(ctx, stream, request); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Copier) sendFile(ctx context.Context, stream *transport.Stream, request *storepb.ReadFileRequest) error {
+	checksums, err := ParseChecksums([][]byte{request.Checksum})
+	if err != nil {
+		return err
+	}
+	file := c.Directory.Acquire(checksums[0])
+	if file == nil {
+		return sendMessage(stream, &storepb.ReadFileReply{})
+	}
+	defer file.Release()
+	if err := sendMessage(stream, &storepb.ReadFileReply{Size: file.size}); err != nil {
+		return err
+	}
+	return file.ReadAndVerify(func(chunk []byte) error {
+		c.Pause()
+		if request.IsReplicaCopy {
+			if err := c.WaitForReplicaCopy(ctx, len(chunk)); err != nil {
+				return err
+			}
+		}
+		return stream.Send(chunk)
+	})
+}
+
+// ReadAndVerify passes the whole file, from the device, to consume. It reports a read error or a wrong checksum as damage.
+func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
+	if err := f.Err(); err != nil {
+		return err
+	}
+	digest, buffer := sha256.New(), make([]byte, min(f.size, chunkBytes))
+	for offset := int64(0); offset < f.size; offset += chunkBytes {
+		chunk := buffer[:min(f.size-offset, chunkBytes)]
+		if count, err := f.Device.ReadAt(chunk, offset); count < len(chunk) {
+			f.ReportDamage(err)
+			return err
+		}
+		digest.Write(chunk)
+		if err := consume(chunk); err != nil {
+			return err
+		}
+	}
+	if actual := segment.Checksum(digest.Sum(nil)); actual != f.Checksum {
+		err := fmt.Errorf("%w: file %v has checksum %v", segment.ErrCorrupt, f.Checksum, actual)
+		f.ReportDamage(err)
+		return err
+	}
+	return nil
+}
+
+// RequestFetch makes the store at address fetch files, and keep them for GracePeriod afterwards.
+// It is a stream, so that the fetch stops when ctx ends.
+func (c *Copier) RequestFetch(ctx context.Context, address string, request *storepb.FetchFilesRequest) error {
+	if len(request.Checksums) == 0 {
+		return nil
+	}
+	stream, err := c.Node.OpenStream(ctx, address, storepb.MethodFetchFiles)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for err = sendMessage(stream, request); err == nil; {
+		_, err = receiveInTime(stream)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("copy segment files to %s: %w", address, err)
+}
+
+func (c *Copier) serveFetch(ctx context.Context, stream *transport.Stream) error {
+	chunk, err := stream.Receive()
+	request := &storepb.FetchFilesRequest{}
+	if err := errors.Join(err, proto.Unmarshal(chunk, request)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error)
+	go func() {
+		err := c.Prefetch(ctx, request)
+		cancel()
+		result <- err
+	}()
+	for wait.Sleep(ctx, keepaliveInterval) == nil && stream.Send(nil) == nil {
+	}
+	cancel()
+	return <-result
+}

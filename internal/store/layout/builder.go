@@ -1,0 +1,110 @@
+package layout
+
+import (
+	"bytes"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/files"
+)
+
+const (
+	// A file ends with its index if it has this fraction of the target size. Smaller indexes share files.
+	indexFileShare = 16
+	// SmallFileShare is the fraction of the target size below which a file is better joined with its predecessor.
+	SmallFileShare = 4
+)
+
+// FileBuilder writes one segment file into a directory.
+type FileBuilder struct {
+	directory *files.Directory
+	// output and writer are nil before the first entry.
+	output  *files.Writer
+	writer  *segment.Writer
+	lastKey []byte
+}
+
+// NewFileBuilder returns a builder. The caller must call Abort, also after Commit.
+func NewFileBuilder(directory *files.Directory) *FileBuilder {
+	return &FileBuilder{directory: directory}
+}
+
+func (b *FileBuilder) add(entry Entry) error {
+	if b.output == nil {
+		output, err := b.directory.Create()
+		if err != nil {
+			return err
+		}
+		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Models: &b.directory.Models})
+	}
+	b.lastKey = append(b.lastKey[:0], entry.Key...)
+	return b.writer.Add(entry.Key, entry.Value)
+}
+
+// AddMerged adds the entries of interval that are live at timestamp, until the file has about fileBytes,
+// and returns the end of what it covered. pace gets the size of each entry, and stops it with an error.
+func (b *FileBuilder) AddMerged(cursor *Cursor, interval Extent, timestamp uint64, fileBytes int64, pace func(int) error) (end []byte, err error) {
+	end = interval.End
+	cursor.Scan(interval.Start, interval.End, timestamp, false, func(entry Entry) bool {
+		err = pace(entry.Size())
+		if err != nil || !entry.IsLive {
+			return err == nil
+		}
+		if bound := b.findBound(cursor.list, entry.Key, fileBytes); bound != nil {
+			end = bytes.Clone(bound)
+			return false
+		}
+		err = b.add(entry)
+		return err == nil
+	})
+	return end, errors.Join(err, cursor.Err())
+}
+
+// findBound returns a key in (lastKey, key] if the file should end before key. It avoids separating keys
+// with the same first column, and leaving a small rest of the old file.
+func (b *FileBuilder) findBound(list *List, key []byte, fileBytes int64) []byte {
+	if b.writer == nil {
+		return nil
+	}
+	size, bound := b.writer.EstimateSize(), key[:encoding.IndexIDLength]
+	isNewIndex := !bytes.HasPrefix(b.lastKey, bound)
+	if size < fileBytes/indexFileShare || size < fileBytes && !isNewIndex {
+		return nil
+	}
+	extent := list.Find(key)
+	if bytes.Compare(b.lastKey, extent.Start) < 0 {
+		return extent.Start
+	}
+	if isNewIndex {
+		return bound
+	}
+	if size/2 >= fileBytes {
+		return key
+	}
+	bound = key[:encoding.GetPrefixLength(key)]
+	rest := extent.Clip(key, nil)
+	if restBytes := rest.EstimateSettled().Size; bytes.Compare(bound, b.lastKey) <= 0 || extent.MayHoldKey(key) && restBytes < fileBytes/SmallFileShare {
+		return nil
+	}
+	return bound
+}
+
+// Commit returns a reference to the durable file, or nil if it has no entry.
+func (b *FileBuilder) Commit() (*files.File, error) {
+	if b.writer == nil {
+		return nil, nil
+	}
+	summary, err := b.writer.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return b.output.Commit(summary.Checksum)
+}
+
+// Abort removes the file, unless it was committed.
+func (b *FileBuilder) Abort() {
+	if b.output != nil {
+		b.output.Abort()
+	}
+}

@@ -1,0 +1,179 @@
+package layout
+
+import (
+	"bytes"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+// A stored delta version is one of these, and then the value.
+var tombstoneHeader, liveHeader = []byte{0}, []byte{1}
+
+// Entry is the state of a key. Its slices are valid until the cursor moves.
+type Entry struct {
+	Key, Value []byte
+	// Timestamp is 0 for a settled or an absent key.
+	Timestamp uint64
+	// IsLive is false for a deleted or an absent key.
+	IsLive bool
+}
+
+// Size returns the length of the key and the value.
+func (e Entry) Size() int { return len(e.Key) + len(e.Value) }
+
+// GetHeader returns what precedes the value in the delta.
+func (e Entry) GetHeader() []byte {
+	if e.IsLive {
+		return liveHeader
+	}
+	return tombstoneHeader
+}
+
+// DecodeVersion converts a version of the delta.
+func DecodeVersion(version disk.Version) Entry {
+	entry := Entry{Key: version.Key, Timestamp: version.Timestamp}
+	if len(version.Value) > 0 && version.Value[0] == liveHeader[0] {
+		entry.Value, entry.IsLive = version.Value[1:], true
+	}
+	return entry
+}
+
+// Cursor reads the delta and the files beneath it as one (I19), with blocking I/O. It is not safe for
+// concurrent use. After a damaged file reads return nothing, so check Err before using results.
+type Cursor struct {
+	list  *List
+	delta *disk.Cursor
+	space disk.Space
+	err   error
+
+	// iterator reads the file of extent.
+	iterator segment.Iterator
+	extent   Extent
+	// unread has the extents that a scan has not reached, in its order.
+	unread    []Extent
+	isReverse bool
+}
+
+// Reset makes the cursor read list, and space through delta. Both must belong to one view (I20).
+func (c *Cursor) Reset(list *List, delta *disk.Cursor, space disk.Space) {
+	*c = Cursor{list: list, delta: delta, space: space, iterator: c.iterator}
+}
+
+// Err returns the first error since Reset.
+func (c *Cursor) Err() error {
+	if c.err != nil || c.delta == nil {
+		return c.err
+	}
+	return c.delta.Err()
+}
+
+// enter makes the iterator read extent, unless its file cannot be opened.
+func (c *Cursor) enter(extent Extent) bool {
+	if c.err == nil {
+		c.err = extent.File.Err()
+	}
+	if c.err == nil {
+		c.extent = extent
+		c.iterator.Reset(extent.File.Device, extent.File.Index, segment.IteratorOptions{Start: extent.Start, End: extent.End})
+	}
+	return c.err == nil
+}
+
+func (c *Cursor) checkIterator() {
+	if err := c.iterator.Err(); err != nil && c.err == nil {
+		c.extent.File.ReportDamage(err)
+		c.err = err
+	}
+}
+
+// GetSettled returns the entry of key in the files alone. Consecutive keys of one page share a read.
+func (c *Cursor) GetSettled(key []byte) Entry {
+	entry, extent := Entry{Key: key}, c.list.Find(key)
+	if extent.MayHoldKey(key) && (c.extent.File != nil && c.extent.Contains(key) || c.enter(*extent)) {
+		entry.Value, entry.IsLive, _ = c.iterator.Get(key)
+		c.checkIterator()
+	}
+	return entry
+}
+
+// CompleteSettledKey returns the first key in the files that starts with separator, or separator if there is none.
+func (c *Cursor) CompleteSettledKey(separator []byte) []byte {
+	if extent := c.list.Find(separator); extent.File != nil && c.enter(*extent) {
+		if c.iterator.SeekGE(separator) && bytes.HasPrefix(c.iterator.Key(), separator) {
+			return c.iterator.Key()
+		}
+		c.checkIterator()
+	}
+	return separator
+}
+
+// Get returns the state of key at timestamp.
+func (c *Cursor) Get(key []byte, timestamp uint64) Entry {
+	if c.list.Find(key).Delta.MayContain(key) {
+		if version := c.delta.GetVersion(c.space, key, timestamp); version.Value != nil {
+			return DecodeVersion(version)
+		}
+	}
+	return c.GetSettled(key)
+}
+
+// Scan visits each key in [start, end) once, with its state at timestamp, until visit returns false.
+// It also visits keys that are deleted or newer, so that callers can bound work.
+func (c *Cursor) Scan(start, end []byte, timestamp uint64, isReverse bool, visit func(Entry) bool) {
+	c.unread, c.isReverse = c.list.ListSettled(start, end), isReverse
+	if isReverse {
+		slices.Reverse(c.unread)
+	}
+	hasSettled, isContinued := c.enterNextExtent(), true
+	visitSettled := func() {
+		isContinued = visit(Entry{Key: c.iterator.Key(), Value: c.iterator.Value(), IsLive: true})
+		hasSettled = isContinued && c.stepSettled()
+	}
+	if c.list.DeltaMayOverlap(start, end) {
+		c.delta.Scan(c.space, start, end, timestamp, isReverse, func(version disk.Version) bool {
+			for hasSettled {
+				order := bytes.Compare(c.iterator.Key(), version.Key)
+				switch {
+				case order == 0 && version.Value == nil:
+					// The key is settled at timestamp, and is visited before the next version.
+					return true
+				case order == 0:
+					hasSettled = c.stepSettled()
+				case order < 0 != isReverse:
+					visitSettled()
+					continue
+				}
+				break
+			}
+			isContinued = isContinued && c.err == nil && visit(DecodeVersion(version))
+			return isContinued
+		})
+	}
+	for hasSettled && isContinued && c.delta.Err() == nil {
+		visitSettled()
+	}
+	// Its bounds may be the caller's slices.
+	c.extent = Extent{}
+}
+
+// stepSettled moves to the next settled entry of the scan.
+func (c *Cursor) stepSettled() bool {
+	if c.isReverse && c.iterator.Prev() || !c.isReverse && c.iterator.Next() {
+		return true
+	}
+	c.checkIterator()
+	return c.enterNextExtent()
+}
+
+func (c *Cursor) enterNextExtent() bool {
+	for len(c.unread) > 0 && c.enter(c.unread[0]) {
+		c.unread = c.unread[1:]
+		if c.isReverse && c.iterator.Last() || !c.isReverse && c.iterator.First() {
+			return true
+		}
+		c.checkIterator()
+	}
+	return false
+}

@@ -1,0 +1,81 @@
+package merger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+const (
+	// planInterval is how often the store looks for work, and how long it follows one plan.
+	planInterval = 500 * time.Millisecond
+	// failureDelay keeps a full disk from being written to in a loop.
+	failureDelay = 5 * time.Second
+)
+
+var (
+	mergeCount = promauto.NewCounter(prometheus.CounterOpts{Name: "ordex_store_merges_total", Help: "Merges of recent rows into segment files."})
+	deltaBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "ordex_store_delta_bytes", Help: "Keys and values that have not settled into segment files."})
+)
+
+// Run surveys and merges the groups of engine until ctx ends.
+func Run(ctx context.Context, engine *mvcc.Engine, settings Settings) {
+	for ctx.Err() == nil {
+		p := buildPlan(engine, settings.withDefaults(), time.Now())
+		deltaBytes.Set(float64(p.deltaBytes))
+		hasWorked, err := p.execute(ctx, time.Now().Add(planInterval))
+		switch {
+		case err != nil && ctx.Err() == nil && !errors.Is(err, mvcc.ErrMergeCancelled):
+			slog.Warn("merging recent rows into a segment file failed", "error", err)
+			_ = wait.Sleep(ctx, failureDelay)
+		case !hasWorked:
+			_ = wait.Sleep(ctx, planInterval)
+		}
+	}
+}
+
+// execute runs the surveys of the plan, since reads wait for their filters, and then its best merges until deadline.
+func (p *plan) execute(ctx context.Context, deadline time.Time) (hasWorked bool, err error) {
+	var merges []*candidate
+	for index := range p.candidates {
+		if c := &p.candidates[index]; p.needsSurvey(c) {
+			if err := c.group.Survey(ctx, c.extent.Start, p.getSurveyBytes()); err != nil {
+				return false, err
+			}
+			hasWorked = true
+		} else if p.needsMerge(c) {
+			merges = append(merges, c)
+		}
+	}
+	slices.SortFunc(merges, func(a, b *candidate) int { return cmp.Compare(b.getGain(), a.getGain()) })
+	for _, c := range merges {
+		if !c.isCurrent() {
+			continue
+		}
+		if _, err := c.group.Merge(ctx, c.extent.Start, c.mergeEnd, p.FileBytes); err != nil {
+			return hasWorked, err
+		}
+		mergeCount.Inc()
+		hasWorked = true
+		if time.Now().After(deadline) {
+			break
+		}
+	}
+	return hasWorked, nil
+}
+
+// isCurrent is false if the extent has been replaced since the plan.
+func (c *candidate) isCurrent() bool {
+	view := c.group.AcquireView()
+	defer view.Release()
+	return view.Find(c.extent.Start).Delta == c.extent.Delta
+}

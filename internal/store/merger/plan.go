@@ -1,0 +1,124 @@
+package merger
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/layout"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+const (
+	// The least gains of the package comment.
+	busyGain, tombstoneGain, idleGain, overBudgetGain = 0.5, 0.05, 0.02, 0.01
+	// An extent that is being written is merged only for this fraction of the file size, or for minTombstoneCount deletions.
+	busyFileShare     = 4
+	minTombstoneCount = 1000
+	// Files grow beyond Settings.FileBytes so that a store needs about maxFileCount descriptors at most.
+	maxFileCount = 4096
+	// A survey stops at this multiple of the file size, which is reason enough to merge.
+	surveyFileMultiple = 4
+)
+
+// candidate is an extent of a group, as a plan found it.
+type candidate struct {
+	group  *mvcc.Group
+	extent layout.Extent
+	// mergeEnd extends the extent over the small ones that follow it.
+	mergeEnd []byte
+	delta    layout.Statistics
+	settled  segment.Estimate
+	// mergeableShare is the fraction of the delta that a merge would take now.
+	mergeableShare float64
+	isIdle         bool
+}
+
+// plan describes all extents of a store at one moment.
+type plan struct {
+	Settings
+	candidates []candidate
+	deltaBytes int64
+	// usedBytes has, for each file, the size of its parts in all lists.
+	usedBytes map[*files.File]int64
+}
+
+func buildPlan(engine *mvcc.Engine, settings Settings, now time.Time) *plan {
+	p := &plan{Settings: settings, usedBytes: map[*files.File]int64{}}
+	for _, group := range engine.ListGroups() {
+		p.addGroup(group, now)
+	}
+	var settledBytes int64
+	for _, usedBytes := range p.usedBytes {
+		settledBytes += usedBytes
+	}
+	p.FileBytes = max(p.FileBytes, settledBytes/maxFileCount)
+	return p
+}
+
+func (p *plan) addGroup(group *mvcc.Group, now time.Time) {
+	view := group.AcquireView()
+	defer view.Release()
+	horizon := group.GetMergeHorizon()
+	var mergeEnd []byte
+	for _, extent := range slices.Backward(view.Extents()) {
+		c := candidate{group: group, extent: extent, mergeEnd: mergeEnd, settled: extent.EstimateSettled()}
+		var idleDuration time.Duration
+		c.delta, idleDuration = extent.Delta.Observe(now)
+		p.deltaBytes += c.delta.Bytes
+		p.usedBytes[extent.File] += c.settled.Size
+		isDamaged := extent.File != nil && extent.File.GetDamage() != nil
+		if isDamaged || c.settled.Size >= p.FileBytes/layout.SmallFileShare {
+			mergeEnd = extent.Start
+		}
+		if !isDamaged && !isInside(extent, view.FindUnmergeable(extent.Start, extent.End)) {
+			c.mergeableShare, c.isIdle = c.delta.EstimateShareThrough(horizon), idleDuration >= p.IdleDelay
+		}
+		if !extent.Delta.IsEmpty() || extent.File != nil && c.settled.Size < extent.File.Size()/2 {
+			p.candidates = append(p.candidates, c)
+		}
+	}
+}
+
+func isInside(extent layout.Extent, span *storepb.Span) bool {
+	return span != nil && bytes.Compare(span.Start, extent.Start) <= 0 && !layout.IsBelow(span.End, extent.End)
+}
+
+// getGain returns the bytes that a merge would remove from the delta and the file, per byte that it rewrites.
+func (c *candidate) getGain() float64 {
+	deletedBytes := c.delta.TombstoneCount * (c.settled.LogicalBytes / max(c.settled.EntryCount, 1))
+	return c.mergeableShare * float64(c.delta.Bytes+deletedBytes) / float64(max(c.settled.LogicalBytes, 1))
+}
+
+func (p *plan) getSurveyBytes() int64 { return surveyFileMultiple * p.FileBytes }
+
+func (p *plan) needsSurvey(c *candidate) bool {
+	return !c.extent.Delta.IsComplete() && c.delta.Bytes < p.getSurveyBytes()
+}
+
+func (p *plan) needsMerge(c *candidate) bool {
+	return c.getGain() >= p.getMinGain(c) || c.isIdle && p.isMostlyUnused(c.extent.File)
+}
+
+func (p *plan) getMinGain(c *candidate) float64 {
+	switch {
+	case p.deltaBytes > p.DeltaBytes && c.mergeableShare >= 0.5:
+		// Versions above the watermark can fill the budget too, and no merge removes those.
+		return overBudgetGain
+	case c.isIdle:
+		return idleGain
+	case c.mergeableShare*float64(c.delta.TombstoneCount) >= minTombstoneCount:
+		return tombstoneGain
+	case c.mergeableShare*float64(c.delta.Bytes) >= float64(p.FileBytes/busyFileShare):
+		return busyGain
+	}
+	return math.Inf(1)
+}
+
+func (p *plan) isMostlyUnused(file *files.File) bool {
+	return file != nil && p.usedBytes[file] < file.Index.PageOffset(file.Index.PageCount())/2
+}

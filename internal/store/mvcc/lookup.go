@@ -1,0 +1,116 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
+)
+
+// ascendingLookupCount is the number of writes from which ordered seeks beat bloom filters.
+const ascendingLookupCount = 32
+
+// getPrefixEnd returns the end of the keys with prefix as their index ID and first column.
+func getPrefixEnd(prefix []byte) []byte { return encoding.AppendKeyEnd(slices.Clip(prefix)) }
+
+// beginLookups starts the checks of a prepare. A key without a version in the delta has not changed since
+// settledIndex, so the leader's check of a later state still holds for it.
+func (c *command) beginLookups(check *storepb.InsertCheck) {
+	c.checkedPrefix = c.checkedPrefix[:0]
+	c.settled.Reset(c.group.list, nil, disk.Space{})
+	c.insertCheck = nil
+	if check != nil && check.Term == c.position.Term && check.Index >= c.group.settledIndex {
+		c.insertCheck = check
+	}
+}
+
+// getNewestVersion returns the newest version of key in the delta. key is one of c.writes.
+func (c *command) getNewestVersion(key []byte) layout.Entry {
+	summary, space := c.group.list.Find(key).Delta, c.group.getSpace(spaceVersions)
+	switch {
+	case !summary.MayContain(key):
+		return layout.Entry{}
+	case len(c.writes) >= ascendingLookupCount:
+		return layout.DecodeVersion(c.getCursor().GetNewestAscending(space, key))
+	}
+	return layout.DecodeVersion(c.getCursor().GetVersion(space, key, disk.MaxTimestamp))
+}
+
+// isSettled reports whether a file has key, which has no version in the delta.
+func (c *command) isSettled(key []byte) bool {
+	if c.insertCheck == nil {
+		return c.settled.GetSettled(key).IsLive
+	}
+	_, existed := slices.BinarySearchFunc(c.insertCheck.ExistingKeys, key, bytes.Compare)
+	return existed
+}
+
+// isPrefixEmpty reports whether a small insert is known to be the first under its prefix, as the
+// children of a new parent are. Then one probe serves them all, and the row cache learns of them.
+func (c *command) isPrefixEmpty(write storepb.Write) bool {
+	if write.Kind != storepb.Insert || len(c.writes) >= ascendingLookupCount {
+		return false
+	}
+	if prefix := getPrefix(write.Key); !bytes.Equal(prefix, c.checkedPrefix) {
+		list, end := c.group.list, getPrefixEnd(prefix)
+		c.checkedPrefix = append(c.checkedPrefix[:0], prefix...)
+		c.isCheckedPrefixEmpty = !list.DeltaMayOverlap(prefix, end) && len(list.ListSettled(prefix, end)) == 0
+		if c.isCheckedPrefixEmpty {
+			c.noteEmptyPrefix(write)
+		}
+	}
+	return c.isCheckedPrefixEmpty
+}
+
+// listInsertedKeys yields the keys of the inserts among packed writes, up to the first malformed one.
+func listInsertedKeys(packed []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for write, rest, err := storepb.NextWrite(packed); err == nil; write, rest, err = storepb.NextWrite(rest) {
+			if write.Kind == storepb.Insert && !yield(write.Key) {
+				return
+			}
+		}
+	}
+}
+
+// NeedsInsertCheck reports, without I/O, whether applying a prepare of the packed writes could read a file.
+func (g *Group) NeedsInsertCheck(packed []byte) bool {
+	view := g.view.Load()
+	for key := range listInsertedKeys(packed) {
+		if view.Find(key).MayHoldKey(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckInserts reads what a prepare of the packed writes would. With the result in its request, no
+// replica waits for a file while it applies the log (I17), and the group reads each page only once.
+func (g *Group) CheckInserts(ctx context.Context, packed []byte) (*storepb.InsertCheck, error) {
+	var delta disk.Cursor
+	defer delta.Close()
+	view, applied := g.openView(&delta)
+	defer view.Release()
+	cursor := cursorPool.Get().(*layout.Cursor)
+	defer cursorPool.Put(cursor)
+	cursor.Reset(view.List, &delta, g.getSpace(spaceVersions))
+	check, pacer := &storepb.InsertCheck{Term: applied.Term, Index: applied.Index}, g.engine.newScanPacer(ctx)
+	for key := range listInsertedKeys(packed) {
+		if intents.IsValidKey(key) && cursor.Get(key, disk.MaxTimestamp).IsLive {
+			check.ExistingKeys = append(check.ExistingKeys, key)
+		}
+		if err := pacer.step(len(key)); err != nil {
+			return nil, err
+		}
+	}
+	return check, cursor.Err()
+}
+
+var cursorPool = sync.Pool{New: func() any { return &layout.Cursor{} }}

@@ -1,0 +1,132 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/layout"
+)
+
+// installLimits bound the work that one part of a merge does under applyMutex.
+type installLimits struct {
+	// survivorBytes bounds the newer versions that a part writes again.
+	survivorBytes int
+	// pointDeletionCount is the number of versions up to which a part deletes them one by one. Each range
+	// deletion in the memtable slows the reads after the next one.
+	pointDeletionCount int
+}
+
+var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionCount: 512}
+
+// mergePart describes the delta of the next part of a merge. Its versions at or below the horizon are
+// merged, and the others survive.
+type mergePart struct {
+	end []byte
+	// The merged versions have keys in [firstKey, lastKey]. merged has the first few, without their values.
+	firstKey, lastKey []byte
+	merged            []mergedVersion
+	mergedCount       int
+	// survivors is packed.
+	survivors []byte
+}
+
+type mergedVersion struct {
+	key        []byte
+	timestamp  uint64
+	valueBytes int
+}
+
+// install lists the merge's result and removes the merged versions, atomically for each part of its
+// interval (I21). The parts are read without a lock, so that the group keeps applying its log (I17).
+func (m *merge) install(result layout.Extent) error {
+	for {
+		part, err := m.readPart(result)
+		if err == nil {
+			err = m.installPart(result, part)
+		}
+		if err != nil || bytes.Equal(part.end, result.End) {
+			return err
+		}
+	}
+}
+
+func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
+	g, limits := m.group, m.group.engine.installLimits
+	var delta disk.Cursor
+	defer delta.Close()
+	g.applyMutex.Lock()
+	m.end, m.isCapturing, m.captured = result.End, true, nil
+	delta.Open(g.engine.db, disk.CheckView)
+	g.applyMutex.Unlock()
+
+	part := &mergePart{end: result.End}
+	var previousKey []byte
+	var err error
+	delta.ScanVersions(g.getSpace(spaceVersions), m.partStart, m.end, func(stored disk.Version) bool {
+		if len(part.survivors) >= limits.survivorBytes && !bytes.Equal(stored.Key, previousKey) {
+			part.end = bytes.Clone(stored.Key)
+			return false
+		}
+		version := layout.DecodeVersion(stored)
+		if part.mergedCount == 0 && !bytes.Equal(stored.Key, previousKey) {
+			// No deletion will cover the earlier keys.
+			part.survivors = part.survivors[:0]
+		}
+		previousKey = append(previousKey[:0], stored.Key...)
+		if version.Timestamp > m.horizon {
+			part.survivors = appendVersion(part.survivors, version)
+			result.Delta.Add(version)
+		} else {
+			part.addMerged(stored, limits)
+		}
+		err = m.pace(version.Size())
+		return err == nil
+	})
+	return part, errors.Join(err, delta.Err())
+}
+
+func (p *mergePart) addMerged(stored disk.Version, limits installLimits) {
+	if p.mergedCount == 0 {
+		p.firstKey = bytes.Clone(stored.Key)
+	}
+	p.lastKey = append(p.lastKey[:0], stored.Key...)
+	p.mergedCount++
+	if p.mergedCount <= limits.pointDeletionCount {
+		p.merged = append(p.merged, mergedVersion{bytes.Clone(stored.Key), stored.Timestamp, len(stored.Value)})
+	}
+}
+
+func (m *merge) installPart(result layout.Extent, part *mergePart) error {
+	g := m.group
+	batch, space := g.command.batch, g.getSpace(spaceVersions)
+	survivors, _ := decodeVersions(part.survivors)
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
+	if m.isCancelled.Load() {
+		return ErrMergeCancelled
+	}
+	captured, _ := decodeVersions(m.captured)
+	for _, version := range captured {
+		if layout.IsBelow(version.Key, part.end) {
+			result.Delta.Add(version)
+			survivors = append(survivors, version)
+		}
+	}
+	if part.mergedCount == len(part.merged) {
+		for _, version := range part.merged {
+			batch.DeleteVersion(space, version.key, version.timestamp, version.valueBytes)
+		}
+	} else {
+		batch.DeleteVersionsThrough(space, part.firstKey, part.lastKey)
+		for _, version := range survivors {
+			if bytes.Compare(part.firstKey, version.Key) <= 0 && bytes.Compare(version.Key, part.lastKey) <= 0 {
+				batch.PutVersion(space, version.Key, version.Timestamp, version.GetHeader(), version.Value)
+			}
+		}
+	}
+	isLast := bytes.Equal(part.end, result.End)
+	m.partStart, result.End = part.end, part.end
+	g.settledIndex = max(g.settledIndex, m.appliedIndex)
+	return g.commitEdit(g.list.Replace(result, !isLast))
+}

@@ -1,0 +1,35 @@
+package mvcc
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+const (
+	// A background scan checks its context and its pacer after pacedBytes. An entry counts as its size plus entryOverheadBytes.
+	pacedBytes         = 32 << 10
+	entryOverheadBytes = 128
+)
+
+// scanPacer makes a background scan yield to queries, and end with its context.
+type scanPacer struct {
+	ctx       context.Context
+	task      disk.TaskPacer
+	byteCount int
+}
+
+func (e *Engine) newScanPacer(ctx context.Context) scanPacer {
+	return scanPacer{ctx: ctx, task: e.db.NewTaskPacer()}
+}
+
+// step counts one entry.
+func (p *scanPacer) step(byteCount int) error {
+	p.byteCount += byteCount + entryOverheadBytes
+	if p.byteCount < pacedBytes {
+		return nil
+	}
+	p.byteCount = 0
+	p.task.PauseIfDue()
+	return p.ctx.Err()
+}
