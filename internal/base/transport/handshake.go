@@ -73,8 +73,24 @@ type link struct {
 
 // dial connects to address and performs the handshake.
 func (n *Node) dial(ctx context.Context, address string, class Class, method Method) (*link, error) {
+	return n.dialThrough(ctx, address, n.getRelay(address), class, method)
+}
+
+// dialThrough is dial through the node at relayAddress, or directly if that is empty.
+func (n *Node) dialThrough(ctx context.Context, address, relayAddress string, class Class, method Method) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.config.getPeerTimeout())
 	defer cancel()
+	connection, err := n.dialTCP(ctx, address, relayAddress)
+	if err != nil {
+		return nil, err
+	}
+	return n.performHandshake(ctx, connection, tls.Client, hello{class: class, method: method, clusterID: n.ClusterID()})
+}
+
+func (n *Node) dialTCP(ctx context.Context, address, relayAddress string) (*net.TCPConn, error) {
+	if relayAddress != "" {
+		return n.openRelay(ctx, address, relayAddress)
+	}
 	direct := &directDialer{}
 	var dialer proxy.ContextDialer = direct
 	if n.config.ProxyAddress != "" {
@@ -84,10 +100,8 @@ func (n *Node) dial(ctx context.Context, address string, class Class, method Met
 		}
 		dialer = socksDialer.(proxy.ContextDialer)
 	}
-	if _, err := dialer.DialContext(ctx, "tcp", address); err != nil {
-		return nil, err
-	}
-	return n.performHandshake(ctx, direct.connection, tls.Client, hello{class: class, method: method, clusterID: n.ClusterID()})
+	_, err := dialer.DialContext(ctx, "tcp", address)
+	return direct.connection, err
 }
 
 // directDialer keeps the TCP connection that it dials, which a SOCKS5 dialer would hide.

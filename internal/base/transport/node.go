@@ -45,6 +45,7 @@ type Node struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	warnings   rate.Sometimes
+	paths      paths
 
 	mutex       sync.RWMutex
 	peers       map[peerKey]*Peer
@@ -70,6 +71,7 @@ func NewNode(config Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.HandleCall(methodDescribe, n.describeSelf)
+	n.enableRelays()
 	n.goroutines.Go(n.monitorConnections)
 	return n, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type Peer struct {
 	redialDelay  time.Duration
 	nextDialTime time.Time
 	dialError    error
+	hasTimedOut  bool
 }
 
 // Address returns the address of the peer.
@@ -74,6 +76,7 @@ func (p *Peer) recordDial(err error) error {
 		return nil
 	}
 	dialFailures.Inc()
+	p.hasTimedOut = errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 	p.nextDialTime = time.Now().Add(p.redialDelay/2 + rand.N(p.redialDelay/2))
 	// The cause is kept as text, so that a dial timeout does not pass for the caller's own deadline.

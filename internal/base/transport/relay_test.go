@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/chaos/network"
+)
+
+func TestRelayBridgesABrokenLinkUntilItHeals(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, relay, server *Node) {
+		t.Parallel()
+		var faults network.Network
+		defer faults.Close()
+		config := Config{CertsDirectory: server.config.CertsDirectory}
+		for name, address := range map[string]string{"relay": relay.Address(), "server": server.Address(), "client": ""} {
+			proxyAddress, err := faults.AddProcess(name, address)
+			require.NoError(t, err)
+			if name == "client" {
+				config.ProxyAddress = proxyAddress
+			}
+		}
+		client := startNode(t, config)
+		require.NoError(t, callEcho(t, client, server.Address()))
+		require.False(t, client.canDial(t.Context(), server.Address(), relay.Address()), "the server is not a peer of the relay")
+		require.NoError(t, callEcho(t, relay, server.Address()))
+		require.False(t, client.isRelayNeeded(server.Address(), relay.Address()))
+
+		heal := faults.AddRule(network.Rule{From: []string{"server"}, To: []string{"client"}, IsBlocked: true})
+		client.SuggestRelay(server.Address(), relay.Address())
+		require.Eventually(t, func() bool { return callEcho(t, client, server.Address()) == nil }, waitTimeout, time.Millisecond)
+		require.Equal(t, []string{server.Address()}, client.ListUnreachable())
+		request := bytes.Repeat([]byte("relayed"), 1<<20)
+		reply, err := client.GetPeer(server.Address(), ClassBulk).Call(t.Context(), methodEcho, request)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(request, reply))
+
+		heal()
+		require.Eventually(t, func() bool { return len(client.ListUnreachable()) == 0 }, waitTimeout, time.Millisecond)
+		relay.Close()
+		require.NoError(t, callEcho(t, client, server.Address()))
+	})
+}
