@@ -56,7 +56,7 @@ func (c *testCluster) registerStores(addresses []string) {
 		request := &metapb.RegisterStoreRequest{DiskId: uint64(i + 1), Address: address, Zone: address}
 		reply, err := client.RegisterStore(c.newContext(), request)
 		require.NoError(c.t, err)
-		heartbeats = append(heartbeats, &metapb.HeartbeatRequest{StoreId: reply.StoreId, DiskId: request.DiskId, Replicas: &replicationpb.StoreReport{}})
+		heartbeats = append(heartbeats, &metapb.HeartbeatRequest{StoreId: reply.StoreId, DiskId: request.DiskId, Address: address, Replicas: &replicationpb.StoreReport{}})
 	}
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		for _, heartbeat := range heartbeats {

@@ -12,6 +12,12 @@ import (
 // maxPinnedTimestamps bounds the commit records that a pin can retain, at about 100 bytes each.
 const maxPinnedTimestamps = 10_000_000
 
+// One entry examines maxRecordsPerEntry records, in under a millisecond, and snapshots and commits run in the pause after it.
+const (
+	maxRecordsPerEntry = 2048
+	collectionPause    = 2 * time.Millisecond
+)
+
 func getCollectionInterval(gcDelay time.Duration) time.Duration {
 	return min(max(gcDelay/4, 50*time.Millisecond), 5*time.Second)
 }
@@ -32,14 +38,22 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	oldestPin, _ := l.gateways.getOldestPin(now)
 	expired := max(c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge)), view.Timestamp-min(view.Timestamp, maxPinnedTimestamps))
 	command := &metapb.CollectGarbageCommand{
-		GcWatermark: max(expired, min(oldestPin, c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
-		Resolutions: c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),
+		GcWatermark:    max(expired, min(oldestPin, c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
+		Resolutions:    c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),
+		MaxRecordCount: maxRecordsPerEntry,
 	}
 	c.history.dropBelow(command.GcWatermark)
 	if command.GcWatermark <= view.GCWatermark && len(command.Resolutions)+counts.TransactionRecords+counts.DroppedIndexes == 0 {
 		return nil
 	}
-	return l.propose(ctx, metapb.MethodCollectGarbage, command, nil)
+	for {
+		next := &metapb.RecordCursor{}
+		if err := l.propose(ctx, metapb.MethodCollectGarbage, command, next); err != nil || next.Timestamp == 0 {
+			return err
+		}
+		command = &metapb.CollectGarbageCommand{MaxRecordCount: maxRecordsPerEntry, Start: next}
+		time.Sleep(collectionPause)
+	}
 }
 
 // findResolutions derives resolutions from the groups' reports. If a report covers the position that

@@ -5,6 +5,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -12,22 +13,30 @@ import (
 // directory implements placement.Directory over the state machine.
 type directory struct{ server *server }
 
+// ListStores includes the removed stores, which may return with replicas to delete.
 func (d directory) ListStores() []placement.Store {
 	var stores []placement.Store
 	for _, store := range d.server.machine.GetView().Topology.ListStores() {
-		if store.Membership != metapb.Membership_MEMBERSHIP_REMOVED {
-			stores = append(stores, placement.Store{
-				ID: store.Id, Address: store.Address, Zone: store.Zone,
-				Decommissioning: store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING,
-			})
-		}
+		stores = append(stores, placement.Store{
+			ID: store.Id, Address: store.Address, Zone: store.Zone,
+			Decommissioning: store.Membership != metapb.Membership_MEMBERSHIP_ACTIVE, Replaced: store.Replaced,
+		})
 	}
 	return stores
 }
 
+// GetGroupBytes is called only by a running Supervisor, so the member leads.
+func (d directory) GetGroupBytes(groupID uint32) uint64 {
+	return d.server.leader.Load().stores.getGroupReport(groupID).GetSizeBytes()
+}
+
+func (d directory) GetDiskUsage(storeID uint32) diskspace.Usage {
+	return d.server.leader.Load().stores.getDiskUsage(storeID)
+}
+
 func (d directory) ListGroups() []*replicationpb.GroupRecord {
 	var records []*replicationpb.GroupRecord
-	for _, group := range d.server.machine.GetView().Topology.ListGroups() {
+	for _, group := range d.server.machine.GetView().Topology.ListAllGroups() {
 		records = append(records, group.GroupRecord)
 	}
 	return records

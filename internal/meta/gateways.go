@@ -26,9 +26,10 @@ type gatewayTracker struct {
 }
 
 type pin struct {
-	oldestSnapshot uint64
-	receivedAt     time.Time
-	conn           *transport.Conn
+	oldestSnapshot       uint64
+	receivedAt           time.Time
+	conn                 *transport.Conn
+	unreachableAddresses []string
 }
 
 func newGatewayTracker(now time.Time) *gatewayTracker {
@@ -38,7 +39,7 @@ func newGatewayTracker(now time.Time) *gatewayTracker {
 func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now, conn}
+	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now, conn, request.UnreachableAddresses}
 }
 
 func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {

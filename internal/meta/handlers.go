@@ -13,11 +13,11 @@ import (
 )
 
 // leadershipPollTimeout ends a long poll at a member that has not become the leader.
-const leadershipPollTimeout = time.Second
+const leadershipPollTimeout = 500 * time.Millisecond
 
 func (s *server) registerHandlers() {
 	for _, method := range []transport.Method{
-		metapb.MethodCommit, metapb.MethodReserveCounter, metapb.MethodRegisterStore,
+		metapb.MethodCommit, metapb.MethodReserveCounter,
 		metapb.MethodSetMembership, metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
@@ -28,6 +28,7 @@ func (s *server) registerHandlers() {
 	s.node.HandleAsyncCall(metapb.MethodPin, s.handlePin)
 	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
+	s.handleBlocking(metapb.MethodRegisterStore, newLeaderHandler(s, (*leader).registerStore))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.registerLockHandlers()
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))

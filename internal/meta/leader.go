@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/lockqueue"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
 )
@@ -32,7 +33,7 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 	}
 }
 
-// lead performs the duties of the leader until ctx ends.
+// lead performs the tasks of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
 	if s.machine.GetClusterID() == 0 {
 		if err := s.propose(ctx, metapb.MethodBootstrap, &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID())}, nil); err != nil {
@@ -44,7 +45,7 @@ func (s *server) lead(ctx context.Context) error {
 	stores := newStoreTracker(now)
 	cluster := ranges.Cluster{
 		Machine: s.machine, Node: s.node, Propose: s.propose,
-		GetGroupStatus: s.supervisor.GetGroupStatus, GetFreeDiskShare: stores.getFreeDiskShare,
+		GetGroupStatus: s.supervisor.GetGroupStatus, GetDiskUsage: stores.getDiskUsage,
 	}
 	l := &leader{server: s, gateways: newGatewayTracker(now), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
@@ -55,31 +56,25 @@ func (s *server) lead(ctx context.Context) error {
 	slog.Info("leading meta", "position", s.replica.GetAppliedPosition().String())
 
 	collector := &collector{leader: l}
-	var duties sync.WaitGroup
-	duties.Go(func() { s.supervisor.Run(ctx) })
-	duties.Go(func() { ranges.RunMover(ctx, cluster) })
-	duties.Go(func() { l.balancer.Run(ctx) })
-	duties.Go(func() { l.lockQueues.Run(ctx) })
-	duties.Go(func() { repeatDuty(ctx, "updating stores", metapb.HeartbeatInterval/2, l.updateStores) })
-	duties.Go(func() {
-		repeatDuty(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.supervisor.Run(ctx) })
+	tasks.Go(func() { ranges.RunMover(ctx, cluster) })
+	tasks.Go(func() { l.balancer.Run(ctx) })
+	tasks.Go(func() { l.lockQueues.Run(ctx) })
+	tasks.Go(func() { repeatTask(ctx, "updating stores", metapb.HeartbeatInterval/2, l.updateStores) })
+	tasks.Go(func() {
+		repeatTask(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)
 	})
-	duties.Wait()
+	tasks.Go(func() { repeatTask(ctx, "dropping lost groups", metapb.HeartbeatInterval, l.dropLostGroups) })
+	tasks.Wait()
 	return nil
 }
 
-// repeatDuty calls duty at every interval until ctx ends.
-func repeatDuty(ctx context.Context, name string, interval time.Duration, duty func(context.Context, time.Time) error) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if err := duty(ctx, time.Now()); err != nil && ctx.Err() == nil {
-				slog.Warn(name+" failed", "error", err)
-			}
+// repeatTask calls task at every interval until ctx ends.
+func repeatTask(ctx context.Context, name string, interval time.Duration, task func(context.Context, time.Time) error) {
+	for range wait.Tick(ctx, interval) {
+		if err := task(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			slog.Warn(name+" failed", "error", err)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package meta runs a member of the meta group, which orders commits and holds the cluster's metadata.
 //
 // All durable state is in package state, behind one Raft log. This package adds what is not
-// deterministic: the handlers, and the duties of the leader. Those duties work from heartbeats that
+// deterministic: the handlers, and the tasks of the leader. Those tasks work from heartbeats that
 // the leader keeps in memory. A new leader starts without them and waits for fresh ones, and no
 // invariant depends on them: a wrong guess aborts a transaction or expires a snapshot, explicitly.
 package meta

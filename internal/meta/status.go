@@ -39,29 +39,14 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		CompletedMoveCount:     counts.CompletedMoves,
 		DroppedIndexCount:      uint64(counts.DroppedIndexes),
 		GatewayCount:           uint64(gatewayCount),
-	}
-	_, members := l.replica.AppendMembers(nil)
-	for i, member := range members {
-		state := "follower"
-		switch {
-		case i == 0:
-			state = "leader"
-		case !member.IsResponsive:
-			state = "silent"
-		case !member.IsVoter:
-			state = "joining"
-		}
-		status.Members = append(status.Members, &metapb.MemberStatus{Address: member.Node.Address, State: state})
-	}
-	for i, address := range l.config.MetaAddresses {
-		if !slices.ContainsFunc(members, func(member replication.Member) bool { return int(member.Node.ID) == i+1 }) {
-			status.Members = append(status.Members, &metapb.MemberStatus{Address: address, State: "silent"})
-		}
+		IsBalanced:             l.supervisor.IsSettled() && l.balancer.IsSettled(),
+		Members:                l.listMembers(),
 	}
 	for _, store := range view.Topology.ListStores() {
 		last := l.stores.getHeartbeat(store.Id)
 		status.Stores = append(status.Stores, &metapb.StoreStatus{
-			Store: store, DiskCapacityBytes: last.diskCapacityBytes, DiskAvailableBytes: last.diskAvailableBytes,
+			Store: store, DiskCapacityBytes: last.disk.CapacityBytes, DiskAvailableBytes: last.disk.AvailableBytes,
+			LatencyNanoseconds: int64(last.latency), HasSlowDisk: last.hasSlowDisk,
 		})
 	}
 	rangeCounts := make([]uint64, len(view.Topology.Groups))
@@ -69,6 +54,10 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		tableStatus := &metapb.TableStatus{Name: table.Name, IndexCount: uint64(len(table.Indexes))}
 		isUsed := make([]bool, len(rangeCounts))
 		for _, index := range table.Indexes {
+			measured := l.balancer.CountRanges(index.Id)
+			rangeCount := view.Ranges.GetIndex(index.Id).Len()
+			tableStatus.NonEmptyRangeCount += uint64(min(measured.NonEmptyCount, rangeCount))
+			tableStatus.UnmeasuredRangeCount += uint64(max(rangeCount-measured.KnownCount, 0))
 			for current := range view.Ranges.GetIndex(index.Id).All() {
 				rangeCounts[current.GroupID]++
 				tableStatus.RangeCount++
@@ -87,5 +76,28 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 			Problem: health.Problem, SizeBytes: l.stores.getGroupReport(group.Id).GetSizeBytes(), RangeCount: rangeCounts[group.Id],
 		})
 	}
+	status.BrokenLinks = l.listBrokenLinks(status)
 	return status, nil
+}
+
+func (l *leader) listMembers() (statuses []*metapb.MemberStatus) {
+	_, members := l.replica.AppendMembers(nil)
+	for i, member := range members {
+		state := "follower"
+		switch {
+		case i == 0:
+			state = "leader"
+		case !member.IsResponsive:
+			state = "silent"
+		case !member.IsVoter:
+			state = "joining"
+		}
+		statuses = append(statuses, &metapb.MemberStatus{Address: member.Node.Address, State: state})
+	}
+	for i, address := range l.config.MetaAddresses {
+		if !slices.ContainsFunc(members, func(member replication.Member) bool { return int(member.Node.ID) == i+1 }) {
+			statuses = append(statuses, &metapb.MemberStatus{Address: address, State: "silent"})
+		}
+	}
+	return statuses
 }

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // storeSilenceTimeout is the silence after which a store is published as not live.
@@ -22,8 +26,12 @@ type storeTracker struct {
 }
 
 type heartbeat struct {
-	receivedAt                            time.Time
-	diskCapacityBytes, diskAvailableBytes uint64
+	receivedAt           time.Time
+	disk                 diskspace.Usage
+	latency              time.Duration
+	hasSlowDisk          bool
+	replicaCount         int
+	unreachableAddresses []string
 }
 
 func newStoreTracker(now time.Time) *storeTracker {
@@ -33,7 +41,11 @@ func newStoreTracker(now time.Time) *storeTracker {
 func (t *storeTracker) record(request *metapb.HeartbeatRequest, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.heartbeats[request.StoreId] = heartbeat{now, request.DiskCapacityBytes, request.DiskAvailableBytes}
+	t.heartbeats[request.StoreId] = heartbeat{
+		receivedAt: now, disk: diskspace.Usage{CapacityBytes: request.DiskCapacityBytes, AvailableBytes: request.DiskAvailableBytes},
+		latency: time.Duration(request.LatencyNanoseconds), hasSlowDisk: request.HasSlowDisk,
+		replicaCount: len(request.Replicas.GetReplicas()), unreachableAddresses: request.UnreachableAddresses,
+	}
 	for _, report := range request.Groups {
 		// A deposed leader may still report.
 		if groupID := report.Applied.GetGroupId(); report.Applied.GetTerm() >= t.groups[groupID].GetApplied().GetTerm() {
@@ -49,12 +61,8 @@ func (t *storeTracker) getHeartbeat(storeID uint32) heartbeat {
 	return t.heartbeats[storeID]
 }
 
-func (t *storeTracker) getFreeDiskShare(storeID uint32) float64 {
-	last := t.getHeartbeat(storeID)
-	if last.diskCapacityBytes == 0 {
-		return 1
-	}
-	return float64(last.diskAvailableBytes) / float64(last.diskCapacityBytes)
+func (t *storeTracker) getDiskUsage(storeID uint32) diskspace.Usage {
+	return t.getHeartbeat(storeID).disk
 }
 
 // getGroupReport returns the group's last report, or nil.
@@ -62,6 +70,21 @@ func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.groups[groupID]
+}
+
+// registerStore refuses a second process with a store's ID while the first answers (I23).
+func (l *leader) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	for _, store := range l.machine.GetView().Topology.ListStores() {
+		if store.DiskId != request.DiskId || store.Address == request.Address {
+			continue
+		}
+		first := []replication.Node{{ID: store.Id, Address: store.Address}}
+		if len(replication.NewCoordinator(l.node).Inspect(ctx, 0, replication.Position{}, first)) > 0 {
+			return nil, fmt.Errorf("store %d is already running at %s, so this data directory is a copy of its own", store.Id, store.Address)
+		}
+	}
+	reply := &metapb.RegisterStoreReply{}
+	return reply, l.propose(ctx, metapb.MethodRegisterStore, request, reply)
 }
 
 func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatRequest) (*metapb.HeartbeatReply, error) {
@@ -72,6 +95,9 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 	}
 	if store.DiskId != request.DiskId {
 		return nil, fmt.Errorf("store %d is registered with disk ID %x, not %x", store.Id, store.DiskId, request.DiskId)
+	}
+	if store.Address != request.Address {
+		return &metapb.HeartbeatReply{IsSuperseded: true}, nil
 	}
 	l.stores.record(request, time.Now())
 	l.balancer.AddSamples(request.Load.GetSamples())
@@ -92,13 +118,16 @@ func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 	liveness := &metapb.SetLivenessCommand{}
 	removal := &metapb.SetMembershipCommand{Membership: metapb.Membership_MEMBERSHIP_REMOVED}
 	for _, store := range topology.ListStores() {
-		isHeard := now.Sub(l.stores.getHeartbeat(store.Id).receivedAt) <= storeSilenceTimeout
+		last := l.stores.getHeartbeat(store.Id)
+		isHeard := now.Sub(last.receivedAt) <= storeSilenceTimeout
 		if isHeard && !store.Live && !store.Replaced {
 			liveness.LiveStoreIds = append(liveness.LiveStoreIds, store.Id)
 		} else if !isHeard && store.Live && now.Sub(l.stores.startedAt) > storeSilenceTimeout {
 			liveness.SilentStoreIds = append(liveness.SilentStoreIds, store.Id)
 		}
-		if store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING && topology.CountReplicas(store.Id) == 0 {
+		// A store that answers first deletes its replicas, which placement allows only for healthy groups.
+		isDeleting := store.Live && (!isHeard || last.replicaCount > 0)
+		if store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING && !isDeleting && topology.CountReplicas(store.Id) == 0 {
 			removal.StoreIds = append(removal.StoreIds, store.Id)
 		}
 	}
@@ -113,4 +142,21 @@ func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 	}
 	slog.Info("removing decommissioned stores", "store_ids", removal.StoreIds)
 	return l.propose(ctx, metapb.MethodSetMembership, removal, nil)
+}
+
+// dropLostGroups drops the lost groups that own no keys. They would keep commit records and moves forever.
+func (l *leader) dropLostGroups(ctx context.Context, _ time.Time) error {
+	groups := l.machine.GetView().Topology.ListGroups()
+	lost := slices.DeleteFunc(slices.Clone(groups), func(group *feed.Group) bool {
+		return !group.IsUnavailable || !l.supervisor.GetGroupStatus(group.Id).IsLost
+	})
+	if len(lost) == 0 || len(lost) == len(groups) {
+		return nil
+	}
+	records := l.machine.BuildDroppedRecords(lost)
+	if len(records) == 0 {
+		return nil
+	}
+	slog.Warn("dropping lost groups that own no range", "group_count", len(records))
+	return l.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: records}, nil)
 }

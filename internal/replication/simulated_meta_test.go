@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -67,6 +68,10 @@ func (d *metaDirectory) lock() func() {
 func (d *metaDirectory) interpret(command metaCommand) (isAccepted bool) {
 	if store := command.Store; store != nil {
 		store.Decommissioning = store.Decommissioning || d.stores[store.ID].Decommissioning
+		for id, other := range d.stores {
+			other.Replaced = other.Replaced || other.Address == store.Address
+			d.stores[id] = other
+		}
 		d.stores[store.ID] = *store
 	}
 	if commit := command.Commit; commit != nil {
@@ -119,6 +124,10 @@ func (d *metaDirectory) ListGroups() []*replicationpb.GroupRecord {
 	defer d.lock()()
 	return slices.SortedFunc(maps.Values(d.groups), func(a, b *replicationpb.GroupRecord) int { return int(a.GetId()) - int(b.GetId()) })
 }
+
+func (*metaDirectory) GetGroupBytes(uint32) uint64 { return 0 }
+
+func (*metaDirectory) GetDiskUsage(uint32) diskspace.Usage { return diskspace.Usage{} }
 
 func (d *metaDirectory) GetRequiredPosition(groupID uint32) replication.Position {
 	required, _ := d.getCommits(groupID)

@@ -77,8 +77,13 @@ func (t *Topology) GetStore(id uint32) *metapb.Store {
 	return t.Stores[id]
 }
 
-// ListGroups returns the groups in ID order.
+// ListGroups returns the groups that are not dropped, in ID order.
 func (t *Topology) ListGroups() []*Group {
+	return slices.DeleteFunc(t.ListAllGroups(), (*Group).GetIsDropped)
+}
+
+// ListAllGroups is ListGroups with the dropped groups.
+func (t *Topology) ListAllGroups() []*Group {
 	return slices.DeleteFunc(slices.Clone(t.Groups), func(group *Group) bool { return group == nil })
 }
 
@@ -187,7 +192,7 @@ func (v *View) BuildCompleteUpdate() *metapb.Update {
 		Tables:         v.Catalog.Tables,
 		RangeEdits:     v.Ranges.AppendTo(nil),
 	}
-	for _, group := range v.Topology.ListGroups() {
+	for _, group := range v.Topology.ListAllGroups() {
 		update.Groups = append(update.Groups, group.GroupRecord)
 		update.Required = append(update.Required, group.GetRequiredPosition())
 	}

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -86,6 +87,8 @@ func (c *Client) RegisterStore(ctx context.Context, request *metapb.RegisterStor
 
 // SendHeartbeat reports a store's state. A store sends one every metapb.HeartbeatInterval.
 func (c *Client) SendHeartbeat(ctx context.Context, request *metapb.HeartbeatRequest) (*metapb.HeartbeatReply, error) {
+	request.Address = cmp.Or(request.Address, c.node.Address())
+	request.UnreachableAddresses = c.node.ListUnreachable()
 	reply := &metapb.HeartbeatReply{}
 	return reply, c.callProto(ctx, metapb.MethodHeartbeat, backgroundProbeDelay, request, reply)
 }

@@ -105,6 +105,9 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	if reply.Term > t.get().term {
 		t.replace(address, reply.Term)
 	}
+	if reply.Term == 0 && reply.LeaderAddress != "" {
+		t.node.SuggestRelay(reply.LeaderAddress, address)
+	}
 	// The configured list may be partial, or may predate the replacement of a member.
 	if _, known := t.isProbing[reply.LeaderAddress]; !known && reply.Term == 0 && reply.LeaderAddress != "" {
 		t.isProbing[reply.LeaderAddress] = false

@@ -112,7 +112,7 @@ func (m *Mirror) DeferSnapshot() *Snapshot { return m.snapshots.request(false) }
 func (m *Mirror) SendDeferred() { m.snapshots.sendDeferred() }
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
-	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot}
+	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}
 	return m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, &metapb.Empty{})
 }
 

@@ -712,11 +712,14 @@ func (x *GroupResolution) GetTimestamp() uint64 {
 
 // CollectGarbageCommand raises the GC watermark and drops what it has passed (I5).
 type CollectGarbageCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GcWatermark   uint64                 `protobuf:"varint,1,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	Resolutions   []*GroupResolution     `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GcWatermark uint64                 `protobuf:"varint,1,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	Resolutions []*GroupResolution     `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// The command examines at most max_record_count transaction records, from start on. 0 means all.
+	MaxRecordCount uint32        `protobuf:"varint,3,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
+	Start          *RecordCursor `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CollectGarbageCommand) Reset() {
@@ -763,6 +766,73 @@ func (x *CollectGarbageCommand) GetResolutions() []*GroupResolution {
 	return nil
 }
 
+func (x *CollectGarbageCommand) GetMaxRecordCount() uint32 {
+	if x != nil {
+		return x.MaxRecordCount
+	}
+	return 0
+}
+
+func (x *CollectGarbageCommand) GetStart() *RecordCursor {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// RecordCursor is a position among the transaction records. The zero value is both the start and the end.
+type RecordCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCursor) Reset() {
+	*x = RecordCursor{}
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCursor) ProtoMessage() {}
+
+func (x *RecordCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
+func (*RecordCursor) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordCursor) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RecordCursor) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
 // GroupProgress tracks which commit records a group still needs (I5).
 type GroupProgress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -780,7 +850,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +862,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +875,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupProgress) GetGroupId() uint32 {
@@ -858,7 +928,7 @@ type TransactionRecords struct {
 
 func (x *TransactionRecords) Reset() {
 	*x = TransactionRecords{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +940,7 @@ func (x *TransactionRecords) String() string {
 func (*TransactionRecords) ProtoMessage() {}
 
 func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +953,7 @@ func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecords.ProtoReflect.Descriptor instead.
 func (*TransactionRecords) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionRecords) GetIds() []uint64 {
@@ -950,7 +1020,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1032,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1045,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetApplied() *Position {
@@ -1148,10 +1218,15 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"a\n" +
 	"\x0fGroupResolution\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\bposition\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"y\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd3\x01\n" +
 	"\x15CollectGarbageCommand\x12!\n" +
 	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x12=\n" +
-	"\vresolutions\x18\x02 \x03(\v2\x1b.ordex.meta.GroupResolutionR\vresolutions\"\xaa\x01\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x1b.ordex.meta.GroupResolutionR\vresolutions\x12(\n" +
+	"\x10max_record_count\x18\x03 \x01(\rR\x0emaxRecordCount\x12.\n" +
+	"\x05start\x18\x04 \x01(\v2\x18.ordex.meta.RecordCursorR\x05start\"S\n" +
+	"\fRecordCursor\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"\xaa\x01\n" +
 	"\rGroupProgress\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vlast_commit\x18\x02 \x01(\x04R\n" +
@@ -1221,7 +1296,7 @@ func file_internal_api_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_api_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1236,51 +1311,53 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(*StepMoveCommand)(nil),           // 10: ordex.meta.StepMoveCommand
 	(*GroupResolution)(nil),           // 11: ordex.meta.GroupResolution
 	(*CollectGarbageCommand)(nil),     // 12: ordex.meta.CollectGarbageCommand
-	(*GroupProgress)(nil),             // 13: ordex.meta.GroupProgress
-	(*TransactionRecords)(nil),        // 14: ordex.meta.TransactionRecords
-	(*Checkpoint)(nil),                // 15: ordex.meta.Checkpoint
-	nil,                               // 16: ordex.meta.Checkpoint.CountersEntry
-	nil,                               // 17: ordex.meta.Checkpoint.DroppedIndexesEntry
-	nil,                               // 18: ordex.meta.Checkpoint.RangeFloorsEntry
-	nil,                               // 19: ordex.meta.Checkpoint.LastWritesEntry
-	(*replicationpb.GroupRecord)(nil), // 20: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 21: ordex.meta.Store
-	(*Position)(nil),                  // 22: ordex.meta.Position
-	(*Table)(nil),                     // 23: ordex.meta.Table
-	(Membership)(0),                   // 24: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 25: ordex.store.Move
-	(Outcome)(0),                      // 26: ordex.meta.Outcome
-	(*JobRecord)(nil),                 // 27: ordex.meta.JobRecord
+	(*RecordCursor)(nil),              // 13: ordex.meta.RecordCursor
+	(*GroupProgress)(nil),             // 14: ordex.meta.GroupProgress
+	(*TransactionRecords)(nil),        // 15: ordex.meta.TransactionRecords
+	(*Checkpoint)(nil),                // 16: ordex.meta.Checkpoint
+	nil,                               // 17: ordex.meta.Checkpoint.CountersEntry
+	nil,                               // 18: ordex.meta.Checkpoint.DroppedIndexesEntry
+	nil,                               // 19: ordex.meta.Checkpoint.RangeFloorsEntry
+	nil,                               // 20: ordex.meta.Checkpoint.LastWritesEntry
+	(*replicationpb.GroupRecord)(nil), // 21: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 22: ordex.meta.Store
+	(*Position)(nil),                  // 23: ordex.meta.Position
+	(*Table)(nil),                     // 24: ordex.meta.Table
+	(Membership)(0),                   // 25: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 26: ordex.store.Move
+	(Outcome)(0),                      // 27: ordex.meta.Outcome
+	(*JobRecord)(nil),                 // 28: ordex.meta.JobRecord
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
-	20, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	21, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	22, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	23, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	20, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	24, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	25, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	21, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	22, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	23, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	24, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	21, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	25, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	26, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
 	0,  // 7: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	25, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	22, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	22, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	26, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	23, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	23, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
 	11, // 11: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	26, // 12: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	22, // 13: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
-	1,  // 14: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
-	16, // 15: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	14, // 16: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
-	13, // 17: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
-	17, // 18: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
-	7,  // 19: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	18, // 20: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	19, // 21: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	27, // 22: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 12: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
+	27, // 13: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	23, // 14: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	1,  // 15: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
+	17, // 16: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
+	15, // 17: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
+	14, // 18: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
+	18, // 19: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
+	7,  // 20: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
+	19, // 21: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	20, // 22: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	28, // 23: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }
@@ -1296,7 +1373,7 @@ func file_internal_api_metapb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_log_proto_rawDesc), len(file_internal_api_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

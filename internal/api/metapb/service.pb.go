@@ -390,9 +390,10 @@ type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GatewayId uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// oldest_snapshot is a lower bound of every snapshot that the gateway uses now or later.
-	OldestSnapshot uint64 `protobuf:"varint,2,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	OldestSnapshot       uint64   `protobuf:"varint,2,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
+	UnreachableAddresses []string `protobuf:"bytes,10,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
@@ -437,6 +438,13 @@ func (x *PinRequest) GetOldestSnapshot() uint64 {
 		return x.OldestSnapshot
 	}
 	return 0
+}
+
+func (x *PinRequest) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
 }
 
 type Empty struct {
@@ -664,14 +672,20 @@ func (x *GroupReport) GetGcWatermark() uint64 {
 }
 
 type HeartbeatRequest struct {
-	state              protoimpl.MessageState     `protogen:"open.v1"`
-	StoreId            uint32                     `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	DiskId             uint64                     `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Groups             []*GroupReport             `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Load               *storepb.LoadReport        `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
-	DiskCapacityBytes  uint64                     `protobuf:"varint,5,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	DiskAvailableBytes uint64                     `protobuf:"varint,6,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	Replicas           *replicationpb.StoreReport `protobuf:"bytes,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	DiskId  uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Groups  []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Load    *storepb.LoadReport    `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	// The store's own bytes plus disk_available_bytes.
+	DiskCapacityBytes    uint64                     `protobuf:"varint,5,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	DiskAvailableBytes   uint64                     `protobuf:"varint,6,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	Replicas             *replicationpb.StoreReport `protobuf:"bytes,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Address              string                     `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
+	UnreachableAddresses []string                   `protobuf:"bytes,11,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	// The round trip time to the nearest store that shares a group, or 0.
+	LatencyNanoseconds int64 `protobuf:"varint,12,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
+	HasSlowDisk        bool  `protobuf:"varint,13,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -755,12 +769,42 @@ func (x *HeartbeatRequest) GetReplicas() *replicationpb.StoreReport {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetHasSlowDisk() bool {
+	if x != nil {
+		return x.HasSlowDisk
+	}
+	return false
+}
+
 type HeartbeatReply struct {
 	state        protoimpl.MessageState           `protogen:"open.v1"`
 	Timestamp    uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	GcWatermark  uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
 	Membership   Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
 	Instructions *replicationpb.StoreInstructions `protobuf:"bytes,4,opt,name=instructions,proto3" json:"instructions,omitempty"`
+	// The store's ID is registered at another address. The rest of the reply is empty.
+	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// unpublished_index_ids lists the indexes whose bulk job had not ended at gc_watermark.
 	UnpublishedIndexIds []uint32 `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -823,6 +867,13 @@ func (x *HeartbeatReply) GetInstructions() *replicationpb.StoreInstructions {
 		return x.Instructions
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 func (x *HeartbeatReply) GetUnpublishedIndexIds() []uint32 {
@@ -1054,8 +1105,11 @@ type ClusterStatus struct {
 	Groups                 []*GroupStatus         `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
 	Tables                 []*TableStatus         `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
 	Members                []*MemberStatus        `protobuf:"bytes,13,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	BrokenLinks            []*BrokenLink          `protobuf:"bytes,20,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
+	// No replica or range is about to move.
+	IsBalanced    bool `protobuf:"varint,21,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1179,6 +1233,73 @@ func (x *ClusterStatus) GetMembers() []*MemberStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetBrokenLinks() []*BrokenLink {
+	if x != nil {
+		return x.BrokenLinks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetIsBalanced() bool {
+	if x != nil {
+		return x.IsBalanced
+	}
+	return false
+}
+
+// BrokenLink names two running nodes, of which the first cannot connect to the second.
+type BrokenLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokenLink) Reset() {
+	*x = BrokenLink{}
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokenLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokenLink) ProtoMessage() {}
+
+func (x *BrokenLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokenLink.ProtoReflect.Descriptor instead.
+func (*BrokenLink) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BrokenLink) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *BrokenLink) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 type MemberStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1189,7 +1310,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1322,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1335,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -1236,13 +1357,15 @@ type StoreStatus struct {
 	Store              *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	DiskCapacityBytes  uint64                 `protobuf:"varint,2,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	DiskAvailableBytes uint64                 `protobuf:"varint,3,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	LatencyNanoseconds int64                  `protobuf:"varint,4,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
+	HasSlowDisk        bool                   `protobuf:"varint,5,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1377,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1390,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreStatus) GetStore() *Store {
@@ -1291,6 +1414,20 @@ func (x *StoreStatus) GetDiskAvailableBytes() uint64 {
 	return 0
 }
 
+func (x *StoreStatus) GetLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetHasSlowDisk() bool {
+	if x != nil {
+		return x.HasSlowDisk
+	}
+	return false
+}
+
 type GroupStatus struct {
 	state           protoimpl.MessageState     `protogen:"open.v1"`
 	Record          *replicationpb.GroupRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -1305,7 +1442,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1454,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1467,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupStatus) GetRecord() *replicationpb.GroupRecord {
@@ -1376,18 +1513,21 @@ func (x *GroupStatus) GetRangeCount() uint64 {
 }
 
 type TableStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IndexCount    uint64                 `protobuf:"varint,2,opt,name=index_count,json=indexCount,proto3" json:"index_count,omitempty"`
-	RangeCount    uint64                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	GroupCount    uint64                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IndexCount uint64                 `protobuf:"varint,2,opt,name=index_count,json=indexCount,proto3" json:"index_count,omitempty"`
+	RangeCount uint64                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	GroupCount uint64                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// Ranges that the leader has measured and found to hold data, and those that it has not measured yet.
+	NonEmptyRangeCount   uint64 `protobuf:"varint,5,opt,name=non_empty_range_count,json=nonEmptyRangeCount,proto3" json:"non_empty_range_count,omitempty"`
+	UnmeasuredRangeCount uint64 `protobuf:"varint,6,opt,name=unmeasured_range_count,json=unmeasuredRangeCount,proto3" json:"unmeasured_range_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1539,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1552,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableStatus) GetName() string {
@@ -1443,6 +1583,20 @@ func (x *TableStatus) GetGroupCount() uint64 {
 	return 0
 }
 
+func (x *TableStatus) GetNonEmptyRangeCount() uint64 {
+	if x != nil {
+		return x.NonEmptyRangeCount
+	}
+	return 0
+}
+
+func (x *TableStatus) GetUnmeasuredRangeCount() uint64 {
+	if x != nil {
+		return x.UnmeasuredRangeCount
+	}
+	return 0
+}
+
 var File_internal_api_metapb_service_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_service_proto_rawDesc = "" +
@@ -1468,12 +1622,14 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
 	"\aminimum\x18\x03 \x01(\x04R\aminimum\"$\n" +
 	"\fCounterReply\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"T\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"\x89\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12'\n" +
-	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\"\a\n" +
+	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\x123\n" +
+	"\x15unreachable_addresses\x18\n" +
+	" \x03(\tR\x14unreachableAddresses\"\a\n" +
 	"\x05Empty\"]\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x18\n" +
@@ -1488,7 +1644,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x16oldest_intent_snapshot\x18\x02 \x01(\x04R\x14oldestIntentSnapshot\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\xc2\x02\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\xe6\x03\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12/\n" +
@@ -1496,14 +1652,21 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x17.ordex.store.LoadReportR\x04load\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x05 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x06 \x01(\x04R\x12diskAvailableBytes\x12:\n" +
-	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\"\x87\x02\n" +
+	"\breplicas\x18\a \x01(\v2\x1e.ordex.replication.StoreReportR\breplicas\x12\x18\n" +
+	"\aaddress\x18\n" +
+	" \x01(\tR\aaddress\x123\n" +
+	"\x15unreachable_addresses\x18\v \x03(\tR\x14unreachableAddresses\x12/\n" +
+	"\x13latency_nanoseconds\x18\f \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
+	"\rhas_slow_disk\x18\r \x01(\bR\vhasSlowDisk\"\xac\x02\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\x0e2\x16.ordex.meta.MembershipR\n" +
 	"membership\x12H\n" +
-	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\x122\n" +
+	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\x12#\n" +
+	"\ris_superseded\x18\n" +
+	" \x01(\bR\fisSuperseded\x122\n" +
 	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
@@ -1516,7 +1679,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"'\n" +
 	"\n" +
 	"MovesReply\x12\x19\n" +
-	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\xca\x04\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\xa6\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
@@ -1532,14 +1695,23 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	" \x03(\v2\x17.ordex.meta.StoreStatusR\x06stores\x12/\n" +
 	"\x06groups\x18\v \x03(\v2\x17.ordex.meta.GroupStatusR\x06groups\x12/\n" +
 	"\x06tables\x18\f \x03(\v2\x17.ordex.meta.TableStatusR\x06tables\x122\n" +
-	"\amembers\x18\r \x03(\v2\x18.ordex.meta.MemberStatusR\amembers\">\n" +
+	"\amembers\x18\r \x03(\v2\x18.ordex.meta.MemberStatusR\amembers\x129\n" +
+	"\fbroken_links\x18\x14 \x03(\v2\x16.ordex.meta.BrokenLinkR\vbrokenLinks\x12\x1f\n" +
+	"\vis_balanced\x18\x15 \x01(\bR\n" +
+	"isBalanced\"0\n" +
+	"\n" +
+	"BrokenLink\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\">\n" +
 	"\fMemberStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\x98\x01\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xed\x01\n" +
 	"\vStoreStatus\x12'\n" +
 	"\x05store\x18\x01 \x01(\v2\x11.ordex.meta.StoreR\x05store\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x04R\x11diskCapacityBytes\x120\n" +
-	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\"\xf2\x01\n" +
+	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\x12/\n" +
+	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
+	"\rhas_slow_disk\x18\x05 \x01(\bR\vhasSlowDisk\"\xf2\x01\n" +
 	"\vGroupStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.ordex.replication.GroupRecordR\x06record\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\rR\rleaderStoreId\x12)\n" +
@@ -1548,7 +1720,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vrange_count\x18\x06 \x01(\x04R\n" +
-	"rangeCount\"\x84\x01\n" +
+	"rangeCount\"\xed\x01\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vindex_count\x18\x02 \x01(\x04R\n" +
@@ -1556,7 +1728,9 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\vrange_count\x18\x03 \x01(\x04R\n" +
 	"rangeCount\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\x04R\n" +
-	"groupCountB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"groupCount\x121\n" +
+	"\x15non_empty_range_count\x18\x05 \x01(\x04R\x12nonEmptyRangeCount\x124\n" +
+	"\x16unmeasured_range_count\x18\x06 \x01(\x04R\x14unmeasuredRangeCountB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_service_proto_rawDescOnce sync.Once
@@ -1570,7 +1744,7 @@ func file_internal_api_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_service_proto_rawDescData
 }
 
-var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1591,48 +1765,50 @@ var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*LeaderReply)(nil),                     // 16: ordex.meta.LeaderReply
 	(*MovesReply)(nil),                      // 17: ordex.meta.MovesReply
 	(*ClusterStatus)(nil),                   // 18: ordex.meta.ClusterStatus
-	(*MemberStatus)(nil),                    // 19: ordex.meta.MemberStatus
-	(*StoreStatus)(nil),                     // 20: ordex.meta.StoreStatus
-	(*GroupStatus)(nil),                     // 21: ordex.meta.GroupStatus
-	(*TableStatus)(nil),                     // 22: ordex.meta.TableStatus
-	(*Commit)(nil),                          // 23: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 24: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 25: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 26: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 27: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 28: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 29: ordex.replication.StoreReport
-	(Membership)(0),                         // 30: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 31: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 32: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 33: ordex.meta.Store
+	(*BrokenLink)(nil),                      // 19: ordex.meta.BrokenLink
+	(*MemberStatus)(nil),                    // 20: ordex.meta.MemberStatus
+	(*StoreStatus)(nil),                     // 21: ordex.meta.StoreStatus
+	(*GroupStatus)(nil),                     // 22: ordex.meta.GroupStatus
+	(*TableStatus)(nil),                     // 23: ordex.meta.TableStatus
+	(*Commit)(nil),                          // 24: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 25: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 26: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 27: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 28: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 29: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 30: ordex.replication.StoreReport
+	(Membership)(0),                         // 31: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 32: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 33: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 34: ordex.meta.Store
 }
 var file_internal_api_metapb_service_proto_depIdxs = []int32{
-	23, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	24, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	25, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	25, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	26, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	27, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	24, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	25, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	26, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	26, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	27, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	28, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	28, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	29, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	30, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	31, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	32, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	27, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	33, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	20, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
-	21, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
-	22, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
-	19, // 17: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
-	33, // 18: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	32, // 19: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	29, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	30, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	31, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	32, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	33, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	28, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	34, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	21, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	22, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	23, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	20, // 17: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
+	19, // 18: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
+	34, // 19: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	33, // 20: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_service_proto_init() }
@@ -1647,7 +1823,7 @@ func file_internal_api_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_service_proto_rawDesc), len(file_internal_api_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,14 @@ type GroupRecord struct {
 	StoreIds []uint32 `protobuf:"varint,4,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// While a replica moves: the value that store_ids will have afterwards.
 	TargetStoreIds []uint32 `protobuf:"varint,5,rep,packed,name=target_store_ids,json=targetStoreIds,proto3" json:"target_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The move replaces a lost store, and is cancelled if that returns.
+	IsRepair bool `protobuf:"varint,6,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// The group has no leader, and gets no new range.
+	IsUnavailable bool `protobuf:"varint,7,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	// The group was lost and owned no keys. Its record has no stores, and only keeps the ID from being used again.
+	IsDropped     bool `protobuf:"varint,8,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -100,6 +106,27 @@ func (x *GroupRecord) GetTargetStoreIds() []uint32 {
 		return x.TargetStoreIds
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
+}
+
+func (x *GroupRecord) GetIsUnavailable() bool {
+	if x != nil {
+		return x.IsUnavailable
+	}
+	return false
+}
+
+func (x *GroupRecord) GetIsDropped() bool {
+	if x != nil {
+		return x.IsDropped
+	}
+	return false
 }
 
 // Node is a process that can hold replicas.
@@ -449,13 +476,17 @@ var File_internal_api_replicationpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_api_replicationpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"*internal/api/replicationpb/placement.proto\x12\x11ordex.replication\"\x94\x01\n" +
+	"*internal/api/replicationpb/placement.proto\x12\x11ordex.replication\"\xf7\x01\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tstore_ids\x18\x04 \x03(\rR\bstoreIds\x12(\n" +
-	"\x10target_store_ids\x18\x05 \x03(\rR\x0etargetStoreIds\"0\n" +
+	"\x10target_store_ids\x18\x05 \x03(\rR\x0etargetStoreIds\x12\x1b\n" +
+	"\tis_repair\x18\x06 \x01(\bR\bisRepair\x12%\n" +
+	"\x0eis_unavailable\x18\a \x01(\bR\risUnavailable\x12\x1d\n" +
+	"\n" +
+	"is_dropped\x18\b \x01(\bR\tisDropped\"0\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xab\x02\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -15,16 +16,21 @@ const (
 	zoneOutageDelayFactor = 15
 	// settleTime is how long a store must be live before balancing uses it.
 	settleTime = 5 * time.Second
+	// unavailableDelay is how long a group is without a leader before it gets no new ranges.
+	unavailableDelay = 2 * time.Second
 )
 
 // layout is the view of the cluster from which one round plans.
 type layout struct {
 	// stores and groups are in order of ID.
-	stores     []*storeState
-	storesByID map[uint32]*storeState
-	groups     []*groupState
-	moveCount  int
-	updates    []*replicationpb.GroupRecord
+	stores        []*storeState
+	storesByID    map[uint32]*storeState
+	groups        []*groupState
+	droppedGroups []*groupState
+	lastGroupID   uint32
+	// moveCount excludes unavailable groups, whose moves cannot finish.
+	moveCount int
+	updates   []*replicationpb.GroupRecord
 }
 
 type storeState struct {
@@ -35,6 +41,9 @@ type storeState struct {
 	// The counts describe the layout once all moves have finished.
 	replicaCount, leaderCount int
 	incomingMoveCount         int
+	// incomingBytes is the whole size of the incoming replicas, although disk may include a part of it.
+	incomingBytes int64
+	disk          diskspace.Usage
 	// sharedGroupCounts counts the groups shared with each other store. Only
 	// planning fills it, on demand.
 	sharedGroupCounts map[*storeState]int
@@ -52,8 +61,9 @@ type groupState struct {
 	// leader is the leader's report if it has seen record, or nil.
 	leader *replicationpb.ReplicaReport
 	// assigned lists the stores that the group has once its move has finished.
-	assigned  []*storeState
-	isUpdated bool
+	assigned                 []*storeState
+	sizeBytes                uint64
+	isUnavailable, isUpdated bool
 }
 
 func (g *groupState) isMoving() bool { return len(g.record.GetTargetStoreIds()) > 0 }
@@ -67,19 +77,24 @@ func (g *groupState) isHealthy() bool {
 func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *observations, repairDelay time.Duration, now time.Time) *layout {
 	l := &layout{storesByID: make(map[uint32]*storeState, len(stores))}
 	for _, store := range stores {
-		state := &storeState{Store: store, isLive: seen.isLive(store.ID, now)}
+		state := &storeState{Store: store, isLive: !store.Replaced && seen.isLive(store.ID, now), isLost: store.Replaced}
 		state.isSettled = state.isLive && now.Sub(seen.stores[store.ID].liveSince) >= settleTime
 		l.stores, l.storesByID[store.ID] = append(l.stores, state), state
 	}
 	slices.SortFunc(l.stores, func(a, b *storeState) int { return cmp.Compare(a.ID, b.ID) })
 	for _, record := range records {
 		group := &groupState{record: record, observed: seen.getGroup(record.GetId())}
-		if _, leader := seen.findLeader(group.observed, now); leader.GetEpoch() == record.GetEpoch() && leader.GetRecordVersion() == record.GetVersion() {
-			group.leader = leader
+		l.lastGroupID = max(l.lastGroupID, record.GetId())
+		if record.GetIsDropped() {
+			l.droppedGroups = append(l.droppedGroups, group)
+			continue
 		}
+		group.findLeader(seen, now)
 		assignedIDs := record.GetStoreIds()
 		if group.isMoving() {
 			assignedIDs = record.GetTargetStoreIds()
+		}
+		if group.isMoving() && !group.isUnavailable {
 			l.moveCount++
 		}
 		l.assign(group, l.getStores(assignedIDs))
@@ -87,7 +102,28 @@ func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *obser
 	}
 	slices.SortFunc(l.groups, func(a, b *groupState) int { return cmp.Compare(a.record.GetId(), b.record.GetId()) })
 	l.markLostStores(seen, repairDelay, now)
+	for _, group := range l.groups {
+		group.observed.isLost = group.isUnavailable && 2*l.countLostStores(group) > ReplicaCount
+	}
 	return l
+}
+
+func (g *groupState) findLeader(seen *observations, now time.Time) {
+	_, leader := seen.findLeader(g.observed, now)
+	if leader.GetEpoch() == g.record.GetEpoch() && leader.GetRecordVersion() == g.record.GetVersion() {
+		g.leader = leader
+	}
+	if leader != nil {
+		g.observed.lastLeaderTime = now
+	} else if g.observed.lastLeaderTime.IsZero() {
+		// A new group, or a new leader of meta, first needs reports.
+		g.observed.lastLeaderTime = now.Add(reportTimeout)
+	}
+	g.isUnavailable = leader == nil && (g.record.GetIsUnavailable() || now.Sub(g.observed.lastLeaderTime) > unavailableDelay)
+}
+
+func (l *layout) countLostStores(group *groupState) int {
+	return len(slices.DeleteFunc(l.getStores(group.record.GetStoreIds()), func(store *storeState) bool { return !store.isLost }))
 }
 
 // getStores treats a store that is no longer registered as lost.
@@ -116,7 +152,10 @@ func (l *layout) adjustCounts(group *groupState, delta int) {
 			store.leaderCount += delta
 		}
 		if len(group.record.GetStoreIds()) > 0 && !slices.Contains(group.record.GetStoreIds(), store.ID) {
-			store.incomingMoveCount += delta
+			store.incomingBytes += int64(delta) * int64(group.sizeBytes)
+			if !group.isUnavailable {
+				store.incomingMoveCount += delta
+			}
 		}
 		if store.sharedGroupCounts != nil {
 			store.addSharedGroup(group, delta)
@@ -143,16 +182,6 @@ func (l *layout) countSharedGroups(store, other *storeState) int {
 }
 
 func (l *layout) markLostStores(seen *observations, repairDelay time.Duration, now time.Time) {
-	// An empty disk registers as a new store, so an address that a later store has
-	// taken proves that the earlier one is gone.
-	owners := make(map[string]*storeState, len(l.stores))
-	for _, store := range slices.Backward(l.stores) {
-		if owner := owners[store.Address]; owner != nil {
-			store.isLost = !store.isLive || seen.getSilenceStart(store.ID).Before(seen.stores[owner.ID].liveSince)
-		} else if store.isLive {
-			owners[store.Address] = store
-		}
-	}
 	liveCounts, silentCounts := map[string]int{}, map[string]int{}
 	for _, store := range l.stores {
 		if store.isLive {

@@ -44,7 +44,7 @@ func (l *layout) balanceLeaders() {
 			stores = slices.SortedStableFunc(slices.Values(stores), compareLeaderCounts)
 		}
 		for _, group := range groups {
-			if group.assigned[0] != stores[0] && !group.observed.isBusy {
+			if group.assigned[0] != stores[0] && !group.observed.isBusy && !group.isUnavailable {
 				l.assign(group, stores)
 				l.updateRecord(group, listStoreIDs(stores), nil)
 			}

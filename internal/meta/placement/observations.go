@@ -33,12 +33,21 @@ type observedGroup struct {
 	// leaderlessSince is zero while the group has a leader.
 	leaderlessSince time.Time
 	problem         string
+	// lastLeaderTime is the last round in which any replica knew a leader.
+	lastLeaderTime time.Time
+	// isLost and lacksSpace are the last round's verdicts.
+	isLost, lacksSpace bool
 
 	// isBusy is set while a task runs for the group.
 	isBusy       bool
 	nextTaskTime time.Time
 	// formCount counts the epochs formed since the group last had a leader.
 	formCount int
+}
+
+func (g *observedGroup) endRecovery(now time.Time) {
+	g.leaderlessSince, g.nextTaskTime = time.Time{}, now
+	g.formCount, g.problem = 0, ""
 }
 
 func newObservations(now time.Time) *observations {
@@ -65,7 +74,8 @@ func (o *observations) addReport(storeID uint32, report *replicationpb.StoreRepo
 		store = &observedStore{}
 		o.stores[storeID] = store
 	}
-	if store.reportTime = now; !wasLive {
+	store.reportTime = now
+	if !wasLive {
 		store.liveSince = now
 	}
 	if proto.Equal(store.report, report) {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"log/slog"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,41 +9,40 @@ import (
 )
 
 const (
-	// A small cluster has one group per store, so that a transaction touches few
-	// groups. A large one has up to maxGroupsPerStore, so that the replicas of a
-	// lost store are smaller and are copied from more stores.
-	storesPerExtraGroup = 50
-	maxGroupsPerStore   = 4
-	groupsPerCopyset    = 3
-
-	maxIncomingMovesPerStore = 2
-	// Up to one move per storesPerMove stores runs at once, and at least minMoveLimit.
-	storesPerMove = 4
-	minMoveLimit  = 4
+	groupsPerCopyset = 3
+	// largeGroupBytes is the size from which a copy prefers an idle receiver to the emptiest one.
+	largeGroupBytes = 64 << 20
 )
-
-func getGroupCount(storeCount int) int {
-	return storeCount * min(max(storeCount/storesPerExtraGroup, 1), maxGroupsPerStore)
-}
 
 // planUpdates returns new versions of the records that should change, at most one per group.
 func (l *layout) planUpdates(initialStoreCount int) []*replicationpb.GroupRecord {
 	isStable := true
 	for _, group := range l.groups {
 		if !group.observed.isBusy {
+			group.observed.lacksSpace = false
 			l.finishMove(group)
-			l.replaceStores(group, func(store *storeState) bool { return store.isLost })
+			l.cancelMove(group)
+			l.replaceStores(group, reasonRepair, func(store *storeState) bool { return store.isLost })
 		}
-		isStable = isStable && (group.isHealthy() || group.isMoving() && len(group.leader.GetHealthyNodeIds()) >= ReplicaCount)
+		isStable = isStable && (group.isHealthy() || group.observed.isLost || group.isMoving() && len(group.leader.GetHealthyNodeIds()) >= ReplicaCount)
 	}
 	for _, group := range l.groups {
+		if group.observed.isBusy {
+			continue
+		}
 		// A live store that is dropped from a move may already be a voter.
-		if !group.isMoving() && !group.observed.isBusy {
-			l.replaceStores(group, func(store *storeState) bool { return store.Decommissioning })
+		if !group.isMoving() {
+			l.replaceStores(group, reasonDecommission, func(store *storeState) bool { return store.Decommissioning })
+		}
+		if !group.isUpdated && group.isUnavailable != group.record.GetIsUnavailable() {
+			l.updateRecord(group, group.record.GetStoreIds(), group.record.GetTargetStoreIds())
 		}
 	}
 	if isStable && len(l.updates) == 0 {
 		l.createGroups(initialStoreCount)
+	}
+	if len(l.updates) == 0 && l.moveCount == 0 {
+		l.relieveFullStores()
 	}
 	if isStable && len(l.updates) == 0 {
 		l.balanceReplicas()
@@ -55,57 +53,15 @@ func (l *layout) planUpdates(initialStoreCount int) []*replicationpb.GroupRecord
 	return l.updates
 }
 
-func (l *layout) updateRecord(group *groupState, storeIDs, targetStoreIDs []uint32) {
+func (l *layout) updateRecord(group *groupState, storeIDs, targetStoreIDs []uint32) *replicationpb.GroupRecord {
 	record := proto.CloneOf(group.record)
 	record.Version++
 	record.StoreIds, record.TargetStoreIds = storeIDs, targetStoreIDs
+	record.IsRepair = record.IsRepair && len(targetStoreIDs) > 0
+	record.IsUnavailable = group.isUnavailable
 	group.isUpdated = true
 	l.updates = append(l.updates, record)
-}
-
-func (l *layout) finishMove(group *groupState) {
-	if target := group.record.GetTargetStoreIds(); group.isMoving() && hasSameElements(group.leader.GetVoterNodeIds(), target) {
-		l.updateRecord(group, target, nil)
-	}
-}
-
-func (l *layout) canStartMove() bool {
-	return l.moveCount < max(minMoveLimit, len(l.stores)/storesPerMove)
-}
-
-func (l *layout) startMove(group *groupState, target []*storeState, reason string) {
-	if !group.isMoving() {
-		l.moveCount++
-	}
-	l.assign(group, target)
-	l.updateRecord(group, group.record.GetStoreIds(), listStoreIDs(target))
-	slog.Info("moving a replica", "group", group.record.GetId(), "from", group.record.GetStoreIds(), "to", listStoreIDs(target), "reason", reason)
-}
-
-// replaceStores starts a move away from the group's stores that satisfy mustLeave.
-func (l *layout) replaceStores(group *groupState, mustLeave func(*storeState) bool) {
-	// A group without a leader is exempt from the limit, which stuck moves could exhaust.
-	isAllowed := l.canStartMove() || group.isMoving() || group.leader == nil
-	if group.isUpdated || !isAllowed || !slices.ContainsFunc(group.assigned, mustLeave) {
-		return
-	}
-	// Without a live replica there is nothing to copy from.
-	if !slices.ContainsFunc(l.getStores(group.record.GetStoreIds()), func(store *storeState) bool { return store.isLive && !store.isLost }) {
-		return
-	}
-	target, isChanged := slices.Clone(group.assigned), false
-	for i, store := range target {
-		if !mustLeave(store) {
-			continue
-		}
-		// The best store is awaited if it is busy, or the group would end in a worse zone.
-		if replacement := l.chooseStore(slices.Delete(slices.Clone(target), i, i+1)); replacement != nil && replacement.incomingMoveCount < maxIncomingMovesPerStore {
-			target[i], isChanged = replacement, true
-		}
-	}
-	if isChanged {
-		l.startMove(group, target, "a store is lost or decommissioned")
-	}
+	return record
 }
 
 func countInZone(stores []*storeState, zone string) (count int) {
@@ -117,21 +73,28 @@ func countInZone(stores []*storeState, zone string) (count int) {
 	return count
 }
 
-// chooseStore returns the best store to join companions in a group, or nil. Zone
+// chooseStore returns the best store to join others in a group of sizeBytes, or nil. Zone
 // diversity comes first, then the replica count, then the reuse of copysets.
-func (l *layout) chooseStore(companions []*storeState) *storeState {
+func (l *layout) chooseStore(others []*storeState, sizeBytes uint64) *storeState {
 	var best *storeState
-	var bestCost [3]int
+	var bestCost [4]int
 	for _, candidate := range l.stores {
-		if !candidate.canReceive() {
+		if !candidate.canReceive() || !candidate.hasSpace(sizeBytes) {
 			continue
 		}
-		cost := [3]int{countInZone(companions, candidate.Zone), candidate.replicaCount, 0}
-		if best != nil && slices.Compare(cost[:], bestCost[:]) >= 0 || slices.Contains(companions, candidate) {
+		cost := [4]int{countInZone(others, candidate.Zone), 0, candidate.replicaCount, 0}
+		if sizeBytes >= largeGroupBytes {
+			cost[1] = candidate.incomingMoveCount
+		}
+		if best != nil && slices.Compare(cost[:], bestCost[:]) >= 0 || slices.Contains(others, candidate) {
 			continue
 		}
-		for _, companion := range companions {
-			cost[2] += getCopysetCost(l.countSharedGroups(companion, candidate))
+		// A second replica in a zone is moved again when the missing zone returns.
+		if cost[0] > 0 && candidate.Zone != "" && sizeBytes > 0 && !candidate.hasAmpleSpace(sizeBytes) {
+			continue
+		}
+		for _, other := range others {
+			cost[3] += getCopysetCost(l.countSharedGroups(other, candidate))
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = candidate, cost
@@ -154,45 +117,6 @@ func getCopysetCost(sharedCount int) int {
 	}
 }
 
-func (l *layout) createGroups(initialStoreCount int) {
-	storeCount := 0
-	for _, store := range l.stores {
-		if store.canReceive() {
-			storeCount++
-		}
-	}
-	if storeCount < ReplicaCount || len(l.groups) == 0 && storeCount < initialStoreCount {
-		return
-	}
-	if len(l.groups) >= getGroupCount(storeCount) {
-		return
-	}
-	copysets := l.listCopysets()
-	for len(l.groups) < getGroupCount(storeCount) {
-		var stores []*storeState
-		for range ReplicaCount {
-			stores = append(stores, l.chooseStore(stores))
-		}
-		key := getCopysetKey(stores)
-		if copysets[key] == nil {
-			// The rotation spreads the leaders of equally loaded stores over the zones.
-			rotation := len(copysets) % ReplicaCount
-			stores = slices.Concat(stores[rotation:], stores[:rotation])
-			slices.SortStableFunc(stores, compareLeaderCounts)
-		} else {
-			stores = copysets[key][0].assigned
-		}
-		// Epoch 0 has no leader, so the group is formed like one that has lost its quorum.
-		group := &groupState{record: &replicationpb.GroupRecord{Id: 1}}
-		if len(l.groups) > 0 {
-			group.record.Id += l.groups[len(l.groups)-1].record.GetId()
-		}
-		l.assign(group, stores)
-		l.groups, copysets[key] = append(l.groups, group), append(copysets[key], group)
-		l.updateRecord(group, listStoreIDs(stores), nil)
-	}
-}
-
 // balanceReplicas makes moves that each improve zone diversity or narrow a difference of
 // two or more, so it terminates.
 func (l *layout) balanceReplicas() {
@@ -201,8 +125,8 @@ func (l *layout) balanceReplicas() {
 		if !group.isHealthy() || group.observed.isBusy {
 			continue
 		}
-		if target := findBetterStores(group.assigned, receivers); target != nil && l.canStartMove() {
-			l.startMove(group, target, "balance")
+		if target := findBetterStores(group, receivers); target != nil && l.canStartMove() {
+			l.startMove(group, target, reasonBalance)
 			receivers = l.listLeastLoadedPerZone()
 		}
 	}
@@ -223,10 +147,11 @@ func (l *layout) listLeastLoadedPerZone() []*storeState {
 	return receivers
 }
 
-// findBetterStores returns current with one store replaced by a receiver, or nil.
-func findBetterStores(current, receivers []*storeState) []*storeState {
+// findBetterStores returns the group's stores with one replaced by a receiver, or nil.
+func findBetterStores(group *groupState, receivers []*storeState) []*storeState {
+	current := group.assigned
 	for _, receiver := range receivers {
-		if slices.Contains(current, receiver) {
+		if slices.Contains(current, receiver) || !receiver.hasAmpleSpace(group.sizeBytes) {
 			continue
 		}
 		for i, donor := range current {

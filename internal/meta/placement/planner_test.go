@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 )
 
 func TestMain(m *testing.M) {
@@ -22,6 +24,15 @@ func TestMain(m *testing.M) {
 
 // fleet runs the planner against stores that complete any move within a round.
 type fleet struct {
+	// Directory is nil. The planner uses only the sizes.
+	Directory
+	groupBytes uint64
+	// capacityBytes is the size of every disk that diskBytes does not list.
+	capacityBytes uint64
+	diskBytes     map[uint32]uint64
+	// holdsMoves keeps moves from completing.
+	holdsMoves bool
+
 	stores    []Store
 	isSilent  map[uint32]bool
 	records   []*replicationpb.GroupRecord
@@ -48,14 +59,29 @@ func (f *fleet) addStore(zone string) {
 }
 
 func (f *fleet) buildLayout() *layout {
-	return newLayout(f.stores, f.records, f.seen, DefaultRepairDelay, f.now)
+	current := newLayout(f.stores, f.records, f.seen, DefaultRepairDelay, f.now)
+	current.setSizes(f)
+	return current
+}
+
+func (f *fleet) GetGroupBytes(uint32) uint64 { return f.groupBytes }
+
+func (f *fleet) GetDiskUsage(storeID uint32) diskspace.Usage {
+	capacityBytes := cmp.Or(f.diskBytes[storeID], f.capacityBytes)
+	usage := diskspace.Usage{CapacityBytes: capacityBytes, AvailableBytes: capacityBytes}
+	for i := 0; i < len(f.records) && capacityBytes > 0; i++ {
+		if slices.Contains(f.records[i].GetStoreIds(), storeID) {
+			usage.AvailableBytes -= min(f.groupBytes, usage.AvailableBytes)
+		}
+	}
+	return usage
 }
 
 func (f *fleet) deliverReports() {
 	reports := make([]replicationpb.StoreReport, len(f.stores)+1)
 	for _, record := range f.records {
 		voters := record.GetStoreIds()
-		if len(record.GetTargetStoreIds()) > 0 {
+		if len(record.GetTargetStoreIds()) > 0 && !f.holdsMoves {
 			voters = record.GetTargetStoreIds()
 		}
 		if healthy := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool { return f.isSilent[id] }); len(healthy) > 0 {
@@ -76,10 +102,12 @@ func (f *fleet) runRound() (updateCount int) {
 	f.deliverReports()
 	current := f.buildLayout()
 	for _, record := range current.planUpdates(len(f.stores)) {
-		if updateCount++; int(record.GetId()) > len(f.records) {
+		updateCount++
+		if int(record.GetId()) > len(f.records) {
 			f.records = append(f.records, nil)
 		}
-		if f.records[record.GetId()-1] = record; len(record.GetTargetStoreIds()) > 0 {
+		f.records[record.GetId()-1] = record
+		if len(record.GetTargetStoreIds()) > 0 {
 			f.moveCount++
 		}
 	}
@@ -129,7 +157,7 @@ func (f *fleet) checkBalance(t *testing.T, zoneCount int) {
 
 func TestInitialPlacementIsBalanced(t *testing.T) {
 	for _, size := range []struct{ storeCount, zoneCount, groupCount int }{
-		{3, 3, 3}, {3, 1, 3}, {4, 3, 4}, {7, 2, 7}, {12, 3, 12}, {12, 1, 12}, {20, 5, 20}, {96, 3, 96}, {300, 3, 1200}, {1000, 3, 4000},
+		{3, 3, 3}, {3, 1, 3}, {4, 3, 4}, {7, 2, 7}, {12, 3, 12}, {12, 1, 12}, {20, 5, 40}, {30, 3, 120}, {96, 3, 384}, {300, 3, 1200}, {1000, 3, 4000},
 	} {
 		t.Run(fmt.Sprintf("%d stores in %d zones", size.storeCount, size.zoneCount), func(t *testing.T) {
 			f := newFleet(size.storeCount, size.zoneCount)

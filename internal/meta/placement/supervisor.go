@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -41,13 +42,19 @@ type Store struct {
 	Zone    string
 	// Decommissioning is true if the store must give up all its replicas.
 	Decommissioning bool
+	// Replaced is true while another disk is registered at the store's address.
+	Replaced bool
 }
 
-// Directory is the part of meta's replicated state that placement uses. The
+// Directory is the part of meta's state that placement uses. The
 // records that it returns are immutable.
 type Directory interface {
 	ListStores() []Store
+	// ListGroups includes the dropped groups.
 	ListGroups() []*replicationpb.GroupRecord
+	// GetGroupBytes and GetDiskUsage return the last reported values, or zero. The Supervisor calls them under its lock.
+	GetGroupBytes(groupID uint32) uint64
+	GetDiskUsage(storeID uint32) diskspace.Usage
 	// GetRequiredPosition returns the highest position of the group that a record
 	// in meta depends on.
 	GetRequiredPosition(groupID uint32) replication.Position
@@ -79,8 +86,10 @@ type GroupStatus struct {
 	HealthyStoreIDs []uint32
 	// UnderReplicated is true if fewer voters respond than the group should have.
 	UnderReplicated bool
-	// Problem says why the group is unavailable, or is empty.
+	// Problem says why the group is unavailable or is not being repaired, or is empty.
 	Problem string
+	// IsLost is true if the group has no leader and most of its stores are gone.
+	IsLost bool
 }
 
 // Supervisor creates, re-forms, repairs and balances groups. Every meta member
@@ -91,8 +100,9 @@ type Supervisor struct {
 
 	mutex        sync.Mutex
 	observations *observations
-	// assignments is as of the last round.
+	// assignments and isSettled are as of the last round.
 	assignments assignments
+	isSettled   bool
 }
 
 // NewSupervisor returns an inactive Supervisor.
@@ -131,7 +141,7 @@ func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 	group := s.observations.getGroup(groupID)
 	storeID, report := s.observations.findLeader(group, time.Now())
 	if report == nil {
-		return GroupStatus{UnderReplicated: true, Problem: group.problem}
+		return GroupStatus{UnderReplicated: true, Problem: group.problem, IsLost: group.isLost}
 	}
 	healthy := slices.Compact(slices.Sorted(slices.Values(report.GetHealthyNodeIds())))
 	// An operator may wipe a disk on seeing no under-replication, so any doubt counts.
@@ -139,7 +149,18 @@ func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 		own := group.reports[voterID]
 		return !own.GetIsVoter() || own.GetTerm() != report.GetTerm() || own.GetLeaderNodeId() != storeID || s.observations.isLost[voterID]
 	})
-	return GroupStatus{LeaderStoreID: storeID, HealthyStoreIDs: healthy, UnderReplicated: len(healthy) < ReplicaCount}
+	status := GroupStatus{LeaderStoreID: storeID, HealthyStoreIDs: healthy, UnderReplicated: len(healthy) < ReplicaCount}
+	if group.lacksSpace {
+		status.Problem = "no store has space for another replica"
+	}
+	return status
+}
+
+// IsSettled reports whether no replica is moving, and no new store is about to get one.
+func (s *Supervisor) IsSettled() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isSettled
 }
 
 // run is the state of one call of Run.
@@ -186,12 +207,13 @@ func (r *run) runRound(ctx context.Context) []*replicationpb.GroupRecord {
 	defer r.mutex.Unlock()
 	now := time.Now()
 	current := newLayout(stores, records, r.observations, r.config.RepairDelay, now)
+	current.setSizes(r.config.Directory)
 	if !slices.Equal(stores, r.stores) || !slices.Equal(records, r.records) {
 		r.stores, r.records, r.assignments = stores, records, current.buildAssignments()
 	}
-	for _, group := range current.groups {
+	for _, group := range slices.Concat(current.groups, current.droppedGroups) {
 		if observed := group.observed; group.leader != nil && !observed.isBusy && !observed.leaderlessSince.IsZero() {
-			observed.leaderlessSince, observed.nextTaskTime, observed.formCount, observed.problem = time.Time{}, now, 0, ""
+			observed.endRecovery(now)
 		}
 		if group.observed.isBusy || r.taskCount >= maxConcurrentTasks || now.Before(group.observed.nextTaskTime) {
 			continue
@@ -200,5 +222,8 @@ func (r *run) runRound(ctx context.Context) []*replicationpb.GroupRecord {
 			r.startTask(ctx, group.observed, task)
 		}
 	}
-	return current.planUpdates(r.config.InitialStoreCount)
+	updates := current.planUpdates(r.config.InitialStoreCount)
+	hasNewStore := slices.ContainsFunc(current.stores, func(store *storeState) bool { return store.canReceive() && !store.isSettled })
+	r.isSettled = len(updates) == 0 && !hasNewStore && !slices.ContainsFunc(current.groups, func(group *groupState) bool { return !group.isHealthy() })
+	return updates
 }

@@ -58,14 +58,14 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 			strays = append(strays, store)
 		}
 	}
-	if group.isHealthy() && len(strays) > 0 {
+	if (group.isHealthy() || record.GetIsDropped()) && len(strays) > 0 {
 		node, replicaID := strays[0].getNode(), observed.reports[strays[0].ID].GetReplicaId()
 		return func(ctx context.Context) (bool, error) {
 			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID) // The store reports the replica until it is gone.
 			return false, nil
 		}
 	}
-	if group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now) {
+	if record.GetIsDropped() || group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now) {
 		return nil
 	}
 	// After a change of meta's leader, no group is inspected before its stores report.

@@ -3,15 +3,13 @@ package ranges
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
@@ -33,65 +31,36 @@ const (
 	measureTimeout            = time.Minute
 )
 
-// BalancerConfig holds the settings of automatic range placement. Zero values select the defaults.
-type BalancerConfig struct {
-	// Disabled leaves splits, merges and moves to the operator.
-	Disabled      bool
-	MaxRangeBytes uint64
-	// HotLoad is the load, in keys read a second, below which a group is never relieved.
-	HotLoad float64
-}
-
-func (c *BalancerConfig) setDefaults() {
-	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 64<<20)
-	c.HotLoad = cmp.Or(c.HotLoad, 100_000)
-}
-
-// RegisterFlags registers the settings as flags.
-func (c *BalancerConfig) RegisterFlags(flags *pflag.FlagSet) {
-	c.setDefaults()
-	flags.BoolVar(&c.Disabled, "disable-balancer", c.Disabled, "never split, merge or move ranges automatically")
-	flags.Float64Var(&c.HotLoad, "hot-group-load", c.HotLoad, "keys read a second above which a group with twice the mean load sheds ranges")
-	flags.Func("max-range-size", "`size` above which a range splits (default "+humanize.IBytes(c.MaxRangeBytes)+")", func(value string) (err error) {
-		c.MaxRangeBytes, err = humanize.ParseBytes(value)
-		return err
-	})
-}
-
-// Validate returns an error that names the flag of an invalid setting.
-func (c BalancerConfig) Validate() error {
-	const minRangeBytes = 16 << 10
-	if c.setDefaults(); c.MaxRangeBytes < minRangeBytes {
-		return fmt.Errorf("--max-range-size is %d bytes, expected at least %d", c.MaxRangeBytes, minRangeBytes)
-	} else if c.HotLoad < 0 {
-		return fmt.Errorf("--hot-group-load is %g, expected a positive number", c.HotLoad)
-	}
-	return nil
-}
-
 // Balancer splits, merges and moves ranges by size and load, for one period of leadership. Stores do
 // not know range boundaries, so it attributes their sampled keys to ranges. See plan for the policy.
 type Balancer struct {
 	cluster Cluster
 	config  BalancerConfig
 	random  *rand.Rand
-	// measure is MeasureSpans, unless a test replaces it.
-	measure  func(context.Context, *storepb.MeasureRequest) ([]*storepb.SpanSize, error)
+	// measure is MeasureSpans and its duration, unless a test replaces it.
+	measure  func(context.Context, *storepb.MeasureRequest) ([]*storepb.SpanSize, time.Duration, error)
 	indexes  map[uint32]*indexStatistics
 	hotSince map[uint32]time.Time
 	// scrubBudget is in bytes, and is negative after a scan that exceeded it.
 	scrubBudget float64
+	surveys     map[uint32]*survey
+	// settledGroupCount is the number of healthy groups if the last round found nothing to do, and otherwise 0.
+	settledGroupCount atomic.Int64
 
-	mutex   sync.Mutex
-	samples []*storepb.LoadSample
+	mutex       sync.Mutex
+	samples     []*storepb.LoadSample
+	rangeCounts map[uint32]RangeCounts
 }
 
 // NewBalancer returns a balancer to which the sizes of all existing ranges are unknown.
 func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
 	config.setDefaults()
 	b := &Balancer{cluster: cluster, config: config, hotSince: map[uint32]time.Time{}, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, error) {
-		return MeasureSpans(ctx, cluster.Node, cluster.Machine.GetView().Topology, request)
+	b.surveys = map[uint32]*survey{}
+	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, time.Duration, error) {
+		start := time.Now()
+		sizes, err := MeasureSpans(ctx, cluster.Node, cluster.Machine.GetView().Topology, request)
+		return sizes, time.Since(start), err
 	}
 	return b
 }
@@ -100,18 +69,13 @@ func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
 func (b *Balancer) AddSamples(samples []*storepb.LoadSample) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.config.Disabled && len(b.samples) < maxQueuedSamples {
+	if len(b.samples) < maxQueuedSamples {
 		b.samples = append(b.samples, samples...)
 	}
 }
 
 // Run balances until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
-	if b.config.Disabled {
-		return
-	}
-	view := b.cluster.Machine.GetView()
-	b.followView(&view, time.Now())
 	for last := time.Now(); ; {
 		interval := max(minRoundInterval, time.Duration(b.cluster.Machine.GetView().Ranges.Len())*roundIntervalPerRange)
 		if wait.Sleep(ctx, interval) != nil {
@@ -125,16 +89,18 @@ func (b *Balancer) Run(ctx context.Context) {
 	}
 }
 
-// followView aligns the statistics with the indexes in the catalog, and returns them. An index that
-// appears after the first call was created empty.
+// followView aligns the statistics with the indexes in the catalog, and returns them. The sizes of a new
+// index are unknown, since a job may have filled it.
 func (b *Balancer) followView(view *feed.View, now time.Time) []*indexStatistics {
 	var indexes []*indexStatistics
 	current := map[uint32]*indexStatistics{}
 	for _, table := range view.Catalog.Tables {
 		for _, index := range table.Indexes {
 			x := b.indexes[index.Id]
-			if x == nil {
-				x = newIndexStatistics(index.Id, view.Ranges.GetIndex(index.Id), b.indexes != nil)
+			// An index gets its name when its backfill is published.
+			if x == nil || !x.isNamed && index.Name != "" {
+				x = newIndexStatistics(index.Id, view.Ranges.GetIndex(index.Id), false)
+				x.isNamed = index.Name != ""
 			}
 			x.realign(view.Ranges.GetIndex(index.Id), now.Add(mergeDelay))
 			indexes, current[index.Id] = append(indexes, x), x
@@ -151,12 +117,14 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	})
 	view := b.cluster.Machine.GetView()
 	indexes := b.followView(&view, now)
+	groupIDs := b.listHealthyGroups(view.Topology)
 	b.applySamples()
+	b.surveyGroups(ctx, now, groupIDs, indexes)
 	for _, x := range indexes {
 		x.endRound(elapsed)
 	}
-	groupIDs := b.listHealthyGroups(view.Topology)
-	if len(groupIDs) == 0 {
+	b.publishRangeCounts(indexes)
+	if len(groupIDs) == 0 || b.config.Disabled {
 		return nil
 	}
 
@@ -176,7 +144,16 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	if !isMoving {
 		p.balanceLoad(indexes, b.hotSince)
 	}
+	b.settledGroupCount.Store(0)
+	if !isMoving && len(p.moves)+len(p.splitKeys) == 0 && !p.hasPendingDecision && !slices.ContainsFunc(indexes, p.isUnsettled) {
+		b.settledGroupCount.Store(int64(len(groupIDs)))
+	}
 	return b.executePlan(ctx, p)
+}
+
+// IsSettled reports whether the last round saw all groups healthy, and found no range to split or move.
+func (b *Balancer) IsSettled() bool {
+	return b.config.Disabled || int(b.settledGroupCount.Load()) == len(b.cluster.Machine.GetView().Topology.ListGroups())
 }
 
 func (b *Balancer) applySamples() {
@@ -206,7 +183,9 @@ func (b *Balancer) listHealthyGroups(topology *feed.Topology) (groupIDs []uint32
 func (b *Balancer) getFreeDiskShare(group *feed.Group) float64 {
 	freeShare := 1.0
 	for _, storeID := range group.StoreIds {
-		freeShare = min(freeShare, b.cluster.GetFreeDiskShare(storeID))
+		if disk := b.cluster.GetDiskUsage(storeID); disk.CapacityBytes > 0 {
+			freeShare = min(freeShare, float64(disk.AvailableBytes)/float64(disk.CapacityBytes))
+		}
 	}
 	return freeShare
 }
@@ -218,7 +197,7 @@ func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
 			return err
 		}
 	}
-	splitKeys, measureErr := b.measureRanges(ctx, p.measurements)
+	splitKeys, measureErr := b.measureRanges(ctx, p.now, p.measurements)
 	edits := &metapb.EditRangesCommand{SplitKeys: append(splitKeys, p.splitKeys...), MergeKeys: p.mergeKeys, Automatic: true}
 	if len(edits.SplitKeys)+len(edits.MergeKeys) == 0 {
 		return measureErr
@@ -229,7 +208,7 @@ func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
 
 // measureRanges makes one request per group and split size, and returns the split keys of the ranges
 // that proved too large.
-func (b *Balancer) measureRanges(ctx context.Context, measurements []measurement) (splitKeys [][]byte, err error) {
+func (b *Balancer) measureRanges(ctx context.Context, now time.Time, measurements []measurement) (splitKeys [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
 	type requestKey struct {
@@ -250,9 +229,10 @@ func (b *Balancer) measureRanges(ctx context.Context, measurements []measurement
 			for _, target := range targets {
 				request.Spans = append(request.Spans, target.getSpan())
 			}
-			sizes, err := b.measure(ctx, request)
+			sizes, duration, err := b.measure(ctx, request)
 			mutex.Lock()
 			defer mutex.Unlock()
+			b.surveys[key.groupID].recordDuration(now, duration, len(targets))
 			for i, size := range sizes {
 				targets[i].setMeasurement(size)
 				if key.splitBytes > 0 && size.Bytes > 2*key.splitBytes {

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/meta/placement"
@@ -38,6 +39,7 @@ type simulation struct {
 
 	unhealthyGroupID       uint32
 	movedRows, scannedRows int64
+	rangeScanDuration      time.Duration
 	// usedDiskShares is keyed by store ID, which is also the ID of the store's group.
 	usedDiskShares map[uint32]float64
 }
@@ -72,10 +74,10 @@ func listEvenSplits(rowCount, rangeCount int64) (rows []int64) {
 func (s *simulation) changeLeader() {
 	s.balancer = NewBalancer(Cluster{Machine: s.Machine, Propose: s.Propose, GetGroupStatus: func(groupID uint32) placement.GroupStatus {
 		return placement.GroupStatus{LeaderStoreID: groupID, UnderReplicated: groupID == s.unhealthyGroupID}
-	}, GetFreeDiskShare: func(storeID uint32) float64 { return 1 - s.usedDiskShares[storeID] }}, BalancerConfig{})
+	}, GetDiskUsage: func(storeID uint32) diskspace.Usage {
+		return diskspace.Usage{CapacityBytes: 1 << 40, AvailableBytes: uint64((1 - s.usedDiskShares[storeID]) * (1 << 40))}
+	}}, BalancerConfig{})
 	s.balancer.random, s.balancer.measure = s.random, s.measure
-	view := s.GetView()
-	s.balancer.followView(&view, s.now)
 }
 
 // findRow returns the first row at or after key.
@@ -91,7 +93,7 @@ func (s *simulation) findRow(key []byte) int64 {
 	return low
 }
 
-func (s *simulation) measure(_ context.Context, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, _ error) {
+func (s *simulation) measure(_ context.Context, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, _ time.Duration, _ error) {
 	s.balancer.mutex.Lock()
 	defer s.balancer.mutex.Unlock()
 	for _, span := range request.Spans {
@@ -102,7 +104,7 @@ func (s *simulation) measure(_ context.Context, request *storepb.MeasureRequest)
 		}
 		sizes, s.scannedRows = append(sizes, size), s.scannedRows+end-first
 	}
-	return sizes, nil
+	return sizes, time.Millisecond + time.Duration(len(sizes))*s.rangeScanDuration, nil
 }
 
 // sample reports traffic as 100 samples of rows that pickRow draws.
@@ -218,7 +220,7 @@ func TestBalancedTableIsLeftAlone(t *testing.T) {
 	s.scannedRows = 0
 	s.run(200, traffic)
 	require.Equal(t, before, s.GetView().Timestamp)
-	require.Less(t, s.scannedRows, int64(rowCount))
+	require.EqualValues(t, rowCount, s.scannedRows, "the new leader measures each range once")
 }
 
 func TestNewGroupsGetRangesAfterALeaderChange(t *testing.T) {
@@ -269,7 +271,8 @@ func TestBusyClusterIgnoresShiftingHotKeysAndSmallGrowth(t *testing.T) {
 	s.load(rowCount)
 	var hotFirst, second int64
 	s.run(600, func() {
-		if second++; second%30 == 1 {
+		second++
+		if second%30 == 1 {
 			hotFirst = s.random.Int64N(rowCount - 50)
 		}
 		s.sample(1_000_000, 0, s.pickBetween(0, rowCount))

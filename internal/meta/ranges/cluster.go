@@ -11,12 +11,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/meta/state"
 )
@@ -28,8 +31,7 @@ type Cluster struct {
 	// Propose logs a command and decodes its result into reply, unless that is nil.
 	Propose        func(ctx context.Context, method transport.Method, request, reply proto.Message) error
 	GetGroupStatus func(groupID uint32) placement.GroupStatus
-	// GetFreeDiskShare returns the free fraction of a store's disk, or 1 if that is unknown.
-	GetFreeDiskShare func(storeID uint32) float64
+	GetDiskUsage   func(storeID uint32) diskspace.Usage
 }
 
 // listAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.
@@ -61,8 +63,11 @@ func (c Cluster) listAddresses(groupID uint32) []string {
 // callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
 func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb.Outcome, error)) (*storepb.Outcome, error) {
 	var lastErr error
-	for _, address := range c.listAddresses(groupID) {
+	addresses := c.listAddresses(groupID)
+	for _, address := range addresses {
+		stop := c.watchLink(address, addresses)
 		outcome, err := call(c.Node.GetPeer(address, transport.ClassControl))
+		stop()
 		if err == nil && outcome.GetCode() != storepb.Code_CODE_NOT_LEADER {
 			return outcome, checkOutcome(groupID, outcome)
 		}
@@ -73,6 +78,20 @@ func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb
 		}
 	}
 	return nil, lastErr
+}
+
+// watchLink offers the other replicas as relays to address until stop is called, so that a broken link
+// cannot keep a source frozen.
+func (c Cluster) watchLink(address string, replicaAddresses []string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		for err := error(nil); err == nil; err = wait.Sleep(ctx, time.Second) {
+			for _, relayAddress := range replicaAddresses {
+				c.Node.SuggestRelay(address, relayAddress)
+			}
+		}
+	}()
+	return cancel
 }
 
 // MeasureSpans asks the stores of a group, in turn, until one answers. The sizes include every commit

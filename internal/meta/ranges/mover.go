@@ -3,12 +3,14 @@ package ranges
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -25,6 +27,7 @@ const (
 	finishTimeout       = 30 * time.Second
 	minRetryDelay       = 100 * time.Millisecond
 	maxRetryDelay       = 2 * time.Second
+	maxLoggedFailures   = 5
 	// scheduleDelay lets one pass over the moves serve several completions.
 	scheduleDelay = 2 * time.Millisecond
 )
@@ -54,7 +57,7 @@ type moveScheduler struct {
 	mutex   sync.Mutex
 	running map[uint64]bool
 	// isBusy marks the stores of the undecided running moves. A store takes part in one at a time, which
-	// leaves room for queries. A decided move occupies none, so that an unavailable group cannot
+	// leaves capacity for queries. A decided move occupies none, so that an unavailable group cannot
 	// block the moves of the others.
 	isBusy map[uint32]bool
 }
@@ -118,15 +121,11 @@ type moveRunner struct {
 
 // repeatStep calls step until it succeeds or ctx ends.
 func (r *moveRunner) repeatStep(ctx context.Context, step func(context.Context) error) {
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-		err := step(ctx)
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		if delay < maxRetryDelay {
+	backoff, logs := wait.NewBackoff(minRetryDelay, maxRetryDelay), rate.Sometimes{First: maxLoggedFailures}
+	for err := step(ctx); err != nil && backoff.Sleep(ctx) == nil; err = step(ctx) {
+		logs.Do(func() {
 			slog.Info("repeating a step of a move", "move_id", r.move.Id, "phase", r.record.Phase.String(), "error", err)
-		}
-		_ = wait.Sleep(ctx, delay)
+		})
 	}
 }
 
@@ -138,7 +137,8 @@ func (r *moveRunner) decide(ctx context.Context) error {
 	positions, err := r.transfer(ctx)
 	if err != nil {
 		isSpared := r.record.Automatic && errors.Is(err, errBlocked)
-		if r.attemptCount++; r.attemptCount < maxTransferAttempts && !isSpared || ctx.Err() != nil {
+		r.attemptCount++
+		if r.attemptCount < maxTransferAttempts && !isSpared || ctx.Err() != nil {
 			return err
 		}
 		slog.Info("cancelling a move", "move_id", r.move.Id, "error", err)
@@ -147,6 +147,11 @@ func (r *moveRunner) decide(ctx context.Context) error {
 }
 
 func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
+	for _, storeID := range r.cluster.Machine.GetView().Topology.GetGroup(r.move.DestinationGroupId).StoreIds {
+		if r.cluster.GetDiskUsage(storeID).IsNearReserve() {
+			return nil, fmt.Errorf("the disk of store %d is near its reserve", storeID)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	request := &storepb.TransferRequest{Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId)}
@@ -174,7 +179,7 @@ func (r *moveRunner) finish(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
-	groupIDs := state.ListMoveGroups(r.move)
+	groupIDs := state.ListFinishingGroups(r.cluster.Machine.GetView().Topology, r.move)
 	positions := make([]*metapb.Position, len(groupIDs))
 	var calls errgroup.Group
 	for i, groupID := range groupIDs {

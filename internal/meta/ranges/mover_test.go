@@ -11,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/meta/state/statetest"
@@ -49,6 +50,7 @@ func newMoverFixture(t *testing.T, transfer func(context.Context, *storepb.Trans
 	f.Driver = statetest.NewDriver(t, nodes[0].Address(), nodes[1].Address())
 	f.CreateTable(1)
 	f.cluster = Cluster{Machine: f.Machine, Node: nodes[0], Propose: f.Propose, GetGroupStatus: func(uint32) placement.GroupStatus { return placement.GroupStatus{} }}
+	f.cluster.GetDiskUsage = func(uint32) diskspace.Usage { return diskspace.Usage{} }
 	return f
 }
 

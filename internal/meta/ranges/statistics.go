@@ -27,7 +27,7 @@ type rangeStatistics struct {
 	baseBytes, keyCount float64
 	// writtenBytes and writtenKeys are estimated from the samples since then.
 	writtenBytes, writtenKeys float64
-	// isKnown is false if the range predates this leader and has not been measured.
+	// isKnown is false until the first measurement.
 	isKnown, isMeasured bool
 	// isUnsplittable is true if the last search for split keys found none.
 	isUnsplittable bool
@@ -54,6 +54,8 @@ type indexStatistics struct {
 	quietRoundCount int
 	// isBalancing is true from a large imbalance until only a small one is left.
 	isBalancing bool
+	isNamed     bool
+	counts      RangeCounts
 }
 
 // getBytes returns the estimated size of a range. Overwrites and deletions make it too high.
@@ -138,21 +140,27 @@ func (x *indexStatistics) addSample(sample *storepb.LoadSample) {
 // endRound folds the samples of a round of length elapsed into the totals.
 func (x *indexStatistics) endRound(elapsed time.Duration) {
 	weight := 1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds())
-	var knownBytes, knownCount float64
+	var knownBytes float64
+	x.counts = RangeCounts{}
 	for i := range x.ranges {
 		r := &x.ranges[i]
 		r.load += weight * (r.recentLoad/elapsed.Seconds() - r.load)
 		r.recentLoad = 0
 		if r.isKnown {
-			knownBytes, knownCount = knownBytes+r.baseBytes+r.writtenBytes, knownCount+1
+			knownBytes += r.baseBytes + r.writtenBytes
+			x.counts.KnownCount++
+		}
+		if r.isKnown && r.keyCount+r.writtenKeys > 0 {
+			x.counts.NonEmptyCount++
 		}
 	}
-	x.defaultBytes, x.totalBytes = knownBytes/max(knownCount, 1), 0
+	x.defaultBytes, x.totalBytes = knownBytes/float64(max(x.counts.KnownCount, 1)), 0
 	for i := range x.ranges {
 		x.totalBytes += x.getBytes(&x.ranges[i])
 	}
 	// Growth of 1% a second is a bulk load. Samples arrive in bursts, so one quiet round proves nothing.
-	if x.quietRoundCount++; x.recentBytes > x.totalBytes*elapsed.Seconds()/100 {
+	x.quietRoundCount++
+	if x.recentBytes > x.totalBytes*elapsed.Seconds()/100 {
 		x.quietRoundCount = 0
 	}
 	x.isLoading, x.recentBytes = x.quietRoundCount < 2, 0

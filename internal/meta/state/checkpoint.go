@@ -11,6 +11,7 @@ import (
 	"maps"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
@@ -61,14 +62,14 @@ type snapshot struct {
 	checkpoint   *metapb.Checkpoint
 	view         feed.View
 	required     []*metapb.Position
-	transactions []transactionRecord
+	transactions *btree.BTreeG[transactionRecord]
 }
 
 func (m *Machine) capture() *snapshot {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	s := m.state
-	result := &snapshot{view: s.view, transactions: s.transactions.records, checkpoint: &metapb.Checkpoint{
+	result := &snapshot{view: s.view, transactions: s.transactions.records.Clone(), checkpoint: &metapb.Checkpoint{
 		Applied:            &metapb.Position{Term: s.applied.Term, Index: s.applied.Index},
 		ClusterId:          s.clusterID,
 		ClusterVersion:     s.clusterVersion,
@@ -84,7 +85,7 @@ func (m *Machine) capture() *snapshot {
 		Jobs:               s.jobs.encode(),
 		PlacedRangeCount:   s.placedRangeCount,
 	}}
-	for _, group := range s.view.Topology.ListGroups() {
+	for _, group := range s.view.Topology.ListAllGroups() {
 		progress := s.groupProgress[group.Id]
 		result.required = append(result.required, group.GetRequiredPosition())
 		result.checkpoint.GroupProgress = append(result.checkpoint.GroupProgress, &metapb.GroupProgress{

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -20,14 +22,15 @@ func (p *groupProgress) needsResolution() bool {
 	return p.lastCommit > p.resolved && p.forgettable == p.resolved
 }
 
-func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.Empty, error) {
+// collectGarbage returns where the next command should continue.
+func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.RecordCursor, error) {
 	s.view.GCWatermark = max(s.view.GCWatermark, min(request.GcWatermark, s.view.Timestamp))
 	for _, progress := range s.groupProgress {
 		if progress.resolvedAt <= s.view.GCWatermark {
 			progress.forgettable = progress.resolved
 		}
 	}
-	s.forgetTransactions()
+	next := s.forgetTransactions(request.Start, cmp.Or(int(request.MaxRecordCount), math.MaxInt))
 	s.deleteDroppedIndexes()
 
 	update := &metapb.Update{}
@@ -41,29 +44,35 @@ func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.E
 		}
 	}
 	// The watermark can only pass the last record of an idle cluster if a later timestamp exists.
-	records := s.transactions.records
-	if len(update.Required) > 0 || len(records) > 0 && records[len(records)-1].timestamp == s.view.Timestamp {
+	last, hasRecords := s.transactions.records.Max()
+	if len(update.Required) > 0 || hasRecords && last.timestamp == s.view.Timestamp {
 		s.publish(update)
 	}
-	return &metapb.Empty{}, nil
+	return next, nil
 }
 
-// forgetTransactions drops the records below the watermark that no group needs (I5).
-func (s *state) forgetTransactions() {
-	table := &s.transactions
-	var kept []transactionRecord
-	count := 0
-	for ; count < len(table.records) && table.records[count].timestamp < s.view.GCWatermark; count++ {
-		record := table.records[count]
-		if slices.ContainsFunc(record.groupIDs, func(id uint32) bool { return s.groupProgress[id].forgettable < record.timestamp }) {
-			kept = append(kept, record)
-		} else {
-			delete(table.decisions, record.id)
+// forgetTransactions drops the records below the watermark that no group needs (I5), among maxCount from start on.
+func (s *state) forgetTransactions(start *metapb.RecordCursor, maxCount int) *metapb.RecordCursor {
+	first := transactionRecord{decision: decision{timestamp: start.GetTimestamp()}, id: start.GetTransactionId()}
+	end := transactionRecord{decision: decision{timestamp: s.view.GCWatermark}}
+	next := &metapb.RecordCursor{}
+	var forgotten []transactionRecord
+	s.transactions.records.AscendRange(first, end, func(record transactionRecord) bool {
+		if maxCount == 0 {
+			next.Timestamp, next.TransactionId = record.timestamp, record.id
+			return false
 		}
+		maxCount--
+		if !slices.ContainsFunc(record.groupIDs, func(id uint32) bool { return s.groupProgress[id].forgettable < record.timestamp }) {
+			forgotten = append(forgotten, record)
+		}
+		return true
+	})
+	for _, record := range forgotten {
+		s.transactions.records.Delete(record)
+		delete(s.transactions.decisions, record.id)
 	}
-	if len(kept) < count {
-		table.records = append(kept, table.records[count:]...)
-	}
+	return next
 }
 
 // deleteDroppedIndexes removes the indexes that no snapshot can read from the range map, and begins a

@@ -63,7 +63,7 @@ func newState() *state {
 		view:           feed.NewView(),
 		log:            feed.NewLog(0),
 		counters:       map[string]uint64{},
-		transactions:   transactionTable{decisions: map[uint64]decision{}},
+		transactions:   newTransactionTable(),
 		groupProgress:  map[uint32]*groupProgress{},
 		lastWrites:     map[uint32]uint64{},
 		droppedIndexes: map[uint32]uint64{},

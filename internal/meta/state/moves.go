@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/btree"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -104,7 +105,7 @@ func (s *state) decideMove(request *metapb.StepMoveCommand) (*metapb.MoveRecord,
 		return record, nil
 	}
 	record = &metapb.MoveRecord{Move: record.Move, Phase: metapb.MovePhase_MOVE_PHASE_CANCELLED}
-	if s.canRequire(record.Move, request.Positions) {
+	if s.canRequire(ListMoveGroups(record.Move), request.Positions) {
 		s.publish(&metapb.Update{Required: request.Positions, RangeEdits: rangemap.AppendEdits(nil, s.buildOwnerEdits(record.Move))})
 		record.Phase, record.SwitchTimestamp = metapb.MovePhase_MOVE_PHASE_SWITCHED, s.view.Timestamp
 	}
@@ -119,7 +120,7 @@ func (s *state) endMove(request *metapb.StepMoveCommand) (*metapb.MoveRecord, er
 	if record == nil {
 		return &metapb.MoveRecord{}, nil
 	}
-	if record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING || !s.canRequire(record.Move, request.Positions) {
+	if record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING || !s.canRequire(ListFinishingGroups(s.view.Topology, record.Move), request.Positions) {
 		return record, nil
 	}
 	s.publish(&metapb.Update{Required: request.Positions})
@@ -130,9 +131,9 @@ func (s *state) endMove(request *metapb.StepMoveCommand) (*metapb.MoveRecord, er
 	return &metapb.MoveRecord{}, nil
 }
 
-// canRequire reports whether positions are exactly one current position for each group of move, source first.
-func (s *state) canRequire(move *storepb.Move, positions []*metapb.Position) bool {
-	return slices.EqualFunc(ListMoveGroups(move), positions, func(groupID uint32, position *metapb.Position) bool {
+// canRequire reports whether positions are exactly one current position for each of groupIDs, in order.
+func (s *state) canRequire(groupIDs []uint32, positions []*metapb.Position) bool {
+	return slices.EqualFunc(groupIDs, positions, func(groupID uint32, position *metapb.Position) bool {
 		return position.GroupId == groupID && s.isCurrentEpoch(position)
 	})
 }
@@ -143,6 +144,11 @@ func ListMoveGroups(move *storepb.Move) []uint32 {
 		return []uint32{move.SourceGroupId}
 	}
 	return []uint32{move.SourceGroupId, move.DestinationGroupId}
+}
+
+// ListFinishingGroups is ListMoveGroups without the dropped groups, which can finish nothing.
+func ListFinishingGroups(topology *feed.Topology, move *storepb.Move) []uint32 {
+	return slices.DeleteFunc(ListMoveGroups(move), func(groupID uint32) bool { return topology.GetGroup(groupID).IsDropped })
 }
 
 // ListMoves returns the unfinished moves in ID order. They must not be modified.

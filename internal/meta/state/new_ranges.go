@@ -11,7 +11,7 @@ import (
 // The last range of a hash bucket receives all of its ascending inserts, so it skips ahead to the group
 // whose stores have the fewest such ranges.
 func (s *state) placeNewRanges(starts [][]byte) []rangemap.Edit {
-	groups := s.view.Topology.ListGroups()
+	groups := s.listGroupsForNewRanges()
 	edits := make([]rangemap.Edit, len(starts))
 	var tails *bucketTails
 	for i, start := range starts {

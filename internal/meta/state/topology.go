@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -86,8 +87,13 @@ func (s *state) putGroups(request *metapb.PutGroupsCommand) (*metapb.Empty, erro
 			return nil, fmt.Errorf("version %d of group %d does not follow the stored version %d", record.Version, record.Id, version)
 		}
 	}
+	if err := s.checkDroppedGroups(request.Groups); err != nil {
+		return nil, err
+	}
 	for _, record := range request.Groups {
-		if s.groupProgress[record.Id] == nil {
+		if record.IsDropped {
+			s.groupProgress[record.Id] = &groupProgress{resolved: math.MaxUint64, forgettable: math.MaxUint64}
+		} else if s.groupProgress[record.Id] == nil {
 			s.groupProgress[record.Id] = &groupProgress{}
 		}
 	}

@@ -7,51 +7,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
-// decision is the final outcome of a transaction.
-type decision struct {
-	// timestamp is the commit timestamp, or for any other outcome an upper bound of the snapshot.
-	timestamp uint64
-	outcome   metapb.Outcome
-}
-
-// transactionRecord is a decision and the groups that may still ask for it.
-type transactionRecord struct {
-	decision
-	id       uint64
-	groupIDs []uint32
-}
-
-type transactionTable struct {
-	decisions map[uint64]decision
-	// records is in timestamp order. Its elements are never overwritten, so checkpoints share it.
-	records []transactionRecord
-}
-
-func (t *transactionTable) add(record transactionRecord) {
-	t.decisions[record.id] = record.decision
-	t.records = append(t.records, record)
-}
-
-func encodeRecords(records []transactionRecord) *metapb.TransactionRecords {
-	count := len(records)
-	columns := &metapb.TransactionRecords{
-		Ids: make([]uint64, count), Timestamps: make([]uint64, count), Outcomes: make([]metapb.Outcome, count), GroupCounts: make([]uint32, count),
-	}
-	for i, record := range records {
-		columns.Ids[i], columns.Timestamps[i], columns.Outcomes[i] = record.id, record.timestamp, record.outcome
-		columns.GroupCounts[i], columns.GroupIds = uint32(len(record.groupIDs)), append(columns.GroupIds, record.groupIDs...)
-	}
-	return columns
-}
-
-func (t *transactionTable) addEncoded(columns *metapb.TransactionRecords) {
-	groupIDs := columns.GetGroupIds()
-	for i, id := range columns.GetIds() {
-		t.add(transactionRecord{decision{columns.Timestamps[i], columns.Outcomes[i]}, id, groupIDs[:columns.GroupCounts[i]]})
-		groupIDs = groupIDs[columns.GroupCounts[i]:]
-	}
-}
-
 // refusal is the reason why a transaction cannot commit.
 type refusal struct {
 	outcome metapb.Outcome

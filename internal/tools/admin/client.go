@@ -107,7 +107,12 @@ func (c *Client) GetLayout(ctx context.Context, tableName string) (Layout, error
 		layout.Indexes = append(layout.Indexes, slices.Collect(view.Ranges.GetIndex(index.Id).All()))
 	}
 	for _, group := range view.Topology.ListGroups() {
-		layout.GroupIDs = append(layout.GroupIDs, group.Id)
+		if !group.IsUnavailable {
+			layout.GroupIDs = append(layout.GroupIDs, group.Id)
+		}
+	}
+	if len(layout.GroupIDs) == 0 {
+		return Layout{}, errors.New("no group is available; see 'ordex admin status'")
 	}
 	return layout, nil
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -21,8 +20,15 @@ type Status struct {
 	GroupCount                int    `json:"group_count"`
 	UnderReplicatedGroupCount int    `json:"under_replicated_group_count"`
 	UnavailableGroupCount     int    `json:"unavailable_group_count"`
+	// SingleZoneGroupCount counts the groups that the loss of one zone would stop.
+	SingleZoneGroupCount int `json:"single_zone_group_count"`
 	// RangeCount excludes dropped indexes.
-	RangeCount      uint64 `json:"range_count"`
+	RangeCount uint64 `json:"range_count"`
+	// NonEmptyRangeCount excludes the UnmeasuredRangeCount ranges whose size meta's leader has yet to learn.
+	NonEmptyRangeCount   uint64 `json:"non_empty_range_count"`
+	UnmeasuredRangeCount uint64 `json:"unmeasured_range_count"`
+	// IsBalanced is true once all groups are healthy, and no replica or range is about to move.
+	IsBalanced      bool   `json:"balanced"`
 	ActiveMoveCount uint64 `json:"active_move_count"`
 	// CompletedMoveCount counts the moves that changed an owner. One move may carry several ranges.
 	CompletedMoveCount     uint64 `json:"completed_move_count"`
@@ -34,6 +40,15 @@ type Status struct {
 	Stores      []StoreStatus  `json:"stores"`
 	Groups      []GroupStatus  `json:"groups"`
 	Tables      []TableStatus  `json:"tables"`
+	BrokenLinks []BrokenLink   `json:"broken_links"`
+	// Warnings describes each condition that needs an operator's attention.
+	Warnings []string `json:"warnings"`
+}
+
+// BrokenLink names two running nodes, of which the first cannot connect to the second.
+type BrokenLink struct {
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // MemberStatus describes a meta member.
@@ -55,6 +70,10 @@ type StoreStatus struct {
 	DataBytes          uint64 `json:"data_bytes"`
 	DiskCapacityBytes  uint64 `json:"disk_capacity_bytes"`
 	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+	DiskReserveBytes   uint64 `json:"disk_reserve_bytes"`
+	// LatencySeconds is the round trip time to the nearest store that shares a group.
+	LatencySeconds float64 `json:"latency_seconds"`
+	IsSlow         bool    `json:"slow"`
 }
 
 // GroupStatus describes a group.
@@ -67,9 +86,11 @@ type GroupStatus struct {
 	// LeaderStoreID is 0 if the group is unavailable.
 	LeaderStoreID   uint32 `json:"leader_store_id"`
 	UnderReplicated bool   `json:"under_replicated"`
-	Problem         string `json:"problem,omitempty"`
-	RangeCount      uint64 `json:"range_count"`
-	DataBytes       uint64 `json:"data_bytes"`
+	// IsInSingleZone is true if one zone has a majority of the replicas.
+	IsInSingleZone bool   `json:"single_zone"`
+	Problem        string `json:"problem,omitempty"`
+	RangeCount     uint64 `json:"range_count"`
+	DataBytes      uint64 `json:"data_bytes"`
 }
 
 // TableStatus describes the placement of a table with its indexes.
@@ -89,12 +110,17 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	}); err != nil {
 		return nil, err
 	}
+	return newStatus(report), nil
+}
+
+func newStatus(report *metapb.ClusterStatus) *Status {
 	status := &Status{
 		ClusterID: fmt.Sprintf("%016x", report.ClusterId), MetaLeader: report.LeaderAddress,
 		Timestamp: report.Timestamp, GCWatermark: report.GcWatermark, GatewayCount: report.GatewayCount,
 		ActiveMoveCount: report.ActiveMoveCount, CompletedMoveCount: report.CompletedMoveCount,
 		TransactionRecordCount: report.TransactionRecordCount, DroppedIndexCount: report.DroppedIndexCount,
 		Stores: []StoreStatus{}, Groups: []GroupStatus{}, Tables: []TableStatus{},
+		BrokenLinks: []BrokenLink{}, Warnings: []string{}, IsBalanced: report.IsBalanced,
 	}
 	for _, member := range report.Members {
 		status.MetaMembers = append(status.MetaMembers, MemberStatus{Address: member.Address, State: member.State})
@@ -107,8 +133,13 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	}
 	for _, table := range report.Tables {
 		status.Tables = append(status.Tables, TableStatus{table.Name, table.IndexCount, table.RangeCount, table.GroupCount})
+		status.NonEmptyRangeCount += table.NonEmptyRangeCount
+		status.UnmeasuredRangeCount += table.UnmeasuredRangeCount
 	}
-	return status, nil
+	status.checkStores(report.Stores)
+	status.checkZones()
+	status.addBrokenLinks(report.BrokenLinks)
+	return status
 }
 
 // WaitUntilHealthy returns once groups exist and each has three responding replicas.
@@ -137,7 +168,8 @@ func (s *Status) addStore(report *metapb.StoreStatus) {
 		state = "live"
 	}
 	if state != "removed" && state != "replaced" {
-		if s.StoreCount++; store.Live {
+		s.StoreCount++
+		if store.Live {
 			s.LiveStoreCount++
 		}
 	}
@@ -164,14 +196,14 @@ func (s *Status) addGroup(report *metapb.GroupStatus) {
 		s.UnavailableGroupCount++
 	}
 	for _, storeID := range record.StoreIds {
-		i, found := slices.BinarySearchFunc(s.Stores, storeID, func(store StoreStatus, id uint32) int { return int(store.ID) - int(id) })
-		if !found {
-			continue
-		}
-		s.Stores[i].ReplicaCount++
-		s.Stores[i].DataBytes += report.SizeBytes
+		store := s.getStore(storeID)
+		store.ReplicaCount++
+		store.DataBytes += report.SizeBytes
 		if storeID == report.LeaderStoreId {
-			s.Stores[i].LeaderCount++
+			store.LeaderCount++
 		}
 	}
 }
+
+// getStore relies on store IDs being consecutive.
+func (s *Status) getStore(storeID uint32) *StoreStatus { return &s.Stores[storeID-1] }

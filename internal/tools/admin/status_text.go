@@ -18,7 +18,12 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 	fmt.Fprintf(w, "Gateways\t%d\n", s.GatewayCount)
 	fmt.Fprintf(w, "Groups\t%d (%d under-replicated, %d unavailable)\n", s.GroupCount, s.UnderReplicatedGroupCount, s.UnavailableGroupCount)
 	fmt.Fprintf(w, "Ranges\t%d (%d moves active, %d completed)\n", s.RangeCount, s.ActiveMoveCount, s.CompletedMoveCount)
+	fmt.Fprintf(w, "Non-empty\t%d ranges (%d not yet measured)\n", s.NonEmptyRangeCount, s.UnmeasuredRangeCount)
+	fmt.Fprintf(w, "Balancing\t%s\n", s.describeBalancing())
 	fmt.Fprintf(w, "Timestamp\t%d (GC watermark %d, %d transaction records)\n", s.Timestamp, s.GCWatermark, s.TransactionRecordCount)
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "Warning\t%s\n", warning)
+	}
 
 	fmt.Fprint(w, "\nMETA MEMBER\tSTATE\n")
 	for _, member := range s.MetaMembers {
@@ -54,9 +59,24 @@ func (g GroupStatus) describeState() string {
 		return "unavailable: " + cmp.Or(g.Problem, "no leader has reported")
 	case len(g.TargetStoreIDs) > 0:
 		return fmt.Sprintf("moving to %v", g.TargetStoreIDs)
+	case g.UnderReplicated && g.Problem != "":
+		return "under-replicated: " + g.Problem
 	case g.UnderReplicated:
 		return "under-replicated"
+	case g.IsInSingleZone:
+		return "no zone redundancy"
 	default:
 		return "healthy"
+	}
+}
+
+func (s *Status) describeBalancing() string {
+	switch {
+	case s.IsBalanced:
+		return "finished"
+	case s.UnderReplicatedGroupCount > 0:
+		return "waits for under-replicated groups"
+	default:
+		return "in progress"
 	}
 }

@@ -1,0 +1,27 @@
+package diskspace
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestReserveFollowsTheCapacity(t *testing.T) {
+	for capacityMiB, reserveMiB := range map[uint64]uint64{200: 30, 2000: 192, 10_000: 500, 1_000_000: 1024} {
+		usage := Usage{CapacityBytes: capacityMiB << 20, AvailableBytes: (reserveMiB + 1) << 20}
+		assert.True(t, usage.CanFit(1<<20), capacityMiB)
+		assert.False(t, usage.CanFit(1<<20+1), capacityMiB)
+	}
+	assert.True(t, Usage{}.CanFit(1<<40))
+}
+
+func TestCapacityExcludesOtherUsersOfTheDisk(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "data"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "data", "file"), make([]byte, 5000), 0o600))
+	usage := NewMonitor(directory).Get()
+	assert.EqualValues(t, 5000, usage.CapacityBytes-usage.AvailableBytes)
+}

@@ -1,0 +1,45 @@
+package placement
+
+// ampleSpaceDivisor gives the part of a disk that stays free after a copy that restores no redundancy.
+const ampleSpaceDivisor = 5
+
+// setSizes completes a new layout with the reported sizes.
+func (l *layout) setSizes(directory Directory) {
+	for _, store := range l.stores {
+		store.disk = directory.GetDiskUsage(store.ID)
+	}
+	for _, group := range l.groups {
+		l.adjustCounts(group, -1)
+		group.sizeBytes = directory.GetGroupBytes(group.record.GetId())
+		l.adjustCounts(group, 1)
+	}
+}
+
+// hasSpace reports whether the store keeps twice its reserve after its incoming copies and one of sizeBytes,
+// so that a repair never makes it refuse writes (I24).
+func (s *storeState) hasSpace(sizeBytes uint64) bool {
+	return sizeBytes == 0 || s.disk.CanFit(uint64(s.incomingBytes)+sizeBytes+s.disk.GetReserveBytes())
+}
+
+func (s *storeState) hasAmpleSpace(sizeBytes uint64) bool {
+	return s.hasSpace(sizeBytes) &&
+		(s.disk.CapacityBytes == 0 || s.disk.AvailableBytes >= uint64(s.incomingBytes)+sizeBytes+s.disk.CapacityBytes/ampleSpaceDivisor)
+}
+
+// relieveFullStores moves one replica off each store that is at its reserve.
+func (l *layout) relieveFullStores() {
+	for _, full := range l.stores {
+		if !full.isLive || !full.disk.IsAtReserve() {
+			continue
+		}
+		for _, group := range l.groups {
+			if group.isUpdated || group.leader == nil || group.observed.isBusy || group.sizeBytes == 0 {
+				continue
+			}
+			l.replaceStores(group, reasonDiskSpace, func(store *storeState) bool { return store == full })
+			if group.isUpdated {
+				break
+			}
+		}
+	}
+}

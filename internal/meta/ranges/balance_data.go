@@ -1,0 +1,127 @@
+package ranges
+
+import (
+	"cmp"
+	"slices"
+)
+
+// balanceData evens out the bytes of one index over the groups. Balancing each index by itself
+// spreads a new table even if it is small beside the others, and balances the total as well.
+func (p *plan) balanceData(x *indexStatistics) {
+	fairBytes := x.totalBytes / float64(len(p.groupIDs))
+	tolerance := max(dataTolerance*fairBytes, p.getMinSplitBytes()/2)
+	if p.totalLoad/float64(len(p.groupIDs)) > p.config.HotLoad/2 {
+		// A move costs the source its row cache. A busy cluster does not pay that for a few megabytes.
+		tolerance = max(tolerance, float64(p.config.MaxRangeBytes))
+	}
+	if x.totalBytes <= tolerance {
+		return
+	}
+	sizes := x.sumGroupBytes(len(p.budgets))
+	// The shuffle spreads the indexes that have fewer ranges than there are groups.
+	candidates := slices.Clone(p.groupIDs)
+	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	compareSizes := func(a, b uint32) int { return cmp.Compare(sizes[a], sizes[b]) }
+	var owned [][]*rangeStatistics
+	for step := range maxRoundSteps {
+		if candidates = p.removeExhaustedGroups(candidates); len(candidates) < 2 {
+			return
+		}
+		source := slices.MaxFunc(candidates, compareSizes)
+		destination, found := p.chooseDestination(candidates, sizes)
+		if !found {
+			return
+		}
+		gap := sizes[source] - sizes[destination]
+		if step == 0 {
+			x.isBalancing = gap > tolerance && (x.isBalancing || p.isLargeImbalance(sizes[source], sizes[destination], fairBytes))
+		}
+		if gap <= tolerance || !x.isBalancing {
+			return
+		}
+		if owned == nil {
+			owned = x.groupRanges(len(sizes))
+		}
+		r := p.chooseRange(x, owned[source], gap)
+		isConfirmed := r != nil && p.confirmSizes(x, slices.Concat(owned[source], owned[destination]), r, gap)
+		if isConfirmed && canNarrowGap(x.getBytes(r), gap) {
+			sizes[source] -= x.getBytes(r)
+			sizes[destination] += x.getBytes(r)
+			p.move(x, r, destination)
+			continue
+		}
+		if isConfirmed && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
+			// The pieces are meant for this destination, so no other source splits for it.
+			p.measure(x, r, gap/4)
+			candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == destination })
+		}
+		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
+	}
+}
+
+func (p *plan) removeExhaustedGroups(groupIDs []uint32) []uint32 {
+	return slices.DeleteFunc(groupIDs, func(id uint32) bool { return p.budgets[id] <= 0 })
+}
+
+// sumGroupBytes returns the bytes of x in each group, indexed by group ID.
+func (x *indexStatistics) sumGroupBytes(groupIDLimit int) []float64 {
+	sizes := make([]float64, groupIDLimit)
+	for i := range x.ranges {
+		sizes[x.ranges[i].GroupID] += x.getBytes(&x.ranges[i])
+	}
+	return sizes
+}
+
+// isLargeImbalance reports whether the largest and the smallest share of an index are reason to start moving it.
+func (p *plan) isLargeImbalance(largest, smallest, fairBytes float64) bool {
+	return largest > 2*fairBytes || smallest < fairBytes/4 || largest-smallest > largeGapFactor*float64(p.config.MaxRangeBytes)
+}
+
+// groupRanges returns the ranges of each group, indexed by group ID.
+func (x *indexStatistics) groupRanges(groupIDLimit int) [][]*rangeStatistics {
+	owned := make([][]*rangeStatistics, groupIDLimit)
+	for i := range x.ranges {
+		owned[x.ranges[i].GroupID] = append(owned[x.ranges[i].GroupID], &x.ranges[i])
+	}
+	return owned
+}
+
+// canNarrowGap reports whether moving amount between two groups leaves a clearly smaller gap.
+func canNarrowGap(amount, gap float64) bool { return amount <= gap*2/3 }
+
+// chooseRange returns the largest range that can narrow gap, or else a larger one to split, or nil.
+// Hot ranges stay.
+func (p *plan) chooseRange(x *indexStatistics, candidates []*rangeStatistics, gap float64) *rangeStatistics {
+	var fitting, oversized *rangeStatistics
+	fittingBytes := 0.0
+	for _, r := range candidates {
+		switch size := x.getBytes(r); {
+		case p.now.Before(r.movableAt) || r.load >= p.config.HotLoad/2:
+		case !canNarrowGap(size, gap):
+			oversized = r
+		case size > fittingBytes:
+			fitting, fittingBytes = r, size
+		}
+	}
+	if oversized != nil && fittingBytes < gap/16 {
+		return oversized
+	}
+	return fitting
+}
+
+// confirmSizes reports whether a gap rests on measurements, and otherwise asks for the missing ones.
+func (p *plan) confirmSizes(x *indexStatistics, involved []*rangeStatistics, chosen *rangeStatistics, gap float64) bool {
+	var uncertainBytes float64
+	involved = slices.DeleteFunc(involved, (*rangeStatistics).isAccurate)
+	for _, r := range involved {
+		uncertainBytes += x.getBytes(r)
+	}
+	if chosen.isAccurate() && uncertainBytes <= gap/4 {
+		return true
+	}
+	p.hasPendingDecision = true
+	for _, r := range involved {
+		p.measure(x, r, 0)
+	}
+	return false
+}

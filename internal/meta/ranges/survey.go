@@ -1,0 +1,72 @@
+package ranges
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+)
+
+// A new leader knows no sizes, and neither does it know those of an imported index. Settled ranges are measured
+// from the indexes of their files, in microseconds, but others by a scan. So each group's batch grows while the
+// replies are quick, and the pause after it is proportional to its duration.
+const (
+	maxSurveyDuration  = 50 * time.Millisecond
+	surveyGrowthFactor = 8
+	maxSurveyBatch     = 4096
+	surveyPauseFactor  = 50
+)
+
+// survey paces the measurement of one group's unknown ranges.
+type survey struct {
+	batchSize int
+	resumeAt  time.Time
+}
+
+func (s *survey) recordDuration(now time.Time, duration time.Duration, rangeCount int) {
+	s.resumeAt = now.Add(surveyPauseFactor * duration)
+	affordableCount := int(maxSurveyDuration * time.Duration(rangeCount) / max(duration, 1))
+	s.batchSize = max(min(affordableCount, surveyGrowthFactor*rangeCount, maxSurveyBatch), 1)
+}
+
+func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, groupIDs []uint32, indexes []*indexStatistics) {
+	quotas := map[uint32]int{}
+	for _, groupID := range groupIDs {
+		b.surveys[groupID] = cmp.Or(b.surveys[groupID], &survey{batchSize: 1})
+		if current := b.surveys[groupID]; !now.Before(current.resumeAt) {
+			quotas[groupID] = current.batchSize
+		}
+	}
+	var measurements []measurement
+	for _, x := range indexes {
+		for i := range x.ranges {
+			if r := &x.ranges[i]; (!r.isKnown || !r.isMeasured && !x.isLoading) && quotas[r.GroupID] > 0 {
+				quotas[r.GroupID]--
+				measurements = append(measurements, measurement{target: r})
+			}
+		}
+	}
+	if _, err := b.measureRanges(ctx, now, measurements); err != nil && ctx.Err() == nil {
+		slog.Warn("measuring ranges failed", "error", err)
+	}
+}
+
+// RangeCounts describes the ranges of an index whose sizes are known.
+type RangeCounts struct{ KnownCount, NonEmptyCount int }
+
+func (b *Balancer) publishRangeCounts(indexes []*indexStatistics) {
+	rangeCounts := map[uint32]RangeCounts{}
+	for _, x := range indexes {
+		rangeCounts[x.id] = x.counts
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.rangeCounts = rangeCounts
+}
+
+// CountRanges returns the counts of an index as of the last round.
+func (b *Balancer) CountRanges(indexID uint32) RangeCounts {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.rangeCounts[indexID]
+}

@@ -1,0 +1,52 @@
+package ranges
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newImportedSimulation returns 333 ranges of 16 MiB in each group, of which no sample has told.
+func newImportedSimulation(t *testing.T) *simulation {
+	const groupCount, rangeCount = 24, 8000
+	s := newSimulation(t, groupCount, listEvenSplits(rangeCount*16*rowsPerMiB, rangeCount)...)
+	s.end = rangeCount * 16 * rowsPerMiB
+	return s
+}
+
+func TestImportedRangesAreMeasuredQuicklyAndLeftAlone(t *testing.T) {
+	s := newImportedSimulation(t)
+	s.rangeScanDuration = 50 * time.Microsecond
+	for range 2 {
+		s.requireCalm(1, nil)
+		require.False(t, s.balancer.IsSettled())
+		s.requireCalm(3, nil)
+		require.True(t, s.balancer.IsSettled())
+		s.requireCalm(200, func() { s.sample(100_000, 0, s.pickBetween(0, s.end)) })
+		s.changeLeader()
+	}
+}
+
+func TestSlowMeasurementsArePaced(t *testing.T) {
+	s := newImportedSimulation(t)
+	s.rangeScanDuration = 200 * time.Millisecond
+	s.run(100, nil)
+	require.EqualValues(t, 24*10*16*rowsPerMiB, s.scannedRows, "a group scans for 2 s in 100")
+}
+
+func TestLoadedClusterFillsNewGroups(t *testing.T) {
+	const rowCount = 240 * rowsPerMiB
+	s := newSimulation(t, 3)
+	s.load(rowCount)
+	traffic := func() { s.sample(300_000, 0, s.pickBetween(0, rowCount)) }
+	s.run(200, traffic)
+	for i := range 6 {
+		s.AddGroup(fmt.Sprint("added-", i))
+	}
+	s.run(60, traffic)
+	for _, count := range s.countRows(0, rowCount) {
+		require.InEpsilon(t, rowCount/9, count, 0.25)
+	}
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// droppedEpoch makes meta refuse every position of a dropped group.
+const droppedEpoch = math.MaxUint32
+
+// findUsedGroups returns the groups that own keys which a snapshot can still read.
+func findUsedGroups(view *feed.View, droppedIndexes map[uint32]uint64) map[uint32]bool {
+	isUsed := map[uint32]bool{}
+	for current := range view.Ranges.All() {
+		if droppedAt, isDropped := droppedIndexes[rangemap.GetIndexID(current.Start)]; !isDropped || droppedAt > view.GCWatermark {
+			isUsed[current.GroupID] = true
+		}
+	}
+	return isUsed
+}
+
+// BuildDroppedRecords returns the records that drop those of groups that own no readable key.
+func (m *Machine) BuildDroppedRecords(groups []*feed.Group) (records []*replicationpb.GroupRecord) {
+	m.mutex.RLock()
+	view, droppedIndexes := m.state.view, maps.Clone(m.state.droppedIndexes)
+	m.mutex.RUnlock()
+	isUsed := findUsedGroups(&view, droppedIndexes)
+	for _, group := range groups {
+		if !isUsed[group.Id] {
+			records = append(records, &replicationpb.GroupRecord{Id: group.Id, Version: group.Version + 1, Epoch: droppedEpoch, IsDropped: true})
+		}
+	}
+	return records
+}
+
+// checkDroppedGroups keeps a lost group while it has keys, which must give errors and never empty results.
+func (s *state) checkDroppedGroups(records []*replicationpb.GroupRecord) error {
+	if !slices.ContainsFunc(records, (*replicationpb.GroupRecord).GetIsDropped) {
+		return nil
+	}
+	if len(records) >= len(s.view.Topology.ListGroups()) {
+		return errors.New("the last group cannot be dropped")
+	}
+	isUsed := findUsedGroups(&s.view, s.droppedIndexes)
+	for _, record := range records {
+		if record.IsDropped && isUsed[record.Id] {
+			return fmt.Errorf("group %d cannot be dropped, since it owns a range", record.Id)
+		}
+	}
+	return nil
+}
+
+// listGroupsForNewRanges returns the available groups, or all if none is.
+func (s *state) listGroupsForNewRanges() []*feed.Group {
+	if groups := slices.DeleteFunc(s.view.Topology.ListGroups(), (*feed.Group).GetIsUnavailable); len(groups) > 0 {
+		return groups
+	}
+	return s.view.Topology.ListGroups()
+}
