@@ -27,7 +27,7 @@ func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitReques
 	return reply, nil
 }
 
-func (l *leader) releaseLocks(_ context.Context, transaction *storepb.Transaction) (*metapb.Empty, error) {
-	l.lockQueues.Release(transaction.Id)
+func (l *leader) releaseLocks(_ context.Context, request *metapb.LockReleaseRequest) (*metapb.Empty, error) {
+	l.lockQueues.Release(request.TransactionId, request.Released...)
 	return &metapb.Empty{}, nil
 }

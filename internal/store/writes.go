@@ -155,9 +155,9 @@ func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, 
 
 // buildRedirection tells the caller to repeat a request that err kept from being applied here.
 func buildRedirection(err error) *storepb.Outcome {
-	outcome := &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, Message: err.Error()}
+	outcome := &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, Message: err.Error(), IsUnlogged: errors.Is(err, replication.ErrOverloaded)}
 	if notLeader, ok := errors.AsType[*replication.NotLeaderError](err); ok {
-		outcome.LeaderStoreId = notLeader.Leader.ID
+		outcome.LeaderStoreId, outcome.IsUnlogged = notLeader.Leader.ID, true
 	}
 	return outcome
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // WaitForLock waits in the queue of a key, for about a second at most.
@@ -14,6 +13,9 @@ func (c *Client) WaitForLock(ctx context.Context, request *metapb.LockWaitReques
 }
 
 // ReleaseLocks tells the lock queues that a running transaction has released locks or stopped waiting.
-func (c *Client) ReleaseLocks(ctx context.Context, transaction *storepb.Transaction) error {
-	return c.callProto(ctx, metapb.MethodReleaseLocks, urgentProbeDelay, transaction, &metapb.Empty{})
+func (c *Client) ReleaseLocks(ctx context.Context, request *metapb.LockReleaseRequest) error {
+	return c.callProto(ctx, metapb.MethodReleaseLocks, urgentProbeDelay, request, &metapb.Empty{})
 }
+
+// Retain adds a pin, for a caller that already holds one.
+func (s *Snapshot) Retain() { s.pinCount.Add(1) }

@@ -1,15 +1,19 @@
 package metapb
 
 import (
+	"time"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
+// LockPollInterval is how long one MethodWaitForLock call waits, and how long a queue believes a report of a holder.
+const LockPollInterval = time.Second
+
 // Calls to the leader's lock queues.
 const (
-	MethodWaitForLock transport.Method = 121 // LockWaitRequest; LockWaitReply
-	// MethodReleaseLocks ends a transaction's wait, and makes those that wait for it check their keys again.
-	MethodReleaseLocks transport.Method = 122 // storepb.Transaction; Empty
+	MethodWaitForLock  transport.Method = 121 // LockWaitRequest; LockWaitReply
+	MethodReleaseLocks transport.Method = 122 // LockReleaseRequest; Empty
 )
 
 // NewTransactionRef returns the reference to the owner of intents.

@@ -91,7 +91,7 @@ type LockWaitRequest struct {
 	Mode        storepb.LockMode       `protobuf:"varint,3,opt,name=mode,proto3,enum=ordex.store.LockMode" json:"mode,omitempty"`
 	// start_time orders the queue. It is the gateway's wall clock in nanoseconds; only fairness depends on it.
 	StartTime int64 `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// holders and blockers are those of the refusal. A request that continues a wait has neither.
+	// holders and blockers are those of the refusal. A request that continues a wait has no holders.
 	Holders  []*storepb.LockHolder  `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	Blockers []*storepb.Transaction `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// The transaction can give up its locks above restartable_sequence by restarting its statement.
@@ -188,6 +188,59 @@ func (x *LockWaitRequest) GetReleased() []*SequenceRange {
 	return nil
 }
 
+// LockReleaseRequest ends a transaction's wait, and makes those that wait for it check their keys again.
+type LockReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Released      []*SequenceRange       `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockReleaseRequest) Reset() {
+	*x = LockReleaseRequest{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockReleaseRequest) ProtoMessage() {}
+
+func (x *LockReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockReleaseRequest.ProtoReflect.Descriptor instead.
+func (*LockReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LockReleaseRequest) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *LockReleaseRequest) GetReleased() []*SequenceRange {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
 // SequenceRange is the sequences in (after, through].
 type SequenceRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +252,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_internal_api_metapb_locks_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +264,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_locks_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +277,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SequenceRange) GetAfter() uint32 {
@@ -254,7 +307,7 @@ type LockWaitReply struct {
 
 func (x *LockWaitReply) Reset() {
 	*x = LockWaitReply{}
-	mi := &file_internal_api_metapb_locks_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +319,7 @@ func (x *LockWaitReply) String() string {
 func (*LockWaitReply) ProtoMessage() {}
 
 func (x *LockWaitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_locks_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +332,7 @@ func (x *LockWaitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWaitReply.ProtoReflect.Descriptor instead.
 func (*LockWaitReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockWaitReply) GetResult() LockWaitResult {
@@ -318,7 +371,10 @@ const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x17.ordex.store.LockHolderR\aholders\x124\n" +
 	"\bblockers\x18\x06 \x03(\v2\x18.ordex.store.TransactionR\bblockers\x121\n" +
 	"\x14restartable_sequence\x18\a \x01(\rR\x13restartableSequence\x125\n" +
-	"\breleased\x18\b \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\"?\n" +
+	"\breleased\x18\b \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\"r\n" +
+	"\x12LockReleaseRequest\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x125\n" +
+	"\breleased\x18\x02 \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\"?\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\rR\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\rR\athrough\"\xa9\x01\n" +
@@ -346,30 +402,32 @@ func file_internal_api_metapb_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_api_metapb_locks_proto_goTypes = []any{
 	(LockWaitResult)(0),         // 0: ordex.meta.LockWaitResult
 	(*LockWaitRequest)(nil),     // 1: ordex.meta.LockWaitRequest
-	(*SequenceRange)(nil),       // 2: ordex.meta.SequenceRange
-	(*LockWaitReply)(nil),       // 3: ordex.meta.LockWaitReply
-	(*storepb.Transaction)(nil), // 4: ordex.store.Transaction
-	(storepb.LockMode)(0),       // 5: ordex.store.LockMode
-	(*storepb.LockHolder)(nil),  // 6: ordex.store.LockHolder
-	(*storepb.Resolution)(nil),  // 7: ordex.store.Resolution
+	(*LockReleaseRequest)(nil),  // 2: ordex.meta.LockReleaseRequest
+	(*SequenceRange)(nil),       // 3: ordex.meta.SequenceRange
+	(*LockWaitReply)(nil),       // 4: ordex.meta.LockWaitReply
+	(*storepb.Transaction)(nil), // 5: ordex.store.Transaction
+	(storepb.LockMode)(0),       // 6: ordex.store.LockMode
+	(*storepb.LockHolder)(nil),  // 7: ordex.store.LockHolder
+	(*storepb.Resolution)(nil),  // 8: ordex.store.Resolution
 }
 var file_internal_api_metapb_locks_proto_depIdxs = []int32{
-	4, // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
-	5, // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
-	6, // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
-	4, // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
-	2, // 4: ordex.meta.LockWaitRequest.released:type_name -> ordex.meta.SequenceRange
-	0, // 5: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
-	7, // 6: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
+	6, // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
+	7, // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
+	5, // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
+	3, // 4: ordex.meta.LockWaitRequest.released:type_name -> ordex.meta.SequenceRange
+	3, // 5: ordex.meta.LockReleaseRequest.released:type_name -> ordex.meta.SequenceRange
+	0, // 6: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
+	8, // 7: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_locks_proto_init() }
@@ -383,7 +441,7 @@ func file_internal_api_metapb_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_locks_proto_rawDesc), len(file_internal_api_metapb_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,9 +169,7 @@ type Transaction struct {
 	// id is unique in the cluster and not 0.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// snapshot is that of the first statement that wrote.
-	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// age and gateway_id are opaque to the store, which returns them to blocked writers.
-	Age           uint64 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
+	Snapshot      uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	GatewayId     uint64 `protobuf:"varint,4,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -217,13 +215,6 @@ func (x *Transaction) GetId() uint64 {
 func (x *Transaction) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
-	}
-	return 0
-}
-
-func (x *Transaction) GetAge() uint64 {
-	if x != nil {
-		return x.Age
 	}
 	return 0
 }
@@ -320,7 +311,9 @@ type Outcome struct {
 	// With CODE_CONFLICT, is_duplicate means that the write was an insert and the newer version is live.
 	IsDuplicate bool `protobuf:"varint,14,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// resume_index, unless 0, belongs in a repetition of an UndoRequest that is unfinished.
-	ResumeIndex   uint64 `protobuf:"varint,15,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	ResumeIndex uint64 `protobuf:"varint,15,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	// With CODE_NOT_LEADER, is_unlogged means that the request will never be applied.
+	IsUnlogged    bool `protobuf:"varint,16,opt,name=is_unlogged,json=isUnlogged,proto3" json:"is_unlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +437,13 @@ func (x *Outcome) GetResumeIndex() uint64 {
 		return x.ResumeIndex
 	}
 	return 0
+}
+
+func (x *Outcome) GetIsUnlogged() bool {
+	if x != nil {
+		return x.IsUnlogged
+	}
+	return false
 }
 
 // PrepareRequest logs writes as intents, all or none. It is idempotent.
@@ -905,18 +905,17 @@ var File_internal_api_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	" internal/api/storepb/store.proto\x12\vordex.store\"j\n" +
+	" internal/api/storepb/store.proto\x12\vordex.store\"^\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
-	"\x03age\x18\x03 \x01(\x04R\x03age\x12\x1d\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x04 \x01(\x04R\tgatewayId\"\x8f\x01\n" +
+	"gateway_id\x18\x04 \x01(\x04R\tgatewayIdJ\x04\b\x03\x10\x04\"\x8f\x01\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xe1\x03\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\x82\x04\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -932,7 +931,9 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\aholders\x18\f \x03(\v2\x17.ordex.store.LockHolderR\aholders\x12<\n" +
 	"\x0erequested_mode\x18\r \x01(\x0e2\x15.ordex.store.LockModeR\rrequestedMode\x12!\n" +
 	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
-	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\"\xf7\x02\n" +
+	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\x12\x1f\n" +
+	"\vis_unlogged\x18\x10 \x01(\bR\n" +
+	"isUnlogged\"\xf7\x02\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +

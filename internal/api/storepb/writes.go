@@ -28,8 +28,6 @@ const (
 	Delete WriteKind = 3
 	// Version1Lock is LockUpdate in the logs of the first release. It spills among the writes.
 	Version1Lock WriteKind = 4
-	// Lock is the lock that gateways send.
-	Lock = Version1Lock
 	// PutNew is Put of a key that the writer expects to be absent, such as a new entry of a non-unique
 	// index. It is the cheapest write. If the key exists, its old value is only collected later.
 	PutNew WriteKind = 5

@@ -16,9 +16,11 @@ type (
 	Scan        = read.Scan
 	ReadOptions = read.Options
 
-	Transaction    = transaction.Transaction
-	Savepoint      = transaction.Savepoint
-	KeyExistsError = transaction.KeyExistsError
+	Transaction          = transaction.Transaction
+	Savepoint            = transaction.Savepoint
+	Statement            = transaction.Statement
+	KeyExistsError       = transaction.KeyExistsError
+	LockUnavailableError = transaction.LockUnavailableError
 )
 
 // The values of Result.Status.
@@ -29,3 +31,6 @@ const (
 
 // ErrTentativeReadsInvalid is read.ErrTentativeReadsInvalid.
 var ErrTentativeReadsInvalid = read.ErrTentativeReadsInvalid
+
+// ErrRestartStatement is transaction.ErrRestartStatement.
+var ErrRestartStatement = transaction.ErrRestartStatement

@@ -17,7 +17,7 @@ public class Shop {
       try (ResultSet tables = connection.getMetaData().getTables(null, "public", "line%", new String[] {"TABLE"})) {
         require(tables.next() && tables.getString("TABLE_NAME").equals("line_items") && !tables.next());
       }
-      require(connection.isValid(60) && connection.getTransactionIsolation() == Connection.TRANSACTION_REPEATABLE_READ);
+      require(connection.isValid(60) && connection.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED);
       try (Statement statement = connection.createStatement()) {
         statement.setQueryTimeout(1);
         statement.execute("SELECT pg_sleep(600)");

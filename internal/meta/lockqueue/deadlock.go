@@ -29,7 +29,7 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	current := path[len(path)-1].waiter
 	for _, found := range current.queue.holders {
 		next := edge{q.waiters[found.Transaction.Id], found.Sequence}
-		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) || next.isReleased() {
+		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) {
 			continue
 		}
 		if index := slices.IndexFunc(path, func(e edge) bool { return e.waiter == next.waiter }); index >= 0 {
@@ -41,10 +41,6 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	}
 	isAcyclic[current] = true
 	return nil
-}
-
-func (e edge) isReleased() bool {
-	return slices.ContainsFunc(e.Released, func(r *metapb.SequenceRange) bool { return r.After < e.sequence && e.sequence <= r.Through })
 }
 
 // chooseVictim prefers a transaction that can leave the cycle without an error. Among equals it takes the

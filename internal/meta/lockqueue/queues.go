@@ -16,13 +16,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// pollInterval is how long one call waits, and how long a report of a holder is believed.
-const pollInterval = time.Second
+const pollInterval = metapb.LockPollInterval
+
+var waiterGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "ordex_meta_lock_waiters", Help: "Transactions that are waiting for a row lock.",
+})
 
 // Queues holds the queue of every contended key. It is safe for concurrent use.
 type Queues struct {
@@ -30,9 +36,16 @@ type Queues struct {
 
 	mutex  sync.Mutex
 	queues map[string]*queue
-	// waiters and owners are keyed by transaction ID. A transaction waits for one key at a time.
-	waiters map[uint64]*waiter
-	owners  map[uint64]*owner
+	// The other maps are keyed by transaction ID. A transaction waits for one key at a time.
+	waiters  map[uint64]*waiter
+	owners   map[uint64]*owner
+	releases map[uint64]release
+}
+
+// release lists a transaction's undone sequences, for the refusals that preceded the undo and arrive after it.
+type release struct {
+	ranges     []*metapb.SequenceRange
+	expiryTime time.Time
 }
 
 type queue struct {
@@ -69,7 +82,10 @@ func (h holder) blocks(w *waiter) bool {
 
 // New returns empty queues. getStatuses must not call them.
 func New(getStatuses func([]*metapb.TransactionRef) *metapb.StatusReply) *Queues {
-	return &Queues{getStatuses: getStatuses, queues: map[string]*queue{}, waiters: map[uint64]*waiter{}, owners: map[uint64]*owner{}}
+	return &Queues{
+		getStatuses: getStatuses, queues: map[string]*queue{}, waiters: map[uint64]*waiter{},
+		owners: map[uint64]*owner{}, releases: map[uint64]release{},
+	}
 }
 
 // Wait returns when the wait has a result, after pollInterval, or when ctx ends.
@@ -85,7 +101,7 @@ func (q *Queues) Wait(ctx context.Context, request *metapb.LockWaitRequest) *met
 	case <-ctx.Done():
 	}
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlock()
 	if q.waiters[request.Transaction.Id] == added {
 		q.finishWait(added, metapb.LockWaitResult_LOCK_WAIT_RESULT_CONTINUE)
 		q.advanceQueue(added.queue)
@@ -93,11 +109,17 @@ func (q *Queues) Wait(ctx context.Context, request *metapb.LockWaitRequest) *met
 	return added.reply
 }
 
+func (q *Queues) unlock() {
+	waiterGauge.Set(float64(len(q.waiters)))
+	q.mutex.Unlock()
+}
+
 func (q *Queues) addWaiter(request *metapb.LockWaitRequest) *waiter {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlock()
 	id := request.Transaction.Id
 	q.cancelWait(id)
+	q.recordRelease(id, request.Released)
 	target := q.queues[string(request.Key)]
 	if target == nil {
 		target = &queue{key: string(request.Key)}
@@ -110,28 +132,44 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest) *waiter {
 
 	var reported []*owner
 	for _, found := range request.Holders {
-		reported = append(reported, q.addHolder(target, found))
+		if !q.isReleased(found) {
+			reported = append(reported, q.addHolder(target, found))
+		}
 	}
 	changed := append(q.removeDecided(reported), target)
 	// Whether a waiting transaction got the keys of its earlier turns decides deadlocks, so it is not presumed.
-	changed = append(changed, q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 })...)
+	changed = append(changed, q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 || q.isReleased(h.LockHolder) })...)
 	q.advanceQueues(changed)
 	q.breakDeadlocks(added)
 	return added
 }
 
 // Release ends the wait of a transaction, and forgets that it holds any key.
-func (q *Queues) Release(transactionID uint64) {
+func (q *Queues) Release(transactionID uint64, released ...*metapb.SequenceRange) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlock()
 	q.cancelWait(transactionID)
+	q.recordRelease(transactionID, released)
 	q.advanceQueues(q.removeHolders(q.owners[transactionID], func(holder) bool { return true }))
+}
+
+func (q *Queues) recordRelease(transactionID uint64, ranges []*metapb.SequenceRange) {
+	if len(ranges) > 0 {
+		// It outlasts the call that reported it.
+		q.releases[transactionID] = release{ranges, time.Now().Add(2 * pollInterval)}
+	}
+}
+
+func (q *Queues) isReleased(found *storepb.LockHolder) bool {
+	return slices.ContainsFunc(q.releases[found.Transaction.Id].ranges, func(r *metapb.SequenceRange) bool {
+		return r.After < found.Sequence && found.Sequence <= r.Through
+	})
 }
 
 // ObserveDecisions must follow every commit and abort.
 func (q *Queues) ObserveDecisions() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlock()
 	if len(q.owners) > 0 {
 		q.advanceQueues(q.removeDecided(slices.Collect(maps.Values(q.owners))))
 	}
@@ -148,7 +186,8 @@ func (q *Queues) Run(ctx context.Context) {
 // for each checks its key again.
 func (q *Queues) removeExpired(now time.Time) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlock()
+	maps.DeleteFunc(q.releases, func(_ uint64, r release) bool { return now.After(r.expiryTime) })
 	var changed []*queue
 	for _, found := range q.owners {
 		changed = append(changed, q.removeHolders(found, func(h holder) bool { return now.After(h.expiryTime) })...)

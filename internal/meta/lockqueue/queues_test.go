@@ -137,7 +137,7 @@ func TestDeadlockVictim(t *testing.T) {
 		"youngest fails":          {func(*metapb.LockWaitRequest) {}, results{3: deadlocked}},
 		"restart is preferred":    {func(r *metapb.LockWaitRequest) { r.RestartableSequence = 4 }, results{2: restarted}},
 		"lock precedes statement": {func(r *metapb.LockWaitRequest) { r.RestartableSequence = 5 }, results{3: deadlocked}},
-		"lock was released":       {func(r *metapb.LockWaitRequest) { r.Released = []*metapb.SequenceRange{{After: 4, Through: 5}} }, results{}},
+		"lock was released":       {func(r *metapb.LockWaitRequest) { r.Released = []*metapb.SequenceRange{{After: 4, Through: 5}} }, results{1: granted}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {

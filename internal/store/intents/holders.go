@@ -17,6 +17,8 @@ type heldKey struct {
 	blockers []*storepb.LockHolder
 	// ownMode is the strongest mode in which the prepare's transaction holds the key.
 	ownMode storepb.LockMode
+	// isHeldEarlier reports that it has held the key since an earlier sequence.
+	isHeldEarlier bool
 	// ownKind and ownSequence describe that transaction's newest write of the key. Both are 0 without one.
 	ownKind     storepb.WriteKind
 	ownSequence uint32
@@ -25,7 +27,7 @@ type heldKey struct {
 func (h *heldKey) hasOwnWrite() bool { return h.ownSequence != 0 && h.ownKind != storepb.Version1Lock }
 
 // findHeldKeys returns a summary for each write, or nil if no key has an intent.
-func (c *Command) findHeldKeys(transactionID uint64, writes []storepb.Write) (keys []heldKey) {
+func (c *Command) findHeldKeys(request *storepb.PrepareRequest, writes []storepb.Write) (keys []heldKey) {
 	if len(c.table.transactions) == 0 {
 		return nil
 	}
@@ -34,13 +36,14 @@ func (c *Command) findHeldKeys(transactionID uint64, writes []storepb.Write) (ke
 			keys = make([]heldKey, len(writes))
 		}
 		held, mode := &keys[index], found.Kind.GetLockMode()
-		if found.owner.Record.Id != transactionID {
+		if found.owner.Record.Id != request.Transaction.Id {
 			if mode.ConflictsWith(writes[index].Kind.GetLockMode()) {
 				held.blockers = append(held.blockers, &storepb.LockHolder{Transaction: found.owner.Record, Sequence: found.getFirstSequence(), Mode: mode})
 			}
 			return
 		}
 		held.ownMode = max(held.ownMode, mode)
+		held.isHeldEarlier = held.isHeldEarlier || found.sequence < request.Sequence
 		if !isInLockSpace(found.Kind) && found.sequence > held.ownSequence {
 			held.ownKind, held.ownSequence = found.Kind, found.sequence
 		}

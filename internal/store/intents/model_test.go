@@ -134,7 +134,8 @@ func (m *lockModel) predictOutcome(x *modelTransaction, writes []storepb.Write, 
 		}
 		version := m.versions[string(write.Key)]
 		exists := version.number != 0 && version.Kind.HasValue()
-		isConflict := version.number > readTimestamp && (write.Kind != storepb.LockKeyShare || !exists)
+		isHeld := slices.ContainsFunc(x.intents, func(held modelIntent) bool { return string(held.Key) == string(write.Key) })
+		isConflict := version.number > readTimestamp && (write.Kind != storepb.LockKeyShare || !exists || !isHeld)
 		own, isOwn := x.findWrite(write.Key, x.sequence)
 		if isOwn {
 			exists, isConflict = own.Kind.HasValue(), false

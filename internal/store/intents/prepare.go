@@ -82,7 +82,7 @@ func repackWrites(request *storepb.PrepareRequest, writes []storepb.Write) {
 // A conflict outranks a blocker, since waiting cannot remove it, unless the request has to lock its keys.
 // Both outrank a duplicate key, which the blocker or the newer version's writer may have deleted.
 func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.Write) ([]storepb.Write, *storepb.Outcome) {
-	heldKeys := c.findHeldKeys(request.Transaction.Id, writes)
+	heldKeys := c.findHeldKeys(request, writes)
 	accepted := writes[:0]
 	var blocked, conflict, duplicate *storepb.Outcome
 	held := &heldKey{}
@@ -137,7 +137,10 @@ func (c *Command) checkVersion(request *storepb.PrepareRequest, write storepb.Wr
 		return false, false
 	}
 	timestamp, exists := c.versions.FindNewest(write)
-	return timestamp > readTimestamp && (write.Kind != storepb.LockKeyShare || !exists), exists
+	// KEY SHARE permits updates. A version does not say whether it changed a unique column, so a statement
+	// that can restart does so once, with the lock.
+	permitsUpdate := write.Kind == storepb.LockKeyShare && (held.isHeldEarlier || !request.LocksOnConflict)
+	return timestamp > readTimestamp && (!permitsUpdate || !exists), exists
 }
 
 // convertToIntent returns write in the form that intents have. A write holds its key at least as strongly

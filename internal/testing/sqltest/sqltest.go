@@ -137,7 +137,7 @@ func (c *Client) WaitUntil(text, expected string) {
 // the same output, notices and transaction status. A query string starts at each line that is neither
 // indented nor a comment; one leading tab is removed from the lines that continue it.
 func CompareScripts(t *testing.T, dsn string) {
-	reference := clustertest.StartPostgres(t, "timezone=UTC", "default_transaction_isolation=repeatable read")
+	reference := clustertest.StartPostgres(t, "timezone=UTC")
 	paths, err := filepath.Glob("testdata/*.sql")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

@@ -42,3 +42,16 @@ func (b *Batch) findOwnWrites() {
 		}
 	}
 }
+
+// RetainSnapshot adds a pin to the reader's snapshot, which must not be tentative. The caller releases it.
+func (r *Reader) RetainSnapshot() *metaclient.Snapshot {
+	r.pin.Retain()
+	return r.pin
+}
+
+// Clone returns another reader at the same snapshot, without a transaction.
+func (r *Reader) Clone() *Reader {
+	clone := r.client.NewReader()
+	clone.pin, clone.snapshot = r.RetainSnapshot(), r.snapshot
+	return clone
+}

@@ -47,10 +47,6 @@ type Reader struct {
 
 	transaction         Transaction
 	lastCommitTimestamp uint64
-	// RetryAge is the age of the last transaction if a conflict ended it, or 0. ConflictCount counts such
-	// transactions in a row. The reader only carries them from one transaction to the next.
-	RetryAge      uint64
-	ConflictCount int
 }
 
 // NewReader returns a reader for one session.
@@ -61,7 +57,7 @@ func (r *Reader) Begin(ctx context.Context) error {
 	r.requestSnapshot()
 	view, err := r.waitForSnapshot(ctx)
 	if err != nil {
-		r.End()
+		r.ReleaseSnapshot()
 		return err
 	}
 	r.setSnapshot(view)
@@ -70,7 +66,7 @@ func (r *Reader) Begin(ctx context.Context) error {
 
 // requestSnapshot joins the snapshot call of the page dispatcher's next flush.
 func (r *Reader) requestSnapshot() {
-	r.End()
+	r.ReleaseSnapshot()
 	r.pin, r.isSnapshotSubmitted = r.client.Mirror.DeferSnapshot(), false
 }
 
@@ -98,6 +94,11 @@ func (r *Reader) End() {
 	if r.transaction != nil {
 		r.transaction.Rollback()
 	}
+	r.ReleaseSnapshot()
+}
+
+// ReleaseSnapshot is End, but the transaction goes on at the next snapshot.
+func (r *Reader) ReleaseSnapshot() {
 	if r.pin != nil {
 		r.pin.Release()
 		r.pin = nil

@@ -31,6 +31,8 @@ type LeaderCall struct {
 	GroupID uint32
 	method  transport.Method
 	request []byte
+	// HasUnansweredAttempt reports that a copy of the request may be applied even after Wait has returned a verdict.
+	HasUnansweredAttempt bool
 
 	// The current attempt went to target. If it could not be sent, attempt is nil and err says why.
 	route   *Group
@@ -90,6 +92,9 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 		outcome, err := l.waitForAttempt(ctx, deadline)
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
 			return outcome, nil
+		}
+		if l.attempt != nil && !outcome.GetIsUnlogged() && !errors.Is(err, transport.ErrUnavailable) {
+			l.HasUnansweredAttempt = true
 		}
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)

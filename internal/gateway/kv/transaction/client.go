@@ -1,8 +1,11 @@
 // Package transaction writes atomically.
 //
 // A Transaction buffers writes, prepares them at the leaders of their groups in parallel, and commits
-// with one record in meta. Conflicts follow wound-wait: an older writer aborts a younger owner and
-// waits for an older one, so waits never form a cycle. Intents are resolved in the background.
+// with one record in meta. Intents are resolved in the background.
+//
+// A prepare that meets a conflicting intent waits in that key's queue in meta. One that meets a newer
+// version fails, or locks its keys and restarts its statement. Each flush has a sequence number, by which
+// a restart or a savepoint undoes it.
 package transaction
 
 import (

@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"errors"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -11,9 +13,20 @@ type KeyExistsError struct{ Key []byte }
 
 func (e *KeyExistsError) Error() string { return "key already exists" }
 
+// LockUnavailableError reports a locked key in one of Statement.NoWaitIndexIDs.
+type LockUnavailableError struct{ Key []byte }
+
+func (e *LockUnavailableError) Error() string { return "key is locked" }
+
+// ErrRestartStatement asks for RestartStatement, after a conflict or to end a deadlock.
+var ErrRestartStatement = errors.New("kv: the statement must be restarted")
+
 var (
+	errDeadlock = sqlerror.New(pgerrcode.DeadlockDetected, "deadlock detected").
+			WithDetail("This transaction is the youngest in a cycle of transactions that wait for each other's row locks.")
+	errLockTimeout   = sqlerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
 	errConflict      = sqlerror.New(pgerrcode.SerializationFailure, "could not serialize access due to concurrent update")
-	errAborted       = errConflict.WithDetail("An older transaction or a range move aborted this transaction.")
+	errAborted       = errConflict.WithDetail("The transaction was aborted for a range move, or because meta had lost contact with its gateway.")
 	errEpochChanged  = newRetryError("A replication group that held its writes was re-formed.")
 	errTableChanged  = newRetryError("A table that it used was altered or dropped.")
 	errRangeFrozen   = newRetryError("A range that it writes stayed frozen for a move.")

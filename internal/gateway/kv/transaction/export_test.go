@@ -9,13 +9,12 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
-func (t *Transaction) GetAge() uint64 { return t.identity.Age }
-
+// AbortAndRemoveIntents does to a transaction what a range move does.
 func AbortAndRemoveIntents(t *testing.T, aborted *Transaction) {
-	_, err := aborted.client.abortTransactions(t.Context(), []*metapb.TransactionRef{getReference(aborted.identity)}, false)
+	_, err := aborted.client.Meta.Abort(t.Context(), []*metapb.TransactionRef{metapb.NewTransactionRef(aborted.identity)}, false)
 	require.NoError(t, err)
-	for groupID := range aborted.positions {
-		require.NoError(t, aborted.client.resolveDecided(t.Context(), groupID, []*storepb.Transaction{aborted.identity}))
+	for _, groupID := range aborted.groups.listIDs() {
+		require.NoError(t, aborted.client.applyResolutions(t.Context(), groupID, []*storepb.Resolution{{TransactionId: aborted.identity.Id}}))
 	}
 }
 

@@ -1,19 +1,14 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"ordex.invalid/ordex.git/internal/api/metaclient"
-	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -26,95 +21,69 @@ const (
 	frozenTimeoutFactor = 4
 )
 
-// flush sends one buffer of a transaction to the groups that own its keys. Flushes may write the
-// same key, so each waits for its predecessor before it sends.
+// flush sends one buffer of a transaction to the groups that own its keys.
 type flush struct {
 	transaction  *Transaction
+	statement    Statement
 	buffer       writeBuffer
 	sequence     uint32
 	sizeBytes    int
 	prefixHashes []uint64
-	endPacedWait func()
-
-	// A background flush sets err and then closes done.
-	cancel context.CancelFunc
-	done   chan struct{}
-	err    error
-}
-
-// writeRequest is some writes of one group.
-type writeRequest struct {
-	groupID      uint32
-	routeVersion uint64
-	// writes are packed in key order.
-	writes []byte
-	// needsRerouting reports that the group refused the writes because of a range move.
-	needsRerouting bool
+	waitCount    int
 }
 
 func (t *Transaction) newFlush() *flush {
 	t.sequence++
 	f := &flush{
-		transaction: t, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes(),
-		prefixHashes: t.footprint.getSample(), endPacedWait: func() {},
+		transaction: t, statement: t.statement, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes(),
+		prefixHashes: t.footprint.getSample(),
 	}
 	t.buffer = writeBuffer{}
 	return f
 }
 
 func (t *Transaction) startFlush() {
-	f := t.newFlush()
+	f, previous := t.newFlush(), t.getLastTask()
 	if f.sizeBytes >= flushThresholdBytes {
 		// The next buffer will probably be as large.
 		t.buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
 		t.buffer.writes = make([]bufferedWrite, 0, len(f.buffer.writes)*9/8)
 	}
-	var previous *flush
-	if len(t.flushes) > 0 {
-		previous = t.flushes[len(t.flushes)-1]
-	}
-	ctx, cancel := context.WithCancel(t.client.Context())
-	f.cancel, f.done = cancel, make(chan struct{})
-	t.flushes = append(t.flushes, f)
-	t.client.Go(func() {
-		defer close(f.done)
-		defer cancel()
-		f.err = f.run(ctx, previous)
-	})
+	t.startTask(f.sizeBytes, func(ctx context.Context) error { return f.run(ctx, previous) })
 }
 
-// waitForFlushes waits until at most remainingCount flushes are running.
-func (t *Transaction) waitForFlushes(ctx context.Context, remainingCount int) error {
-	for t.err == nil && len(t.flushes) > remainingCount {
-		select {
-		case <-t.flushes[0].done:
-			_ = t.Fail(t.flushes[0].err)
-			t.flushes = slices.Delete(t.flushes, 0, 1)
-		case <-ctx.Done():
-			return t.Fail(context.Cause(ctx))
+// flushAll returns once every buffered write is prepared.
+func (t *Transaction) flushAll(ctx context.Context) error {
+	if t.err == nil && len(t.buffer.writes) > 0 {
+		if len(t.tasks) == 0 {
+			return t.Fail(t.newFlush().run(ctx, nil))
 		}
+		t.startFlush()
 	}
-	return t.err
+	return t.waitForTasks(ctx, 0)
 }
 
-func (f *flush) run(ctx context.Context, previous *flush) error {
+func (f *flush) run(ctx context.Context, previous *task) error {
 	client := f.transaction.client
 	requests, err := f.buildRequests(client.Mirror.GetLatestView())
 	if previous != nil {
-		if <-previous.done; previous.err != nil {
-			return previous.err
-		}
+		<-previous.done
+		err = cmp.Or(previous.err, err)
 	}
 	delays := route.NewBackoff()
-	deadline := time.Now().Add(frozenTimeoutFactor * client.UnavailableTimeout)
+	var deadline time.Time
 	for err == nil {
-		if err := f.sendRequests(ctx, requests); err != nil {
+		if err := f.prepareAll(ctx, requests); err != nil {
 			return err
 		}
-		if requests = slices.DeleteFunc(requests, func(r *writeRequest) bool { return !r.needsRerouting }); len(requests) == 0 {
-			return nil
+		requests = slices.DeleteFunc(requests, func(r *writeRequest) bool { return !r.needsRerouting() })
+		if len(requests) == 0 {
+			// This undoes nothing. It fences the unanswered attempts, if there were any.
+			return f.transaction.undo(ctx, f.sequence, f.sequence, false)
 		}
-		if time.Now().After(deadline) {
+		if deadline.IsZero() {
+			deadline = time.Now().Add(frozenTimeoutFactor * client.UnavailableTimeout)
+		} else if time.Now().After(deadline) {
 			return errRangeFrozen
 		}
 		if err = delays.Sleep(ctx); err == nil {
@@ -122,6 +91,29 @@ func (f *flush) run(ctx context.Context, previous *flush) error {
 		}
 	}
 	return err
+}
+
+// prepareAll returns nil once each request is accepted or has to be rerouted, or the statement has to restart anyway.
+func (f *flush) prepareAll(ctx context.Context, requests []*writeRequest) error {
+	if err := f.sendRequests(ctx, requests); err != nil {
+		return err
+	}
+	var duplicate *writeRequest
+	for _, request := range requests {
+		if err := f.repeatWhileBlocked(ctx, request); err != nil {
+			return err
+		}
+		// A conflict on another key would show that the duplicate was derived from an outdated row.
+		if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY && !f.statement.IsPlainInsert {
+			duplicate = cmp.Or(duplicate, request)
+		} else if err := f.convertOutcome(request); err != nil {
+			return err
+		}
+	}
+	if duplicate != nil {
+		return f.convertOutcome(duplicate)
+	}
+	return nil
 }
 
 // reroute groups the writes of refused requests again, with fresh routes.
@@ -172,97 +164,4 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 		current.writes = storepb.AppendWrite(current.writes, write.kind, key, buffer.getValue(write))
 	}
 	return requests, nil
-}
-
-// sendRequests sends all requests at once, and then handles their outcomes in order.
-func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
-	client, isPaced := f.transaction.client, f.sizeBytes < route.BulkWriteBytes
-	calls := make([]*route.LeaderCall, len(requests))
-	var conns []*transport.Conn
-	for i, request := range requests {
-		if isPaced {
-			resolveConn := client.resolver.expedite(request.groupID, f.prefixHashes)
-			calls[i] = f.newCall(request)
-			conns = append(conns, resolveConn, calls[i].GetConn())
-		} else if calls[i] = f.newCall(request); len(request.writes) >= route.BulkWriteBytes {
-			calls[i].Flush()
-		}
-	}
-	if !isPaced {
-		// The small requests for one store share a write, and then a round of its log.
-		for _, call := range calls {
-			call.Flush()
-		}
-	} else {
-		client.writeRequests.submit(conns...)
-		// A session that waits for a lock will share no flush, so a blocked write ends this early.
-		client.writeRequests.pacer.BeginWait()
-		f.endPacedWait = sync.OnceFunc(client.writeRequests.pacer.EndWait)
-		defer f.endPacedWait()
-	}
-	for i, request := range requests {
-		if err := f.finishRequest(ctx, request, calls[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
-	t := f.transaction
-	_ = t.recordPosition(request.groupID, nil)
-	if t.isBackfill {
-		return t.client.NewLeaderCall(request.groupID, storepb.MethodBackfill, &storepb.BackfillRequest{
-			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
-		})
-	}
-	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
-		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes,
-		Transaction: t.identity, Sequence: f.sequence,
-	})
-}
-
-// finishRequest repeats a request until its group has accepted it, or refused it for good or for a move.
-func (f *flush) finishRequest(ctx context.Context, request *writeRequest, call *route.LeaderCall) error {
-	t := f.transaction
-	for hasResolvedDeleters := false; ; call.Repeat() {
-		outcome, err := call.Wait(ctx)
-		if err != nil {
-			return err
-		}
-		switch outcome.Code {
-		case storepb.Code_CODE_OK:
-			if len(outcome.Blockers) > 0 && !hasResolvedDeleters {
-				// The repetition has a position after the resolution, and corrects the stores' row caches.
-				if err := t.client.resolveDecided(ctx, request.groupID, outcome.Blockers); err != nil {
-					return err
-				}
-				hasResolvedDeleters = true
-				continue
-			}
-			return t.recordPosition(request.groupID, &metapb.Position{GroupId: request.groupID, Term: outcome.Term, Index: outcome.Index})
-		case storepb.Code_CODE_STALE_ROUTE, storepb.Code_CODE_FROZEN:
-			request.needsRerouting = true
-			return nil
-		case storepb.Code_CODE_BLOCKED:
-			f.endPacedWait()
-			if err := t.removeBlockers(ctx, request.groupID, outcome.Blockers); err != nil {
-				return err
-			}
-		case storepb.Code_CODE_CONFLICT:
-			return errConflict
-		case storepb.Code_CODE_DUPLICATE_KEY:
-			// An earlier flush may have deleted the key, with an intent that an abort has since removed.
-			if f.sequence > 1 {
-				if err := t.CheckStillPending(); err != nil {
-					return err
-				}
-			}
-			return &KeyExistsError{Key: outcome.Key}
-		case storepb.Code_CODE_SNAPSHOT_TOO_OLD:
-			return route.ErrSnapshotTooOld
-		default:
-			return sqlerror.Newf(pgerrcode.InternalError, "group %d refused a write with %s: %s", request.groupID, outcome.Code, outcome.Message)
-		}
-	}
 }

@@ -12,6 +12,12 @@ var (
 	conflicts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_conflicts_total", Help: "Transactions that failed with SQLSTATE 40001.",
 	})
+	deadlocks = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_deadlocks_total", Help: "Statements that failed with SQLSTATE 40P01.",
+	})
+	statementRestarts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_statement_restarts_total", Help: "Statements that ran again after a conflict or to end a deadlock.",
+	})
 	blockedPrepares = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_blocked_prepares_total", Help: "Prepares that met the intent of another transaction.",
 	})

@@ -3,7 +3,6 @@ package transaction
 import (
 	"context"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -50,10 +49,10 @@ func newResolver(client *Client) *resolver {
 	}
 }
 
-func (r *resolver) add(groupIDs iter.Seq[uint32], resolution queuedResolution) {
+func (r *resolver) add(groupIDs []uint32, resolution queuedResolution) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for groupID := range groupIDs {
+	for _, groupID := range groupIDs {
 		if len(r.queues[groupID]) < maxQueuedResolutions {
 			r.queues[groupID] = append(r.queues[groupID], resolution)
 		}
@@ -123,7 +122,8 @@ func (r *resolver) finishCall(call resolveCall) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if delete(r.busyGroups, call.GroupID); len(r.queues[call.GroupID]) > 0 {
+	delete(r.busyGroups, call.GroupID)
+	if len(r.queues[call.GroupID]) > 0 {
 		wait.Signal(r.wake)
 	}
 }
@@ -150,6 +150,15 @@ type resolveCall struct {
 func (c *Client) newResolveCall(groupID uint32, resolutions []*storepb.Resolution) resolveCall {
 	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions}
 	return resolveCall{c.NewLeaderCall(groupID, storepb.MethodResolve, request), c, resolutions}
+}
+
+func (c *Client) applyResolutions(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
+	if len(resolutions) == 0 {
+		return nil
+	}
+	call := c.newResolveCall(groupID, resolutions)
+	call.Flush()
+	return call.finish(ctx)
 }
 
 // finish returns once the leader has queued the resolutions ahead of all later prepares.

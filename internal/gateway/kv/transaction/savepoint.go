@@ -2,85 +2,95 @@ package transaction
 
 import (
 	"context"
-
-	"github.com/jackc/pgerrcode"
+	"errors"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
-var errHistoryIncomplete = sqlerror.New(pgerrcode.OutOfMemory,
-	"cannot roll back to the savepoint: the writes before it were not kept").
-	WithDetail("A transaction keeps its writes only if BEGIN precedes them, and only up to ordex.query_memory_budget.").
-	WithHint("Roll back the whole transaction, and repeat it with a higher ordex.query_memory_budget.")
-
-// history is a copy of the first writes of a transaction, in the order of their calls.
-type history struct {
-	packed   []byte
-	maxBytes int
-	// omittedCount writes follow those in packed.
-	omittedCount int
-}
-
-func (h *history) add(kind storepb.WriteKind, key, value []byte) {
-	if h.omittedCount > 0 || len(h.packed)+len(key)+len(value) > h.maxBytes {
-		h.omittedCount++
-	} else {
-		h.packed = storepb.AppendWrite(h.packed, kind, key, value)
-	}
-}
-
 // Savepoint is a point between two statements of a transaction. The zero value is its beginning.
-type Savepoint struct{ historyBytes, omittedCount, tableCount int }
-
-// KeepHistory lets RollBackTo return to the savepoints within the first maxBytes of writes.
-func (t *Transaction) KeepHistory(maxBytes int) { t.history.maxBytes = maxBytes }
-
-// GetSavepoint returns the current point. It must follow a successful EndStatement.
-func (t *Transaction) GetSavepoint() Savepoint {
-	return Savepoint{len(t.history.packed), t.history.omittedCount, len(t.tables)}
+type Savepoint struct {
+	sequence   uint32
+	tableCount int
 }
 
-// RollBackTo undoes the writes after savepoint. It is legal after an error, and returns the
-// transaction with which to continue, also with an error of its own.
-//
-// A failed or canceled statement leaves an unknown subset of its writes in the groups, and more may
-// arrive later. So t is aborted as a whole, and a new transaction at the same snapshot repeats the
-// earlier writes. Another writer that takes one of their keys in between causes a conflict
-// (journal/savepoints.md).
-func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) (*Transaction, error) {
-	if t.tables = t.tables[:savepoint.tableCount]; t.err == nil && t.GetSavepoint() == savepoint {
-		return t, nil
+// GetSavepoint returns the point after the last finished statement.
+func (t *Transaction) GetSavepoint() Savepoint { return Savepoint{t.visibleSequence, len(t.tables)} }
+
+// RollBackTo undoes the writes and releases the locks after savepoint. It is legal after an error. If ctx
+// ends first, the work goes on in the background, but the transaction stays failed.
+func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error {
+	if errors.Is(t.err, errAborted) || errors.Is(t.err, errEpochChanged) || errors.Is(t.err, errTransactionFinished) {
+		return t.err
 	}
-	if savepoint.omittedCount > 0 {
-		return t, errHistoryIncomplete
+	t.startUndo(savepoint, false)
+	if t.waitForTasks(ctx, 0) == nil {
+		t.visibleSequence = t.sequence
+		t.waiter.statementWaits = statementWaits{}
 	}
-	// An abort removes the intents against which later inserts are checked, so their writes must not be repeated.
-	if savepoint.historyBytes > 0 {
-		if err := t.CheckStillPending(); err != nil {
-			return t, t.Fail(err)
-		}
-	}
-	t.reader.RetryAge = t.identity.Age
-	next := t.client.Begin(t.reader)
-	next.tables, next.history = t.tables, history{packed: t.history.packed[:savepoint.historyBytes], maxBytes: t.history.maxBytes}
-	return next, next.repeatHistory(ctx)
+	return t.err
 }
 
-func (t *Transaction) repeatHistory(ctx context.Context) error {
-	for rest := t.history.packed; len(rest) > 0; {
-		write, next, err := storepb.NextWrite(rest)
-		if err != nil {
-			return t.Fail(err)
-		}
-		// The inserts were checked at this snapshot, and a newer version is a conflict for a put too.
-		if rest = next; write.Kind == storepb.Insert {
-			write.Kind = storepb.Put
-		}
-		t.bufferWrite(write.Kind, write.Key, write.Value)
-		if err := t.FlushIfFull(ctx); err != nil {
-			return err
-		}
+// startUndo clears the transaction's error, and undoes the writes after savepoint in the background.
+func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
+	mayBeQueued := t.err != nil && !keepsLocks
+	t.err, t.buffer = nil, writeBuffer{}
+	t.tables = t.tables[:savepoint.tableCount]
+	t.hasConflict.Store(false)
+	previous := t.cancelTasks()
+	after, through := savepoint.sequence, t.sequence
+	if previous == nil && (after == through || !mayBeQueued && len(t.groups.listAfter(after)) == 0) {
+		return
 	}
-	return t.EndStatement(ctx)
+	t.startTask(0, func(ctx context.Context) error {
+		if previous != nil {
+			<-previous.done
+		}
+		if keepsLocks {
+			return t.undo(ctx, after, through, true)
+		}
+		t.hasConflict.Store(false)
+		t.waiter.recordRelease(after, through)
+		defer t.leaveQueues(ctx)
+		return t.undo(ctx, after, through, false)
+	})
+}
+
+// undo removes the intents with sequences in (after, through], and fences the prepares up to through that
+// were sent and not answered. A failed or canceled statement leaves an unknown subset of its writes in
+// the groups, and more may arrive later.
+func (t *Transaction) undo(ctx context.Context, after, through uint32, keepsLocks bool) error {
+	requests := t.groups.listAfter(after)
+	for len(requests) > 0 {
+		calls := make([]*route.LeaderCall, len(requests))
+		for i, request := range requests {
+			request.Transaction, request.KeepsLocks = t.identity, keepsLocks
+			request.AfterSequence, request.ThroughSequence = after, through
+			calls[i] = t.client.NewLeaderCall(request.GroupId, storepb.MethodUndo, request)
+		}
+		flushCalls(calls)
+		var unfinished []*storepb.UndoRequest
+		for i, request := range requests {
+			if err := t.finishUndoCall(ctx, request, calls[i]); err != nil {
+				return err
+			}
+			if request.ResumeIndex != 0 {
+				unfinished = append(unfinished, request)
+			}
+		}
+		requests = unfinished
+	}
+	return nil
+}
+
+func (t *Transaction) finishUndoCall(ctx context.Context, request *storepb.UndoRequest, call *route.LeaderCall) error {
+	outcome, err := call.Wait(ctx)
+	if err != nil {
+		return err
+	}
+	if outcome.Code != storepb.Code_CODE_OK {
+		return newRefusalError(request.GroupId, outcome)
+	}
+	request.ResumeIndex = outcome.ResumeIndex
+	return t.groups.recordUndo(request, outcome)
 }

@@ -3,9 +3,8 @@ package transaction
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -14,7 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
-	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 const (
@@ -27,53 +25,44 @@ const (
 
 var errTransactionFinished = errors.New("kv: the transaction has finished")
 
-// Transaction buffers writes and commits them atomically under snapshot isolation. After any
-// error, only Rollback and RollBackTo are legal. A write conflict is a *sqlerror.Error with SQLSTATE 40001.
-// It belongs to its reader's goroutine.
+// Transaction buffers writes and commits them atomically. After any error, only Rollback and RollBackTo
+// are legal, and after ErrRestartStatement also RestartStatement. It belongs to its reader's goroutine.
 type Transaction struct {
-	client     *Client
-	reader     *read.Reader
-	identity   *storepb.Transaction
+	client   *Client
+	reader   *read.Reader
+	identity *storepb.Transaction
+	// pin holds the snapshot of identity. Without it the transaction would count as abandoned.
+	pin        *metaclient.Snapshot
 	isBackfill bool
-	// conflictCount is the number of earlier attempts that conflicts have ended.
-	conflictCount int
 
 	buffer        writeBuffer
 	tables        []*metapb.TableVersion
 	catalogChange *metapb.CatalogChange
 	footprint     footprint
-	history       history
+	groups        groupSet
+	waiter        lockWaiter
+
+	statement Statement
+	// hasConflict reports that the statement has to restart. It first runs to its end and locks all its
+	// keys, so that one restart is enough.
+	hasConflict atomic.Bool
 	// sequence numbers the last flush, and visibleSequence the last one of a finished statement.
 	sequence, visibleSequence uint32
-	// flushes are running in the background, oldest first.
-	flushes []*flush
-	err     error
-
-	// mutex guards positions, which has an entry for every group that was sent a write. The entry
-	// is nil until the group has acknowledged one.
-	mutex     sync.Mutex
-	positions map[uint32]*metapb.Position
+	// tasks are running in the background, oldest first.
+	tasks []*task
+	err   error
 }
 
-// Begin starts a transaction at the reader's snapshot. The reader's later batches see
-// its finished statements. If the reader's previous transaction failed with a conflict, the new one
-// inherits its age, so that it eventually wins. The snapshot must not be tentative.
+// Begin starts a transaction, and a statement with the zero options, at the reader's snapshot, which must
+// not be tentative. The reader's later batches see the finished statements, also at later snapshots.
 func (c *Client) Begin(r *read.Reader) *Transaction {
 	if previous := r.GetTransaction(); previous != nil {
 		previous.Rollback()
 	}
-	mirror := c.Mirror
-	identity := &storepb.Transaction{
-		Id: mirror.NewTransactionID(), GatewayId: mirror.GatewayID(), Snapshot: r.Snapshot().Timestamp, Age: r.RetryAge,
-	}
-	if identity.Age == 0 {
-		identity.Age = identity.Snapshot
-	}
-	t := &Transaction{
-		client: c, reader: r, identity: identity, conflictCount: r.ConflictCount, positions: map[uint32]*metapb.Position{},
-	}
-	r.RetryAge, r.ConflictCount = 0, 0
+	identity := &storepb.Transaction{Id: c.Mirror.NewTransactionID(), GatewayId: c.Mirror.GatewayID(), Snapshot: r.Snapshot().Timestamp}
+	t := &Transaction{client: c, reader: r, identity: identity, pin: r.RetainSnapshot(), groups: groupSet{groups: map[uint32]groupWrites{}}}
 	r.SetTransaction(t)
+	t.BeginStatement(Statement{})
 	return t
 }
 
@@ -98,16 +87,19 @@ func (t *Transaction) Insert(key, value []byte) { t.addWrite(storepb.Insert, key
 // Delete buffers the deletion of a key that existed when the statement began.
 func (t *Transaction) Delete(key []byte) { t.addWrite(storepb.Delete, key, nil) }
 
-// Lock makes key conflict with other writers without changing it.
-func (t *Transaction) Lock(key []byte) { t.addWrite(storepb.Lock, key, nil) }
-
-func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
-	t.history.add(kind, key, value)
-	t.bufferWrite(kind, key, value)
+// Lock buffers a lock of key.
+func (t *Transaction) Lock(key []byte, mode storepb.LockMode) {
+	t.addWrite(mode.GetLockKind(), key, nil)
 }
 
-func (t *Transaction) bufferWrite(kind storepb.WriteKind, key, value []byte) {
-	if t.err == nil && t.Fail(t.buffer.add(kind, key, value)) == nil && kind != storepb.Lock {
+func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
+	if t.hasConflict.Load() {
+		if kind == storepb.Insert || kind == storepb.PutNew {
+			return
+		}
+		kind, value = kind.GetLockMode().GetLockKind(), nil
+	}
+	if t.err == nil && t.Fail(t.buffer.add(kind, key, value)) == nil && !kind.IsLock() {
 		t.footprint.add(key)
 	}
 }
@@ -122,10 +114,10 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 // SetCatalogChange makes change part of the commit. A taken name fails it with SQLSTATE 42P07.
 func (t *Transaction) SetCatalogChange(change *metapb.CatalogChange) { t.catalogChange = change }
 
-// GetSizeBytes returns the memory that the history and the buffered and unacknowledged writes take.
+// GetSizeBytes returns the memory that the buffered and unacknowledged writes take.
 func (t *Transaction) GetSizeBytes() int {
-	sizeBytes := t.buffer.getSizeBytes() + cap(t.history.packed)
-	for _, running := range t.flushes {
+	sizeBytes := t.buffer.getSizeBytes()
+	for _, running := range t.tasks {
 		sizeBytes += running.sizeBytes
 	}
 	return sizeBytes
@@ -137,7 +129,6 @@ func (t *Transaction) Fail(err error) error {
 		t.err = err
 		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
 			conflicts.Inc()
-			t.reader.RetryAge, t.reader.ConflictCount = t.identity.Age, t.conflictCount+1
 		}
 	}
 	return err
@@ -145,7 +136,7 @@ func (t *Transaction) Fail(err error) error {
 
 // FlushIfFull starts preparing the buffer if it is large. It blocks only to bound memory.
 func (t *Transaction) FlushIfFull(ctx context.Context) error {
-	if t.err == nil && t.buffer.getSizeBytes() >= flushThresholdBytes && t.waitForFlushes(ctx, maxFlushCount-1) == nil {
+	if t.err == nil && t.buffer.getSizeBytes() >= flushThresholdBytes && t.waitForTasks(ctx, maxFlushCount-1) == nil {
 		t.startFlush()
 	}
 	return t.err
@@ -157,205 +148,4 @@ func (t *Transaction) NeedsLargerBuffer() bool {
 	sizeBytes := t.buffer.getSizeBytes()
 	return t.err == nil && sizeBytes >= flushThresholdBytes &&
 		sizeBytes < min(len(t.client.Mirror.GetLatestView().Topology.Groups)*efficientBytesPerGroup, maxEfficientBytes)
-}
-
-// EndStatement prepares the buffer and makes the statement visible to the reader.
-func (t *Transaction) EndStatement(ctx context.Context) error {
-	if t.err == nil && len(t.buffer.writes) > 0 {
-		if len(t.flushes) > 0 {
-			t.startFlush()
-		} else {
-			_ = t.Fail(t.newFlush().run(ctx, nil))
-		}
-	}
-	if t.waitForFlushes(ctx, 0) == nil {
-		t.visibleSequence = t.sequence
-	}
-	return t.err
-}
-
-// Commit prepares the buffer and commits. SQLSTATE 40003 means that the outcome is unknown.
-func (t *Transaction) Commit(ctx context.Context) error {
-	if err := t.EndStatement(ctx); err != nil {
-		return err
-	}
-	if t.sequence == 0 && t.catalogChange == nil {
-		t.detach()
-		return nil
-	}
-	if ctx.Err() != nil {
-		return t.Fail(context.Cause(ctx))
-	}
-	commit := &metapb.Commit{Transaction: getReference(t.identity), Tables: t.tables, CatalogChange: t.catalogChange}
-	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
-	for _, position := range t.positions {
-		// A group that only refused a stale route holds no write.
-		if position != nil {
-			commit.Positions = append(commit.Positions, position)
-		}
-	}
-	// Once the record is sent, cancellation could only turn a known outcome into an unknown one.
-	commitContext, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
-	defer cancel()
-	dispatcher := t.client.writeRequests
-	dispatcher.pacer.BeginWait()
-	result, err := t.client.Meta.CommitPaced(commitContext, commit, func() { dispatcher.submit() })
-	dispatcher.pacer.EndWait()
-	switch {
-	case errors.Is(err, metaclient.ErrOutcomeUnknown):
-		t.detach()
-		t.client.Go(t.decideAndResolve)
-		return errCommitUnknown
-	case err != nil:
-		return t.Fail(route.ConvertMetaError(ctx, err))
-	case result.Outcome != metapb.Outcome_OUTCOME_COMMITTED:
-		return t.Fail(convertRefusal(result))
-	}
-	commits.Inc()
-	t.reader.RecordCommit(result.Timestamp)
-	t.detach()
-	t.resolve(result.Timestamp)
-	return nil
-}
-
-func convertRefusal(result *metapb.CommitResult) error {
-	switch result.Outcome {
-	case metapb.Outcome_OUTCOME_ABORTED:
-		return errAborted
-	case metapb.Outcome_OUTCOME_TOO_OLD:
-		return route.ErrSnapshotTooOld
-	case metapb.Outcome_OUTCOME_TABLE_CHANGED:
-		return errTableChanged
-	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
-		return errEpochChanged
-	case metapb.Outcome_OUTCOME_NAME_TAKEN:
-		return sqlerror.Newf(pgerrcode.DuplicateTable, "relation %q already exists", result.Detail)
-	default:
-		return sqlerror.Newf(pgerrcode.SystemError, "meta refused the commit with %s: %s", result.Outcome, result.Detail)
-	}
-}
-
-// Rollback aborts the transaction without blocking. It does nothing after Commit has succeeded or
-// has reported an unknown outcome.
-func (t *Transaction) Rollback() {
-	if t.reader.GetTransaction() != t {
-		return
-	}
-	flushes := t.flushes
-	t.detach()
-	if t.sequence == 0 {
-		return
-	}
-	t.client.Go(func() {
-		for _, running := range flushes {
-			running.cancel()
-		}
-		for _, running := range flushes {
-			<-running.done
-		}
-		t.decideAndResolve()
-	})
-}
-
-func (t *Transaction) detach() {
-	t.reader.SetTransaction(nil)
-	t.buffer, t.flushes = writeBuffer{}, nil
-	_ = t.Fail(errTransactionFinished)
-}
-
-// decideAndResolve aborts the transaction unless it has committed, which releases the writers that
-// wait for it, and resolves its intents. If meta is unreachable, the stores' sweepers do it later.
-func (t *Transaction) decideAndResolve() {
-	ctx, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
-	defer cancel()
-	reply, err := t.client.Meta.Abort(ctx, []*metapb.TransactionRef{getReference(t.identity)}, false)
-	if err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
-		t.resolve(reply.Statuses[0].CommitTimestamp)
-	}
-}
-
-// resolve queues the resolution of the intents. commitTimestamp is 0 for an abort.
-func (t *Transaction) resolve(commitTimestamp uint64) {
-	if !t.isBackfill {
-		resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
-		t.client.resolver.add(maps.Keys(t.positions), queuedResolution{resolution, t.footprint.getSample()})
-	}
-}
-
-func getReference(identity *storepb.Transaction) *metapb.TransactionRef {
-	return &metapb.TransactionRef{Id: identity.Id, GatewayId: identity.GatewayId, Snapshot: identity.Snapshot}
-}
-
-// GetVisibleSequence implements read.Transaction.
-func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint32) {
-	return t.identity.Id, t.visibleSequence
-}
-
-// HasVisibleWrites implements read.Transaction.
-func (t *Transaction) HasVisibleWrites(indexID uint32) bool {
-	return t.visibleSequence > 0 && !t.isBackfill && t.footprint.hasIndex(indexID)
-}
-
-// CheckStillPending returns nil if every intent of the transaction existed at the time of the call:
-// nobody had aborted it, and no group that holds its writes had been re-formed.
-func (t *Transaction) CheckStillPending() error {
-	client := t.client
-	ctx, cancel := context.WithTimeout(client.Context(), client.UnavailableTimeout)
-	defer cancel()
-	view, err := client.RefreshView(ctx)
-	if err != nil {
-		return route.ConvertMetaError(client.Context(), err)
-	}
-	reply, err := client.Meta.GetStatuses(ctx, []*metapb.TransactionRef{getReference(t.identity)}, view.Timestamp)
-	if err != nil {
-		return route.ConvertMetaError(client.Context(), err)
-	}
-	if err := convertOwnDecision(reply.Statuses[0].Decision); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for groupID, position := range t.positions {
-		if position != nil && position.GetEpoch() < view.Topology.Groups[groupID].Epoch {
-			return errEpochChanged
-		}
-	}
-	return nil
-}
-
-// convertOwnDecision returns the error of a running transaction that meta has decided.
-func convertOwnDecision(decision metapb.Decision) error {
-	switch decision {
-	case metapb.Decision_DECISION_PENDING:
-		return nil
-	case metapb.Decision_DECISION_EXPIRED:
-		return route.ErrSnapshotTooOld
-	default:
-		return errAborted
-	}
-}
-
-// GetPosition implements read.Transaction.
-func (t *Transaction) GetPosition(group *metaclient.Group) (*metapb.Position, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	position := t.positions[group.Id]
-	if position != nil && position.GetEpoch() < group.Epoch {
-		return nil, errEpochChanged
-	}
-	return position, nil
-}
-
-// recordPosition notes that a write was sent to a group, or with a position, acknowledged by it.
-func (t *Transaction) recordPosition(groupID uint32, position *metapb.Position) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous := t.positions[groupID]
-	if previous != nil && position != nil && previous.GetEpoch() != position.GetEpoch() {
-		return errEpochChanged
-	}
-	if previous == nil || position.Covers(previous) {
-		t.positions[groupID] = position
-	}
-	return nil
 }

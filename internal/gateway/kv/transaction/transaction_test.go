@@ -2,6 +2,7 @@ package transaction_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -36,7 +37,7 @@ func TestTransactions(t *testing.T) {
 	f.client = kvtest.OpenClient(t, f.cluster, nil, kv.Config{})
 	t.Run("Visibility", f.testVisibility)
 	t.Run("Conflicts", f.testConflicts)
-	t.Run("WoundWait", f.testWoundWait)
+	t.Run("Deadlock", f.testDeadlock)
 	t.Run("LargeTransaction", f.testLargeTransaction)
 	t.Run("Backfill", f.testBackfill)
 	t.Run("LostCommitReply", f.testLostCommitReply)
@@ -88,7 +89,7 @@ func (f writeFixture) testConflicts(t *testing.T) {
 	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"a"}, key)
 }
 
-func (f writeFixture) testWoundWait(t *testing.T) {
+func (f writeFixture) testDeadlock(t *testing.T) {
 	index := kvtest.CreateIndex(t, f.client, 2)
 	first, second := index.MakeKey(1), index.MakeKey(2)
 	older := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
@@ -100,21 +101,18 @@ func (f writeFixture) testWoundWait(t *testing.T) {
 	require.NoError(t, younger.EndStatement(t.Context()))
 
 	// Each now needs the key of the other.
-	youngerResult := make(chan error)
+	youngerResult := make(chan error, 1)
 	go func() {
 		younger.Put(first, []byte("younger"))
-		youngerResult <- younger.EndStatement(t.Context())
+		err := younger.EndStatement(t.Context())
+		younger.Rollback()
+		youngerResult <- err
 	}()
 	older.Put(second, []byte("older"))
 	require.NoError(t, older.EndStatement(t.Context()))
-	kvtest.RequireCode(t, pgerrcode.SerializationFailure, <-youngerResult)
-	_, err := kvtest.ReadValues(t.Context(), youngerReader, second)
-	kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
+	kvtest.RequireCode(t, pgerrcode.DeadlockDetected, <-youngerResult)
 	require.NoError(t, older.Commit(t.Context()))
 	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"older", "older"}, first, second)
-
-	require.NoError(t, youngerReader.Begin(t.Context()))
-	require.Equal(t, younger.GetAge(), f.client.BeginTransaction(youngerReader).GetAge())
 }
 
 func (f writeFixture) testLargeTransaction(t *testing.T) {
@@ -189,9 +187,17 @@ func transfer(ctx context.Context, client *kv.Client, reader *kv.Reader, account
 		return fmt.Errorf("the balances %v at timestamp %d do not sum to 0", balances, reader.Snapshot().Timestamp)
 	}
 	order, writes := random.Perm(len(accounts)), client.BeginTransaction(reader)
-	writes.Put(accounts[order[0]], []byte(strconv.Itoa(balances[order[0]]-1)))
-	writes.Put(accounts[order[1]], []byte(strconv.Itoa(balances[order[1]]+1)))
-	return writes.Commit(ctx)
+	for {
+		writes.BeginStatement(kv.Statement{IsRestartable: true})
+		writes.Put(accounts[order[0]], []byte(strconv.Itoa(balances[order[0]]-1)))
+		writes.Put(accounts[order[1]], []byte(strconv.Itoa(balances[order[1]]+1)))
+		if err := writes.Commit(ctx); !errors.Is(err, kv.ErrRestartStatement) {
+			return err
+		}
+		if err := writes.RestartStatement(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (f writeFixture) testTransfersSurviveFaults(t *testing.T) {
@@ -254,12 +260,11 @@ func TestBackfillSupersedesOnlyEarlierDeletions(t *testing.T) {
 	kvtest.RequireValues(t, kvtest.BeginReader(t, client), []string{"a", ""}, earlier, later)
 }
 
-// abortAndRemoveIntents does to a transaction what an older writer does.
 func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
 	client := kvtest.OpenClient(t, kvtest.StartCluster(t, 3), nil, kv.Config{})
 	index := kvtest.CreateIndex(t, client)
-	aborted := client.BeginTransaction(kvtest.BeginReader(t, client))
-	aborted.KeepHistory(1 << 20)
+	reader := kvtest.BeginReader(t, client)
+	aborted := client.BeginTransaction(reader)
 	aborted.Insert(index.MakeKey(1), []byte("a"))
 	require.NoError(t, aborted.EndStatement(t.Context()))
 	transaction.AbortAndRemoveIntents(t, aborted)
@@ -269,11 +274,10 @@ func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
 	savepoint := aborted.GetSavepoint()
 	aborted.Insert(index.MakeKey(2), []byte("c"))
 
-	for range 2 {
-		next, err := aborted.RollBackTo(t.Context(), savepoint)
-		kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
-		aborted = next
-	}
+	require.NoError(t, aborted.RollBackTo(t.Context(), savepoint))
+	_, err := kvtest.ReadValues(t.Context(), reader, index.MakeKey(1))
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.RollBackTo(t.Context(), savepoint))
 	kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.Commit(t.Context()))
 }
 

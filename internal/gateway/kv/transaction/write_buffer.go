@@ -70,13 +70,14 @@ func (b *writeBuffer) sortAndCollapse() error {
 			collapsed = append(collapsed, next)
 			continue
 		}
-		if next.kind == storepb.Lock {
-			continue
-		}
-		var isValid bool
-		if next.kind, isValid = combineKinds(collapsed[last].kind, next.kind); !isValid {
+		kind, isValid := combineKinds(collapsed[last].kind, next.kind)
+		if !isValid {
 			return &KeyExistsError{Key: bytes.Clone(b.getKey(&next))}
 		}
+		if next.kind.IsLock() {
+			next = collapsed[last]
+		}
+		next.kind = kind
 		collapsed[last] = next
 	}
 	b.writes = collapsed
@@ -86,21 +87,18 @@ func (b *writeBuffer) sortAndCollapse() error {
 // combineKinds returns the kind that stands for two successive writes of one key, or false if one of
 // them inserts a key that exists.
 func combineKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
-	if first == storepb.PutNew {
-		first = storepb.Put
-	}
-	if second == storepb.PutNew {
-		second = storepb.Put
+	mode := max(first.GetLockMode(), second.GetLockMode())
+	if second.IsLock() {
+		first, second = second, first
 	}
 	switch {
-	case first == storepb.Insert && second == storepb.Put:
-		return storepb.Insert, true
+	case second.IsLock():
+		return mode.GetLockKind(), true
 	case first == storepb.Insert:
 		// A statement does not see its own writes, so a key that it deletes existed before the insert.
-		return 0, false
-	case first == storepb.Delete && second == storepb.Insert:
-		return storepb.Put, true
-	default:
-		return second, first != storepb.Put || second != storepb.Insert
+		return storepb.Insert, second != storepb.Insert && second != storepb.Delete
+	case second == storepb.Delete, second == storepb.Insert && first.IsLock(), mode < storepb.LockMode_LOCK_MODE_UPDATE:
+		return second, true
 	}
+	return storepb.Replace, second != storepb.Insert || first == storepb.Delete
 }

@@ -17,7 +17,7 @@ import (
 func applyWrite(rows map[string]string, kind storepb.WriteKind, key, value []byte) bool {
 	_, exists := rows[string(key)]
 	switch kind {
-	case storepb.Put, storepb.Insert:
+	case storepb.Put, storepb.Insert, storepb.PutNew, storepb.Replace:
 		rows[string(key)] = string(value)
 	case storepb.Delete:
 		delete(rows, string(key))
@@ -31,20 +31,23 @@ func TestCollapsedWritesEqualSequentialWrites(t *testing.T) {
 		initial := rapid.MapOf(rapid.SampledFrom(keys), rapid.Just("initial")).Draw(t, "initial")
 		expected, isValid := maps.Clone(initial), true
 		var buffer writeBuffer
+		modes := map[string]storepb.LockMode{}
 		for i := range rapid.IntRange(0, 8).Draw(t, "count") {
 			key := rapid.SampledFrom(keys).Draw(t, "key")
-			kind := storepb.WriteKind(rapid.IntRange(int(storepb.Put), int(storepb.Lock)).Draw(t, "kind"))
+			kind := storepb.WriteKind(rapid.IntRange(int(storepb.Put), int(storepb.LockUpdate)).Draw(t, "kind"))
 			// A statement deletes only keys that it has read, once.
 			if kind == storepb.Delete && expected[key] != "initial" {
 				continue
 			}
 			require.NoError(t, buffer.add(kind, []byte(key), []byte{byte(i)}))
+			modes[key] = max(modes[key], kind.GetLockMode())
 			isValid = applyWrite(expected, kind, []byte(key), []byte{byte(i)}) && isValid
 		}
 		isAccepted := buffer.sortAndCollapse() == nil
 		for i := 0; isAccepted && i < len(buffer.writes); i++ {
 			write := &buffer.writes[i]
 			require.True(t, i == 0 || bytes.Compare(buffer.getKey(&buffer.writes[i-1]), buffer.getKey(write)) < 0)
+			require.Equal(t, modes[string(buffer.getKey(write))], write.kind.GetLockMode())
 			isAccepted = applyWrite(initial, write.kind, buffer.getKey(write), buffer.getValue(write))
 		}
 		require.Equal(t, isValid, isAccepted)

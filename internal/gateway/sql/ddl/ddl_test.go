@@ -109,7 +109,7 @@ func testHashBuckets(_ *testing.T, first, second *sqltest.Client) {
 	first.Expect("SELECT id FROM bucketed WHERE id IN (2000, 8, 7, 6) ORDER BY id DESC", "2000\n8\n6")
 
 	// The lock must name the key that the update writes.
-	first.MustRun("BEGIN; SELECT * FROM bucketed WHERE id = 1")
+	first.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM bucketed WHERE id = 1")
 	second.MustRun("UPDATE bucketed SET note = NULL WHERE id = 9")
 	first.Expect("SELECT id FROM bucketed WHERE id = 9 FOR UPDATE; COMMIT", "ERROR 40001")
 	first.MustRun("ROLLBACK")
@@ -139,7 +139,7 @@ func testIsolation(_ *testing.T, first, second *sqltest.Client) {
 	second.Expect("SELECT * FROM contested", "ERROR 42P01")
 	second.MustRun("CREATE TABLE contested (id int PRIMARY KEY); INSERT INTO contested VALUES (2)")
 	first.Expect("COMMIT", "ERROR 42P07")
-	first.Expect("BEGIN; SELECT * FROM contested", "BEGIN\n2")
+	first.Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM contested", "BEGIN\n2")
 	second.MustRun("DROP TABLE contested")
 	first.Expect("SELECT * FROM contested; COMMIT", "2\nCOMMIT")
 	first.Expect("SELECT * FROM contested", "ERROR 42P01")

@@ -50,7 +50,7 @@ func (e *Execution) GetSizeBytes() int { return e.writtenKeyBytes }
 // ApplyRow makes the writes of one output row. isAffected is false for a row that ON CONFLICT skips.
 func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
 	for _, lock := range e.statement.Locks {
-		e.lockRow(lock.Table, row[lock.KeyOffset:])
+		e.lockRow(lock, row[lock.KeyOffset:])
 	}
 	mutation := e.statement.Mutation
 	switch {
@@ -76,15 +76,15 @@ func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUp
 	return e.InsertRow(mutation.Table, newRow)
 }
 
-func (e *Execution) lockRow(table *catalog.Table, keyValues []types.Datum) {
-	layout := table.GetPrimaryIndex().Layout
+func (e *Execution) lockRow(lock planner.RowLock, keyValues []types.Datum) {
+	layout := lock.Table.GetPrimaryIndex().Layout
 	e.key = encoding.AppendIndexID(e.key[:0], layout.IndexID)
 	for i, column := range layout.KeyColumns {
 		e.key = column.Append(e.key, keyValues[i])
 	}
 	e.key = encoding.InsertBucket(e.key, 0, layout.BucketCount)
 	e.writtenBytes += len(e.key)
-	e.Sink.Lock(e.key)
+	e.Sink.Lock(e.key, lock.Mode)
 }
 
 func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datum) (isAffected bool, err error) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -20,7 +22,7 @@ type Sink interface {
 	PutNew(key, value []byte)
 	Insert(key, value []byte)
 	Delete(key []byte)
-	Lock(key []byte)
+	Lock(key []byte, mode storepb.LockMode)
 }
 
 // Writer encodes index entries into Sink. It checks no constraint other than the size limits.
@@ -57,19 +59,27 @@ func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
 }
 
 // UpdateRow replaces the entries that differ between oldRow and newRow. It always writes the primary
-// entry, so that two updates of a row conflict.
+// entry, so that two updates of a row conflict. A change of a unique key also conflicts with KEY SHARE.
 func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) error {
+	changesKey := false
 	for i, index := range table.Indexes {
 		isUnique, err := w.encodeEntry(index, newRow)
 		if err != nil {
 			return err
 		}
-		if w.oldKey, _ = index.Layout.AppendKey(w.oldKey[:0], oldRow); !bytes.Equal(w.oldKey, w.key) {
+		var wasUnique bool
+		w.oldKey, wasUnique = index.Layout.AppendKey(w.oldKey[:0], oldRow)
+		if !bytes.Equal(w.oldKey, w.key) {
+			changesKey = changesKey || wasUnique || isUnique
 			w.Sink.Delete(w.oldKey)
 			w.writeNewEntry(isUnique)
 		} else if i == 0 || w.isValueChanged(index, oldRow) {
 			w.Sink.Put(w.key, w.value)
 		}
+	}
+	if changesKey {
+		w.oldKey, _ = table.GetPrimaryIndex().Layout.AppendKey(w.oldKey[:0], oldRow)
+		w.Sink.Lock(w.oldKey, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -290,12 +291,12 @@ var lockNames = map[pg.LockClauseStrength]string{
 	pg.LockClauseStrength_LCS_FORUPDATE:      "FOR UPDATE",
 }
 
-// bindLocking outputs the primary keys of the rows to lock. Every strength takes the same lock.
+// bindLocking outputs the primary keys of the rows to lock.
 func (b *binder) bindLocking(s *scope, query *pg.SelectStmt, node *pg.LockingClause, statement *Statement) error {
 	name := lockNames[node.Strength]
 	switch {
-	case node.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock:
-		return newUnsupportedError(noLocation, "NOWAIT or SKIP LOCKED")
+	case node.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip:
+		return newUnsupportedError(noLocation, "SKIP LOCKED")
 	case s.query.IsGrouped || len(query.DistinctClause) > 0 || query.Op != pg.SetOperation_SETOP_NONE:
 		return newError(noLocation, pgerrcode.FeatureNotSupported, "%s is not allowed with aggregates, GROUP BY, DISTINCT or UNION", name)
 	}
@@ -319,7 +320,10 @@ func (b *binder) bindLocking(s *scope, query *pg.SelectStmt, node *pg.LockingCla
 		case item.isNullable:
 			return newError(noLocation, pgerrcode.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name)
 		default:
-			statement.Locks = append(statement.Locks, RowLock{Table: item.table.Table, KeyOffset: b.addOutput(item.table.ListPrimaryKey()...)})
+			statement.Locks = append(statement.Locks, RowLock{
+				Table: item.table.Table, KeyOffset: b.addOutput(item.table.ListPrimaryKey()...),
+				Mode: storepb.LockMode(node.Strength - pg.LockClauseStrength_LCS_NONE), WaitPolicy: WaitPolicy(node.WaitPolicy),
+			})
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
@@ -91,8 +92,20 @@ const (
 type RowLock struct {
 	Table *catalog.Table
 	// KeyOffset is the index of the first output value of the primary key's columns, in key order.
-	KeyOffset int
+	KeyOffset  int
+	Mode       storepb.LockMode
+	WaitPolicy WaitPolicy
 }
+
+// WaitPolicy says what to do about a row that another transaction has locked. Of several, the highest applies.
+type WaitPolicy uint8
+
+// The policies, in the order of the parser's.
+const (
+	Wait WaitPolicy = iota + 1
+	SkipLocked
+	NoWait
+)
 
 // SequenceSource generates the values of identity, serial and hidden key columns. The Session of the
 // expr.Context implements it when a plan that inserts or updates such a column runs.

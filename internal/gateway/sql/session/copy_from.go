@@ -118,7 +118,8 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	p.portals.detachOthers(p)
+	p.portals.startOthers(p)
+	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
 	p.transaction.UseTable(table)
 	if err := cmp.Or(p.transaction.UseSnapshot(p.getContext()), p.held.memory.GrowTo(p.getContext(), p.engine.pool, copyInputBytes)); err != nil {
 		return err

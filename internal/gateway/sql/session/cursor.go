@@ -39,10 +39,13 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 		err = cursor.admitClientWait()
 	}
 	if err != nil {
-		// Without its parameters the statement cannot be retried.
-		p.isFinal = true
+		// A restart of the statement needs the parameters, and the name.
+		p.context.Parameters, p.parameterMemory = cursor.context.Parameters, cursor.parameterMemory
+		cursor.parameterMemory = exec.Reservation{}
+		p.portals.remove([]byte(node.Portalname))
 		return err
 	}
+	cursor.detachReader()
 	p.command = "DECLARE CURSOR"
 	return nil
 }
@@ -60,6 +63,7 @@ func (p *portal) runFetch(node *pg.FetchStmt) error {
 		if err := cursor.start(false); err != nil {
 			return err
 		}
+		cursor.detachReader()
 	}
 	if !node.Ismove {
 		p.command, p.columns, p.countsSentRows = "FETCH", cursor.columns, true

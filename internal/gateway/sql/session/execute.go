@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -32,7 +34,9 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	text := p.prepared.text
 	p.backend.BeginStatement(text, p.settings.Current)
 	if err = p.statements.checkNotFailed(p.prepared); err == nil {
+		p.transaction.BeginStatement()
 		err = p.run(maxRowCount, isSyncNext)
+		p.transaction.EndStatement()
 	}
 	p.backend.EndStatement()
 	p.recordStatement(err)
@@ -64,21 +68,15 @@ func (p *portal) startAdmitted(isLast bool) error {
 	return p.engine.admission.Run(p.backend.GetStartTime(), func() error { return p.start(isLast) })
 }
 
-// start runs the statement up to its first row, which includes all of its writes, and retries it after a
-// conflict if it can. isLast reports that it ends an implicit transaction.
+// start runs the statement up to its first row, which includes all of its writes, and retries a
+// transaction that it began. isLast reports that it ends an implicit transaction.
 func (p *portal) start(isLast bool) error {
 	p.isStarted = true
 	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
 	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(p.backend.GetStartTime()))
 	isFirst := !p.transaction.IsSnapshotUsed()
 	for attemptCount := 1; ; attemptCount++ {
-		p.result = result{rowCount: NoRowCount}
-		err := p.startStatement(p.prepared, isLast)
-		if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
-			p.portals.closeOthers(p)
-			err = p.transaction.CommitChanges(p.getContext())
-			p.isCommitted = err == nil
-		}
+		err := p.startWithRestarts(isLast)
 		if err == nil {
 			return nil
 		}
@@ -92,6 +90,27 @@ func (p *portal) start(isLast bool) error {
 			time.Sleep(rand.N(min(minRetryDelay<<min(attemptCount, 10), maxRetryDelay)))
 		}
 		if err := p.backend.GetCancellation(); err != nil {
+			return err
+		}
+	}
+}
+
+// startWithRestarts repeats the statement, within its transaction, for as long as its writes ask for that.
+// Each restart follows another transaction's progress, so their number needs no limit.
+func (p *portal) startWithRestarts(isLast bool) error {
+	for {
+		p.result = result{rowCount: NoRowCount}
+		err := p.startStatement(p.prepared, isLast)
+		if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
+			p.portals.closeOthers(p)
+			err = p.transaction.CommitChanges(p.getContext())
+			p.isCommitted = err == nil
+		}
+		if !errors.Is(err, kv.ErrRestartStatement) {
+			return err
+		}
+		p.releaseResult()
+		if err := p.transaction.RestartStatement(p.getContext()); err != nil {
 			return err
 		}
 	}
@@ -157,6 +176,9 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 	if err := p.transaction.UseSnapshot(p.getContext()); err != nil {
 		return nil, err
 	}
+	if isWriting(plan) {
+		p.portals.startOthers(p)
+	}
 	values := p.settings.Current
 	options := exec.Options{
 		Reader: p.transaction.GetReader(), Context: &p.context, Pool: p.engine.pool, BudgetBytes: values.MemoryBudgetBytes,
@@ -188,6 +210,7 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			if err := p.admitClientWait(); err != nil {
 				return err
 			}
+			p.detachReader()
 			p.client.SendSuspension()
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -45,6 +46,8 @@ type result struct {
 	firstRow []types.Datum
 	held     heldRows
 	query    *exec.Query
+	// reader is that of query, once the transaction has gone on with another.
+	reader *kv.Reader
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
@@ -96,6 +99,10 @@ func (p *portal) closeQuery() {
 		p.query.Close()
 		p.query = nil
 	}
+	if p.reader != nil {
+		p.reader.End()
+		p.reader = nil
+	}
 }
 
 // readRow returns the portal's next row, or nil at the end or with an error.
@@ -122,23 +129,17 @@ func (p *portal) readRow() (row []types.Datum, err error) {
 	return nil, p.finalError
 }
 
-// detach runs the portal's query into memory. A query whose rows do not fit ends in an error after those that do.
-func (p *portal) detach() {
+// startIfBound starts a read that has been bound and not yet executed.
+func (p *portal) startIfBound() {
 	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
 		p.finalError = p.start(false)
+		p.detachReader()
 	}
-	for p.query != nil {
-		row, err := p.firstRow, error(nil)
-		p.firstRow = nil
-		if row == nil {
-			row, err = p.query.Next(p.getContext())
-		}
-		if row != nil {
-			err = p.holdRow(row[:len(p.columns)])
-		}
-		p.finalError = err
-		if row == nil || err != nil {
-			p.closeQuery()
-		}
+}
+
+// detachReader lets the portal's query, if it has one, go on at its snapshot while other statements run.
+func (p *portal) detachReader() {
+	if p.query != nil && p.reader == nil {
+		p.reader = p.transaction.DetachReader()
 	}
 }

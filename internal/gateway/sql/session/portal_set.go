@@ -93,8 +93,8 @@ func (s *portalSet) CloseAfter(number uint64) {
 
 func (s *portalSet) closeOthers(current *portal) { s.visitOthers(current, (*portal).close) }
 
-// detachOthers precedes a write by current, which the open queries of the other portals must not see.
-func (s *portalSet) detachOthers(current *portal) { s.visitOthers(current, (*portal).detach) }
+// startOthers precedes a write by current, which the portals that are already bound must not see.
+func (s *portalSet) startOthers(current *portal) { s.visitOthers(current, (*portal).startIfBound) }
 
 func (s *portalSet) visitOthers(current *portal, visit func(*portal)) {
 	if current != &s.unnamed {

@@ -8,7 +8,7 @@ import (
 
 func testSavepointIsolation(_ *testing.T, owner, other *sqltest.Client) {
 	owner.MustRun("CREATE TABLE shelves (id int PRIMARY KEY, label text); INSERT INTO shelves SELECT n, 'old' FROM generate_series(1, 4) n")
-	owner.MustRun("BEGIN; UPDATE shelves SET label = 'kept' WHERE id = 1; SELECT id FROM shelves WHERE id = 2 FOR UPDATE; SAVEPOINT a")
+	owner.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE shelves SET label = 'kept' WHERE id = 1; SELECT id FROM shelves WHERE id = 2 FOR UPDATE; SAVEPOINT a")
 	other.MustRun("UPDATE shelves SET label = 'other' WHERE id = 3")
 	owner.Expect("UPDATE shelves SET label = 'undone' WHERE id IN (3, 4)", "ERROR 40001")
 	owner.Expect("ROLLBACK TO a; SELECT label FROM shelves WHERE id <= 4 ORDER BY id", "ROLLBACK\nkept\nold\nold\nold")
@@ -28,8 +28,7 @@ func testLargeSavepoints(_ *testing.T, client, other *sqltest.Client) {
 	client.MustRun("BEGIN; SET LOCAL ordex.query_memory_budget = '1MB'; SAVEPOINT empty;" + insertRows + "; SAVEPOINT large")
 	client.Expect("SELECT 1 / 0", "ERROR 22012")
 	client.Expect("ROLLBACK TO large; DELETE FROM crates WHERE id = 1", "ROLLBACK\nDELETE 1")
-	client.Expect("ROLLBACK TO large", "ERROR 53200")
-	client.Expect("SELECT 1", "ERROR 25P02")
+	client.Expect("ROLLBACK TO large; SELECT count(*) FROM crates", "ROLLBACK\n10000")
 	client.Expect("ROLLBACK TO empty; SELECT count(*) FROM crates; COMMIT", "ROLLBACK\n0\nCOMMIT")
 
 	client.MustRun("BEGIN;" + insertRows + "; DELETE FROM crates WHERE id > 9000; SAVEPOINT large")

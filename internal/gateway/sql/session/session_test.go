@@ -24,7 +24,7 @@ func TestSessions(t *testing.T) {
 		"single statements are retried":         testRetry,
 		"FOR UPDATE conflicts with writers":     testRowLocks,
 		"ROLLBACK TO keeps earlier writes":      testSavepointIsolation,
-		"ROLLBACK TO repeats large writes":      testLargeSavepoints,
+		"ROLLBACK TO undoes large writes":       testLargeSavepoints,
 		"a prepared statement follows a schema": testReplanning,
 		"a small budget gives all or an error":  testBudgetSweep,
 		"plans follow the data without ANALYZE": testSampling,
@@ -87,7 +87,7 @@ func testSampling(t *testing.T, loader, other *sqltest.Client) {
 
 func testSnapshot(_ *testing.T, reader, writer *sqltest.Client) {
 	writer.MustRun("CREATE TABLE versions (id int PRIMARY KEY, version int)")
-	reader.MustRun("BEGIN")
+	reader.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ")
 	writer.MustRun("INSERT INTO versions VALUES (1, 1)")
 	reader.Expect("SELECT version FROM versions", "1")
 	writer.MustRun("UPDATE versions SET version = 2")
@@ -129,7 +129,7 @@ func testRetry(_ *testing.T, first, second *sqltest.Client) {
 
 func testRowLocks(_ *testing.T, locker, writer *sqltest.Client) {
 	locker.MustRun("CREATE TABLE seats (id int PRIMARY KEY, owner text); INSERT INTO seats VALUES (1, NULL)")
-	locker.MustRun("BEGIN; SELECT 1")
+	locker.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 	writer.MustRun("UPDATE seats SET owner = 'writer'")
 	locker.Expect("SELECT owner FROM seats FOR UPDATE", "ERROR 40001")
 	locker.Expect("ROLLBACK; BEGIN; SELECT owner FROM seats FOR UPDATE", "ROLLBACK\nBEGIN\nwriter")

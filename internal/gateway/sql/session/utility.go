@@ -207,7 +207,7 @@ func (p *portal) runSchemaStatement(node *pg.Node, isLast bool) error {
 	if err := p.transaction.BeginSchemaChange(p.getContext(), p.command); err != nil {
 		return err
 	}
-	p.portals.detachOthers(p)
+	p.portals.startOthers(p)
 	isRetryable, err := p.transaction.ChangeSchema(p.getContext(), node, &p.context, isAlone)
 	p.isFinal = !isRetryable
 	return err

@@ -4,7 +4,9 @@ import (
 	"strings"
 
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 func (p *portal) beginWrites(plan *cachedPlan) error {
@@ -15,7 +17,14 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if err := p.transaction.CheckWritable(command); err != nil {
 		return err
 	}
-	p.portals.detachOthers(p)
+	options := kv.Statement{IsRestartable: !p.isFinal}
+	options.IsPlainInsert = plan.Kind == planner.Insert && plan.Mutation.OnConflict == nil && len(plan.Locks) == 0
+	for _, lock := range plan.Locks {
+		if lock.WaitPolicy == planner.NoWait {
+			options.NoWaitIndexIDs = append(options.NoWaitIndexIDs, lock.Table.GetPrimaryIndex().ID)
+		}
+	}
+	p.transaction.BeginWrites(options)
 	for _, lock := range plan.Locks {
 		p.transaction.UseTable(lock.Table)
 	}

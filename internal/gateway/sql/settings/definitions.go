@@ -30,8 +30,8 @@ var definitions = []definition{
 	{name: "client_encoding", defaultValue: "UTF8", apply: applyClientEncoding, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice", apply: acceptOnly("debug", "log", "notice", "warning", "error")},
 	{name: "DateStyle", defaultValue: "ISO, MDY", apply: applyDateStyle, isReported: true},
-	{name: "default_transaction_isolation", defaultValue: isolationLevel, apply: applyIsolationLevel},
-	{name: defaultReadOnlySetting, defaultValue: "off", apply: applyBoolean, isReported: true},
+	{name: defaultIsolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
+	{name: defaultReadOnlySetting, defaultValue: "off", apply: applyReadOnly, isReported: true},
 	{name: "extra_float_digits", defaultValue: "1", apply: acceptOnly("1", "2", "3")},
 	{name: "idle_in_transaction_session_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.IdleTransactionTimeout, text, err = parseDuration(value)
@@ -41,7 +41,10 @@ var definitions = []definition{
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
 	{name: "IntervalStyle", defaultValue: "postgres", apply: acceptOnly("postgres"), isReported: true},
 	{name: "is_superuser", defaultValue: "on", isReported: true},
-	{name: "lock_timeout", defaultValue: "0", apply: acceptOnly("0")},
+	{name: "lock_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
+		target.LockTimeout, text, err = parseDuration(value)
+		return text, err
+	}},
 	{name: "max_identifier_length", defaultValue: "63"},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)
@@ -71,8 +74,8 @@ var definitions = []definition{
 		target.Location, err = types.LoadTimeZone(value)
 		return target.Location.String(), err
 	}},
-	{name: "transaction_isolation", defaultValue: isolationLevel, apply: applyIsolationLevel},
-	{name: readOnlySetting, defaultValue: "off", apply: applyBoolean},
+	{name: isolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
+	{name: readOnlySetting, defaultValue: "off", apply: applyReadOnly},
 }
 
 // findSetting returns the definition of name, or one for a custom setting such as "app.tenant".

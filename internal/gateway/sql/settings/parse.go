@@ -14,9 +14,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// isolationLevel is PostgreSQL's name for snapshot isolation.
-const isolationLevel = "repeatable read"
-
 func acceptText(_ *Values, value string) (string, error) { return value, nil }
 
 // acceptOnly returns the apply function of a setting whose other PostgreSQL values are not implemented.
@@ -59,17 +56,6 @@ func applyDateStyle(target *Values, value string) (string, error) {
 		}
 	}
 	return "ISO, MDY", nil
-}
-
-// applyIsolationLevel gives the weaker levels snapshot isolation too, as the standard allows.
-func applyIsolationLevel(_ *Values, value string) (string, error) {
-	switch strings.ToLower(value) {
-	case "read uncommitted", "read committed", isolationLevel:
-		return isolationLevel, nil
-	case "serializable":
-		return "", sqlerror.NewUnsupported("the isolation level SERIALIZABLE")
-	}
-	return "", errors.New("the value is not an isolation level")
 }
 
 func applySearchPath(_ *Values, value string) (string, error) {

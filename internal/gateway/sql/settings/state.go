@@ -1,10 +1,6 @@
 // Package settings holds the run-time settings of a session: their definitions, values and transactional changes.
 package settings
 
-import (
-	"strings"
-)
-
 // State holds the settings of one session, and makes their changes transactional.
 type State struct {
 	// Current has the values in effect: pending with the effects of SET LOCAL.
@@ -12,7 +8,8 @@ type State struct {
 	// initial is what RESET restores, committed what a rollback restores, and pending what a commit keeps.
 	initial, committed, pending *Values
 	// reported is what the client last received.
-	reported *Values
+	reported      *Values
+	areModesFixed bool
 }
 
 // Savepoint is the part of a State that ROLLBACK TO restores.
@@ -36,8 +33,16 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	if err != nil {
 		return err
 	}
+	if isTransactionMode(name) {
+		isLocal = true
+	} else {
+		current.TransactionModes = s.Current.TransactionModes
+	}
+	if err := s.checkModeChange(current.TransactionModes); err != nil {
+		return err
+	}
 	s.Current = current
-	if isLocal || strings.EqualFold(name, readOnlySetting) {
+	if isLocal {
 		return nil
 	}
 	pending, err := s.pending.withValue(name, value)
@@ -47,14 +52,11 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	return err
 }
 
-// ResetAll restores the initial values. A read-only transaction stays read-only.
+// ResetAll restores the initial values, except the modes of the current transaction.
 func (s *State) ResetAll() {
-	isReadOnly := s.Current.IsReadOnly
-	s.pending, s.Current = s.initial, s.initial
-	if isReadOnly {
-		s.Current = new(*s.initial)
-		s.Current.IsReadOnly = true
-	}
+	modes := s.Current.TransactionModes
+	s.pending, s.Current = s.initial, new(*s.initial)
+	s.Current.TransactionModes = modes
 }
 
 // EndTransaction keeps or discards the transaction's changes.
@@ -63,6 +65,7 @@ func (s *State) EndTransaction(isCommitted bool) {
 		s.committed = s.pending
 	}
 	s.pending, s.Current = s.committed, s.committed
+	s.areModesFixed = false
 }
 
 // GetSavepoint returns the argument with which RollBackTo restores the current values.

@@ -61,15 +61,11 @@ func (s *State) SetTransactionModes(modes []*pg.Node, isCurrent bool) error {
 		mode := element.GetDefElem()
 		value, err := formatSettingValue([]*pg.Node{mode.Arg})
 		switch {
-		case err != nil:
-		case mode.Defname == "transaction_isolation":
-			_, err = applyIsolationLevel(nil, value)
-		case mode.Defname == readOnlySetting && isCurrent:
-			if (value == "1") != s.Current.IsReadOnly {
-				err = s.Set(readOnlySetting, value, true)
-			}
-		case mode.Defname == readOnlySetting:
-			err = s.Set(defaultReadOnlySetting, value, false)
+		case err != nil || !isTransactionMode(mode.Defname):
+		case !isCurrent:
+			err = s.Set("default_"+mode.Defname, value, false)
+		case value != s.Current.isolationLevel:
+			err = s.Set(mode.Defname, value, true)
 		}
 		if err != nil {
 			return err

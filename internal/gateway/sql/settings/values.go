@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"cmp"
 	"maps"
 	"strings"
 	"time"
@@ -15,9 +14,6 @@ const (
 	// maxSettingCount and maxSettingBytes bound the custom settings, which applications may invent.
 	maxSettingCount = 256
 	maxSettingBytes = 4 << 10
-
-	readOnlySetting        = "transaction_read_only"
-	defaultReadOnlySetting = "default_transaction_read_only"
 )
 
 // Values is an immutable set of values. The fields repeat those that statements read.
@@ -30,7 +26,8 @@ type Values struct {
 	MaxBatchRows           int
 	MaxTransactionBytes    int
 	Location               *time.Location
-	IsReadOnly             bool
+	LockTimeout            time.Duration
+	TransactionModes
 }
 
 var defaultValues = newDefaultValues()
@@ -50,8 +47,11 @@ func newDefaultValues() *Values {
 
 // getValue returns the value of a setting. isSet is false if that is its definition's default.
 func (s *Values) getValue(setting definition) (value string, isSet bool) {
-	if setting.name == readOnlySetting {
+	switch setting.name {
+	case readOnlySetting:
 		return formatBoolean(s.IsReadOnly), true
+	case isolationSetting:
+		return s.isolationLevel, true
 	}
 	if value, isSet = s.values[strings.ToLower(setting.name)]; !isSet {
 		value = setting.defaultValue
@@ -82,7 +82,6 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 	}
 	result.values = maps.Clone(s.values)
 	result.values[strings.ToLower(setting.name)] = strings.Clone(canonical)
-	result.IsReadOnly = cmp.Or(result.values[readOnlySetting], result.values[defaultReadOnlySetting]) == "on"
 	return &result, nil
 }
 

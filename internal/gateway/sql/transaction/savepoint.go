@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -12,7 +13,11 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
-const maxSavepointCount = 10_000
+const (
+	maxSavepointCount = 10_000
+	// releaseTimeout bounds how long an error waits for the release of locks before it is reported.
+	releaseTimeout = time.Second
+)
 
 // savepoint is what ROLLBACK TO restores. The snapshot is not part of it.
 type savepoint struct {
@@ -44,6 +49,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 		}
 	}
 	t.savepoints = append(t.savepoints, added)
+	t.settings.FixModes()
 	return nil
 }
 
@@ -76,7 +82,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 	t.restorePortalsAndSettings(target)
 	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
 	if t.writes != nil {
-		if t.writes, err = t.writes.RollBackTo(ctx, target.writes); err != nil {
+		if err := t.writes.RollBackTo(ctx, target.writes); err != nil {
 			return err
 		}
 	}
@@ -85,6 +91,17 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 	}
 	t.setStatus(StatusInBlock)
 	return nil
+}
+
+// releaseAfterError follows an error. The locks after target are released without waiting for ROLLBACK TO,
+// which lets the others of a deadlock go on.
+func (t *Transaction) releaseAfterError(target savepoint) {
+	t.restorePortalsAndSettings(target)
+	if t.writes != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+		defer cancel()
+		_ = t.writes.RollBackTo(ctx, target.writes) // ROLLBACK TO repeats it.
+	}
 }
 
 // restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not
@@ -98,11 +115,12 @@ func (t *Transaction) restoreSchema(target *ddl.Savepoint) error {
 	switch {
 	case target != nil:
 		t.schemaChanges.RollBackTo(target)
-		t.schema = t.schemaChanges.GetCatalog()
 	case t.schemaChanges != nil:
 		t.schemaChanges.Rollback()
 		t.schemaChanges = nil
-		return t.loadCatalog()
 	}
-	return nil
+	if !t.HasSnapshot() {
+		return nil
+	}
+	return t.loadCatalog()
 }

@@ -21,7 +21,9 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 	if err != nil {
 		return err
 	}
-	t.isSnapshotUsed = true
+	t.markSnapshotUsed()
+	// The commit checks the change against a snapshot that is no later than this one, and keeps that pinned.
+	t.GetWrites()
 	if t.schemaChanges == nil {
 		t.schemaChanges = t.services.Schemas.Begin(t, schema)
 	}

@@ -14,7 +14,7 @@ func (t *Transaction) GetReader() *kv.Reader { return t.reader }
 // HasSnapshot reports whether a snapshot is pinned.
 func (t *Transaction) HasSnapshot() bool { return t.schema != nil }
 
-// IsSnapshotUsed reports whether a statement has run on the snapshot, and not merely been planned.
+// IsSnapshotUsed reports whether a statement has run on a snapshot of the transaction, and not merely been planned.
 func (t *Transaction) IsSnapshotUsed() bool { return t.isSnapshotUsed }
 
 // GetCatalog returns the transaction's catalog. It takes the snapshot if there is none.
@@ -29,45 +29,69 @@ func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, 
 
 func (t *Transaction) loadCatalog() (err error) {
 	t.schema, err = t.services.Schemas.LoadCatalog(t.reader.Snapshot())
+	if err == nil && t.schemaChanges != nil {
+		t.schema, err = t.schemaChanges.Rebase(t.schema)
+	}
 	if err != nil {
-		t.reader.End()
+		t.dropSnapshot()
 	}
 	return err
 }
 
+// dropSnapshot unpins the snapshot. The transaction goes on at the next one.
+func (t *Transaction) dropSnapshot() {
+	t.reader.ReleaseSnapshot()
+	t.schema = nil
+}
+
+// DetachReader leaves the reader to a query that outlives its statement, and returns it. The reader keeps
+// its snapshot, and sees no later write of the transaction. The caller ends it.
+func (t *Transaction) DetachReader() *kv.Reader {
+	detached := t.reader
+	t.reader = detached.Clone()
+	if t.writes != nil {
+		t.writes.MoveTo(t.reader)
+	}
+	return detached
+}
+
 // UseSnapshot must precede a statement's first read or write, and follow GetCatalog.
 func (t *Transaction) UseSnapshot(ctx context.Context) error {
-	t.isSnapshotUsed = true
+	t.markSnapshotUsed()
 	if t.schemaChanges == nil {
 		return nil
 	}
 	return t.schemaChanges.StageIndexes(ctx)
 }
 
+func (t *Transaction) markSnapshotUsed() {
+	t.isSnapshotUsed = true
+	t.settings.FixModes()
+}
+
 // ReleaseUnusedSnapshot must be called before more input is read. A snapshot that was taken for
 // planning may serve only the statements that had already arrived (I1).
 func (t *Transaction) ReleaseUnusedSnapshot() {
-	if t.schema != nil && !t.isSnapshotUsed {
-		t.ReleaseSnapshot()
+	if t.schema != nil && (!t.isSnapshotUsed || t.hasSnapshotPerStatement()) {
+		t.dropSnapshot()
 	}
 }
 
 // ReleaseSnapshot discards the uncommitted writes and schema changes, and unpins the snapshot.
 func (t *Transaction) ReleaseSnapshot() {
 	if t.writes != nil {
-		t.writes.Rollback()
+		t.writes.RollbackAndWait()
 		t.writeMemory.Release(t.services.Pool)
 		clear(t.writtenTables)
-		t.writes, t.writtenTables, t.writtenBytes, t.writtenRowCount = nil, t.writtenTables[:0], 0, 0
+		t.writes, t.writtenTables = nil, t.writtenTables[:0]
+		t.writtenBytes, t.writtenRowCount = 0, 0
 	}
 	if t.schemaChanges != nil {
 		t.schemaChanges.Rollback()
 		t.schemaChanges = nil
 	}
-	if t.schema != nil {
-		t.reader.End()
-		t.schema, t.isSnapshotUsed = nil, false
-	}
+	t.dropSnapshot()
+	t.isSnapshotUsed = false
 }
 
 // BeginTentative pins the gateway's latest timestamp while the snapshot call is in flight. EndTentative
@@ -104,6 +128,6 @@ func (t *Transaction) EndTentative(ctx context.Context, discardReads func()) (is
 		return false, t.loadCatalog()
 	}
 	// The transaction may continue from a savepoint, and must not do so at the tentative timestamp.
-	t.ReleaseSnapshot()
+	t.dropSnapshot()
 	return false, err
 }

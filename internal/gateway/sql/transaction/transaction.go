@@ -60,8 +60,9 @@ type Transaction struct {
 	startTime int64
 	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
 	schema *catalog.Catalog
-	// isSnapshotUsed reports that a statement has run on the snapshot, and not merely been planned.
+	// isSnapshotUsed reports that a statement has run on a snapshot, and not merely been planned.
 	isSnapshotUsed bool
+	statement      statementStart
 	// isTentative and confirmationError are set only between BeginTentative and EndTentative.
 	isTentative       bool
 	confirmationError error
@@ -102,7 +103,7 @@ func (t *Transaction) Rollback() { t.end(false) }
 func (t *Transaction) Fail() {
 	isBlock := t.GetStatus() != StatusIdle
 	if len(t.savepoints) > 0 {
-		t.restorePortalsAndSettings(t.savepoints[len(t.savepoints)-1])
+		t.releaseAfterError(t.savepoints[len(t.savepoints)-1])
 	} else {
 		t.Rollback()
 	}

@@ -18,9 +18,6 @@ import (
 func (t *Transaction) GetWrites() *kv.Transaction {
 	if t.writes == nil {
 		t.writes = t.services.Client.BeginTransaction(t.reader)
-		if t.GetStatus() == StatusInBlock {
-			t.writes.KeepHistory(t.settings.Current.MemoryBudgetBytes)
-		}
 	}
 	return t.writes
 }
@@ -35,11 +32,11 @@ func (t *Transaction) CheckWritable(command string) error {
 
 // UseTable makes the commit depend on the version of a table that the transaction writes.
 func (t *Transaction) UseTable(table *catalog.Table) {
-	if writes := t.GetWrites(); !slices.Contains(t.writtenTables, table) {
+	if !slices.Contains(t.writtenTables, table) {
 		t.writtenTables = append(t.writtenTables, table)
-		if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
-			writes.UseTable(table.ID, table.Version)
-		}
+	}
+	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
+		t.GetWrites().UseTable(table.ID, table.Version)
 	}
 }
 
@@ -62,16 +59,26 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 	return t.writes.FlushIfFull(ctx)
 }
 
-// ConvertWriteError turns a duplicate key into the violation of its index.
+// ConvertWriteError turns an error about a key into one about its table or index.
 func (t *Transaction) ConvertWriteError(err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		for _, table := range t.writtenTables {
-			if table.FindIndexByID(encoding.GetIndexID(duplicate.Key)) != nil {
-				return mutation.NewUniqueViolation(table, duplicate.Key)
-			}
+		if table := t.findWrittenTable(duplicate.Key); table != nil {
+			return mutation.NewUniqueViolation(table, duplicate.Key)
 		}
 	}
+	if locked, isLocked := errors.AsType[*kv.LockUnavailableError](err); isLocked {
+		return sqlerror.Newf(pgerrcode.LockNotAvailable, `could not obtain lock on row in relation "%s"`, t.findWrittenTable(locked.Key).Name)
+	}
 	return err
+}
+
+func (t *Transaction) findWrittenTable(key []byte) *catalog.Table {
+	for _, table := range t.writtenTables {
+		if table.FindIndexByID(encoding.GetIndexID(key)) != nil {
+			return table
+		}
+	}
+	return nil
 }
 
 // HasChanges reports whether a commit has anything to write.

@@ -1,0 +1,147 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+// abortTimeout bounds the wait of RollbackAndWait. The abort goes on after it.
+const abortTimeout = time.Second
+
+// Commit prepares the buffer and commits. SQLSTATE 40003 means that the outcome is unknown.
+func (t *Transaction) Commit(ctx context.Context) error {
+	if err := t.EndStatement(ctx); err != nil {
+		return err
+	}
+	positions := t.groups.listPositions()
+	if len(positions) == 0 && t.catalogChange == nil {
+		t.detach()
+		return nil
+	}
+	if ctx.Err() != nil {
+		return t.Fail(context.Cause(ctx))
+	}
+	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
+	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
+	result, err := t.sendCommit(commit)
+	switch {
+	case errors.Is(err, metaclient.ErrOutcomeUnknown):
+		t.detach()
+		t.client.Go(t.decideAndResolve)
+		return errCommitUnknown
+	case err != nil:
+		return t.Fail(route.ConvertMetaError(ctx, err))
+	case result.Outcome != metapb.Outcome_OUTCOME_COMMITTED:
+		return t.Fail(convertRefusal(result))
+	}
+	commits.Inc()
+	t.reader.RecordCommit(result.Timestamp)
+	t.detach()
+	t.resolve(result.Timestamp)
+	return nil
+}
+
+func (t *Transaction) sendCommit(commit *metapb.Commit) (*metapb.CommitResult, error) {
+	// Once the record is sent, cancellation could only turn a known outcome into an unknown one.
+	ctx, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
+	defer cancel()
+	if t.waiter.hasWaited {
+		return t.client.Meta.Commit(ctx, commit)
+	}
+	dispatcher := t.client.writeRequests
+	dispatcher.pacer.BeginWait()
+	defer dispatcher.pacer.EndWait()
+	return t.client.Meta.CommitPaced(ctx, commit, func() { dispatcher.submit() })
+}
+
+func convertRefusal(result *metapb.CommitResult) error {
+	switch result.Outcome {
+	case metapb.Outcome_OUTCOME_ABORTED:
+		return errAborted
+	case metapb.Outcome_OUTCOME_TOO_OLD:
+		return route.ErrSnapshotTooOld
+	case metapb.Outcome_OUTCOME_TABLE_CHANGED:
+		return errTableChanged
+	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
+		return errEpochChanged
+	case metapb.Outcome_OUTCOME_NAME_TAKEN:
+		return sqlerror.Newf(pgerrcode.DuplicateTable, "relation %q already exists", result.Detail)
+	default:
+		return sqlerror.Newf(pgerrcode.SystemError, "meta refused the commit with %s: %s", result.Outcome, result.Detail)
+	}
+}
+
+// Rollback aborts the transaction without blocking. It does nothing after Commit has succeeded or
+// has reported an unknown outcome.
+func (t *Transaction) Rollback() { t.startAbort() }
+
+// RollbackAndWait is Rollback, and returns when the locks are free unless meta is slow.
+func (t *Transaction) RollbackAndWait() {
+	if done := t.startAbort(); done != nil {
+		select {
+		case <-done:
+		case <-time.After(abortTimeout):
+		}
+	}
+}
+
+// startAbort returns a channel that is closed when meta has the abort, or nil if meta needs none.
+func (t *Transaction) startAbort() <-chan struct{} {
+	if t.pin == nil {
+		return nil
+	}
+	last := t.cancelTasks()
+	t.detach()
+	if t.sequence == 0 {
+		return nil
+	}
+	done := make(chan struct{})
+	t.client.Go(func() {
+		defer close(done)
+		if last != nil {
+			<-last.done
+		}
+		if len(t.groups.listIDs()) > 0 {
+			t.decideAndResolve()
+		}
+		if t.waiter.hasWaited {
+			t.leaveQueues(t.client.Context())
+		}
+	})
+	return done
+}
+
+func (t *Transaction) detach() {
+	t.reader.SetTransaction(nil)
+	t.pin.Release()
+	t.pin, t.buffer = nil, writeBuffer{}
+	t.err = errTransactionFinished
+}
+
+// decideAndResolve aborts the transaction unless it has committed, which releases the writers that
+// wait for it, and resolves its intents. If meta is unreachable, the stores' sweepers do it later.
+func (t *Transaction) decideAndResolve() {
+	ctx, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
+	defer cancel()
+	reply, err := t.client.Meta.Abort(ctx, []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}, false)
+	if err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
+		t.resolve(reply.Statuses[0].CommitTimestamp)
+	}
+}
+
+// resolve queues the resolution of the intents. commitTimestamp is 0 for an abort.
+func (t *Transaction) resolve(commitTimestamp uint64) {
+	if !t.isBackfill {
+		resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
+		t.client.resolver.add(t.groups.listIDs(), queuedResolution{resolution, t.footprint.getSample()})
+	}
+}

@@ -1,0 +1,90 @@
+package transaction
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/kv/read"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+// GetVisibleSequence implements read.Transaction.
+func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint32) {
+	return t.identity.Id, t.visibleSequence
+}
+
+// HasVisibleWrites implements read.Transaction.
+func (t *Transaction) HasVisibleWrites(indexID uint32) bool {
+	return t.visibleSequence > 0 && !t.isBackfill && t.footprint.hasIndex(indexID)
+}
+
+// CheckStillPending returns nil if every intent of the transaction existed at the time of the call:
+// nobody had aborted it, and no group that holds its writes had been re-formed.
+func (t *Transaction) CheckStillPending() error {
+	client := t.client
+	ctx, cancel := context.WithTimeout(client.Context(), client.UnavailableTimeout)
+	defer cancel()
+	view, err := client.RefreshView(ctx)
+	if err != nil {
+		return route.ConvertMetaError(client.Context(), err)
+	}
+	reply, err := client.Meta.GetStatuses(ctx, []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}, view.Timestamp)
+	if err != nil {
+		return route.ConvertMetaError(client.Context(), err)
+	}
+	if err := convertOwnDecision(reply.Statuses[0].Decision); err != nil {
+		return err
+	}
+	for _, position := range t.groups.listPositions() {
+		if position.GetEpoch() < view.Topology.Groups[position.GroupId].Epoch {
+			return errEpochChanged
+		}
+	}
+	return nil
+}
+
+// convertOwnDecision returns the error of a running transaction that meta has decided.
+func convertOwnDecision(decision metapb.Decision) error {
+	switch decision {
+	case metapb.Decision_DECISION_PENDING:
+		return nil
+	case metapb.Decision_DECISION_EXPIRED:
+		return route.ErrSnapshotTooOld
+	default:
+		return errAborted
+	}
+}
+
+// GetPosition implements read.Transaction.
+func (t *Transaction) GetPosition(group *metaclient.Group) (*metapb.Position, error) {
+	position := t.groups.getPosition(group.Id)
+	if position != nil && position.GetEpoch() < group.Epoch {
+		return nil, errEpochChanged
+	}
+	return position, nil
+}
+
+// MoveTo makes next the reader of the later statements. The previous reader goes on seeing only the
+// statements that have finished so far, and must end before the transaction does.
+func (t *Transaction) MoveTo(next *read.Reader) {
+	t.reader.SetTransaction(earlierWrites{t, t.visibleSequence})
+	next.SetTransaction(t)
+	t.reader = next
+}
+
+// earlierWrites is a transaction as of a sequence.
+type earlierWrites struct {
+	*Transaction
+	sequence uint32
+}
+
+func (w earlierWrites) GetVisibleSequence() (transactionID uint64, sequence uint32) {
+	return w.identity.Id, w.sequence
+}
+
+func (w earlierWrites) HasVisibleWrites(indexID uint32) bool {
+	return w.sequence > 0 && w.Transaction.HasVisibleWrites(indexID)
+}
+
+func (w earlierWrites) Rollback() {}

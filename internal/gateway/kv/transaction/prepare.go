@@ -1,0 +1,179 @@
+package transaction
+
+import (
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+// writeRequest is some writes of one group.
+type writeRequest struct {
+	groupID      uint32
+	routeVersion uint64
+	// writes are packed in key order.
+	writes []byte
+	// outcome is the last answer of the group.
+	outcome *storepb.Outcome
+}
+
+// needsRerouting reports that the group refused the writes because of a range move.
+func (r *writeRequest) needsRerouting() bool {
+	return r.outcome.Code == storepb.Code_CODE_STALE_ROUTE || r.outcome.Code == storepb.Code_CODE_FROZEN
+}
+
+// sendRequests sends all requests at once, and returns when each has an outcome.
+func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
+	t := f.transaction
+	// Holding back a transaction that others wait for would delay them all.
+	client, isPaced := t.client, f.sizeBytes < route.BulkWriteBytes && !t.waiter.hasWaited
+	calls := make([]*route.LeaderCall, len(requests))
+	var conns []*transport.Conn
+	var resolveCalls []*route.LeaderCall
+	for i, request := range requests {
+		if isPaced {
+			conns = append(conns, client.resolver.expedite(request.groupID, f.prefixHashes))
+		} else if len(t.waiter.resolutions) > 0 {
+			// The reply is not needed: if the call is lost, the prepare is blocked again.
+			resolveCalls = append(resolveCalls, client.newResolveCall(request.groupID, t.waiter.resolutions).LeaderCall)
+		}
+		calls[i] = f.newCall(request)
+		if isPaced {
+			conns = append(conns, calls[i].GetConn())
+		} else if len(request.writes) >= route.BulkWriteBytes {
+			calls[i].Flush()
+		}
+	}
+	if isPaced {
+		client.writeRequests.submit(conns...)
+		client.writeRequests.pacer.BeginWait()
+		defer client.writeRequests.pacer.EndWait()
+	} else {
+		flushCalls(calls)
+		flushCalls(resolveCalls)
+		t.waiter.resolutions = nil
+	}
+	for i, request := range requests {
+		if err := f.receiveOutcome(ctx, request, calls[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushCalls lets the calls for one store share a write, and then a round of its log.
+func flushCalls(calls []*route.LeaderCall) {
+	for _, call := range calls {
+		call.Flush()
+	}
+}
+
+func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
+	t := f.transaction
+	if t.isBackfill {
+		return t.client.NewLeaderCall(request.groupID, storepb.MethodBackfill, &storepb.BackfillRequest{
+			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
+		})
+	}
+	t.groups.addUnanswered(request.groupID, 1)
+	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
+		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
+		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(),
+	})
+}
+
+// receiveOutcome sets the outcome of request, and records the intents that the group has added.
+func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call *route.LeaderCall) (err error) {
+	t := f.transaction
+	if request.outcome, err = call.Wait(ctx); err != nil {
+		return err
+	}
+	if !t.isBackfill && !call.HasUnansweredAttempt {
+		t.groups.addUnanswered(request.groupID, -1)
+	}
+	if request.outcome.Code == storepb.Code_CODE_CONFLICT && f.statement.restartsOnConflict() {
+		t.hasConflict.Store(true)
+	} else if request.outcome.Code != storepb.Code_CODE_OK {
+		return nil
+	}
+	t.waiter.recordIntents(request.writes)
+	return t.groups.recordPrepare(request.groupID, f.sequence, request.outcome)
+}
+
+// repeatWhileBlocked waits for the blockers of request and repeats it, until it has another outcome.
+func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) error {
+	t := f.transaction
+	if t.isBackfill && len(request.outcome.Blockers) > 0 {
+		resolutions, err := t.client.findResolutions(ctx, request.outcome.Blockers)
+		if err != nil {
+			return err
+		}
+		// The repetition has a position after the resolution, and corrects the stores' row caches.
+		return f.resolveAndRepeat(ctx, request, resolutions)
+	}
+	// The refusal may be outdated, and the blocker is often the one that the flush has just waited for.
+	if request.outcome.Code == storepb.Code_CODE_BLOCKED && f.waitCount > 0 {
+		if err := f.resolveAndRepeat(ctx, request, t.waiter.resolutions); err != nil {
+			return err
+		}
+	}
+	for request.outcome.Code == storepb.Code_CODE_BLOCKED {
+		reply, err := t.waitForBlockers(ctx, &f.statement, request.outcome)
+		if err != nil {
+			return err
+		}
+		t.waiter.resolutions = reply.Resolutions
+		f.waitCount++
+		if f.sizeBytes < route.BulkWriteBytes && t.waiter.mayRestartEarly(&f.statement, reply) {
+			t.waiter.hasRestartedEarly = true
+			return ErrRestartStatement
+		}
+		if err := f.resolveAndRepeat(ctx, request, reply.Resolutions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *flush) resolveAndRepeat(ctx context.Context, request *writeRequest, resolutions []*storepb.Resolution) error {
+	if err := f.transaction.client.applyResolutions(ctx, request.groupID, resolutions); err != nil {
+		return err
+	}
+	call := f.newCall(request)
+	call.Flush()
+	return f.receiveOutcome(ctx, request, call)
+}
+
+// convertOutcome returns the error for which the final outcome of request stands.
+func (f *flush) convertOutcome(request *writeRequest) error {
+	t, outcome := f.transaction, request.outcome
+	switch code := outcome.Code; {
+	case code == storepb.Code_CODE_OK || request.needsRerouting():
+		return nil
+	case code == storepb.Code_CODE_SNAPSHOT_TOO_OLD:
+		return route.ErrSnapshotTooOld
+	case code == storepb.Code_CODE_FENCED:
+		return errAborted
+	case code != storepb.Code_CODE_CONFLICT && code != storepb.Code_CODE_DUPLICATE_KEY:
+		return newRefusalError(request.groupID, outcome)
+	case t.hasConflict.Load():
+		return nil
+	case code == storepb.Code_CODE_CONFLICT && (!outcome.IsDuplicate || !f.statement.IsPlainInsert):
+		return errConflict
+	}
+	// An earlier flush may have deleted the key, with an intent that an abort has since removed.
+	if f.sequence > 1 {
+		if err := t.CheckStillPending(); err != nil {
+			return err
+		}
+	}
+	return &KeyExistsError{Key: outcome.Key}
+}
+
+func newRefusalError(groupID uint32, outcome *storepb.Outcome) error {
+	return sqlerror.Newf(pgerrcode.InternalError, "group %d refused a write with %s: %s", groupID, outcome.Code, outcome.Message)
+}

@@ -1,0 +1,54 @@
+package transaction
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// statementStart is the state of the transaction before the current statement.
+type statementStart struct {
+	// isFirst reports that no earlier statement has used a snapshot.
+	isFirst                       bool
+	writtenBytes, writtenRowCount int
+}
+
+// BeginStatement precedes the first attempt of a statement.
+func (t *Transaction) BeginStatement() {
+	t.statement = statementStart{!t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount}
+}
+
+// EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
+func (t *Transaction) EndStatement() {
+	if t.isSnapshotUsed && t.hasSnapshotPerStatement() {
+		t.dropSnapshot()
+	}
+}
+
+// hasSnapshotPerStatement is true at READ COMMITTED, unless a new index or constraint was derived from
+// the rows of the current snapshot.
+func (t *Transaction) hasSnapshotPerStatement() bool {
+	return t.settings.Current.IsReadCommitted() && (t.schemaChanges == nil || !t.schemaChanges.RequiresNoWrites())
+}
+
+// mayChangeSnapshot reports whether the current statement can run again at a later snapshot.
+func (t *Transaction) mayChangeSnapshot() bool {
+	return t.statement.isFirst || t.hasSnapshotPerStatement()
+}
+
+// BeginWrites precedes UseTable and the writes of each attempt of a statement. It completes options with
+// what the settings and the isolation level determine.
+func (t *Transaction) BeginWrites(options kv.Statement) {
+	options.MayChangeSnapshot, options.IsLastOfSnapshot = t.mayChangeSnapshot(), t.hasSnapshotPerStatement()
+	options.LockTimeout = t.settings.Current.LockTimeout
+	t.GetWrites().BeginStatement(options)
+}
+
+// RestartStatement follows kv.ErrRestartStatement, and precedes the next attempt. The statement's query is closed.
+func (t *Transaction) RestartStatement(ctx context.Context) error {
+	t.writtenBytes, t.writtenRowCount = t.statement.writtenBytes, t.statement.writtenRowCount
+	if t.mayChangeSnapshot() {
+		t.dropSnapshot()
+	}
+	return t.writes.RestartStatement(ctx)
+}
