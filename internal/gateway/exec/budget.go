@@ -12,75 +12,77 @@ const (
 	// lookupShareBytes is the capacity that admission gives each lookup. It holds a typical page of
 	// results, so such a query makes one reservation in the pool.
 	lookupShareBytes = 64 << 10
-	// bufferShareBytes is the capacity that admission gives each other operator that keeps rows.
+	// bufferShareBytes is the capacity that admission gives each other stage that keeps rows.
 	bufferShareBytes = 8 << 10
-	// capacityStepBytes is the unit in which an account draws on the pool.
-	capacityStepBytes = 64 << 10
 )
 
-// budget divides one query's memory limit among the accounts of its operators.
+// budget divides one query's memory limit among its stages.
 //
-// Admission reserves a share for every account in one step, and no account can take another's
-// share, so the oldest position of every stage can always progress (I15). Read-ahead is confined to
-// half of the limit, split evenly between the lookups, so one stage cannot starve the next.
+// Admission reserves a share for every stage in one step, and no stage can take another's share, so the
+// oldest position of every stage can always progress (I15). Read-ahead is confined to half of what sorts
+// and tables leave, split evenly between the lookups. So one stage cannot starve the next, and read-ahead
+// shrinks as a table grows, instead of being discarded and fetched again.
 type budget struct {
 	pool       *MemoryPool
 	limitBytes int
-	// capacityBytes is the output buffer plus the accounts' capacities, all of which is reserved in pool.
+	// capacityBytes is the output buffer plus the stages' capacities, all of which is reserved in pool.
 	capacityBytes int
 	peakBytes     int
 	usedBytes     int
-	accounts      []*account
-	lookupCount   int
-}
-
-// account is the memory of one operator.
-type account struct {
-	budget    *budget
-	isLookup  bool
-	usedBytes int
-	peakBytes int
-	// shareBytes is the capacity that the account keeps until the query ends.
-	shareBytes    int
-	capacityBytes int
-	// readAheadBytes is the usage above which the account grants only required reservations.
+	stages        []*stageMemory
+	// admittedCount is the number of leading stages that get a share at admission. The others are those of
+	// branches that are not preferred.
+	admittedCount int
+	// unbufferedBytes is the limit less the output buffer and the capacity of the stages that are no lookups.
+	unbufferedBytes int
+	// lookupCount is the number of lookups that have capacity.
+	lookupCount int
+	// readAheadBytes is the usage above which a lookup is granted only required reservations.
 	readAheadBytes int
-	// discardReadAhead releases the replies that the operator can request again. It may be nil.
+
+	// isSpeculative is set while a task runs that can be abandoned. A reservation then neither waits nor
+	// discards anything, and refusalCount counts those that fail.
+	isSpeculative bool
+	refusalCount  int
+	// discardReadAhead releases all that can be read again. discardCount counts its calls.
 	discardReadAhead func()
+	discardCount     int
 }
 
-func (b *budget) addAccount(isLookup bool) *account {
-	result := &account{budget: b, isLookup: isLookup}
-	b.accounts = append(b.accounts, result)
-	if isLookup {
-		b.lookupCount++
-	}
+func (b *budget) addStage(isLookup bool) *stageMemory {
+	result := &stageMemory{budget: b, isLookup: isLookup}
+	result.shareBytes = b.getShareBytes(result)
+	b.stages = append(b.stages, result)
 	return result
 }
 
-// admit reserves the caller's output buffer and the share of every account, or nothing.
+func (b *budget) getShareBytes(m *stageMemory) int {
+	maxShareBytes := b.unbufferedBytes / 2 / max(b.admittedCount, 1)
+	if m.isLookup {
+		return min(lookupShareBytes, maxShareBytes)
+	}
+	return min(bufferShareBytes, maxShareBytes)
+}
+
+// admit reserves the caller's output buffer and the share of every admitted stage, or nothing.
 func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, outputBytes int) error {
 	if outputBytes > limitBytes/2 {
 		return newBudgetError(2*outputBytes, limitBytes)
 	}
-	b.pool, b.limitBytes, b.usedBytes, b.peakBytes = pool, limitBytes, outputBytes, outputBytes
-	limitBytes -= outputBytes
-	totalShareBytes := outputBytes
-	for _, a := range b.accounts {
-		a.shareBytes = bufferShareBytes
-		if a.isLookup {
-			a.shareBytes, a.readAheadBytes = lookupShareBytes, limitBytes/2/b.lookupCount
-		}
-		a.shareBytes = min(a.shareBytes, limitBytes/2/len(b.accounts))
-		a.capacityBytes, a.usedBytes, a.peakBytes = a.shareBytes, 0, 0
-		totalShareBytes += a.shareBytes
+	b.pool, b.limitBytes = pool, limitBytes
+	b.usedBytes, b.peakBytes, b.capacityBytes = outputBytes, outputBytes, outputBytes
+	b.unbufferedBytes, b.lookupCount = limitBytes-outputBytes, 0
+	for _, m := range b.stages {
+		*m = stageMemory{budget: b, isLookup: m.isLookup, shareBytes: b.getShareBytes(m)}
 	}
-	if err := pool.Reserve(ctx, totalShareBytes); err != nil {
-		return err
+	for _, m := range b.stages[:b.admittedCount] {
+		m.addCapacity(m.shareBytes)
 	}
-	b.capacityBytes = totalShareBytes
-	return nil
+	b.updateReadAhead()
+	return pool.Reserve(ctx, b.capacityBytes)
 }
+
+func (b *budget) updateReadAhead() { b.readAheadBytes = b.unbufferedBytes / 2 / max(b.lookupCount, 1) }
 
 // close returns the query's memory to the pool.
 func (b *budget) close() {
@@ -95,76 +97,14 @@ func (b *budget) allowsRow(rowBytes int) bool {
 	return rowBytes <= max(b.limitBytes, minRowLimitBytes)
 }
 
-// reclaim discards all read-ahead and takes the unused capacity back from the accounts.
-func (b *budget) reclaim() {
-	for _, a := range b.accounts {
-		if a.discardReadAhead != nil {
-			a.discardReadAhead()
-		}
-		if unusedBytes := a.capacityBytes - max(a.usedBytes, a.shareBytes); unusedBytes > 0 {
-			a.addCapacity(-unusedBytes)
+// releaseUnusedCapacity returns to the pool what the stages hold beyond their usage and their shares.
+func (b *budget) releaseUnusedCapacity() {
+	for _, m := range b.stages {
+		if unusedBytes := m.capacityBytes - max(m.totalBytes, m.shareBytes); unusedBytes > 0 {
+			m.addCapacity(-unusedBytes)
 			b.pool.Release(unusedBytes)
 		}
 	}
-}
-
-func (a *account) addCapacity(byteCount int) {
-	a.capacityBytes += byteCount
-	a.budget.capacityBytes += byteCount
-}
-
-// hasRoom reports whether read-ahead may reserve byteCount more bytes. If so, a following reserve of
-// that size succeeds without waiting.
-func (a *account) hasRoom(byteCount int) bool {
-	neededBytes := a.usedBytes + byteCount
-	return neededBytes <= a.readAheadBytes && (neededBytes <= a.capacityBytes || a.tryGrow(neededBytes))
-}
-
-// tryGrow raises the capacity to at least neededBytes if neither the budget nor the pool is short.
-func (a *account) tryGrow(neededBytes int) bool {
-	missingBytes := neededBytes - a.capacityBytes
-	freeBytes := a.budget.limitBytes - a.budget.capacityBytes
-	stepBytes := min(max(missingBytes, capacityStepBytes), freeBytes)
-	if stepBytes < missingBytes || !a.budget.pool.TryReserveSpare(stepBytes) {
-		return false
-	}
-	a.addCapacity(stepBytes)
-	return true
-}
-
-// reserve takes bytes without which the query cannot continue. When memory is short it discards the
-// query's read-ahead, then waits for the pool, and then fails.
-func (a *account) reserve(ctx context.Context, byteCount int) error {
-	if a.usedBytes+byteCount > a.capacityBytes {
-		if err := a.grow(ctx, byteCount); err != nil {
-			return err
-		}
-	}
-	a.usedBytes += byteCount
-	a.peakBytes = max(a.peakBytes, a.usedBytes)
-	a.budget.usedBytes += byteCount
-	a.budget.peakBytes = max(a.budget.peakBytes, a.budget.usedBytes)
-	return nil
-}
-
-func (a *account) grow(ctx context.Context, byteCount int) error {
-	if a.tryGrow(a.usedBytes + byteCount) {
-		return nil
-	}
-	b := a.budget
-	b.reclaim()
-	missingBytes := a.usedBytes + byteCount - a.capacityBytes
-	if missingBytes <= 0 {
-		return nil
-	}
-	if b.capacityBytes+missingBytes > b.limitBytes {
-		return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
-	}
-	if err := b.pool.Reserve(ctx, missingBytes); err != nil {
-		return err
-	}
-	a.addCapacity(missingBytes)
-	return nil
 }
 
 func newBudgetError(neededBytes, limitBytes int) error {
@@ -172,10 +112,3 @@ func newBudgetError(neededBytes, limitBytes int) error {
 		"query needs at least %d bytes, which exceeds ordex.query_memory_budget (%d bytes)", neededBytes, limitBytes).
 		WithHint("Raise ordex.query_memory_budget, or add an index that gives the requested order or grouping.")
 }
-
-func (a *account) release(byteCount int) {
-	a.usedBytes -= byteCount
-	a.budget.usedBytes -= byteCount
-}
-
-func (a *account) releaseAll() { a.release(a.usedBytes) }

@@ -8,22 +8,38 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
-// buildPipeline creates the operators of stages and returns the last.
-func (q *Query) buildPipeline(input operator, stages []*stage) operator {
+// buildPipeline creates the operators of stages, which start from outerRow.
+func (q *Query) buildPipeline(outerRow *heldRow, stages []*stage) *pipeline {
+	p := &pipeline{}
+	p.root = q.appendOperators(p, &initialRow{query: q, outerRow: outerRow}, stages)
+	return p
+}
+
+// appendOperators adds the operators of stages to p and returns the last.
+func (q *Query) appendOperators(p *pipeline, input operator, stages []*stage) operator {
 	for _, s := range stages {
-		input = q.buildOperator(input, s)
-		q.operators = append(q.operators, input)
+		input = q.buildOperator(p, input, s)
+		p.operators = append(p.operators, input)
 		if q.profiles != nil {
-			input = q.getProfile(s).wrap(input)
+			input = &rowCounter{operator: input, profile: q.getProfile(s)}
 		}
 	}
 	return input
 }
 
-func (q *Query) buildOperator(input operator, s *stage) operator {
+func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
+	if s.hasTasks {
+		return &concurrentExpand{
+			stageLayout: &s.stageLayout, input: bufferedInput{operator: input}, query: q, account: q.newAccount(s, memoryForTasks),
+			outputSlots: s.outputSlots, inputs: rowBuffer{slots: s.liveSlots}, expansionBytes: countOperators(s.step) * operatorBytes,
+			newExpansion: func() expansion { return q.buildExpansion(s) }, idleExpansions: []expansion{q.buildExpansion(s)},
+		}
+	}
 	switch step := s.step.(type) {
 	case *plan.Lookup:
-		return q.buildLookup(input, s, step)
+		if !step.Merge {
+			return q.buildLookup(p, input, s)
+		}
 	case *plan.Filter:
 		return &filter{operator: input, query: q, step: step}
 	case *plan.Project:
@@ -31,54 +47,42 @@ func (q *Query) buildOperator(input operator, s *stage) operator {
 	case *plan.Limit:
 		return &limit{input: input, query: q, step: step, depth: s.depth, isCorrelated: len(getReadSlots(step)) > 0}
 	case *plan.Nested:
-		begin := &groupBegin{input: input, query: q, depth: s.depth + 1, outerRow: newHeldRow(s.liveSlots)}
-		q.operators = append(q.operators, begin)
-		return &groupEnd{input: q.buildPipeline(begin, s.children), begin: begin, query: q, kind: step.Kind, nestedSlots: s.outputSlots}
-	case *plan.Values:
-		return q.buildExpand(input, s, &valuesExpansion{query: q, step: step})
-	case *plan.Generate:
-		return q.buildExpand(input, s, &generatorExpansion{query: q, step: step})
-	case *plan.HashJoin:
-		return q.buildExpand(input, s, &hashJoinExpansion{
-			query: q, account: q.addAccount(s), build: q.buildPipeline(&initialRow{}, s.children),
-			buildKey: rowKey{columns: step.BuildKeys}, probeKey: rowKey{columns: step.ProbeKeys}, rows: rowBuffer{slots: s.keptSlots},
-		})
-	case *plan.SharedScan:
-		result := q.getSharedResult(s, step.Source)
-		return q.buildExpand(input, s, &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)})
+		return q.buildNested(p, input, s, s.depth+1, s.liveSlots)
 	case *plan.Distinct:
 		return &distinct{
-			operator: input, query: q, account: q.addAccount(s),
+			operator: input, query: q, account: q.newAccount(s, memoryForRows),
 			runs: runDetector{key: rowKey{columns: step.Keys[:step.PresortedCount]}}, key: rowKey{columns: step.Keys[step.PresortedCount:]},
 		}
 	case *plan.Sort:
 		return q.buildCollect(input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
 	case *plan.Aggregate:
 		return q.buildCollect(input, s, step.Keys[:step.PresortedCount], &aggregator{
-			query: q, account: q.addAccount(s), step: step,
+			query: q, account: q.newAccount(s, memoryForRows), step: step,
 			key: rowKey{columns: step.Keys[step.PresortedCount:]}, firstRows: rowBuffer{slots: s.keptSlots},
 		})
 	}
+	return &expand{input: input, query: q, expansion: q.buildExpansion(s), inputRow: newHeldRow(s.liveSlots)}
+}
+
+func (q *Query) buildExpansion(s *stage) expansion {
+	switch step := s.step.(type) {
+	case *plan.Lookup:
+		return &mergeExpansion{fetcher: q.getFetcher(s), spanAccount: q.newAccount(s, memoryForRows)}
+	case *plan.Values:
+		return &valuesExpansion{query: q, step: step}
+	case *plan.Generate:
+		return &generatorExpansion{query: q, step: step}
+	case *plan.HashJoin:
+		return &hashJoinExpansion{table: q.getHashTable(s, step), probeKey: rowKey{columns: step.ProbeKeys}}
+	case *plan.SharedScan:
+		result := q.getSharedResult(s, step.Source)
+		return &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}
+	case *plan.Nested:
+		return q.buildNestedExpansion(s, step)
+	case *plan.Alternatives:
+		return q.buildAlternatives(s)
+	}
 	panic(fmt.Sprintf("no operator for the plan step %T", s.step))
-}
-
-func (q *Query) buildLookup(input operator, s *stage, step *plan.Lookup) operator {
-	f := fetcher{query: q, step: step, estimates: &s.estimates, account: q.addAccount(s), profile: q.getProfile(s)}
-	if step.Merge {
-		return q.buildExpand(input, s, &mergeExpansion{fetcher: f})
-	}
-	result := &lookup{stageLayout: s.stageLayout, fetcher: f, input: input}
-	f.account.discardReadAhead = result.discardReadAhead
-	for _, earlier := range q.operators {
-		if host, ok := earlier.(*lookup); ok && s.host != nil && host.step == s.host.step {
-			host.allCompanions = append(host.allCompanions, result)
-		}
-	}
-	return result
-}
-
-func (q *Query) buildExpand(input operator, s *stage, expansion expansion) operator {
-	return &expand{input: input, query: q, expansion: expansion, inputRow: newHeldRow(s.liveSlots)}
 }
 
 func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, collector collector) operator {
@@ -90,7 +94,7 @@ func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, 
 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	result := &sorter{
-		query: q, account: q.addAccount(s), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
+		query: q, account: q.newAccount(s, memoryForRows), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
 		rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {
@@ -101,11 +105,41 @@ func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	return result
 }
 
-func (q *Query) addAccount(s *stage) *account {
-	_, isLookup := s.step.(*plan.Lookup)
-	result := q.budget.addAccount(isLookup)
-	if p := q.getProfile(s); p != nil {
-		p.account = result
+func (q *Query) buildLookup(p *pipeline, input operator, s *stage) operator {
+	f := q.getFetcher(s)
+	result := &lookup{fetcher: f, input: bufferedInput{operator: input}, window: window{stageLayout: &s.stageLayout, fetcher: f}}
+	for _, earlier := range p.operators {
+		if source, isLookup := earlier.(*lookup); isLookup && s.prefetchSource != nil && source.step == s.prefetchSource.step {
+			source.allPrefetchTargets = append(source.allPrefetchTargets, result)
+		}
 	}
+	return result
+}
+
+func (q *Query) buildNested(p *pipeline, input operator, s *stage, depth int, outerSlots []int) operator {
+	begin := &groupBegin{input: input, query: q, depth: depth, outerRow: newHeldRow(outerSlots)}
+	p.operators = append(p.operators, begin)
+	return &groupEnd{input: q.appendOperators(p, begin, s.children), begin: begin, query: q, kind: s.step.(*plan.Nested).Kind, nestedSlots: s.outputSlots}
+}
+
+func (q *Query) buildNestedExpansion(s *stage, step *plan.Nested) expansion {
+	result := &nestedExpansion{query: q, pipeline: &pipeline{}, inputRow: newHeldRow(s.inputSlots)}
+	result.pipeline.root = q.buildNested(result.pipeline, &initialRow{query: q, outerRow: &result.inputRow}, s, 1, s.inputSlots)
+	if !step.Memoize {
+		return result
+	}
+	table := getStageState(q, s, func() *memoTable { return &memoTable{account: q.newAccount(s, memoryForRows)} })
+	return &memoExpansion{expansion: result, query: q, table: table, inputSlots: s.inputSlots, outputSlots: s.outputSlots}
+}
+
+func (q *Query) buildAlternatives(s *stage) expansion {
+	result := &alternativesExpansion{
+		competition: getStageState(q, s, func() *competition { return &competition{} }),
+		query:       q, stage: s, account: q.newAccount(s, memoryForRows), inputRow: newHeldRow(s.inputSlots),
+	}
+	for range s.branches {
+		result.branches = append(result.branches, branch{rows: rowBuffer{slots: s.outputSlots}})
+	}
+	result.branches[0].pipeline = q.buildPipeline(&result.inputRow, s.branches[0])
 	return result
 }

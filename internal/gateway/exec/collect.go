@@ -36,10 +36,10 @@ func (c *collect) open(demand demand) {
 	c.input.open(c.collector.open(demand))
 }
 
-func (c *collect) next(urgent bool) (event, error) {
+func (c *collect) next(isRequired bool) (event, error) {
 	row := c.query.row
 	if c.heldEvent == eventPending {
-		if err := c.takeInput(urgent); err != nil || c.heldEvent == eventPending {
+		if err := c.takeInput(isRequired); err != nil || c.heldEvent == eventPending {
 			return eventPending, err
 		}
 	}
@@ -61,13 +61,13 @@ func (c *collect) next(urgent bool) (event, error) {
 	if err := c.collector.add(); err != nil {
 		return eventPending, err
 	}
-	return c.next(urgent)
+	return c.next(isRequired)
 }
 
 // takeInput adds rows to the run until it ends or the input is pending.
-func (c *collect) takeInput(urgent bool) error {
+func (c *collect) takeInput(isRequired bool) error {
 	for {
-		e, err := c.input.next(urgent)
+		e, err := c.input.next(isRequired)
 		if err != nil || e == eventPending {
 			return err
 		}

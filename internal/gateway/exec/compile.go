@@ -23,6 +23,13 @@ type stage struct {
 	step plan.Step
 	// children are the stages of a Nested, or the build stages of a HashJoin.
 	children []*stage
+	// branches are the stages of an Alternatives.
+	branches [][]*stage
+	// hasTasks reports that the step runs in a concurrentExpand.
+	hasTasks bool
+	// inputSlots lists the earlier slots that an Alternatives, or a Nested with tasks, reads.
+	inputSlots []int
+	slotOrder  slotOrder
 	// sharedStages are those of the source of a SharedScan.
 	sharedStages []*stage
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
@@ -30,28 +37,30 @@ type stage struct {
 	// keptSlots lists the slots that an Aggregate or a HashJoin keeps of each row.
 	keptSlots []int
 	estimates lookupEstimates
-	// host is the earlier lookup that starts the first reads of this one, or nil.
-	host *stage
+	// prefetchSource is the earlier lookup that starts the first reads of this one, or nil.
+	prefetchSource *stage
 }
 
 // Compile checks that every slot of p is written once before it is read, and works out which slots
 // each step must keep.
 func Compile(p *plan.Plan) (*Program, error) {
 	c := compiler{slotOrder: make([]int, p.SlotCount), sharedStages: map[*plan.SharedQuery][]*stage{}}
-	stages := c.compileSteps(p.Steps, []int{0})
+	stages := c.compileSteps(p.Steps, []int{0}, 0)
 	if unwritten := c.analyzeLiveness(stages, p.Output); len(unwritten) > 0 && c.err == nil {
 		c.err = fmt.Errorf("plan reads slots %v before it writes them", unwritten)
 	}
 	if c.err != nil {
 		return nil, c.err
 	}
-	assignCompanions(stages, nil)
+	assignPrefetches(stages, nil)
 	return &Program{plan: p, stages: stages}, nil
 }
 
+// slotOrder holds the 1-based rank in which each slot is written, or 0. Each branch has its own.
+type slotOrder []int
+
 type compiler struct {
-	// slotOrder holds the 1-based rank in which each slot is written, or 0.
-	slotOrder    []int
+	slotOrder    slotOrder
 	writtenCount int
 	sharedStages map[*plan.SharedQuery][]*stage
 	err          error
@@ -59,24 +68,34 @@ type compiler struct {
 
 // compileSteps returns a stage per step. groupStarts[d] is the number of slots that are written before
 // the enclosing group of depth d begins.
-func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int) (stages []*stage) {
+func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth int) (stages []*stage) {
 	for _, step := range steps {
-		s := &stage{step: step}
+		s := &stage{step: step, slotOrder: c.slotOrder}
 		s.depth, s.outerSlotCounts = len(groupStarts)-1, groupStarts
+		s.rootDepth = rootDepth
+		hasOneInputRow := len(stages) == 0 && s.depth == rootDepth
+		s.hasTasks = !hasOneInputRow && needsTasks(step)
 		s.estimates.replyBytes.Store(initialReplyBytes)
 		s.estimates.demandFactor.Store(demandUnit)
+		writtenSlots := getWrittenSlots(step)
 		switch step := step.(type) {
 		case *plan.Nested:
-			s.children = c.compileSteps(step.Steps, append(slices.Clip(groupStarts), c.writtenCount))
+			if s.hasTasks {
+				s.children = c.compileSteps(step.Steps, []int{c.writtenCount, c.writtenCount}, 1)
+			} else {
+				s.children = c.compileSteps(step.Steps, append(slices.Clip(groupStarts), c.writtenCount), rootDepth)
+			}
+		case *plan.Alternatives:
+			writtenSlots = c.compileBranches(s, step)
 		case *plan.HashJoin:
-			s.children = c.compileSteps(step.Build, []int{0})
+			s.children = c.compileSteps(step.Build, []int{0}, 0)
 		case *plan.SharedScan:
 			s.sharedStages = c.compileShared(step.Source)
 		}
 		for _, child := range s.children {
 			s.outputSlots = append(s.outputSlots, child.outputSlots...)
 		}
-		for _, slot := range getWrittenSlots(step) {
+		for _, slot := range writtenSlots {
 			if c.slotOrder[slot] != 0 {
 				c.err = fmt.Errorf("plan writes slot %d twice", slot)
 			}
@@ -86,6 +105,22 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int) (stages []
 		stages = append(stages, s)
 	}
 	return stages
+}
+
+// compileBranches returns the slots that every branch writes.
+func (c *compiler) compileBranches(s *stage, step *plan.Alternatives) (commonSlots []int) {
+	outerOrder := c.slotOrder
+	for i, steps := range step.Branches {
+		c.slotOrder = slices.Clone(outerOrder)
+		s.branches = append(s.branches, c.compileSteps(steps, []int{c.writtenCount}, 0))
+		var slots []int
+		for _, child := range s.branches[i] {
+			slots = append(slots, child.outputSlots...)
+		}
+		commonSlots = slices.DeleteFunc(slots, func(slot int) bool { return i > 0 && !slices.Contains(commonSlots, slot) })
+	}
+	c.slotOrder = outerOrder
+	return commonSlots
 }
 
 // analyzeLiveness sets the slot lists of stages, given the slots that are read after them, and returns
@@ -99,34 +134,41 @@ func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
 		read := slices.DeleteFunc(getReadSlots(s.step), isWritten)
 		switch step := s.step.(type) {
 		case *plan.Nested:
+			if s.hasTasks {
+				live = s.outputSlots
+			}
 			read = c.analyzeLiveness(s.children, live)
+		case *plan.Alternatives:
+			for _, branch := range s.branches {
+				read = append(read, c.analyzeLiveness(branch, s.outputSlots)...)
+			}
 		case *plan.HashJoin:
-			s.keptSlots = c.sortSlots(s.outputSlots)
+			s.keptSlots = s.slotOrder.sortSlots(s.outputSlots)
 			if outer := c.analyzeLiveness(s.children, appendColumnSlots(slices.Clone(s.keptSlots), step.BuildKeys)); len(outer) > 0 {
 				c.err = fmt.Errorf("the build side of a hash join reads the outer slots %v", outer)
 			}
 		case *plan.Aggregate:
-			s.keptSlots = c.sortSlots(passed)
+			s.keptSlots = s.slotOrder.sortSlots(passed)
 		}
-		live = c.sortSlots(append(passed, read...))
-		s.liveSlots = live
-		s.outerSlotCounts = c.countOuterSlots(live, s.outerSlotCounts)
+		live = s.slotOrder.sortSlots(append(passed, read...))
+		s.liveSlots, s.inputSlots = live, s.slotOrder.sortSlots(read)
+		s.outerSlotCounts = s.slotOrder.countOuterSlots(live, s.outerSlotCounts)
 	}
 	return live
 }
 
 // sortSlots returns the distinct slots in the order in which they are written.
-func (c *compiler) sortSlots(slots []int) []int {
+func (o slotOrder) sortSlots(slots []int) []int {
 	slots = slices.Clone(slots)
-	slices.SortFunc(slots, func(left, right int) int { return c.slotOrder[left] - c.slotOrder[right] })
+	slices.SortFunc(slots, func(left, right int) int { return o[left] - o[right] })
 	return slices.Compact(slots)
 }
 
-func (c *compiler) countOuterSlots(slots, groupStarts []int) []int {
+func (o slotOrder) countOuterSlots(slots, groupStarts []int) []int {
 	counts := make([]int, len(groupStarts))
 	for depth, writtenCount := range groupStarts {
 		for _, slot := range slots {
-			if c.slotOrder[slot] <= writtenCount {
+			if o[slot] <= writtenCount {
 				counts[depth]++
 			}
 		}

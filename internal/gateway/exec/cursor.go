@@ -19,22 +19,32 @@ type cursor struct {
 	resumeKey []byte
 }
 
-// take moves the reply of a ready position into the closed cursor, and narrows the position to what
-// the reply left out.
-func (c *cursor) take(f *fetcher, ready *position) {
-	c.page = ready.page
-	if ready.end == nil {
-		c.key, c.value, c.hasPoint = ready.start, ready.data, true
+// take moves the oldest reply of a position that is ready or has a backlog into the closed cursor.
+func (c *cursor) take(f *fetcher, source *position) {
+	if oldest := source.backlog; oldest != nil {
+		source.backlog = oldest.next
+		c.page = oldest.page
+		c.remaining, c.entryCount = oldest.data, 0
+		return
+	}
+	c.page = source.page
+	if source.end == nil {
+		c.key, c.value = source.start, source.data
+		c.hasPoint = true
 	} else {
-		c.remaining, c.entryCount = ready.data, 0
+		c.remaining, c.entryCount = source.data, 0
 	}
-	ready.state = positionDone
-	if ready.hasMore {
-		c.resumeKey = append(c.resumeKey[:0], ready.resumeKey...)
-		*f.getResumeBound(ready) = c.resumeKey
-		ready.state, ready.pageCount, ready.stallCount = positionUnrequested, min(ready.pageCount+1, maxPageCount), 0
+	if source.hasMore {
+		c.resumeKey = append(c.resumeKey[:0], source.resumeKey...)
 	}
-	ready.page, ready.data, ready.resumeKey = nil, nil, nil
+	f.takeReply(source, c.resumeKey)
+}
+
+func countEntries(data []byte) (count int) {
+	for ; len(data) > 0; count++ {
+		_, _, data = readwire.NextEntry(data)
+	}
+	return count
 }
 
 // advance moves to the next entry and reports whether there is one.
@@ -64,6 +74,7 @@ func (c *cursor) takePartial() types.Datum {
 func (c *cursor) close(f *fetcher) {
 	if c.page != nil {
 		f.releasePage(c.page)
-		c.page, c.key, c.value, c.remaining, c.hasPoint = nil, nil, nil, nil, false
+		c.page, c.hasPoint = nil, false
+		c.key, c.value, c.remaining = nil, nil, nil
 	}
 }

@@ -12,9 +12,9 @@ type distinct struct {
 
 func (d *distinct) open(demand demand) { d.operator.open(demand.toEstimate()) }
 
-func (d *distinct) next(urgent bool) (event, error) {
+func (d *distinct) next(isRequired bool) (event, error) {
 	for {
-		e, err := d.operator.next(urgent)
+		e, err := d.operator.next(isRequired)
 		if err != nil || e == eventPending {
 			return e, err
 		}

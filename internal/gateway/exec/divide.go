@@ -12,29 +12,29 @@ func isSparseSpan(span *position) bool { return span.pageCount >= 2 && span.need
 // divideHead puts the next ranges of the head span in front of it, as positions that are read in
 // parallel, and reports whether it did. Their number doubles with each call, which bounds the work that
 // a LIMIT can waste.
-func (l *lookup) divideHead(head *position) (bool, error) {
-	row, first := l.query.row, l.window[0]
+func (w *window) divideHead(head *position) (bool, error) {
+	row, first := w.query.row, w.chunks[0]
 	partCount := min(1<<min(head.pageCount, 16), maxSpanParts)
 	partBytes := positionOverheadBytes + len(head.start) + len(head.end)
-	// The parts may take only some of the room, since their replies need the rest.
-	for partCount > 0 && !l.account.hasRoom(4*partCount*partBytes) {
+	// The parts may take only some of the capacity, since their replies need the rest.
+	for partCount > 0 && !w.account.hasCapacity(4*partCount*partBytes) {
 		partCount /= 2
 	}
-	boundaries := l.query.storage.FindBoundaries(head.start, head.end, l.step.Reverse, partCount)
+	boundaries := w.query.storage.FindBoundaries(head.start, head.end, w.step.Reverse, partCount)
 	if len(boundaries) == 0 {
 		return false, nil
 	}
-	s := l.newSegment()
-	l.window = slices.Insert(l.window, 0, s)
+	c := w.newChunk()
+	w.chunks = slices.Insert(w.chunks, 0, c)
 	for _, boundary := range boundaries {
 		part := position{start: head.start, end: boundary}
-		if l.step.Reverse {
+		if w.step.Reverse {
 			part = position{start: boundary, end: head.end}
 		}
-		s.positions = append(s.positions, part)
-		*l.getResumeBound(head) = boundary
+		c.positions = append(c.positions, part)
+		*w.getResumeBound(head) = boundary
 	}
 	head.pageCount = min(head.pageCount+1, maxPageCount)
 	first.rows.restoreRow(int(head.rowIndex), row)
-	return true, l.reserveForSegment(s, s.rows.appendRow(row)+len(boundaries)*partBytes)
+	return true, w.reserveForChunk(c, c.rows.appendRow(row)+len(boundaries)*partBytes)
 }

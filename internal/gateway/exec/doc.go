@@ -5,7 +5,7 @@
 // next row depends on a reply returns eventPending, after it has started whatever reads it can, and
 // Query.Next waits for a reply in one place. Reads of all stages therefore overlap, and a query
 // stops completely when its caller stops pulling (I16). A lookup that does not need the result of the
-// one before it does not wait for it either (companion.go).
+// one before it does not wait for it either (prefetch.go).
 //
 // # Rows
 //
@@ -23,9 +23,15 @@
 //
 // # Demand
 //
-// A pull is urgent if the client is waiting for its result, and speculative if a lookup is filling
-// its window. Under a LIMIT, lookups size their reads from the limit and start them only for urgent
+// A pull is required if the client is waiting for its result, and speculative if a lookup is filling
+// its window. Under a LIMIT, lookups size their reads from the limit and start them only for required
 // pulls. Without one they read ahead as far as the budget allows.
+//
+// # Tasks
+//
+// Where the reads for an input row depend on that row's earlier replies, one chain would take a round
+// trip per row. Such a step gets operators of its own for each of many rows, whose requests share
+// batches (concurrent.go, I26). Equivalent plans compete in the same way (alternatives.go, I25).
 //
 // # Memory
 //

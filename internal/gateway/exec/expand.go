@@ -12,7 +12,7 @@ type expansion interface {
 	start() error
 	// next sets the slots of the next row and returns eventRow, or returns eventPending, or returns
 	// eventQueryEnd after the last row.
-	next(urgent bool) (event, error)
+	next(isRequired bool) (event, error)
 	// stop ends the rows of the input row, early or not.
 	stop()
 	close()
@@ -32,7 +32,7 @@ func (x *expand) open(demand demand) {
 	x.input.open(demand.toEstimate())
 }
 
-func (x *expand) next(urgent bool) (event, error) {
+func (x *expand) next(isRequired bool) (event, error) {
 	for {
 		if x.isStarted {
 			// An expansion can run for long without a read.
@@ -40,12 +40,12 @@ func (x *expand) next(urgent bool) (event, error) {
 				return eventPending, err
 			}
 			x.inputRow.restore(x.query.row)
-			if e, err := x.expansion.next(urgent); e != eventQueryEnd || err != nil {
+			if e, err := x.expansion.next(isRequired); e != eventQueryEnd || err != nil {
 				return e, err
 			}
 			x.stop()
 		}
-		if e, err := x.input.next(urgent); e != eventRow || err != nil {
+		if e, err := x.input.next(isRequired); e != eventRow || err != nil {
 			return e, err
 		}
 		x.inputRow.save(x.query.row)

@@ -2,188 +2,171 @@ package exec
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
-	"github.com/dustin/go-humanize"
-
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
-// Explain describes the steps in the order in which rows pass through them.
-func (p *Program) Explain() []string {
-	e := explainer{plan: p.plan}
-	e.explainStages(p.stages, "")
-	return e.lines
+// Explanation is the output of EXPLAIN. Its JSON form is that of EXPLAIN (FORMAT JSON).
+type Explanation struct {
+	// Operation is set by the caller for a statement that writes.
+	Operation string `json:"Operation,omitempty"`
+	// Steps is in the order in which rows pass through them.
+	Steps []ExplainedStep `json:"Steps"`
+	*ExecutionSummary
 }
 
-// Explain is Program.Explain with what each step did. It needs Options.Analyze, and its read
-// counters are complete once the query has ended.
-func (q *Query) Explain() []string {
-	e := explainer{plan: q.program.plan, profiles: q.profiles}
-	e.explainStages(q.program.stages, "")
-	return append(e.lines, fmt.Sprintf("Peak Memory: %s of %s", formatBytes(q.budget.peakBytes), formatBytes(q.budget.limitBytes)))
+// ExecutionSummary has the figures of a whole execution.
+type ExecutionSummary struct {
+	KeyCount       int `json:"Keys Read"`
+	RoundTripCount int `json:"Round Trips"`
+	// PlanChangeCount is the number of input rows for which a branch other than the first has won.
+	PlanChangeCount int `json:"Plan Changes"`
+	PeakBytes       int `json:"Peak Memory Bytes"`
+	BudgetBytes     int `json:"Memory Budget Bytes"`
+	// Milliseconds is set by the caller.
+	Milliseconds float64 `json:"Execution Time"`
+}
+
+// ExplainedStep is one step, or one branch of an Alternatives step.
+type ExplainedStep struct {
+	Title         string   `json:"Step"`
+	Details       []string `json:"Details,omitempty"`
+	EstimatedRows *float64 `json:"Plan Rows,omitempty"`
+	// ActualRows and the figures after it are set only for an executed query.
+	ActualRows  *int            `json:"Actual Rows,omitempty"`
+	ChosenCount *int            `json:"Times Chosen,omitempty"`
+	PeakBytes   *int            `json:"Peak Memory Bytes,omitempty"`
+	Reads       *ExplainedReads `json:"Reads,omitempty"`
+	Steps       []ExplainedStep `json:"Steps,omitempty"`
+}
+
+// ExplainedReads sums the batches of a lookup, except that StoreCount is the most of any one batch.
+type ExplainedReads struct {
+	KeyCount      int `json:"Keys"`
+	BatchCount    int `json:"Batches"`
+	RequestCount  int `json:"Requests"`
+	StoreCount    int `json:"Stores"`
+	HedgeCount    int `json:"Hedges"`
+	RetryCount    int `json:"Retries"`
+	CacheHitCount int `json:"Cache Hits"`
+	// WaitMilliseconds is the time for which the query was blocked on this lookup's head.
+	WaitMilliseconds float64 `json:"Head Wait Time"`
+}
+
+// Explain returns the lines of the plan, without estimates.
+func (p *Program) Explain() []string { return p.GetExplanation(false).FormatLines() }
+
+// GetExplanation describes the plan.
+func (p *Program) GetExplanation(hasEstimates bool) Explanation {
+	e := explainer{plan: p.plan, hasEstimates: hasEstimates}
+	return Explanation{Steps: e.explainStages(p.stages)}
+}
+
+// GetExplanation describes the plan and what each step did. It needs Options.Analyze, and follows Close.
+func (q *Query) GetExplanation(hasEstimates bool) Explanation {
+	e := explainer{plan: q.program.plan, hasEstimates: hasEstimates, profiles: q.profiles}
+	return Explanation{Steps: e.explainStages(q.program.stages), ExecutionSummary: &ExecutionSummary{
+		KeyCount: q.keyCount, RoundTripCount: q.roundTripCount, PlanChangeCount: q.planChangeCount,
+		PeakBytes: q.budget.peakBytes, BudgetBytes: q.budget.limitBytes,
+	}}
 }
 
 type explainer struct {
-	plan     *plan.Plan
-	profiles map[*stage]*stageProfile
-	lines    []string
+	plan         *plan.Plan
+	hasEstimates bool
+	profiles     map[*stage]*stageProfile
 	// explainedSources lists the shared queries whose steps are printed, under their first scan.
 	explainedSources []*plan.SharedQuery
 }
 
-func (e *explainer) explainStages(stages []*stage, indent string) {
-	for _, s := range stages {
-		title, details := e.describeStep(s.step)
-		if s.host != nil {
-			details = append(details, "Starts With: "+s.host.step.(*plan.Lookup).IndexName)
+func (e *explainer) explainStages(stages []*stage) []ExplainedStep {
+	steps := make([]ExplainedStep, len(stages))
+	for i, s := range stages {
+		step := &steps[i]
+		step.Title, step.Details = e.describeStep(s.step)
+		if s.prefetchSource != nil {
+			step.Details = append(step.Details, "Starts With: "+s.prefetchSource.step.(*plan.Lookup).IndexName)
+		}
+		if rowCount, isEstimated := e.plan.Estimates[s.step]; isEstimated && e.hasEstimates {
+			step.EstimatedRows = new(math.Ceil(min(rowCount, math.MaxInt64)))
 		}
 		if profile := e.profiles[s]; profile != nil {
-			title += fmt.Sprintf(" (rows=%d", profile.rowCount)
-			if profile.account != nil {
-				title += " peak_memory=" + formatBytes(profile.account.peakBytes)
-			}
-			title += ")"
-			if _, isLookup := s.step.(*plan.Lookup); isLookup {
-				details = append(details, describeReads(profile))
-			}
+			profile.describe(s, step)
 		}
-		e.lines = append(e.lines, indent+title)
-		for _, detail := range details {
-			e.lines = append(e.lines, indent+"  "+detail)
-		}
-		e.explainStages(s.children, indent+"  | ")
+		step.Steps = append(e.explainStages(s.children), e.explainBranches(s)...)
 		if scan, ok := s.step.(*plan.SharedScan); ok && !slices.Contains(e.explainedSources, scan.Source) {
 			e.explainedSources = append(e.explainedSources, scan.Source)
-			e.explainStages(s.sharedStages, indent+"  | ")
+			step.Steps = e.explainStages(s.sharedStages)
 		}
 	}
+	return steps
 }
 
-var nestedKindNames = map[plan.NestedKind]string{
-	plan.Inner: "Lateral Join", plan.Left: "Left Join", plan.Semi: "Semi Join", plan.Anti: "Anti Join",
-	plan.First: "First Row Subquery", plan.Single: "Scalar Subquery",
-}
-
-func (e *explainer) describeStep(step plan.Step) (title string, details []string) {
-	switch step := step.(type) {
-	case *plan.Lookup:
-		return describeLookup(step)
-	case *plan.Filter:
-		return "Filter: " + step.Predicate.String(), nil
-	case *plan.Project:
-		return "Project: " + joinDescriptions(step.Expressions, expr.Expr.String), nil
-	case *plan.Values:
-		return fmt.Sprintf("Values: %d rows", len(step.Rows)), nil
-	case *plan.Generate:
-		return "Function Scan: " + step.Generator.String(), nil
-	case *plan.SharedScan:
-		return "Shared Scan on " + step.Source.Name, nil
-	case *plan.Limit:
-		return describeLimit(step), nil
-	case *plan.Nested:
-		return nestedKindNames[step.Kind], nil
-	case *plan.HashJoin:
-		if len(step.BuildKeys) == 0 {
-			return "Materialize", nil
+func (e *explainer) explainBranches(s *stage) (branches []ExplainedStep) {
+	for i, stages := range s.branches {
+		branch := ExplainedStep{Title: fmt.Sprint("Plan ", i+1), Steps: e.explainStages(stages)}
+		if i >= len(s.branches)-s.step.(*plan.Alternatives).FallbackCount {
+			branch.Title += ", if memory is short"
 		}
-		return fmt.Sprintf("Hash Join: (%s) = (%s)", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
-	case *plan.Distinct:
-		return "Distinct: " + e.describeColumns(step.Keys), e.describePresorted(step.Keys[:step.PresortedCount])
-	case *plan.Sort:
-		title = "Sort: " + joinDescriptions(step.Keys, e.describeSortKey)
-		if step.PresortedCount > 0 {
-			title = "Incremental " + title
+		if profile := e.profiles[s]; profile != nil {
+			branch.ChosenCount = new(profile.winCounts[i])
 		}
-		return title, e.describePresorted(getSortColumns(step.Keys[:step.PresortedCount]))
-	case *plan.Aggregate:
-		if len(step.Keys) > 0 {
-			details = append([]string{"Group Key: " + e.describeColumns(step.Keys)}, e.describePresorted(step.Keys[:step.PresortedCount])...)
+		branches = append(branches, branch)
+	}
+	return branches
+}
+
+// FormatLines returns the text form.
+func (e Explanation) FormatLines() (lines []string) {
+	if e.Operation != "" {
+		lines = append(lines, e.Operation)
+	}
+	lines = appendStepLines(lines, e.Steps, "")
+	if e.ExecutionSummary == nil {
+		return lines
+	}
+	lines = append(lines, fmt.Sprint("Round Trips: ", e.RoundTripCount))
+	if e.PlanChangeCount > 0 {
+		lines = append(lines, fmt.Sprint("Plan Changes: ", e.PlanChangeCount))
+	}
+	return append(lines, fmt.Sprintf("Peak Memory: %s of %s", formatBytes(e.PeakBytes), formatBytes(e.BudgetBytes)),
+		fmt.Sprintf("Execution Time: %.3f ms", e.Milliseconds))
+}
+
+func appendStepLines(lines []string, steps []ExplainedStep, indent string) []string {
+	for _, step := range steps {
+		lines = append(lines, indent+step.Title+step.formatFigures())
+		for _, detail := range step.Details {
+			lines = append(lines, indent+"  "+detail)
 		}
-		calls := joinDescriptions(step.Calls, func(call plan.AggregateCall) string { return call.Function.String() })
-		return strings.TrimSuffix("Aggregate: "+calls, ": "), details
+		if r := step.Reads; r != nil {
+			lines = append(lines, fmt.Sprintf("%s  Reads: keys=%d batches=%d requests=%d stores=%d hedges=%d retries=%d cache_hits=%d head_wait=%.3fms",
+				indent, r.KeyCount, r.BatchCount, r.RequestCount, r.StoreCount, r.HedgeCount, r.RetryCount, r.CacheHitCount, r.WaitMilliseconds))
+		}
+		lines = appendStepLines(lines, step.Steps, indent+"  | ")
 	}
-	return fmt.Sprintf("%T", step), nil
+	return lines
 }
 
-func describeLookup(step *plan.Lookup) (title string, details []string) {
-	switch {
-	case step.MustExist:
-		title = "Fetch"
-	case step.Merge:
-		title = "Merged Index Scan"
-	case len(step.Spans.GetInputSlots()) > 0:
-		title = "Lookup Join"
-	default:
-		title = "Index Scan"
+func (s *ExplainedStep) formatFigures() string {
+	var figures []string
+	if s.ActualRows != nil {
+		figures = append(figures, fmt.Sprint("rows=", *s.ActualRows))
 	}
-	if step.Reverse {
-		title += " Backward"
+	if s.ChosenCount != nil {
+		figures = append(figures, fmt.Sprint("chosen=", *s.ChosenCount))
 	}
-	if condition := step.Spans.String(); condition != "" && !step.MustExist {
-		details = append(details, "Index Cond: "+condition)
+	if s.PeakBytes != nil {
+		figures = append(figures, "peak_memory="+formatBytes(*s.PeakBytes))
 	}
-	if step.BucketCount > 0 {
-		details = append(details, fmt.Sprintf("Hash Buckets: %d", step.BucketCount))
+	if s.EstimatedRows != nil {
+		figures = append(figures, fmt.Sprintf("estimate=%.0f", *s.EstimatedRows))
 	}
-	if step.Pushdown != nil && step.Pushdown.HasFilter() {
-		details = append(details, "Store Filter: "+step.Pushdown.String())
+	if len(figures) == 0 {
+		return ""
 	}
-	if step.Pushdown != nil && step.Pushdown.HasAggregation() {
-		details = append(details, "Store Aggregation")
-	}
-	return fmt.Sprintf("%s using %s on %s", title, step.IndexName, step.TableName), details
-}
-
-func describeLimit(step *plan.Limit) string {
-	title := "Limit:"
-	if step.Count != nil {
-		title += " " + step.Count.String()
-	}
-	if step.Offset != nil {
-		title += " offset " + step.Offset.String()
-	}
-	return title
-}
-
-func describeReads(p *stageProfile) string {
-	return fmt.Sprintf("Reads: keys=%d batches=%d requests=%d stores=%d hedges=%d retries=%d cache_hits=%d head_wait=%.3fms",
-		p.reads.KeysRead, p.pageCount, p.reads.Requests, p.reads.StoresTouched, p.reads.Hedges, p.reads.Retries,
-		p.reads.CacheHits, p.headWait.Seconds()*1000)
-}
-
-func (e *explainer) describePresorted(columns []plan.Column) []string {
-	if len(columns) == 0 {
-		return nil
-	}
-	return []string{"Presorted Key: " + e.describeColumns(columns)}
-}
-
-func (e *explainer) describeColumns(columns []plan.Column) string {
-	return joinDescriptions(columns, e.describeColumn)
-}
-
-func (e *explainer) describeColumn(column plan.Column) string {
-	if names := e.plan.SlotNames; column.Slot < len(names) && names[column.Slot] != "" {
-		return names[column.Slot]
-	}
-	return fmt.Sprintf("column%d", column.Slot)
-}
-
-func (e *explainer) describeSortKey(key plan.SortKey) string {
-	return expr.OrderKey{Value: expr.NewColumn(key.Slot, e.describeColumn(key.Column), key.Type), Descending: key.Descending, NullsFirst: key.NullsFirst}.String()
-}
-
-func joinDescriptions[Element any](elements []Element, describe func(Element) string) string {
-	descriptions := make([]string, len(elements))
-	for i, element := range elements {
-		descriptions[i] = describe(element)
-	}
-	return strings.Join(descriptions, ", ")
-}
-
-func formatBytes(byteCount int) string {
-	return strings.ReplaceAll(humanize.IBytes(uint64(byteCount)), " ", "")
+	return " (" + strings.Join(figures, " ") + ")"
 }

@@ -14,9 +14,9 @@ type filter struct {
 func (f *filter) open(demand demand) { f.operator.open(demand.toEstimate()) }
 func (f *filter) close()             {}
 
-func (f *filter) next(urgent bool) (event, error) {
+func (f *filter) next(isRequired bool) (event, error) {
 	for {
-		e, err := f.operator.next(urgent)
+		e, err := f.operator.next(isRequired)
 		if e != eventRow || err != nil {
 			return e, err
 		}

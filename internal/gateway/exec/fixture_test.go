@@ -168,6 +168,7 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	}
 	require.LessOrEqual(t, s.peakOpenBytes, query.budget.peakBytes)
 	require.LessOrEqual(t, query.budget.peakBytes, options.BudgetBytes)
+	s.roundTripCount, s.planChangeCount = query.roundTripCount, query.planChangeCount
 	query.Close()
 	require.Zero(t, query.budget.usedBytes)
 	require.Zero(t, s.openCount)

@@ -79,7 +79,7 @@ func (l *limit) evaluateBound(bound expr.Expr, defaultValue int64, clause, code 
 	return value.Int(), nil
 }
 
-func (l *limit) next(urgent bool) (event, error) {
+func (l *limit) next(isRequired bool) (event, error) {
 	if l.depth == 0 && !l.hasGroup {
 		// LIMIT 0 reads nothing. A nested limit must first receive its outer slots.
 		if err := l.evaluateBounds(); err != nil || l.rowsToEmit == 0 {
@@ -91,7 +91,7 @@ func (l *limit) next(urgent bool) (event, error) {
 		if l.needsInputToSkip {
 			l.skipGroup(l.depth)
 		}
-		e, err := l.input.next(urgent)
+		e, err := l.input.next(isRequired)
 		if err != nil || e == eventPending {
 			return e, err
 		}

@@ -2,7 +2,9 @@ package exec
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
+	"math"
 
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -10,22 +12,26 @@ import (
 // mergeExpansion reads all spans of one input row at once, and merges them by the key bytes after
 // each span's prefix.
 type mergeExpansion struct {
-	fetcher
-	spans     plan.Spans
-	positions []position
-	cursors   []cursor
+	*fetcher
+	// spanAccount holds the positions and cursors, so that they do not take the memory of their replies.
+	spanAccount *account
+	sizer       pageSizer
+	spans       plan.Spans
+	positions   []position
+	cursors     []cursor
 	// order is a heap of the indexes of the cursors that have an entry.
 	order []int
 	// starved lists the spans whose next entry must be known before another can be emitted.
-	starved       []int
-	hasEmitted    bool
-	demand        demand
-	reservedBytes int
-	scratch       []byte
+	starved    []int
+	hasEmitted bool
+	demand     demand
+	// continuationLimit is how many other spans continue with a starved one. It grows whenever a span other
+	// than lastStarvedIndex is starved, since one long run in a single span needs no others.
+	continuationLimit, lastStarvedIndex int
+	scratch                             []byte
 }
 
 func (m *mergeExpansion) open(demand demand) {
-	m.fetcher.open()
 	m.demand = demand
 }
 
@@ -39,16 +45,11 @@ func (m *mergeExpansion) start() error {
 	}
 	// A cursor also keeps a resume key.
 	byteCount := 2*len(m.spans.Keys) + spanCount*positionOverheadBytes
-	if err := m.account.reserve(m.query.ctx, byteCount); err != nil {
+	if err := m.spanAccount.reserve(m.query.ctx, byteCount); err != nil {
 		return err
 	}
-	m.reservedBytes = byteCount
-	// Every span holds a reply at all times. Each is expected to give an equal part of the result, with
-	// a margin, since a second page costs a round trip.
-	m.spanByteLimit = min(maxSpanPageBytes, m.account.readAheadBytes/3/spanCount)
-	if groupRows := m.demand.groupRows; groupRows > 0 {
-		m.spanRowLimit = min(groupRows, 4*groupRows/spanCount+4)
-	}
+	m.sizer = m.newSizer(spanCount)
+	m.continuationLimit, m.lastStarvedIndex = 0, -1
 	for i, span := range m.spans.List {
 		start, end := m.spans.GetBounds(span)
 		m.positions = append(m.positions, position{start: start, end: end})
@@ -58,7 +59,24 @@ func (m *mergeExpansion) start() error {
 	return nil
 }
 
-func (m *mergeExpansion) next(urgent bool) (event, error) {
+// newSizer divides the memory and the demand between the spans, since each holds a reply at all times.
+func (m *mergeExpansion) newSizer(spanCount int) pageSizer {
+	// With only one entry, a span would be starved by the first row that it gives.
+	const minRowLimit, typicalEntryBytes = 2, 48
+	s := pageSizer{spanByteLimit: min(maxSpanPageBytes, m.query.budget.readAheadBytes/3/spanCount)}
+	// Without a row limit, the first spans of a page would take the byte cap of the others.
+	s.maxRowLimit = max(s.spanByteLimit/typicalEntryBytes, minRowLimit)
+	s.spanByteLimit = s.maxRowLimit * typicalEntryBytes
+	s.maxRowLimit = min(s.maxRowLimit, cmp.Or(m.query.options.MaxBatchRows, math.MaxInt), cmp.Or(m.demand.exactRows, math.MaxInt))
+	// Each span is expected to give an equal part of the result, with a margin, since a second page costs a round trip.
+	s.firstRowLimit = min(m.demand.groupRows, 4*m.demand.groupRows/spanCount+4)
+	if s.firstRowLimit == 0 {
+		s.firstRowLimit = max(2*maxChunkPositions/spanCount, 8)
+	}
+	return s
+}
+
+func (m *mergeExpansion) next(isRequired bool) (event, error) {
 	if m.hasEmitted {
 		m.hasEmitted = false
 		if first := m.order[0]; m.cursors[first].advance() {
@@ -68,7 +86,7 @@ func (m *mergeExpansion) next(urgent bool) (event, error) {
 			heap.Pop(m)
 		}
 	}
-	if err := m.feedStarvedSpans(urgent); len(m.starved) > 0 || err != nil {
+	if err := m.feedStarvedSpans(isRequired); len(m.starved) > 0 || err != nil {
 		return eventPending, err
 	}
 	if len(m.order) == 0 {
@@ -81,10 +99,10 @@ func (m *mergeExpansion) next(urgent bool) (event, error) {
 
 // feedStarvedSpans moves the starved spans that have an entry to the heap, drops those that have
 // ended, and leaves those that wait for a reply.
-func (m *mergeExpansion) feedStarvedSpans(urgent bool) error {
+func (m *mergeExpansion) feedStarvedSpans(isRequired bool) error {
 	waiting := m.starved[:0]
 	for _, index := range m.starved {
-		isWaiting, err := m.feedSpan(index, urgent)
+		isWaiting, err := m.feedSpan(index, isRequired)
 		if err != nil {
 			return err
 		}
@@ -96,19 +114,17 @@ func (m *mergeExpansion) feedStarvedSpans(urgent bool) error {
 	return nil
 }
 
-func (m *mergeExpansion) feedSpan(index int, urgent bool) (isWaiting bool, err error) {
+func (m *mergeExpansion) feedSpan(index int, isRequired bool) (isWaiting bool, err error) {
 	c, span := &m.cursors[index], &m.positions[index]
 	for !c.advance() {
-		c.close(&m.fetcher)
+		c.close(m.fetcher)
 		hasProgress := true
-		switch span.state {
-		case positionReady:
-			c.take(&m.fetcher, span)
-		case positionUnrequested:
-			if hasProgress = urgent || m.demand.totalRows == 0; hasProgress {
-				hasProgress, err = m.request(m.positions[index:], maxSegmentPositions, urgent)
-			}
-		case positionRequested:
+		switch {
+		case span.state == positionReady || span.backlog != nil:
+			c.take(m.fetcher, span)
+		case span.state == positionUnrequested:
+			hasProgress, err = m.requestSpan(index, isRequired)
+		case span.state == positionRequested:
 			hasProgress, err = m.poll(span)
 		default:
 			return false, nil
@@ -121,27 +137,60 @@ func (m *mergeExpansion) feedSpan(index int, urgent bool) (isWaiting bool, err e
 	return false, nil
 }
 
+// requestSpan starts a page for a starved span, and reports whether it did. The spans nearest to the top of
+// the heap, which are likely to be starved next, continue with it (I26).
+func (m *mergeExpansion) requestSpan(index int, isRequired bool) (bool, error) {
+	if m.demand.isLazy() && !isRequired {
+		return false, nil
+	}
+	pageCount := m.positions[index].pageCount
+	isStarted, err := m.request(m.positions[index:], maxChunkPositions, &m.sizer, isRequired)
+	if !isStarted || err != nil || pageCount == 0 {
+		return isStarted, err
+	}
+	if index != m.lastStarvedIndex && m.lastStarvedIndex >= 0 {
+		m.continuationLimit = min(4*m.continuationLimit+8, len(m.positions))
+	}
+	m.lastStarvedIndex = index
+	c := m.newContinuations(&m.sizer, m.continuationLimit)
+	for _, other := range m.order[:min(len(m.order), m.continuationLimit)] {
+		// The others are expected to need as many pages as the starved span.
+		if !c.continueIf(&m.positions[other], func(span *position) bool { return span.pageCount < pageCount }) {
+			break
+		}
+	}
+	return true, c.start()
+}
+
+// discardReadAhead leaves the replies of the starved spans, which the next row needs.
+func (m *mergeExpansion) discardReadAhead() {
+	for _, index := range m.order {
+		m.discardReplies(&m.positions[index])
+	}
+}
+
 func (m *mergeExpansion) stop() {
 	for i := range m.positions {
-		m.cursors[i].close(&m.fetcher)
-		m.detach(&m.positions[i], positionDone)
+		m.cursors[i].close(m.fetcher)
+		m.skip(&m.positions[i])
 	}
-	m.account.release(m.reservedBytes)
+	m.spanAccount.releaseAll()
 	if cap(m.spans.List) > maxRetainedElements {
 		m.spans = plan.Spans{}
 	}
 	m.spans.Reset()
 	m.positions, m.cursors = resetSlice(m.positions), resetSlice(m.cursors)
-	m.order, m.starved, m.hasEmitted, m.reservedBytes = m.order[:0], m.starved[:0], false, 0
+	m.order, m.starved = m.order[:0], m.starved[:0]
+	m.hasEmitted = false
 }
+
+func (m *mergeExpansion) close() {}
 
 func (m *mergeExpansion) Len() int      { return len(m.order) }
 func (m *mergeExpansion) Swap(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] }
 
-//nolint:forbidigo // heap.Interface has this signature.
 func (m *mergeExpansion) Push(index any) { m.order = append(m.order, index.(int)) }
 
-//nolint:forbidigo // heap.Interface has this signature.
 func (m *mergeExpansion) Pop() any {
 	m.order = m.order[:len(m.order)-1]
 	return nil

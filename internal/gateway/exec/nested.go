@@ -24,13 +24,13 @@ func (b *groupBegin) open(demand) {
 	b.input.open(b.outerDemand)
 }
 
-func (b *groupBegin) next(urgent bool) (event, error) {
+func (b *groupBegin) next(isRequired bool) (event, error) {
 	if b.hasGroup {
 		b.hasGroup = false
 		b.outerRow.restore(b.query.row)
 		return event(b.depth), nil
 	}
-	e, err := b.input.next(urgent)
+	e, err := b.input.next(isRequired)
 	if e == eventRow && err == nil {
 		b.hasGroup = true
 		b.outerRow.save(b.query.row)
@@ -76,13 +76,13 @@ func (g *groupEnd) open(demand demand) {
 	g.input.open(demand)
 }
 
-func (g *groupEnd) next(urgent bool) (event, error) {
+func (g *groupEnd) next(isRequired bool) (event, error) {
 	depth := g.begin.depth
 	for {
 		if g.needsInputToSkip {
 			g.skipGroup(depth)
 		}
-		e, err := g.input.next(urgent)
+		e, err := g.input.next(isRequired)
 		if err != nil || e == eventPending {
 			return e, err
 		}

@@ -13,7 +13,7 @@ const (
 	// eventRow means that the shared row holds the next row.
 	eventRow event = -1
 	// eventPending means that the next event depends on a read that is in flight or, for a
-	// speculative pull, on a read that only an urgent pull starts.
+	// speculative pull, on a read that only a required pull starts.
 	eventPending event = -2
 	// eventQueryEnd closes the outermost group. An operator is not pulled again after it.
 	eventQueryEnd event = 0
@@ -26,7 +26,7 @@ func (e event) endsGroup(depth int) bool { return e >= 0 && int(e) <= depth }
 type operator interface {
 	// open prepares an execution and passes the demand for its input on.
 	open(demand demand)
-	next(urgent bool) (event, error)
+	next(isRequired bool) (event, error)
 	// skipGroup discards the remaining rows of the current group of the given depth, so that the
 	// next event is the end of that group. The caller has received a row of the group.
 	skipGroup(depth int)
@@ -48,6 +48,9 @@ type demand struct {
 // a window ahead are few beside the rows needed.
 const maxLazyRows = 8192
 
+// isLazy reports whether only a required pull may start reads.
+func (d demand) isLazy() bool { return d.totalRows > 0 && d.groupRows > 0 }
+
 // toEstimate returns the demand for the input of a step that may drop or multiply rows.
 func (d demand) toEstimate() demand {
 	d.exactRows = 0
@@ -56,8 +59,10 @@ func (d demand) toEstimate() demand {
 
 // stageLayout is the part of a compiled step that all operators need.
 type stageLayout struct {
-	// depth is the number of enclosing Nested steps.
+	// depth is the number of enclosing Nested steps in its pipeline.
 	depth int
+	// rootDepth is the greatest depth at which the pipeline has only one group.
+	rootDepth int
 	// liveSlots lists the input slots that this step or a later one reads, in the order in which
 	// they are written.
 	liveSlots []int
@@ -87,21 +92,3 @@ func resetSlice[Slice ~[]Element, Element any](slice Slice) Slice {
 	}
 	return slices.Delete(slice, 0, len(slice))
 }
-
-// initialRow is the start of every pipeline: one row with no slot set.
-type initialRow struct {
-	emitted bool
-}
-
-func (r *initialRow) open(demand) { r.emitted = false }
-
-func (r *initialRow) next(bool) (event, error) {
-	if r.emitted {
-		return eventQueryEnd, nil
-	}
-	r.emitted = true
-	return eventRow, nil
-}
-
-func (r *initialRow) skipGroup(int) {}
-func (r *initialRow) close()        {}

@@ -1,22 +1,17 @@
 package exec
 
 import (
-	"time"
-
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
-// stageProfile holds the EXPLAIN ANALYZE figures of one stage. It wraps the stage's operator to count rows.
+// stageProfile holds the EXPLAIN ANALYZE figures of one stage.
 type stageProfile struct {
-	operator
 	rowCount int
-	// account is nil for a stage that keeps no memory.
-	account *account
-	// reads sums the pages of a lookup, except that StoresTouched is the most of any one page.
-	reads     kv.Stats
-	pageCount int
-	// headWait is the time for which the query was blocked on this lookup's head.
-	headWait time.Duration
+	memories []*stageMemory
+	// winCounts has the number of input rows for which each branch of an Alternatives has won.
+	winCounts map[int]int
+	reads     ExplainedReads
 }
 
 // getProfile returns nil unless the query is analyzed.
@@ -27,25 +22,46 @@ func (q *Query) getProfile(s *stage) *stageProfile {
 	return q.profiles[s]
 }
 
-func (p *stageProfile) wrap(input operator) operator {
-	p.operator = input
-	return p
+// rowCounter counts the rows of an operator in the profile of its stage.
+type rowCounter struct {
+	operator
+	profile *stageProfile
 }
 
-func (p *stageProfile) next(urgent bool) (event, error) {
-	e, err := p.operator.next(urgent)
+func (r *rowCounter) next(isRequired bool) (event, error) {
+	e, err := r.operator.next(isRequired)
 	if e == eventRow && err == nil {
-		p.rowCount++
+		r.profile.rowCount++
 	}
 	return e, err
 }
 
-func (p *stageProfile) addPage(page kv.Stats) {
-	p.pageCount++
-	p.reads.KeysRead += page.KeysRead
-	p.reads.Requests += page.Requests
-	p.reads.Hedges += page.Hedges
-	p.reads.Retries += page.Retries
-	p.reads.CacheHits += page.CacheHits
-	p.reads.StoresTouched = max(p.reads.StoresTouched, page.StoresTouched)
+func (p *stageProfile) addBatch(batch kv.Stats) {
+	r := &p.reads
+	r.BatchCount++
+	r.KeyCount += batch.KeysRead
+	r.RequestCount += batch.Requests
+	r.HedgeCount += batch.Hedges
+	r.RetryCount += batch.Retries
+	r.CacheHitCount += batch.CacheHits
+	r.StoreCount = max(r.StoreCount, batch.StoresTouched)
+}
+
+func (p *stageProfile) describe(s *stage, step *ExplainedStep) {
+	step.ActualRows = &p.rowCount
+	peakBytes := 0
+	for _, memory := range p.memories {
+		peakBytes += memory.peakBytes
+		step.PeakBytes = &peakBytes
+	}
+	if _, isLookup := s.step.(*plan.Lookup); isLookup {
+		step.Reads = &p.reads
+	}
+}
+
+func (p *stageProfile) recordWinner(branchIndex int) {
+	if p.winCounts == nil {
+		p.winCounts = map[int]int{}
+	}
+	p.winCounts[branchIndex]++
 }

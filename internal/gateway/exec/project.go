@@ -13,8 +13,8 @@ type project struct {
 
 func (p *project) close() {}
 
-func (p *project) next(urgent bool) (event, error) {
-	e, err := p.operator.next(urgent)
+func (p *project) next(isRequired bool) (event, error) {
+	e, err := p.operator.next(isRequired)
 	if e != eventRow || err != nil {
 		return e, err
 	}

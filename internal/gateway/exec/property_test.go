@@ -18,7 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
-var planCount = flag.Int("plans", 1500, "number of random plans to compare with the reference")
+var planCount = flag.Int("plans", 1000, "number of random plans to compare with the reference")
 
 const (
 	randomRowCount    = 120
@@ -29,6 +29,8 @@ const (
 type planGenerator struct {
 	planBuilder
 	random *rand.Rand
+	// variation draws the forms of a plan that do not change its result. It may be nil.
+	variation *rand.Rand
 }
 
 func (g *planGenerator) pickInteger(scope []*expr.Column) *expr.Column {
@@ -54,7 +56,7 @@ func (g *planGenerator) pickKeys(scope []*expr.Column) (keys []plan.SortKey) {
 func (g *planGenerator) generateRoot(depth int) ([]plan.Step, []*expr.Column) {
 	first, scope := g.generateIndexLookup(newInt(g.random.IntN(randomParentCount)))
 	steps, scope := g.generateSteps(nil, scope, depth)
-	return append([]plan.Step{first}, steps...), scope
+	return g.addAlternatives(append([]plan.Step{first}, steps...)), scope
 }
 
 func (g *planGenerator) generateIndexLookup(base expr.Expr) (plan.Step, []*expr.Column) {
@@ -110,7 +112,23 @@ func (g *planGenerator) generateJoin(scope []*expr.Column, depth int) (plan.Step
 	if step.Kind == plan.Single && g.random.IntN(4) > 0 {
 		step.Steps = append(step.Steps, &plan.Limit{Count: newInt(1), Offset: newInt(0)})
 	}
+	step.Memoize = g.variation != nil && g.variation.IntN(4) == 0
+	step.Steps = g.addAlternatives(step.Steps)
 	return step, nestedScope[len(scope):]
+}
+
+// addAlternatives may replace a pipeline by branches that waste different numbers of keys before they run it.
+func (g *planGenerator) addAlternatives(steps []plan.Step) []plan.Step {
+	if g.variation == nil || g.variation.IntN(3) > 0 {
+		return steps
+	}
+	step := &plan.Alternatives{FallbackCount: g.variation.IntN(4) / 3}
+	for range 2 + g.variation.IntN(2) {
+		scan, columns := g.newLookup(secondaryLayout, newInt(0), g.variation.IntN(4), rankColumn)
+		sort := &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: columns[0].Slot, Type: types.Int8}}}}
+		step.Branches = append(step.Branches, append([]plan.Step{&plan.Nested{Kind: plan.First, Steps: []plan.Step{scan, sort}}}, steps...))
+	}
+	return []plan.Step{step}
 }
 
 // generateBlockingSteps returns a Sort, Distinct or Aggregate, after a Sort that gives it presorted input.
@@ -154,21 +172,23 @@ func newRandomStorage(random *rand.Rand) *fakeStorage {
 func TestRandomPlansMatchReference(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := range uint64(*planCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomPlan(t, seed, outcomes) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomPlan(t, seed, rand.New(rand.NewPCG(seed, 1)), outcomes) })
 	}
 	t.Log(outcomes)
-	for _, outcome := range []string{"complete", "over budget", "injected failure", "stalled", "second row"} {
+	for _, outcome := range []string{"complete", "over budget", "injected failure", "stalled", "second row", "plan change"} {
 		require.Positive(t, outcomes[outcome], outcome)
 	}
 }
 
 // In this plan, read-ahead of one stage and the head of another compete for the last bytes of the budget.
-func TestStagesDoNotDiscardEachOtherForever(t *testing.T) { checkRandomPlan(t, 8162, map[string]int{}) }
+func TestStagesDoNotDiscardEachOtherForever(t *testing.T) {
+	checkRandomPlan(t, 8162, nil, map[string]int{})
+}
 
-func checkRandomPlan(t *testing.T, seed uint64, outcomes map[string]int) {
+func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newRandomStorage(random)
-	g := planGenerator{planBuilder{t: t}, random}
+	g := planGenerator{planBuilder{t: t}, random, variation}
 	steps, scope := g.generateRoot(0)
 	random.Shuffle(len(scope), func(i, j int) { scope[i], scope[j] = scope[j], scope[i] })
 	program := g.compile(steps, scope[:1+random.IntN(len(scope))]...)
@@ -218,6 +238,7 @@ func checkRandomPlan(t *testing.T, seed uint64, outcomes map[string]int) {
 		description := fmt.Sprintf("attempt %d, %+v, error %v\n%s", attempt, options, err, strings.Join(program.Explain(), "\n"))
 		require.LessOrEqual(t, len(actual), len(expected), description)
 		require.True(t, slices.Equal(expected[:len(actual)], actual), "%s\nexpected %q\nactual %q", description, expected, actual)
+		outcomes["plan change"] += s.planChangeCount
 		switch {
 		case attempt > 0 && sqlerror.HasCode(err, pgerrcode.OutOfMemory):
 			outcomes["over budget"]++

@@ -7,7 +7,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
-	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
 // cancelCheckInterval is the number of units of work between two checks of the context.
@@ -26,7 +25,7 @@ type Options struct {
 	BudgetBytes int
 	// MaxBatchRows limits the keys of a request and the entries of a reply. Zero is automatic.
 	MaxBatchRows int
-	// Analyze collects the figures that Query.Explain prints.
+	// Analyze collects the figures that Query.GetExplanation returns.
 	Analyze bool
 	// OutputBytes is the size of the caller's output buffer, which counts against the budget (I14).
 	OutputBytes int
@@ -50,19 +49,31 @@ type Query struct {
 	context *expr.Context
 	budget  budget
 	// row is the shared row of slots.
-	row       []types.Datum
-	output    []types.Datum
-	root      operator
-	operators []operator
-	// sharedResults is nil unless the plan has a SharedScan.
-	sharedResults map[*plan.SharedQuery]*sharedResult
-	// awaited is the lookup whose head the query is waiting for.
-	awaited       *fetcher
-	longestWait   time.Duration
-	receivedBytes int
-	workCount     uint
-	isEnded       bool
-	err           error
+	row      []types.Datum
+	output   []types.Datum
+	pipeline *pipeline
+	// statesByKey has what the operators of a stage share. fetchers and states list some of it.
+	statesByKey map[any]any
+	fetchers    []*fetcher
+	states      []stageState
+
+	// isConcurrent is set while one of several tasks runs. hasSharedBatch reports that such a task has
+	// requested a page that is not sent yet.
+	isConcurrent, hasSharedBatch bool
+	// meter is that of the competing branch that is running, or nil.
+	meter *keyMeter
+	// awaitedPage is the last page that was found to be in flight, or nil.
+	awaitedPage *page
+
+	// keyCount is the number of keys that stores have examined, and roundTripCount the length of the longest
+	// chain of batches of which each started after the one before had completed.
+	keyCount, roundTripCount int
+	planChangeCount          int
+	longestWait              time.Duration
+	receivedBytes            int
+	workCount                uint
+	isEnded                  bool
+	err                      error
 	// profiles is nil unless Options.Analyze is set.
 	profiles map[*stage]*stageProfile
 }
@@ -84,9 +95,14 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 		return nil, err
 	}
 	q.options, q.storage, q.context = options, storage, options.Context
-	q.receivedBytes, q.longestWait, q.isEnded, q.err = 0, 0, false, nil
+	q.receivedBytes, q.longestWait = 0, 0
+	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
+	q.isEnded, q.err = false, nil
+	for _, f := range q.fetchers {
+		f.beginExecution()
+	}
 	q.context.StartCaching()
-	q.root.open(demand{})
+	q.pipeline.open(demand{})
 	return q, nil
 }
 
@@ -95,7 +111,9 @@ func (p *Program) newQuery(isAnalyzed bool) *Query {
 	if isAnalyzed {
 		q.profiles = map[*stage]*stageProfile{}
 	}
-	q.root = q.buildPipeline(&initialRow{}, p.stages)
+	q.statesByKey = map[any]any{}
+	q.pipeline = q.buildPipeline(&heldRow{}, p.stages)
+	q.budget.admittedCount, q.budget.discardReadAhead = len(q.budget.stages), q.discardReadAhead
 	return q
 }
 
@@ -105,7 +123,7 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 	q.ctx = ctx
 	for q.err == nil && !q.isEnded {
 		var e event
-		if e, q.err = q.root.next(true); q.err != nil {
+		if e, q.err = q.pipeline.root.next(true); q.err != nil {
 			break
 		}
 		switch e {
@@ -142,10 +160,20 @@ func (q *Query) wait() error {
 	start := time.Since(clockOrigin)
 	err := q.storage.Wait(q.ctx)
 	duration := time.Since(clockOrigin) - start
-	if q.longestWait = max(q.longestWait, duration); q.awaited.profile != nil {
-		q.awaited.profile.headWait += duration
+	q.longestWait = max(q.longestWait, duration)
+	if q.profiles != nil && q.isAwaitingPage() {
+		q.awaitedPage.batch.fetcher.profile.reads.WaitMilliseconds += duration.Seconds() * 1000
 	}
 	return err
+}
+
+func (q *Query) isAwaitingPage() bool { return q.awaitedPage != nil && q.awaitedPage.isInFlight }
+
+func (q *Query) discardReadAhead() {
+	q.pipeline.discardReadAhead()
+	for _, state := range q.states {
+		discardReadAheadOf(state)
+	}
 }
 
 // countWork returns the cause of the context's end, but looks at the context only now and then.
@@ -163,15 +191,17 @@ func (q *Query) checkCanceled() error {
 	return nil
 }
 
-// Close abandons the reads in flight and releases the query's memory (I16). Only Explain may follow,
-// and only if Options.Analyze was set.
-func (q *Query) Close() {
-	for _, o := range q.operators {
-		o.close()
+// Close abandons the reads in flight and releases the query's memory (I16). Only GetExplanation may follow,
+// and only if Options.Analyze was set. It returns the number of keys that stores have examined.
+func (q *Query) Close() (keyCount int) {
+	q.pipeline.close()
+	for _, state := range q.states {
+		state.close()
 	}
-	for _, result := range q.sharedResults {
-		result.close()
+	for _, f := range q.fetchers {
+		f.endExecution()
 	}
+	keyCount = q.keyCount
 	q.context.StopCaching()
 	q.budget.close()
 	if q.profiles == nil {
@@ -180,4 +210,5 @@ func (q *Query) Close() {
 		q.options, q.storage, q.ctx, q.context = Options{}, nil, nil, nil
 		q.program.idleQueries.Put(q)
 	}
+	return keyCount
 }

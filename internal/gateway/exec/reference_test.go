@@ -92,6 +92,10 @@ func (r *reference) expandRow(step plan.Step, row referenceRow) (result []refere
 			probe := joined[step.ProbeKeys[0].Slot]
 			return probe.IsNull() || !probe.IsIdentical(joined[step.BuildKeys[0].Slot])
 		})
+	case *plan.Alternatives:
+		for _, branch := range step.Branches {
+			result = r.runSteps(branch, row)
+		}
 	case *plan.Nested:
 		return r.joinNested(step.Kind, row, r.runSteps(step.Steps, row))
 	}

@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"slices"
-
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
@@ -10,9 +8,9 @@ import (
 type sharedResult struct {
 	query   *Query
 	account *account
-	// root is the last of operators, which evaluate the shared query.
-	root      operator
-	operators []operator
+	// pipeline evaluates the shared query for inputRow.
+	pipeline *pipeline
+	inputRow heldRow
 	// keys numbers the distinct inputs, and inputs holds their values.
 	key    rowKey
 	keys   keyTable
@@ -20,27 +18,21 @@ type sharedResult struct {
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
 	rows      rowBuffer
 	rowStarts []int
-	isRunning bool
+	// err ended an evaluation, whose rows are therefore incomplete.
+	err error
 }
 
 // getSharedResult returns the result that the scan of s reads.
 func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResult {
-	if result := q.sharedResults[source]; result != nil {
+	return getStageState(q, source, func() *sharedResult {
+		inputSlots := appendColumnSlots(nil, source.Inputs)
+		result := &sharedResult{
+			query: q, account: q.newAccount(s, memoryForRows), key: rowKey{columns: source.Inputs}, rowStarts: []int{0},
+			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
+		}
+		result.pipeline = q.buildPipeline(&result.inputRow, s.sharedStages)
 		return result
-	}
-	result := &sharedResult{
-		query: q, account: q.addAccount(s), key: rowKey{columns: source.Inputs}, rowStarts: []int{0},
-		inputs: rowBuffer{slots: appendColumnSlots(nil, source.Inputs)}, rows: rowBuffer{slots: source.Outputs},
-	}
-	operatorCount := len(q.operators)
-	result.root = q.buildPipeline(&sharedInput{result: result}, s.sharedStages)
-	result.operators = slices.Clone(q.operators[operatorCount:])
-	q.operators = q.operators[:operatorCount]
-	if q.sharedResults == nil {
-		q.sharedResults = map[*plan.SharedQuery]*sharedResult{}
-	}
-	q.sharedResults[source] = result
-	return result
+	})
 }
 
 // addInput returns the number of the input in the shared row.
@@ -53,55 +45,35 @@ func (r *sharedResult) addInput() (int, error) {
 }
 
 // evaluate reports whether the rows of the input at index are complete.
-func (r *sharedResult) evaluate(index int, urgent bool) (bool, error) {
-	for len(r.rowStarts) <= index+1 {
-		if !r.isRunning {
-			r.isRunning = true
-			r.root.open(demand{})
+func (r *sharedResult) evaluate(index int, isRequired bool) (bool, error) {
+	for len(r.rowStarts) <= index+1 && r.err == nil {
+		copy(r.inputRow.values, r.inputs.getRow(len(r.rowStarts)-1))
+		r.inputRow.restore(r.query.row)
+		var isEnded bool
+		isEnded, r.err = r.query.drainShared(r.pipeline, isRequired, r.addRow)
+		if !isEnded {
+			return false, r.err
 		}
-		e, err := r.root.next(urgent)
-		if err == nil && e == eventRow {
-			err = r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row))
-		}
-		if err != nil || e == eventPending {
-			return false, err
-		}
-		if e == eventQueryEnd {
-			r.rowStarts = append(r.rowStarts, r.rows.rowCount)
-			r.closeOperators()
-		}
+		r.rowStarts = append(r.rowStarts, r.rows.rowCount)
 	}
-	return true, nil
+	return r.err == nil, r.err
 }
 
-func (r *sharedResult) closeOperators() {
-	if !r.isRunning {
-		return
-	}
-	r.isRunning = false
-	for _, o := range r.operators {
-		o.close()
-	}
+func (r *sharedResult) addRow() error {
+	return r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row))
 }
+
+func (r *sharedResult) discardReadAhead() { r.pipeline.discardReadAhead() }
 
 func (r *sharedResult) close() {
-	r.closeOperators()
+	r.pipeline.close()
+	clear(r.inputRow.values)
+	r.err = nil
 	r.keys.reset()
 	r.inputs.close()
 	r.rows.close()
 	r.rowStarts = append(resetSlice(r.rowStarts), 0)
 	r.account.releaseAll()
-}
-
-// sharedInput starts the pipeline of a shared query with the first input that has no rows yet.
-type sharedInput struct {
-	initialRow
-	result *sharedResult
-}
-
-func (s *sharedInput) next(urgent bool) (event, error) {
-	s.result.inputs.restoreRow(len(s.result.rowStarts)-1, s.result.query.row)
-	return s.initialRow.next(urgent)
 }
 
 // sharedExpansion is a plan.SharedScan.
@@ -114,16 +86,25 @@ type sharedExpansion struct {
 	inputIndex, rowCount int
 }
 
-func (s *sharedExpansion) start() (err error) {
-	s.rowCount = 0
+func (s *sharedExpansion) start() error {
+	s.inputIndex, s.rowCount = -1, 0
 	s.inputRow.save(s.result.query.row)
-	s.inputIndex, err = s.result.addInput()
-	return err
+	return nil
 }
 
-func (s *sharedExpansion) next(urgent bool) (event, error) {
+func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 	r := s.result
-	if isComplete, err := r.evaluate(s.inputIndex, urgent); !isComplete {
+	if s.inputIndex < 0 {
+		// Every input is evaluated, so a speculative task may not add one.
+		if _, isFound := r.keys.find(r.key.encode(r.query.row)); !isFound && r.query.budget.isSpeculative {
+			return eventPending, nil
+		}
+		s.inputIndex, err = r.addInput()
+		if err != nil {
+			return eventPending, err
+		}
+	}
+	if isComplete, err := r.evaluate(s.inputIndex, isRequired); !isComplete {
 		return eventPending, err
 	}
 	rowIndex := r.rowStarts[s.inputIndex] + s.rowCount
@@ -142,9 +123,9 @@ func (s *sharedExpansion) close() { clear(s.inputRow.values) }
 func (c *compiler) compileShared(source *plan.SharedQuery) []*stage {
 	stages, isCompiled := c.sharedStages[source]
 	if !isCompiled {
-		stages = c.compileSteps(source.Steps, []int{c.writtenCount})
+		stages = c.compileSteps(source.Steps, []int{c.writtenCount}, 0)
 		c.analyzeLiveness(stages, source.Outputs)
-		assignCompanions(stages, nil)
+		assignPrefetches(stages, nil)
 		c.sharedStages[source] = stages
 	}
 	return stages

@@ -32,6 +32,7 @@ type fakeStorage struct {
 	// openCount and openBytes describe the batches that have not been released.
 	openCount, openBytes, peakOpenBytes int
 	batchCount, waitCount, keysRead     int
+	roundTripCount, planChangeCount     int
 	peakInFlightCount                   int
 }
 
@@ -106,6 +107,7 @@ type fakeBatch struct {
 	results []kv.Result
 	// heldBytes is the byte cap while the batch is in flight, and then the size of its replies.
 	heldBytes int
+	keyCount  int
 }
 
 func (b *fakeBatch) AddPoint(key []byte) { b.AddSpan(key, nil, 0) }
@@ -166,7 +168,7 @@ func (b *fakeBatch) read(item fakeItem, maxBytes int) (result kv.Result) {
 		}
 		isSplit := item.end != nil && s.random.Float64() < s.splitProbability
 		isFull := len(result.Data)+len(data) > maxBytes
-		if isSplit || isFull || item.rowLimit > 0 && i == item.rowLimit {
+		if isSplit || isFull || item.rowLimit > 0 && i == item.rowLimit || i > 0 && i == b.options.SpanKeyLimit {
 			result.Status = kv.Resume
 			if isFull {
 				result.NeededBytes = len(data)
@@ -180,6 +182,7 @@ func (b *fakeBatch) read(item fakeItem, maxBytes int) (result kv.Result) {
 			return result
 		}
 		s.keysRead++
+		b.keyCount++
 		result.Data, result.Found = append(result.Data, data...), item.end == nil
 	}
 	return result
@@ -193,7 +196,7 @@ func (b *fakeBatch) Poll() (bool, error) {
 }
 
 func (b *fakeBatch) GetResult(index int) kv.Result { return b.results[index] }
-func (b *fakeBatch) Stats() kv.Stats               { return kv.Stats{KeysRead: len(b.items), Requests: 1} }
+func (b *fakeBatch) Stats() kv.Stats               { return kv.Stats{KeysRead: b.keyCount, Requests: 1} }
 
 // Release overwrites the replies, so that a use after release gives a wrong result.
 func (b *fakeBatch) Release() {

@@ -27,6 +27,8 @@ type Plan struct {
 	Output []int
 	// SlotNames names each slot for EXPLAIN. It may be shorter than SlotCount.
 	SlotNames []string
+	// Estimates has, for EXPLAIN, the expected number of rows after some of the steps.
+	Estimates map[Step]float64
 }
 
 // Step is one stage of a pipeline. The types of this package are its only implementations.
@@ -147,6 +149,8 @@ const (
 type Nested struct {
 	Kind  NestedKind
 	Steps []Step
+	// Memoize reuses the rows of an earlier input row that agrees in all slots that Steps read.
+	Memoize bool
 }
 
 // ListExpressions returns the expressions that step evaluates itself. Some may be nil.

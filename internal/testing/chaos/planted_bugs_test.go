@@ -59,15 +59,15 @@ var plantedBugs = []plantedBug{
 		promise: history.Completeness,
 	},
 	{
-		name: "release_batch_out_of_order", path: "internal/gateway/exec/lookup.go",
-		old: "l.window = slices.Delete(l.window, 0, 1)",
-		new: `l.window = slices.Delete(l.window, 0, 1)
-			if len(l.window) > 2 { l.window[0], l.window[1] = l.window[1], l.window[0] }`,
+		name: "release_batch_out_of_order", path: "internal/gateway/exec/window.go",
+		old: "w.chunks = slices.Delete(w.chunks, 0, 1)",
+		new: `w.chunks = slices.Delete(w.chunks, 0, 1)
+			if len(w.chunks) > 2 { w.chunks[0], w.chunks[1] = w.chunks[1], w.chunks[0] }`,
 		promise: history.Order,
 	},
 	{
 		name: "skip_budget", path: "internal/gateway/exec/budget.go",
-		old: "limitBytes -= outputBytes", new: "b.limitBytes, limitBytes = 1<<40, 1<<40",
+		old: "b.pool, b.limitBytes = pool, limitBytes", new: "b.pool, b.limitBytes, limitBytes = pool, 1<<40, 1<<40",
 		promise: history.Memory,
 	},
 	{

@@ -1,7 +1,8 @@
 package session
 
 import (
-	"fmt"
+	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -9,43 +10,58 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
-var (
-	explainColumns = newTextColumns("QUERY PLAN")
-	mutationNames  = [...]string{planner.Insert: "Insert", planner.Update: "Update", planner.Delete: "Delete"}
-)
+var mutationNames = [...]string{planner.Insert: "Insert", planner.Update: "Update", planner.Delete: "Delete"}
 
-// parseExplainOptions reports whether the statement is to be executed.
-func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
-	for _, element := range options {
-		option := element.GetDefElem()
-		switch value := ddl.FormatOptionValue(option.Arg); option.Defname {
+type explainOptions struct{ isAnalyzed, hasEstimates, isJSON bool }
+
+func parseExplainOptions(elements []*pg.Node) (options explainOptions, err error) {
+	options.hasEstimates = true
+	for _, element := range elements {
+		switch option := element.GetDefElem(); option.Defname {
 		case "analyze":
-			isAnalyzed = true
-			if option.Arg != nil {
-				flag, err := types.ParseText(types.Bool, value, &types.Environment{})
-				if isAnalyzed = flag.Bool(); err != nil {
-					return false, err
-				}
-			}
+			options.isAnalyzed, err = parseBooleanOption(option)
+		case "costs":
+			options.hasEstimates, err = parseBooleanOption(option)
 		case "format":
-			if value != "text" {
-				return false, sqlerror.NewUnsupported("EXPLAIN (FORMAT " + value + ")")
+			format := ddl.FormatOptionValue(option.Arg)
+			options.isJSON = format == "json"
+			if format != "text" && !options.isJSON {
+				err = sqlerror.NewUnsupported("EXPLAIN (FORMAT " + format + ")")
 			}
-		case "verbose", "costs", "timing", "summary", "buffers", "settings", "generic_plan":
+		case "verbose", "timing", "summary", "buffers", "settings", "generic_plan":
 			// The output has one level of detail.
 		default:
-			return false, sqlerror.Newf(pgerrcode.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname)
+			err = sqlerror.Newf(pgerrcode.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname)
+		}
+		if err != nil {
+			break
 		}
 	}
-	return isAnalyzed, nil
+	return options, err
+}
+
+func parseBooleanOption(option *pg.DefElem) (bool, error) {
+	if option.Arg == nil {
+		return true, nil
+	}
+	flag, err := types.ParseText(types.Bool, ddl.FormatOptionValue(option.Arg), &types.Environment{})
+	return flag.Bool(), err
+}
+
+func (o explainOptions) getColumns() []planner.ResultColumn {
+	if o.isJSON {
+		return []planner.ResultColumn{{Name: "QUERY PLAN", Type: types.Text}}
+	}
+	return newTextColumns("QUERY PLAN")
 }
 
 func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, isLast bool) error {
-	isAnalyzed, err := parseExplainOptions(node.Options)
+	options, err := parseExplainOptions(node.Options)
 	if err != nil {
 		return err
 	}
@@ -56,28 +72,43 @@ func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, i
 	}
 	// Without values for its parameters, a statement shows the plan for typical ones.
 	plan, err := p.statements.getPlan(prepared)
-	if err == nil && (isAnalyzed || len(plan.ParameterTypes) <= p.parameterCount) {
+	if err == nil && (options.isAnalyzed || len(plan.ParameterTypes) <= p.parameterCount) {
 		plan, err = p.getExecutablePlan(prepared)
 	}
 	if err != nil {
 		return err
 	}
-	lines := plan.Compiled.program.Explain()
-	if isAnalyzed {
-		if lines, err = p.analyzeQuery(plan, isLast); err != nil {
+	explanation := plan.Compiled.program.GetExplanation(options.hasEstimates)
+	if options.isAnalyzed {
+		startTime := time.Now()
+		query, err := p.analyzeQuery(plan, isLast)
+		if err != nil {
 			return err
 		}
+		duration := time.Since(startTime)
+		explanation = query.GetExplanation(options.hasEstimates)
+		explanation.Milliseconds = duration.Seconds() * 1000
 	}
 	if plan.Mutation != nil {
-		lines = append([]string{mutationNames[plan.Kind] + " on " + plan.Mutation.Table.Name}, lines...)
+		explanation.Operation = mutationNames[plan.Kind] + " on " + plan.Mutation.Table.Name
 	}
-	p.command, p.rowCount, p.columns = "EXPLAIN", NoRowCount, explainColumns
-	return p.holdTextRows(lines...)
+	p.command, p.rowCount = "EXPLAIN", NoRowCount
+	p.columns = options.getColumns()
+	if !options.isJSON {
+		return p.holdTextRows(explanation.FormatLines()...)
+	}
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode([]exec.Explanation{explanation}); err != nil {
+		return err
+	}
+	return p.holdTextRows(strings.TrimSpace(text.String()))
 }
 
-// analyzeQuery runs plan, discards its rows and returns its profile.
-func (p *portal) analyzeQuery(plan *cachedPlan, isLast bool) ([]string, error) {
-	startTime := time.Now()
+// analyzeQuery runs plan, discards its rows and returns the closed query.
+func (p *portal) analyzeQuery(plan *cachedPlan, isLast bool) (*exec.Query, error) {
 	query, err := p.openQuery(plan, true)
 	if err != nil {
 		return nil, err
@@ -89,10 +120,7 @@ func (p *portal) analyzeQuery(plan *cachedPlan, isLast bool) ([]string, error) {
 		err = p.discardRows()
 	}
 	p.closeQuery()
-	if err != nil {
-		return nil, err
-	}
-	return append(query.Explain(), fmt.Sprintf("Execution Time: %.3f ms", time.Since(startTime).Seconds()*1000)), nil
+	return query, err
 }
 
 // discardRows reads the remaining rows, and sets their number as the row count.

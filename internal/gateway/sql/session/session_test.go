@@ -191,7 +191,7 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	for _, text := range []string{
 		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "COMMIT AND CHAIN", "LISTEN news",
 		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "SET search_path = other", "COPY t FROM '/etc/hostname'",
-		"EXPLAIN (FORMAT json) SELECT 1",
+		"EXPLAIN (FORMAT yaml) SELECT 1",
 	} {
 		client.Expect(text, "ERROR 0A000")
 	}

@@ -62,7 +62,8 @@ func newTextColumns(names ...string) []planner.ResultColumn {
 func (s *statementSet) describeUtility(node *pg.Node) ([]planner.ResultColumn, error) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_ExplainStmt:
-		return explainColumns, nil
+		options, err := parseExplainOptions(node.ExplainStmt.Options)
+		return options.getColumns(), err
 	case *pg.Node_VariableShowStmt:
 		return describeShow(node.VariableShowStmt.Name), nil
 	case *pg.Node_CallStmt:

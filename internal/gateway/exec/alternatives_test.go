@@ -1,0 +1,74 @@
+package exec
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// newCompetingScans returns branches that all give the same row, after reading costs[i] index entries.
+func (d *doubleRead) newCompetingScans(costs ...int) (*plan.Alternatives, *expr.Column) {
+	step, result := &plan.Alternatives{}, d.newColumn(types.Int8)
+	for _, cost := range costs {
+		step.Branches = append(step.Branches, []plan.Step{
+			d.scan, &plan.Limit{Count: newInt(1), Offset: newInt(cost - 1)}, &plan.Project{Expressions: []expr.Expr{newInt(7)}, Slots: []int{result.Slot}},
+		})
+	}
+	return step, result
+}
+
+func TestCompetingPlansReadAtMostFourTimesTheKeysOfTheBest(t *testing.T) {
+	const worstCost = 60000
+	d := newDoubleRead(t, worstCost, func(int) int { return 0 })
+	for bestCost := 1; bestCost < worstCost/4; bestCost += bestCost/3 + 1 {
+		for _, costs := range [][]int{{bestCost, worstCost}, {worstCost, bestCost}, {worstCost, worstCost, bestCost}} {
+			step, result := d.newCompetingScans(costs...)
+			rows, err := d.run(d.compile([]plan.Step{step}, result), Options{})
+			require.NoError(t, err)
+			require.Equal(t, []string{"7 "}, rows)
+			require.LessOrEqual(t, d.storage.keysRead, 4*bestCost+1000, costs)
+			require.LessOrEqual(t, d.storage.roundTripCount, 25, costs)
+		}
+	}
+}
+
+func TestOrdinaryPageStartsOnlyThePreferredPlan(t *testing.T) {
+	d := newDoubleRead(t, 1000, getSmallPayload)
+	step := &plan.Alternatives{Branches: [][]plan.Step{{d.scan, newLimit(300), d.fetch}, {d.scan, d.fetch, newLimit(300)}}}
+	d.requireReferenceResult([]plan.Step{step}, Options{}, d.payload)
+	require.Equal(t, 600, d.storage.keysRead)
+	require.Equal(t, 2, d.storage.batchCount)
+}
+
+func TestCompetingPlansOfManyRowsShareTheirRoundTrips(t *testing.T) {
+	const outerRowCount, bestCost = 300, 40
+	d := newDoubleRead(t, 5000, getSmallPayload)
+	step, result := d.newCompetingScans(5000, bestCost)
+	rows, err := d.run(d.compile([]plan.Step{&plan.Values{Rows: make([][]expr.Expr, outerRowCount)}, step}, result), Options{})
+	require.NoError(t, err)
+	require.Len(t, rows, outerRowCount)
+	require.Equal(t, outerRowCount, d.storage.planChangeCount)
+	require.LessOrEqual(t, d.storage.keysRead, 4*outerRowCount*bestCost+1000)
+	require.LessOrEqual(t, d.storage.roundTripCount, 10)
+}
+
+func TestSortThatDoesNotFitGivesWayToTheIndexOrder(t *testing.T) {
+	d := newDoubleRead(t, 5000, getSmallPayload)
+	scan, columns := d.newLookup(secondaryLayout, newInt(0), 1, idColumn, rankColumn)
+	fetch, payloads := d.newLookup(primaryLayout, columns[0], 1, payloadColumn)
+	sorted := []plan.Step{scan, fetch, &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: columns[1].Slot, Type: types.Int8}}}}}
+	for fallbackCount := range 2 {
+		steps := []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{sorted, {scan, fetch}}, FallbackCount: fallbackCount}}
+		d.requireReferenceResult(steps, Options{BudgetBytes: 64 << 10}, payloads[0])
+		require.Equal(t, 1, d.storage.planChangeCount)
+	}
+	steps := []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{sorted, sorted}}}
+	_, err := d.run(d.compile(steps, payloads[0]), Options{BudgetBytes: 256 << 10})
+	require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), err)
+}

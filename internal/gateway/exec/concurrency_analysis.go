@@ -1,0 +1,78 @@
+package exec
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// needsTasks reports whether a step with many input rows must run as a concurrentExpand to avoid a round
+// trip for each (I26).
+func needsTasks(step plan.Step) bool {
+	switch step := step.(type) {
+	case *plan.Lookup:
+		return step.Merge
+	case *plan.Alternatives:
+		return true
+	case *plan.Nested:
+		return (step.Memoize || hasUnpredictableStop(step)) && !hasVolatileExpression(step.Steps)
+	}
+	return false
+}
+
+// hasUnpredictableStop reports whether a group can end before one of its spans does, after a number of
+// entries that only later steps determine. In one pipeline, the next group would have to wait for that.
+func hasUnpredictableStop(nested *plan.Nested) bool {
+	hasOpenSpan, isUnpredictable := false, false
+	for _, step := range nested.Steps {
+		switch step := step.(type) {
+		case *plan.Project:
+			continue
+		case *plan.Limit:
+			if isUnpredictable {
+				return true
+			}
+			hasOpenSpan = hasOpenSpan && step.Count == nil
+			continue
+		case *plan.Sort:
+			hasOpenSpan = hasOpenSpan && step.PresortedCount > 0
+		case *plan.Aggregate:
+			hasOpenSpan = hasOpenSpan && step.PresortedCount > 0
+		}
+		isUnpredictable = hasOpenSpan
+		if lookup, isLookup := step.(*plan.Lookup); isLookup && !lookup.Spans.IsSinglePoint() || len(listPipelines(step)) > 0 {
+			hasOpenSpan = true
+		}
+	}
+	return isUnpredictable && (nested.Kind == plan.Semi || nested.Kind == plan.Anti || nested.Kind == plan.First)
+}
+
+func hasVolatileExpression(steps []plan.Step) bool {
+	isVolatile := func(expression expr.Expr) bool { return expression != nil && expr.IsVolatile(expression) }
+	return slices.ContainsFunc(steps, func(step plan.Step) bool {
+		return slices.ContainsFunc(plan.ListExpressions(step), isVolatile) || slices.ContainsFunc(listPipelines(step), hasVolatileExpression)
+	})
+}
+
+// listPipelines returns the steps that step contains.
+func listPipelines(step plan.Step) [][]plan.Step {
+	switch step := step.(type) {
+	case *plan.Nested:
+		return [][]plan.Step{step.Steps}
+	case *plan.HashJoin:
+		return [][]plan.Step{step.Build}
+	case *plan.Alternatives:
+		return step.Branches
+	}
+	return nil
+}
+
+// countOperators returns the number of operators of one task of step.
+func countOperators(step plan.Step) int {
+	count := 1
+	for _, child := range slices.Concat(listPipelines(step)...) {
+		count += countOperators(child)
+	}
+	return count
+}

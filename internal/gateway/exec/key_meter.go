@@ -1,0 +1,43 @@
+package exec
+
+import "math"
+
+const (
+	// minSpanKeyLimit is the least number of keys that a span may examine in one request.
+	minSpanKeyLimit = 4
+	// minAllowance is the least number of keys that is worth a request.
+	minAllowance = 8
+)
+
+// keyMeter limits the keys that one branch of a plan.Alternatives examines. A nil meter has no limit.
+type keyMeter struct {
+	// parent is the meter of an enclosing branch, or nil.
+	parent                  *keyMeter
+	keyCount, limitKeyCount int
+	// isExhausted reports that the meter has refused a required request.
+	isExhausted bool
+}
+
+// getAllowance returns the keys that a request may examine, or 0. Read-ahead gets half of what remains,
+// so that it cannot block the head.
+func (m *keyMeter) getAllowance(isRequired bool) int {
+	allowance := math.MaxInt32
+	for ; m != nil; m = m.parent {
+		remainingCount := m.limitKeyCount - m.keyCount
+		if !isRequired {
+			remainingCount = remainingCount/2 - minAllowance
+		}
+		if remainingCount < minAllowance {
+			remainingCount = 0
+			m.isExhausted = m.isExhausted || isRequired
+		}
+		allowance = min(allowance, remainingCount)
+	}
+	return allowance
+}
+
+func (m *keyMeter) charge(keyCount int) {
+	for ; m != nil; m = m.parent {
+		m.keyCount += keyCount
+	}
+}

@@ -1,0 +1,211 @@
+package exec
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+const (
+	// minSharingPositions is the least page in which looking for repeated points pays.
+	minSharingPositions = 96
+	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
+	bulkThresholdBytes = 2 << 20
+)
+
+// page is one request of a lookup for some positions, and the memory of their replies.
+type page struct {
+	batch     *batch
+	positions []*position
+	// itemIndexes has the item of batch for each position. Positions with the same point can share one.
+	itemIndexes []int32
+	// referenceCount counts the positions, backlogs and cursors that need the page.
+	referenceCount     int
+	keyBytes, capBytes int
+	spanCount          int
+	isInFlight         bool
+	// meter, unless it is nil, is charged with chargedKeyCount keys until the reply tells the real number.
+	meter           *keyMeter
+	chargedKeyCount int
+}
+
+// batch is one kv batch. It has one page, or the pages that concurrent tasks request between two waits (I26).
+type batch struct {
+	readBatch
+	fetcher                             *fetcher
+	options                             kv.ReadOptions
+	isStarted                           bool
+	pageCount, itemCount, reservedBytes int
+	// unusedBytes sums the caps of the settled pages less their replies.
+	unsettledPageCount, unusedBytes int
+	// roundTripNumber is 1 + the highest number among the batches that had completed when it started.
+	roundTripNumber int
+}
+
+// freeList keeps values for reuse.
+type freeList[Value any] []*Value
+
+func (l *freeList[Value]) take() *Value {
+	last := len(*l) - 1
+	if last < 0 {
+		return new(Value)
+	}
+	value := (*l)[last]
+	*l = (*l)[:last]
+	return value
+}
+
+func (l *freeList[Value]) put(value *Value) { *l = append(*l, value) }
+
+// truncate drops all but maxCount values.
+func (l *freeList[Value]) truncate(maxCount int) {
+	if len(*l) > maxCount {
+		*l = slices.Clone((*l)[:maxCount])
+	}
+}
+
+func (f *fetcher) newPage() *page {
+	p := f.freePages.take()
+	*p = page{positions: p.positions[:0], itemIndexes: p.itemIndexes[:0]}
+	return p
+}
+
+func (p *page) addPosition(member *position) {
+	p.positions = append(p.positions, member)
+	p.keyBytes += len(member.start) + len(member.end)
+	if member.end != nil {
+		p.spanCount++
+	}
+}
+
+// startPage reserves the memory of p and requests it. Under a meter, it examines at most maxKeyCount keys.
+func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
+	q := f.query
+	if err := cmp.Or(q.checkCanceled(), f.bindProgram()); err != nil {
+		return err
+	}
+	if err := f.account.reserve(q.ctx, p.keyBytes+p.capBytes); err != nil {
+		return err
+	}
+	isShared := q.isConcurrent && (q.budget.isSpeculative || p.positions[0].stallCount < maxStallCount)
+	b := f.getBatch(len(p.positions), isShared)
+	b.pageCount++
+	b.unsettledPageCount++
+	b.reservedBytes += p.keyBytes + p.capBytes
+	b.options.MaxBytes += p.capBytes
+	p.batch, p.referenceCount = b, len(p.positions)
+	p.isInFlight = true
+	if q.meter != nil {
+		spanKeyLimit := max(maxKeyCount/len(p.positions), minSpanKeyLimit)
+		b.options.SpanKeyLimit = max(b.options.SpanKeyLimit, spanKeyLimit)
+		p.meter, p.chargedKeyCount = q.meter, len(p.positions)+p.spanCount*(spanKeyLimit-1)
+		p.meter.charge(p.chargedKeyCount)
+	}
+	f.addItems(p, sizer)
+	if !isShared {
+		b.start()
+	}
+	return nil
+}
+
+func (f *fetcher) getBatch(itemCount int, isShared bool) *batch {
+	if isShared && f.sharedBatch != nil {
+		return f.sharedBatch
+	}
+	q, b := f.query, f.freeBatches.take()
+	*b = batch{
+		readBatch: q.storage.newBatch(itemCount), fetcher: f,
+		options: kv.ReadOptions{Reverse: f.step.Reverse, Program: f.program, Bulk: q.receivedBytes > bulkThresholdBytes},
+	}
+	if isShared {
+		f.sharedBatch, q.hasSharedBatch = b, true
+	}
+	return b
+}
+
+func (b *batch) start() {
+	b.isStarted, b.roundTripNumber = true, b.fetcher.query.roundTripCount+1
+	b.Start(b.options)
+}
+
+// startSharedBatches sends what concurrent tasks have requested.
+func (q *Query) startSharedBatches() {
+	q.hasSharedBatch = false
+	for _, f := range q.fetchers {
+		if f.sharedBatch != nil {
+			f.sharedBatch.start()
+			f.sharedBatch = nil
+		}
+	}
+}
+
+// addItems adds the positions of p to its batch. The keys of a join often repeat, so a large page reads
+// most of its points once.
+func (f *fetcher) addItems(p *page, sizer *pageSizer) {
+	b := p.batch
+	for index, member := range p.positions {
+		member.state, member.page = positionRequested, p
+		if member.end != nil {
+			b.AddSpan(member.start, member.end, sizer.getRowLimit(member))
+		} else if earlier := f.findEqualPoint(p, index); earlier >= 0 {
+			p.itemIndexes = append(p.itemIndexes, p.itemIndexes[earlier])
+			continue
+		} else {
+			b.AddPoint(member.start)
+		}
+		p.itemIndexes = append(p.itemIndexes, int32(b.itemCount))
+		b.itemCount++
+	}
+}
+
+func (f *fetcher) releasePage(p *page) {
+	p.referenceCount--
+	if p.referenceCount == 0 {
+		f.freePage(p)
+	}
+}
+
+func (f *fetcher) freePage(p *page) {
+	b := p.batch
+	p.batch, p.isInFlight = nil, false
+	f.freePages.put(p)
+	b.pageCount--
+	if b.pageCount > 0 {
+		return
+	}
+	if b == f.sharedBatch {
+		f.sharedBatch = nil
+	}
+	stats := b.Stats()
+	f.query.keyCount += stats.KeysRead
+	if f.profile != nil {
+		f.profile.addBatch(stats)
+	}
+	b.Release()
+	b.readBatch = nil
+	f.account.release(b.reservedBytes)
+	f.freeBatches.put(b)
+}
+
+// findEqualPoint returns an earlier position of p with the point of that at index, or -1. It may miss one.
+func (f *fetcher) findEqualPoint(p *page, index int) int {
+	// The entries of an index refer to different rows.
+	if len(p.positions) < minSharingPositions || f.step.MustExist {
+		return -1
+	}
+	if f.lastPositions == nil {
+		f.lastPositions = new([2 * maxChunkPositions]uint16)
+	}
+	key := p.positions[index].start
+	last := &f.lastPositions[xxhash.Sum64(key)%uint64(len(f.lastPositions))]
+	// The element may be left from another page, so it is only a candidate.
+	if earlier := int(*last); earlier < index && p.positions[earlier].end == nil && bytes.Equal(p.positions[earlier].start, key) {
+		return earlier
+	}
+	*last = uint16(index)
+	return -1
+}

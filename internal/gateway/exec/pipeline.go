@@ -1,0 +1,107 @@
+package exec
+
+// pipeline is a chain of operators that can be opened and closed many times in one query.
+type pipeline struct {
+	root      operator
+	operators []operator
+	isOpen    bool
+}
+
+// readAheadHolder holds memory whose contents can be read again.
+type readAheadHolder interface{ discardReadAhead() }
+
+func discardReadAheadOf(value any) {
+	if holder, isHolder := value.(readAheadHolder); isHolder {
+		holder.discardReadAhead()
+	}
+}
+
+func (p *pipeline) open(demand demand) {
+	p.isOpen = true
+	p.root.open(demand)
+}
+
+func (p *pipeline) discardReadAhead() {
+	for _, o := range p.operators {
+		discardReadAheadOf(o)
+	}
+}
+
+func (p *pipeline) close() {
+	if !p.isOpen {
+		return
+	}
+	p.isOpen = false
+	for _, o := range p.operators {
+		o.close()
+	}
+}
+
+// drainShared passes the rows of a pipeline that several operators depend on to addRow, and reports
+// whether it has ended. A speculative task only waits for it, since abandoning it would lose rows for all.
+func (q *Query) drainShared(p *pipeline, isRequired bool, addRow func() error) (isEnded bool, err error) {
+	if q.budget.isSpeculative {
+		return false, nil
+	}
+	defer func(wasConcurrent bool) { q.isConcurrent = wasConcurrent }(q.isConcurrent)
+	q.isConcurrent = false
+	if !p.isOpen {
+		p.open(demand{})
+	}
+	for {
+		e, err := p.root.next(isRequired)
+		if err == nil && e == eventRow {
+			err = addRow()
+		}
+		if err != nil || e == eventPending {
+			return false, err
+		}
+		if e == eventQueryEnd {
+			p.close()
+			return true, nil
+		}
+	}
+}
+
+// initialRow is the start of every pipeline: one row, in which only the slots of outerRow are set.
+type initialRow struct {
+	query     *Query
+	outerRow  *heldRow
+	isEmitted bool
+}
+
+func (r *initialRow) open(demand) { r.isEmitted = false }
+
+func (r *initialRow) next(bool) (event, error) {
+	r.outerRow.restore(r.query.row)
+	if r.isEmitted {
+		return eventQueryEnd, nil
+	}
+	r.isEmitted = true
+	return eventRow, nil
+}
+
+func (r *initialRow) skipGroup(int) {}
+func (r *initialRow) close()        {}
+
+// nestedExpansion runs a plan.Nested on one input row, in a pipeline of its own.
+type nestedExpansion struct {
+	query    *Query
+	pipeline *pipeline
+	inputRow heldRow
+}
+
+func (n *nestedExpansion) open(demand) {}
+
+func (n *nestedExpansion) start() error {
+	n.inputRow.save(n.query.row)
+	n.pipeline.open(demand{totalRows: 1})
+	return nil
+}
+
+func (n *nestedExpansion) next(isRequired bool) (event, error) {
+	return n.pipeline.root.next(isRequired)
+}
+func (n *nestedExpansion) discardReadAhead() { n.pipeline.discardReadAhead() }
+func (n *nestedExpansion) stop()             { n.pipeline.close() }
+func (n *nestedExpansion) close()            { clear(n.inputRow.values) }

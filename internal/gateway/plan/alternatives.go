@@ -1,0 +1,17 @@
+package plan
+
+// Alternatives emits, for each input row, the rows of one of several equivalent pipelines, and reads within
+// a constant factor of the keys of the cheapest (I25).
+//
+// The preferred branch runs alone at first. If it has not finished after some hundred keys, the competing
+// branches advance side by side, with their rows held back, until one ends or has more rows than can be held.
+// A branch that runs out of memory gives way to the others.
+type Alternatives struct {
+	// Branches starts with the preferred one. Each is a pipeline that starts from the input row, writes every
+	// slot that later steps read, and has no volatile expression.
+	Branches [][]Step
+	// FallbackCount is the number of last branches that run only after the others have run out of memory.
+	FallbackCount int
+}
+
+func (*Alternatives) isStep() {}
