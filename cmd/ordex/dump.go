@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"ordex.invalid/ordex.git/internal/tools/backup"
 	"ordex.invalid/ordex.git/internal/tools/dump"
 )
 
@@ -37,12 +39,24 @@ func newDumpCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{Use: "restore --dsn URL [--file PATH]", Short: "Create and fill the tables of a dump", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "restore --dsn URL [--from LOCATION | --file PATH]", Short: "Create and fill the tables of a backup or a dump", Args: cobra.NoArgs}
 	dsn := command.Flags().String("dsn", "", dumpDSNUsage)
 	path := command.Flags().String("file", "", "file that 'ordex dump' wrote (default: standard input)")
-	connectionCount := command.Flags().Int("connections", 8, "number of parallel connections")
+	connectionCount := command.Flags().Int("connections", 8, "number of parallel connections for a dump")
+	options := backup.Options{OnProgress: newProgressCallback("Restoring", "steps")}
+	command.Flags().StringVar(&options.Location, "from", "", "directory or s3:// URL that 'ordex backup' wrote to")
+	backupName := command.Flags().String("backup", "", "with --from, the name of a backup in the location's manifests directory (default: the latest)")
+	tableName := command.Flags().String("table", "", "with --from, the only table to restore")
+	command.MarkFlagsMutuallyExclusive("from", "file")
 	cobra.CheckErr(command.MarkFlagRequired("dsn"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Location != "" {
+			options.DSN = *dsn
+			return restoreBackup(command, options, *backupName, *tableName)
+		}
+		if command.Flags().Changed("from") || *backupName != "" || *tableName != "" {
+			return errors.New("--from, --backup and --table need a backup location")
+		}
 		file, sizeBytes := os.Stdin, int64(unknownTotal)
 		if *path != "" {
 			if file, err = os.Open(*path); err != nil {

@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 		newCertsCommand(),
 		newChaosCommand(),
 		newDemoCommand(),
+		newImportCommand(),
+		newBackupCommand(),
 		newDumpCommand(),
 		newRestoreCommand(),
 		newBenchCommand(),

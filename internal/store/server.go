@@ -128,6 +128,7 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
 	s.copier.RegisterHandlers()
+	defer s.serveBulkJobs(ctx)()
 	s.node.Serve()
 	defer registerStorageMetrics(s.db, s.engine)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)

@@ -8,4 +8,8 @@ const (
 	MethodAppendRuns transport.Method = 170 // AppendRunsRequest; AppendRunsReply
 	MethodCountRuns  transport.Method = 171 // CountRunsRequest; CountRunsReply
 	MethodBuild      transport.Method = 172 // BuildRequest; BuildReply
+	MethodSample     transport.Method = 173 // SampleRequest; SampleReply
+	MethodDerive     transport.Method = 174 // DeriveRequest; Part
+	MethodExport     transport.Method = 175 // ExportRequest; ExportReply
+	MethodRestore    transport.Method = 176 // RestoreRequest; RestoreReply
 )

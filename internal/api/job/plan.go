@@ -1,8 +1,10 @@
 package job
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -13,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 const (
@@ -31,18 +34,40 @@ type Plan struct {
 	StoreAddresses []string
 }
 
-// ReadPlan returns the plan of a job that is loading or building.
-func (r Record) ReadPlan(ctx context.Context) (*Plan, error) {
+// PlanCache holds the last plan, which spares meta a reply of megabytes for each part. The zero value is empty.
+type PlanCache struct{ last atomic.Pointer[Plan] }
+
+// Get returns the plan of a job that is loading or building.
+func (c *PlanCache) Get(ctx context.Context, record Record) (*Plan, error) {
+	if plan := c.last.Load(); plan != nil && plan.JobID == record.ID {
+		return plan, nil
+	}
 	stored := &bulkpb.Plan{}
-	if err := r.ReadItem(ctx, ItemPlan, 0, stored); err != nil {
+	if err := record.ReadItem(ctx, ItemPlan, 0, stored); err != nil {
 		return nil, err
 	}
 	edits, err := rangemap.DecodeEdits(stored.Ranges)
-	return &Plan{r.ID, rangemap.Map{}.Apply(edits), stored.Partitions, stored.StoreAddresses}, err
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{record.ID, rangemap.Map{}.Apply(edits), stored.Partitions, stored.StoreAddresses}
+	c.last.Store(plan)
+	return plan, nil
 }
 
-// IsConnectionError reports whether a call failed without an answer from its store.
-func IsConnectionError(err error) bool {
+// GetSortBytes returns the sort memory of an entry, which is its weight in a sample.
+func GetSortBytes(key, value []byte) uint64 {
+	return uint64(len(key) + len(value) + sortedrun.EntryOverheadBytes)
+}
+
+// CloneSampleKey returns as much of key as a sample keeps.
+func CloneSampleKey(key []byte) []byte {
+	const maxLength = 256
+	return bytes.Clone(key[:min(len(key), maxLength)])
+}
+
+// isConnectionError reports whether a call failed without an answer from its store.
+func isConnectionError(err error) bool {
 	return errors.Is(err, transport.ErrUnavailable) || errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrBufferFull)
 }
 
@@ -58,7 +83,7 @@ func CallStore(ctx context.Context, node *transport.Node, address string, method
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !IsConnectionError(err):
+		case !isConnectionError(err):
 			return err
 		case outage > UnavailableTimeout:
 			return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s, which sorts a part of the job, is unreachable", address).

@@ -94,7 +94,3 @@ func (b *bucket) List(ctx context.Context, directory string) (names []string, er
 	slices.Sort(names)
 	return names, ctx.Err()
 }
-
-func (b *bucket) Remove(ctx context.Context, name string) error {
-	return b.wrapError(b.client.RemoveObject(ctx, b.name, b.getKey(name), minio.RemoveObjectOptions{}), name)
-}

@@ -75,10 +75,3 @@ func (d directory) List(_ context.Context, name string) (names []string, err err
 	}
 	return names, err
 }
-
-func (d directory) Remove(_ context.Context, name string) error {
-	if err := os.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -19,8 +20,6 @@ type Location interface {
 	Write(ctx context.Context, name string, content []byte) error
 	// List returns the names of the files in a directory, without that directory, in ascending order.
 	List(ctx context.Context, directory string) ([]string, error)
-	// Remove deletes a file, if it exists.
-	Remove(ctx context.Context, name string) error
 }
 
 // IsURL reports whether address is not a path.
@@ -47,14 +46,14 @@ func OpenFile(ctx context.Context, address string) (file io.ReadSeekCloser, size
 	return location.Open(ctx, name)
 }
 
-// Read returns the content of a file.
-func Read(ctx context.Context, location Location, name string) ([]byte, error) {
+// Read returns the content of a file, in the memory of buffer if it fits.
+func Read(ctx context.Context, location Location, name string, buffer []byte) ([]byte, error) {
 	file, sizeBytes, err := location.Open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content := make([]byte, sizeBytes)
+	content := slices.Grow(buffer[:0], int(sizeBytes))[:sizeBytes]
 	_, err = io.ReadFull(file, content)
 	return content, err
 }

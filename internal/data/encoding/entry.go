@@ -37,3 +37,8 @@ func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum)
 	e.Value = layout.AppendValue(e.Value[:0], row)
 	return CheckEntrySize(indexName, e.Key, e.Value)
 }
+
+// ReplaceIndexID returns a copy of key in another index.
+func ReplaceIndexID(key []byte, indexID uint32) []byte {
+	return append(AppendIndexID(make([]byte, 0, len(key)), indexID), key[IndexIDLength:]...)
+}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -24,8 +23,7 @@ import (
 // Client runs the jobs of a gateway. It is safe for concurrent use.
 type Client struct {
 	cluster *route.Cluster
-	// lastPlan spares meta a reply of megabytes for each part.
-	lastPlan atomic.Pointer[job.Plan]
+	plans   job.PlanCache
 }
 
 // NewClient returns a client of cluster.

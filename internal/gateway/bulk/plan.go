@@ -1,16 +1,15 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
-
-	"github.com/jackc/pgerrcode"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
 // Plan takes a job to the loading state. Its indexes are split by samples, and at requiredSplitKeys.
@@ -31,10 +30,7 @@ func (j Job) Plan(ctx context.Context, indexIDs []uint32, samples []*bulkpb.Samp
 	if err != nil {
 		return err
 	}
-	plan, err := buildPlan(view, indexIDs, sample)
-	if err != nil {
-		return err
-	}
+	plan := buildPlan(view, indexIDs, sample)
 	_, err = j.Update(ctx, &metapb.UpdateJobRequest{
 		ExpectedState: job.StatePlanning, State: job.StateLoading, AddedItems: []*metapb.JobItem{job.NewItem(job.ItemPlan, 0, plan)},
 	})
@@ -43,17 +39,10 @@ func (j Job) Plan(ctx context.Context, indexIDs []uint32, samples []*bulkpb.Samp
 
 // GetPlan returns the plan of a job that is loading or building.
 func (j Job) GetPlan(ctx context.Context) (*job.Plan, error) {
-	if plan := j.lastPlan.Load(); plan != nil && plan.JobID == j.ID {
-		return plan, nil
-	}
-	plan, err := j.ReadPlan(ctx)
-	if err == nil {
-		j.lastPlan.Store(plan)
-	}
-	return plan, err
+	return j.plans.Get(ctx, j.Record)
 }
 
-func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) (*bulkpb.Plan, error) {
+func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) *bulkpb.Plan {
 	plan := &bulkpb.Plan{}
 	var edits []rangemap.Edit
 	var weights []float64
@@ -77,32 +66,38 @@ func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) (*bulkpb
 
 	loads, storeIndexes := storeLoads{}, map[uint32]uint32{}
 	for i, partition := range plan.Partitions {
-		store, err := loads.assign(view.Topology, partition.GroupId, weights[i])
-		if err != nil {
-			return nil, err
-		}
+		store := loads.assign(listCandidateStores(view.Topology, partition.GroupId), weights[i])
 		if _, found := storeIndexes[store.Id]; !found {
 			storeIndexes[store.Id] = uint32(len(plan.StoreAddresses))
 			plan.StoreAddresses = append(plan.StoreAddresses, store.Address)
 		}
 		partition.StoreIndex = storeIndexes[store.Id]
 	}
-	return plan, nil
+	return plan
 }
 
 // storeLoads maps a store ID to the weight of the work that it has been assigned.
 type storeLoads map[uint32]float64
 
-// assign gives work to the live store of a group that has the least.
-func (l storeLoads) assign(topology *feed.Topology, groupID uint32, weight float64) (best *metapb.Store, err error) {
+// assign gives work to the candidate that has the least.
+func (l storeLoads) assign(candidates []*metapb.Store, weight float64) *metapb.Store {
+	best := slices.MinFunc(candidates, func(a, b *metapb.Store) int { return cmp.Compare(l[a.Id], l[b.Id]) })
+	l[best.Id] += weight + 1
+	return best
+}
+
+// listCandidateStores returns the live stores of a group, or all of them if none is live.
+func listCandidateStores(topology *feed.Topology, groupID uint32) []*metapb.Store {
+	var live, all []*metapb.Store
 	for _, storeID := range topology.GetGroup(groupID).StoreIds {
-		if store := topology.GetStore(storeID); store.Live && !store.Replaced && (best == nil || l[storeID] < l[best.Id]) {
-			best = store
+		store := topology.GetStore(storeID)
+		all = append(all, store)
+		if store.Live && !store.Replaced {
+			live = append(live, store)
 		}
 	}
-	if best == nil {
-		return nil, sqlerror.Newf(pgerrcode.SystemError, "group %d has no live store", groupID)
+	if len(live) == 0 {
+		return all
 	}
-	l[best.Id] += weight + 1
-	return best, nil
+	return live
 }

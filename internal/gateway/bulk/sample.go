@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/data/encoding"
-	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 // Weights and sizes in this package are bytes of sort memory.
@@ -18,8 +18,6 @@ const (
 	minRangeWeight = 4 << 20
 	maxRangeWeight = 64 << 20
 
-	// maxSampleKeyBytes is the length to which the keys of a sample are cut.
-	maxSampleKeyBytes = 256
 	// The samples of a job, which meta keeps, take at most maxJobSampleBytes. That is about 20 keys for
 	// each partition of a table of 20 billion rows.
 	maxJobSampleBytes   = 24 << 20
@@ -90,10 +88,10 @@ type Sampler struct {
 	keyBytes int
 }
 
-// Add adds an entry that stands for entryCount entries.
-func (s *Sampler) Add(key, value []byte, entryCount float64) {
-	weight := entryCount * float64(len(key)+len(value)+sortedrun.EntryOverheadBytes)
-	key = bytes.Clone(key[:min(len(key), maxSampleKeyBytes)])
+// Add adds an entry.
+func (s *Sampler) Add(key, value []byte) {
+	weight := float64(job.GetSortBytes(key, value))
+	key = job.CloneSampleKey(key)
 	s.keys = append(s.keys, weightedKey{key, weight})
 	s.keyBytes += len(key)
 	if s.keyBytes+len(s.keys)*sampleKeyOverheadBytes > SamplerMemoryBytes {

@@ -53,7 +53,8 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 // diffIndexes sets the dropped indexes and the new ranges of change.
 func (s *state) diffIndexes(change *catalogChange, before, after []uint32, splitKeys [][]byte) error {
 	for _, indexID := range before {
-		if _, found := slices.BinarySearch(after, indexID); !found {
+		// A job creates the ranges of its indexes, and drops them when it can no longer attach files.
+		if _, found := slices.BinarySearch(after, indexID); !found && !s.jobs.ownsIndex(indexID) {
 			change.droppedIndexIDs = append(change.droppedIndexIDs, indexID)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -129,7 +130,7 @@ func Run(ctx context.Context, options Options, input Input) (result Result, err 
 		case err == nil:
 		case ctx.Err() != nil:
 			return result, context.Cause(ctx)
-		case getSQLState(err) == pgerrcode.SerializationFailure && jobCount < maxJobCount:
+		case sqlclient.GetSQLState(err) == pgerrcode.SerializationFailure && jobCount < maxJobCount:
 			slog.Warn("restarting the import", "error", err)
 			jobCount++
 			result.RetryCount++
@@ -139,7 +140,7 @@ func Run(ctx context.Context, options Options, input Input) (result Result, err 
 			slog.Warn("retrying a step of the import", "error", err)
 			result.RetryCount++
 		default:
-			return result, explainError(err)
+			return result, sqlclient.ExplainError(err)
 		}
 		if i.status.state != previousState {
 			backoff.Reset()
@@ -172,7 +173,7 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 	if err == nil && i.ShardIndex == 0 && i.status.state != stateSucceeded {
 		err = i.advance(ctx)
 	}
-	if getSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+	if sqlclient.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
 		return nil // The job has left its state, and its next status says how.
 	}
 	return err
@@ -221,7 +222,7 @@ func (i *importer) sendPart(ctx context.Context, sender *session, index int, onR
 	defer file.Close()
 	source := &observedReader{source: file, onRead: onRead}
 	rowCount, err := sender.copyFrom(ctx, source,
-		i.formatCopy("import_part %d, import_file %s, import_line_offset %d", index, quoteText(part.FileName), part.LineOffset))
+		i.formatCopy("import_part %d, import_file %s, import_line_offset %d", index, sqlclient.QuoteText(part.FileName), part.LineOffset))
 	i.sentRowCount.Add(rowCount)
 	return cmp.Or(source.err, err)
 }

@@ -2,12 +2,9 @@ package importer
 
 import (
 	"bytes"
-	"math/bits"
-	"math/rand/v2"
-	"slices"
 	"sync"
-	"sync/atomic"
 
+	"ordex.invalid/ordex.git/internal/base/sampling"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 )
 
@@ -16,42 +13,30 @@ const (
 	maxSampleBytes    = 32 << 20
 )
 
-// rowSample keeps each offered row with a probability of 2^-level, and raises the level whenever it is full.
-// It is safe for concurrent use.
+// rowSample is safe for concurrent use.
 type rowSample struct {
-	level     atomic.Int32
 	mutex     sync.Mutex
-	rows      []sampledRow
+	rows      sampling.Sample[[]byte]
 	sizeBytes int
 }
 
-type sampledRow struct {
-	data  []byte
-	level int32
-}
-
 func (s *rowSample) offer(row []byte) {
-	level := int32(bits.TrailingZeros64(rand.Uint64()))
-	if level < s.level.Load() {
+	level, isKept := s.rows.Draw()
+	if !isKept {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.rows = append(s.rows, sampledRow{bytes.Clone(row), level})
+	s.rows.Add(bytes.Clone(row), level)
 	s.sizeBytes += len(row)
-	// The sample grows with the square root of the input, so that a small input is not parsed twice.
+	// The sample grows slowly with the input, so that a small input is not parsed twice.
 	const initialRowCount = 2048
-	if len(s.rows) > min(initialRowCount<<(s.level.Load()/2), maxSampleRowCount) || s.sizeBytes > maxSampleBytes {
-		s.raiseLevel()
-	}
-}
-
-func (s *rowSample) raiseLevel() {
-	level := s.level.Add(1)
-	s.rows = slices.DeleteFunc(s.rows, func(row sampledRow) bool { return row.level < level })
-	s.sizeBytes = 0
-	for _, row := range s.rows {
-		s.sizeBytes += len(row.data)
+	if s.rows.Len() > min(initialRowCount<<(s.rows.GetLevel()/2), maxSampleRowCount) || s.sizeBytes > maxSampleBytes {
+		s.rows.Halve()
+		s.sizeBytes = 0
+		for kept := range s.rows.All() {
+			s.sizeBytes += len(kept)
+		}
 	}
 }
 
@@ -62,8 +47,8 @@ func (s *rowSample) format(isBinary bool) []byte {
 		header, rowEnding = copyformat.BinaryHeader, ""
 	}
 	data := []byte(header)
-	for _, row := range s.rows {
-		data = append(append(data, row.data...), rowEnding...)
+	for row := range s.rows.All() {
+		data = append(append(data, row...), rowEnding...)
 	}
 	return data
 }

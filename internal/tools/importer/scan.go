@@ -15,6 +15,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -38,7 +39,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	copyOptions := slices.DeleteFunc(slices.Clone(options.CopyOptions), func(option copyformat.Option) bool { return option.Columns != nil })
 	config, err := copyformat.NewConfig(options.Table, nil, copyOptions, true)
 	if err != nil {
-		return Input{}, explainError(err)
+		return Input{}, sqlclient.ExplainError(err)
 	}
 	files := make([]*inputFile, len(names))
 	var totalBytes int64
@@ -61,7 +62,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 		group.Go(func() error { return scans[index].read(ctx, file, config, &sample, onRead) })
 	}
 	if err := group.Wait(); err != nil {
-		return Input{}, explainError(err)
+		return Input{}, sqlclient.ExplainError(err)
 	}
 	input := Input{Sample: sample.format(config.IsBinary())}
 	fingerprint := sha256.New()

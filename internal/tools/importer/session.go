@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -84,7 +84,7 @@ func (s *session) copyFrom(ctx context.Context, source io.Reader, statement stri
 
 func (s *session) join(ctx context.Context, options Options, input Input) (jobID uint64, err error) {
 	row, err := s.call(ctx, "ordex_join_import(%s, %d, %d, %d, %s)",
-		quoteText(options.Table), options.ShardIndex, options.ShardCount, len(input.Parts), quoteText(input.Fingerprint))
+		sqlclient.QuoteText(options.Table), options.ShardIndex, options.ShardCount, len(input.Parts), sqlclient.QuoteText(input.Fingerprint))
 	if err != nil {
 		return 0, err
 	}
@@ -118,16 +118,16 @@ func CheckTable(ctx context.Context, options Options) error {
 	checker := &session{dsns: options.DSNs}
 	defer checker.close()
 	_, err := checker.query(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteNames([]string{options.Table})))
-	return explainError(err)
+	return sqlclient.ExplainError(err)
 }
 
 // Cancel ends the open import into a table, and returns its job ID, or 0 if there is none.
 func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
 	canceler := &session{dsns: options.DSNs}
 	defer canceler.close()
-	row, err := canceler.call(ctx, "ordex_cancel_import(%s)", quoteText(options.Table))
+	row, err := canceler.call(ctx, "ordex_cancel_import(%s)", sqlclient.QuoteText(options.Table))
 	if row == nil {
-		return 0, explainError(err)
+		return 0, sqlclient.ExplainError(err)
 	}
 	return strconv.ParseUint(row[0], 10, 64)
 }
@@ -140,17 +140,13 @@ func (i *importer) formatCopy(format string, arguments ...any) string {
 	}
 	options := []string{fmt.Sprintf("import_job %d, import_shard %d", i.jobID, i.ShardIndex), fmt.Sprintf(format, arguments...)}
 	for _, option := range i.CopyOptions {
-		value := quoteText(option.Value)
+		value := sqlclient.QuoteText(option.Value)
 		if option.Columns != nil {
 			value = "(" + quoteNames(option.Columns) + ")"
 		}
 		options = append(options, option.Name+" "+value)
 	}
 	return fmt.Sprintf("COPY %s FROM STDIN (%s)", target, strings.Join(options, ", "))
-}
-
-func quoteText(text string) string {
-	return "'" + strings.ReplaceAll(strings.ToValidUTF8(text, "?"), "'", "''") + "'"
 }
 
 func quoteNames(names []string) string {
@@ -161,35 +157,8 @@ func quoteNames(names []string) string {
 	return strings.Join(quoted, ", ")
 }
 
-func getSQLState(err error) string {
-	if cause, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return cause.Code
-	}
-	return ""
-}
-
 func isTransient(err error) bool {
-	code := getSQLState(err)
+	code := sqlclient.GetSQLState(err)
 	return errors.Is(err, errConnection) ||
 		code == pgerrcode.SystemError || code == pgerrcode.InsufficientResources || code == pgerrcode.StatementCompletionUnknown
-}
-
-// explainError adds the fields of an SQL error that its message lacks, such as the file and line.
-func explainError(err error) error {
-	var fields sqlerror.Error
-	if cause, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		fields = sqlerror.Error{Where: cause.Where, Detail: cause.Detail, Hint: cause.Hint}
-	} else if cause, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError {
-		fields = *cause
-	}
-	if fields.Where != "" {
-		err = fmt.Errorf("%s: %w", fields.Where, err)
-	}
-	if fields.Detail != "" {
-		err = fmt.Errorf("%w\nDETAIL: %s", err, fields.Detail)
-	}
-	if fields.Hint != "" {
-		err = fmt.Errorf("%w\nHINT: %s", err, fields.Hint)
-	}
-	return err
 }

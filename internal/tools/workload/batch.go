@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -18,7 +19,7 @@ type tableSource struct {
 	appendValues func(values []argument, key int64) []argument
 }
 
-// batch is the rows of one COPY transaction: those with keys in [firstKey, endKey).
+// batch is the rows of one COPY: those with keys in [firstKey, endKey).
 type batch struct {
 	source           *tableSource
 	firstKey, endKey int64
@@ -66,10 +67,22 @@ func (b batch) formatProbe() string {
 	return fmt.Sprintf("SELECT %[1]s FROM %[2]s WHERE %[1]s = %[3]d", b.source.keyColumn, b.source.name, b.firstKey)
 }
 
+// divide returns count batches of nearly equal size.
+func (b batch) divide(count int64) []batch {
+	batches, keyCount := make([]batch, count), b.endKey-b.firstKey
+	for i := range count {
+		batches[i] = batch{b.source, b.firstKey + keyCount*i/count, b.firstKey + keyCount*(i+1)/count}
+	}
+	return batches
+}
+
 // appendCopyData appends the batch in COPY's binary format.
 func (b batch) appendCopyData(buffer []byte) (data []byte, rowCount int64) {
-	const signatureAndHeader = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
-	buffer = append(buffer, signatureAndHeader...)
+	buffer, rowCount = b.appendRows(append(buffer, copyformat.BinaryHeader...))
+	return append(buffer, 0xff, 0xff), rowCount
+}
+
+func (b batch) appendRows(buffer []byte) (data []byte, rowCount int64) {
 	var values []argument
 	for key := b.firstKey; key < b.endKey; key++ {
 		values = b.source.appendValues(values[:0], key)
@@ -83,5 +96,5 @@ func (b batch) appendCopyData(buffer []byte) (data []byte, rowCount int64) {
 			rowCount++
 		}
 	}
-	return append(buffer, 0xff, 0xff), rowCount
+	return buffer, rowCount
 }

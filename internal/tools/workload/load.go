@@ -29,11 +29,14 @@ type LoadOptions struct {
 	RangeCount int64
 	// BucketCount is the number of hash buckets of orders and line_items, or 0. Other servers ignore it.
 	BucketCount int64
-	// BatchSize is the rows per transaction, 10,000 by default. A resumed load keeps its first value.
+	// UsesCopy loads Ordex like any other server, by COPY transactions, which leaves the rows in the stores'
+	// deltas. It is off because an import is many times faster; set it to measure COPY (journal/bulk-import.md).
+	UsesCopy bool
+	// BatchSize is the rows per COPY transaction, 10,000 by default. A resumed load keeps its first value.
 	BatchSize int64
-	// ConnectionCount is 16 by default.
+	// ConnectionCount is by default 16 for COPY, and that of package importer otherwise.
 	ConnectionCount int
-	// Shard 0 creates the schema, and the others wait for it.
+	// Shard 0 creates the schema, and the others wait for it. An import needs all shards to run at once.
 	Shard Shard
 	// DeferIndexes creates the secondary indexes after the rows. With several shards that takes
 	// one more Load, as the only shard.
@@ -84,7 +87,12 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 	}
 
 	start, isOnlyShard := time.Now(), l.options.Shard.Count == 1
-	if err := l.copyBatches(ctx, listBatches(l.shop, stored.batchSize, l.options.Shard)); err != nil {
+	if stored.batchSize == 0 {
+		err = session.importTables(ctx)
+	} else {
+		err = l.copyBatches(ctx, listBatches(l.shop, stored.batchSize, l.options.Shard))
+	}
+	if err != nil {
 		return LoadResult{}, err
 	}
 	if isOnlyShard {
@@ -114,7 +122,6 @@ func newLoader(options LoadOptions) (*loader, error) {
 		return nil, fmt.Errorf("the hash bucket count is %d, expected 0 to %d", options.BucketCount, encoding.MaxBucketCount)
 	}
 	options.BatchSize = cmp.Or(options.BatchSize, 10_000)
-	options.ConnectionCount = cmp.Or(options.ConnectionCount, 16)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 5*time.Minute)
 	options.Shard = options.Shard.normalize()
 	s, err := shop.New(options.Parameters)
@@ -127,14 +134,14 @@ func (l *loader) copyBatches(ctx context.Context, batches []batch) error {
 		random := rand.New(rand.NewPCG(1, 1))
 		random.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	}
-	var finishedRowCount, totalRowCount int64
+	var totalRowCount int64
 	for _, b := range batches {
 		totalRowCount += b.estimateRowCount()
 	}
-	var progressMutex sync.Mutex
+	addProgress := l.newProgressCounter(totalRowCount)
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range l.options.ConnectionCount {
+	for index := range cmp.Or(l.options.ConnectionCount, 16) {
 		group.Go(func() error {
 			session := &loadSession{loader: l, dsnIndex: l.options.Shard.Index + index}
 			defer session.disconnect()
@@ -142,17 +149,26 @@ func (l *loader) copyBatches(ctx context.Context, batches []batch) error {
 				if err := session.copyBatch(ctx, batches[next]); err != nil {
 					return err
 				}
-				if l.options.OnProgress != nil {
-					progressMutex.Lock()
-					finishedRowCount += batches[next].estimateRowCount()
-					l.options.OnProgress(finishedRowCount, totalRowCount)
-					progressMutex.Unlock()
-				}
+				addProgress(batches[next].estimateRowCount())
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// newProgressCounter returns a function that reports further rows. It is safe for concurrent use.
+func (l *loader) newProgressCounter(totalRowCount int64) func(rowCount int64) {
+	var mutex sync.Mutex
+	var finishedRowCount int64
+	return func(rowCount int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		finishedRowCount += rowCount
+		if l.options.OnProgress != nil {
+			l.options.OnProgress(min(finishedRowCount, totalRowCount), totalRowCount)
+		}
+	}
 }
 
 // loadSession is one connection of a load, which it reopens as needed.
@@ -206,6 +222,9 @@ func (s *loadSession) createSchema(ctx context.Context) error {
 		return err
 	}
 	initial := settings{Parameters: s.shop.Parameters, version: dataVersion, batchSize: s.options.BatchSize}
+	if s.isOrdex && !s.options.UsesCopy {
+		initial.batchSize = 0
+	}
 	return s.executeOnce(ctx, initial.formatInsert())
 }
 

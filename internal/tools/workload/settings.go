@@ -24,7 +24,7 @@ var (
 type settings struct {
 	shop.Parameters
 	version int64
-	// batchSize fixes the bounds of the load's transactions, so that a load can be resumed.
+	// batchSize fixes the bounds of the load's transactions, so that a load can be resumed. It is 0 for an import.
 	batchSize    int64
 	loadedShards map[Shard]bool
 }

@@ -98,8 +98,10 @@ type Index struct {
 	State        IndexState `json:"state,omitempty"`
 	// BuilderSnapshot is the snapshot that the transaction of a building index has pinned. Once the
 	// GC watermark has passed it, the index is abandoned.
-	BuilderSnapshot uint64      `json:"builder_snapshot,omitempty"`
-	KeyColumns      []KeyColumn `json:"key_columns"`
+	BuilderSnapshot uint64 `json:"builder_snapshot,omitempty"`
+	// BuilderJobID replaces BuilderSnapshot if a bulk job builds the index. It is abandoned once that has ended.
+	BuilderJobID uint64      `json:"builder_job_id,omitempty"`
+	KeyColumns   []KeyColumn `json:"key_columns"`
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
 	// BucketCount is the number of hash buckets of the first key column, or 0.

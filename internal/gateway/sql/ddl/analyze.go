@@ -44,11 +44,10 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 		return err
 	}
 	if s.isAlone {
-		_, err = s.manager.editTable(s.ctx, table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		return s.manager.editTable(s.ctx, table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 			current.Statistics = collected
 			return nil
 		}})
-		return err
 	}
 	next := table.Clone()
 	next.Statistics = collected

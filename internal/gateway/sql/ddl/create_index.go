@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -9,7 +10,9 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
 
 const maxIndexColumnCount = 32
@@ -87,7 +90,7 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 		return err
 	}
 	if s.isAlone {
-		s.Rollback() // Another session may have taken the name during the backfill.
+		s.Rollback() // Another session may have taken the name during the build.
 	}
 	return s.skipOrFail(err, true)
 }
@@ -131,12 +134,33 @@ func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, default
 	if mayHaveRows, err := s.dependOnRows(next); !mayHaveRows || err != nil {
 		return err
 	}
-	writes := s.host.GetWrites()
-	err := s.writeEntries(s.host.GetReader(), writes, next, index, keySpan{})
-	if err == nil {
-		err = writes.EndStatement(s.ctx)
+	err := s.writeEntries(next, index)
+	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
+		return newDuplicateEntryError(index, mutation.DescribeKey(next, index, duplicate.Key)+" is duplicated.")
 	}
-	return convertDuplicateEntry(next, index, err)
+	return err
+}
+
+// writeEntries adds the entry of every row that the transaction sees to its writes.
+func (s *statement) writeEntries(table *catalog.Table, index *catalog.Index) error {
+	var positions []int
+	for position := range table.Columns {
+		if index.Layout.HasColumn(position) {
+			positions = append(positions, position)
+		}
+	}
+	writes := s.host.GetWrites()
+	writer := mutation.Writer{Sink: writes}
+	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), positions, keySpan{}, func(row []types.Datum) error {
+		if err := writer.InsertEntry(index, row); err != nil {
+			return err
+		}
+		return writes.FlushIfFull(s.ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return writes.EndStatement(s.ctx)
 }
 
 func newDuplicateEntryError(index *catalog.Index, detail string) error {

@@ -41,10 +41,12 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
 	survivor, victim, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
 	survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
+	// This build waits until the row's intent is resolved, which needs a quorum.
+	survivor.MustRun("CREATE INDEX ON kept (id)")
 	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
 
-	// With the stores paused, the build stops after it has added the index.
-	for _, store := range c.Stores {
+	// One store can serve the build's reads, but not its attachments, so the build stops after it has added the index.
+	for _, store := range c.Stores[1:] {
 		store.Pause()
 	}
 	builder.Exec(context.Background(), "CREATE UNIQUE INDEX kept_by_a ON kept (a)")

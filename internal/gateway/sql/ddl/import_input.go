@@ -82,7 +82,7 @@ func (i *Import) AddSample(ctx context.Context, shardIndex uint32, shardRowCount
 		for _, index := range i.Table.Indexes {
 			// The part that has the row reports an error, with its line.
 			if entry.Encode(index.Layout, index.Name, row) == nil {
-				sampler.Add(entry.Key, entry.Value, 1)
+				sampler.Add(entry.Key, entry.Value)
 			}
 		}
 		return nil

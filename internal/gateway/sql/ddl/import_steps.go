@@ -56,7 +56,7 @@ func (i *Import) planIfSampled(ctx context.Context) error {
 	var splitKeys [][]byte
 	for position, index := range i.original.Indexes {
 		for _, start := range i.manager.client.ListRangeStarts(index.ID) {
-			splitKeys = append(splitKeys, append(encoding.AppendIndexID(nil, i.Status.IndexIds[position]), start[encoding.IndexIDLength:]...))
+			splitKeys = append(splitKeys, encoding.ReplaceIndexID(start, i.Status.IndexIds[position]))
 		}
 	}
 	return i.job.Plan(ctx, i.Status.IndexIds, samples, splitKeys)

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"time"
 
@@ -12,7 +13,25 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-const cleanupInterval = 5 * time.Second
+const (
+	cleanupInterval = 5 * time.Second
+	// statementJobTimeout ends a job that runs within one statement, after its gateway has died.
+	statementJobTimeout = 15 * time.Second
+)
+
+// runJob runs a job that cannot be resumed. Unless run fails, it ends the job.
+func (m *Manager) runJob(ctx context.Context, definition *metapb.Job, run func(bulk.Job) error) error {
+	definition.Key, definition.TimeoutSeconds = rand.Text(), uint32(statementJobTimeout.Seconds())
+	running, err := m.jobs.BeginJob(ctx, definition)
+	if err != nil {
+		return err
+	}
+	defer running.KeepAlive(ctx, statementJobTimeout)()
+	if err := run(running); err != nil {
+		return running.Fail(ctx, err)
+	}
+	return nil
+}
 
 // commitJobChange commits the change that build derives from a fresh snapshot, provided that the job is open,
 // and puts the job in state. It starts again if another change comes first.
@@ -42,10 +61,13 @@ func (m *Manager) RunCleanup(ctx context.Context) {
 		jobs, err := m.jobs.ListJobs(ctx)
 		if err == nil {
 			tracker.FailAbandonedJobs(ctx, m.jobs, jobs, cleanupInterval)
-			err = m.RemoveAbandonedIndexes(ctx)
+			err = m.removeAbandonedIndexes(ctx, jobs)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot remove abandoned jobs and indexes", "error", err)
 		}
 	}
 }
+
+// ListJobs returns the open jobs, and the latest that have ended.
+func (m *Manager) ListJobs(ctx context.Context) ([]*metapb.Job, error) { return m.jobs.ListJobs(ctx) }

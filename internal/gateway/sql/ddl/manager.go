@@ -7,14 +7,16 @@
 //
 //   - A new table needs ranges before its transaction can read or write it. They are created under a
 //     nameless staging table, from which the real table takes them over at the commit.
-//   - CREATE INDEX as a transaction of its own is online: every writer maintains the index while it is
-//     backfilled.
+//   - CREATE INDEX as a transaction of its own is online: every writer maintains the index while a bulk job
+//     builds it.
 //
 // Any other change that relies on the rows, such as an index inside a larger transaction or a new
 // constraint, reads them at its snapshot, and its commit is refused if the table was written since.
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
-// once the GC watermark has passed the snapshot that their transaction had pinned.
+// once the GC watermark has passed the snapshot that their transaction had pinned, or their job has ended.
+//
+// Imports, backups and restores are here too, since they read or replace whole tables.
 package ddl
 
 import (
@@ -138,30 +140,31 @@ type tableEdit struct {
 	apply func(schema *catalog.Catalog, table *catalog.Table) error
 	// keepsWriters lets the transactions that wrote to the previous version commit.
 	keepsWriters bool
-	splitKeys    [][]byte
 }
 
-// editTable commits edit on the current version of target, and returns the new version.
-func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tableEdit) (result *catalog.Table, err error) {
-	err = m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+// buildChange returns the change that applies e to the version of target in schema.
+func (e tableEdit) buildChange(schema *catalog.Catalog, target *catalog.Table) (*metapb.CatalogChange, error) {
+	current, found := schema.GetTable(target.Name)
+	if !found || current.ID != target.ID {
+		return nil, newConcurrentChangeError(target)
+	}
+	next := current.Clone()
+	if err := e.apply(schema, next); err != nil {
+		return nil, err
+	}
+	change, err := newTableChange(current, next, e.keepsWriters)
+	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
+}
+
+// editTable commits edit on the current version of target.
+func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tableEdit) error {
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
 		if err != nil {
 			return nil, err
 		}
-		current, found := schema.GetTable(target.Name)
-		if !found || current.ID != target.ID {
-			return nil, newConcurrentChangeError(target)
-		}
-		result = current.Clone()
-		if err := edit.apply(schema, result); err != nil {
-			return nil, err
-		}
-		result.Version++
-		result.BuildLayouts()
-		change, err := newTableChange(current, result, edit.keepsWriters)
-		return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}, SplitKeys: edit.splitKeys}, err
+		return edit.buildChange(schema, target)
 	})
-	return result, err
 }
 
 func newConcurrentChangeError(table *catalog.Table) error {
@@ -193,10 +196,15 @@ func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.T
 	return change, err
 }
 
-// RemoveAbandonedIndexes removes the building indexes whose transaction can no longer commit.
-func (m *Manager) RemoveAbandonedIndexes(ctx context.Context) error {
+// removeAbandonedIndexes removes the building indexes whose transaction can no longer commit, or whose job has ended.
+func (m *Manager) removeAbandonedIndexes(ctx context.Context, jobs []*metapb.Job) error {
 	return m.removeBuildingIndexes(ctx, func(snapshot *kv.Snapshot, index *catalog.Index) bool {
-		return index.BuilderSnapshot < snapshot.GCWatermark
+		if index.BuilderJobID == 0 {
+			return index.BuilderSnapshot < snapshot.GCWatermark
+		}
+		// A job after the last one may have begun since they were listed.
+		return len(jobs) > 0 && index.BuilderJobID <= jobs[len(jobs)-1].Id &&
+			!slices.ContainsFunc(jobs, func(job *metapb.Job) bool { return job.Id == index.BuilderJobID && job.IsOpen() })
 	})
 }
 

@@ -1,0 +1,152 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+// rangesPerTask keeps a task to seconds, since it pins its store's memtables and is repeated as a whole.
+const rangesPerTask = 16
+
+var errRangeMoved = errors.New("a range has moved")
+
+// GetIndexSpan returns all keys of an index.
+func GetIndexSpan(indexID uint32) *storepb.Span {
+	return &storepb.Span{Start: rangemap.GetIndexStart(indexID), End: rangemap.GetIndexStart(indexID + 1)}
+}
+
+// scan has stores process each key of some spans exactly once, in parallel, while ranges move and stores fail.
+type scan struct {
+	*Client
+	// timestamp is a pinned snapshot, or 0 to give each task a fresh one.
+	timestamp uint64
+	// preferredAddresses maps the ID of a group to the store that should serve it. It is optional.
+	preferredAddresses map[uint32]string
+	// runTask may be called concurrently. Unless it succeeds, it must have no effect on the result.
+	runTask func(ctx context.Context, address string, source *bulkpb.Source) error
+}
+
+// run repeats failed tasks, on any replica, until none has succeeded for job.UnavailableTimeout.
+func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
+	backoff, progressTime := wait.NewBackoff(20*time.Millisecond, time.Second), time.Now()
+	for isRetry := false; ; isRetry = true {
+		view, err := s.cluster.RefreshView(ctx)
+		if err != nil {
+			return err
+		}
+		if s.timestamp != 0 && s.timestamp < view.GCWatermark {
+			return sqlerror.Newf(pgerrcode.SnapshotTooOld, "the job's snapshot %d has expired", s.timestamp)
+		}
+		var mutex sync.Mutex
+		var lastErr error
+		tasks := s.listTasks(view, spans, isRetry)
+		spans = nil
+		err = runOnStores(ctx, tasks, func(ctx context.Context, address string, source *bulkpb.Source) error {
+			err := s.runAtSnapshot(ctx, address, source)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !isStoreFailure(ctx, err) {
+				progressTime = time.Now()
+				return err
+			}
+			spans = append(spans, source.Spans...)
+			lastErr = err
+			return nil
+		})
+		switch {
+		case err != nil || lastErr == nil:
+			return err
+		case time.Since(progressTime) > job.UnavailableTimeout:
+			return newUnavailableError(lastErr)
+		}
+		if err := backoff.Sleep(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// listTasks divides spans by range and by group, and returns the tasks by the address of their store.
+func (s scan) listTasks(view *feed.View, spans []*storepb.Span, isRetry bool) map[string][]*bulkpb.Source {
+	spansByGroup := map[uint32][]*storepb.Span{}
+	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b *storepb.Span) int { return bytes.Compare(a.Start, b.Start) }) {
+		for part := range view.Ranges.Clip(span.Start, span.End) {
+			spansByGroup[part.GroupID] = append(spansByGroup[part.GroupID], &storepb.Span{Start: part.Start, End: part.End})
+		}
+	}
+	tasks, loads := map[string][]*bulkpb.Source{}, storeLoads{}
+	for _, groupID := range slices.Sorted(maps.Keys(spansByGroup)) {
+		candidates := listCandidateStores(view.Topology, groupID)
+		if isRetry {
+			candidates = candidates[rand.IntN(len(candidates)):][:1]
+		} else if index := slices.IndexFunc(candidates, func(store *metapb.Store) bool { return store.Address == s.preferredAddresses[groupID] }); index >= 0 {
+			candidates = candidates[index:][:1]
+		}
+		address := loads.assign(candidates, float64(len(spansByGroup[groupID]))).Address
+		for chunk := range slices.Chunk(spansByGroup[groupID], rangesPerTask) {
+			tasks[address] = append(tasks[address], &bulkpb.Source{Snapshot: &storepb.SnapshotRef{GroupId: groupID}, Spans: chunk})
+		}
+	}
+	return tasks
+}
+
+// runAtSnapshot completes source from a fresh view (I2), since any move out of its group outdates an older one.
+func (s scan) runAtSnapshot(ctx context.Context, address string, source *bulkpb.Source) error {
+	pin := s.cluster.Mirror.RequestSnapshot()
+	defer pin.Release()
+	waitContext, cancel := context.WithTimeout(ctx, s.cluster.UnavailableTimeout)
+	defer cancel()
+	view, err := pin.Wait(waitContext)
+	if err != nil {
+		return err
+	}
+	snapshot := source.Snapshot
+	for _, span := range source.Spans {
+		if view.Ranges.GetIndex(rangemap.GetIndexID(span.Start)) == nil {
+			return errRangeMoved
+		}
+		for part := range view.Ranges.Clip(span.Start, span.End) {
+			if part.GroupID != snapshot.GroupId {
+				return errRangeMoved
+			}
+		}
+	}
+	snapshot.Timestamp, snapshot.RouteVersion = cmp.Or(s.timestamp, view.Timestamp), view.Timestamp
+	snapshot.RequiredTerm, snapshot.RequiredIndex = view.Topology.GetGroup(snapshot.GroupId).GetRequired()
+	return s.runTask(ctx, address, source)
+}
+
+// callOnce is for tasks that another replica can run.
+func (c *Client) callOnce(ctx context.Context, address string, method transport.Method, request, reply proto.Message) error {
+	err := c.cluster.Node.GetPeer(address, transport.ClassBulk).CallProto(ctx, method, request, reply)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// isStoreFailure reports whether another store may succeed at a task that returned err.
+func isStoreFailure(ctx context.Context, err error) bool {
+	_, isSQLError := errors.AsType[*sqlerror.Error](err)
+	return err != nil && !isSQLError && ctx.Err() == nil
+}
+
+func newUnavailableError(lastErr error) error {
+	return sqlerror.New(pgerrcode.SystemError, "no replica serves some ranges of the job").WithDetail("The last attempt failed with: " + lastErr.Error() + ".")
+}

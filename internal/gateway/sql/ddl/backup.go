@@ -1,0 +1,90 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+)
+
+// BackupSummary describes a backup that was written or restored.
+type BackupSummary struct {
+	Name       string
+	TableCount int
+	// ByteCount is the size of the files that were written.
+	ByteCount uint64
+}
+
+// BackUp writes all tables to an initialized location, at one snapshot.
+func (m *Manager) BackUp(ctx context.Context, location string) (summary BackupSummary, err error) {
+	archive, err := backup.Open(ctx, location)
+	if err != nil {
+		return summary, err
+	}
+	// The previous backup only says which replicas have the files that the location holds.
+	previous, _, _ := archive.ReadManifest(ctx, "")
+	err = m.runJob(ctx, &metapb.Job{Kind: metapb.JobKind_JOB_KIND_BACKUP, Description: location, State: job.StateBuilding}, func(running bulk.Job) error {
+		manifest, snapshotTime := &bulkpb.Manifest{}, time.Now()
+		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
+			indexIDs, err := m.describeTables(ctx, reader.Snapshot(), manifest)
+			if err == nil {
+				summary.ByteCount, err = running.Export(ctx, location, indexIDs, manifest, previous)
+			}
+			return err
+		})
+		if err == nil {
+			summary.TableCount = len(manifest.TableDescriptors)
+			summary.Name, err = archive.WriteManifest(ctx, manifest, snapshotTime)
+		}
+		if err == nil {
+			_, err = running.Update(ctx, &metapb.UpdateJobRequest{State: job.StateSucceeded})
+		}
+		return err
+	})
+	return summary, err
+}
+
+// describeTables adds the tables of snapshot to manifest, and returns their indexes.
+func (m *Manager) describeTables(ctx context.Context, snapshot *kv.Snapshot, manifest *bulkpb.Manifest) (indexIDs []uint32, err error) {
+	schema, err := m.LoadCatalog(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Timestamp = snapshot.Timestamp
+	for _, table := range schema.ListTables() {
+		table = table.Clone()
+		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
+		for _, index := range table.Indexes {
+			indexIDs = append(indexIDs, index.ID)
+		}
+		for _, saved := range listSequences(table) {
+			saved.First, err = sequence.GetFirstUnreservedValue(ctx, m.client, *saved)
+			if err != nil {
+				return nil, err
+			}
+		}
+		descriptor, err := table.EncodeDescriptor()
+		if err != nil {
+			return nil, err
+		}
+		manifest.TableDescriptors = append(manifest.TableDescriptors, descriptor)
+	}
+	return indexIDs, nil
+}
+
+func listSequences(table *catalog.Table) (sequences []*catalog.Sequence) {
+	for position := range table.Columns {
+		if column := &table.Columns[position]; column.Identity != catalog.IdentityNone {
+			sequences = append(sequences, &column.Sequence)
+		}
+	}
+	return sequences
+}

@@ -1,0 +1,134 @@
+package ddl
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/bulk"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// Restore creates the tables of a backup with their rows, all at once. An empty backupName selects the
+// latest backup, and an empty tableName all its tables.
+func (m *Manager) Restore(ctx context.Context, location, backupName, tableName string) (summary BackupSummary, err error) {
+	archive, err := backup.Open(ctx, location)
+	if err != nil {
+		return summary, err
+	}
+	manifest, backupName, err := archive.ReadManifest(ctx, backupName)
+	if err != nil {
+		return summary, err
+	}
+	tables, err := m.selectRestoredTables(ctx, manifest, tableName)
+	summary = BackupSummary{Name: backupName, TableCount: len(tables)}
+	if err != nil || len(tables) == 0 {
+		return summary, err
+	}
+	newIndexIDs, err := m.assignRestoredIDs(ctx, tables)
+	if err != nil {
+		return summary, err
+	}
+	change := &metapb.CatalogChange{}
+	for _, table := range tables {
+		created, err := newTableChange(nil, table, false)
+		if err != nil {
+			return summary, err
+		}
+		change.Tables = append(change.Tables, created)
+	}
+	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_RESTORE, Description: location, State: job.StateSampling, IndexIds: slices.Sorted(maps.Values(newIndexIDs))}
+	err = m.runJob(ctx, definition, func(running bulk.Job) error {
+		if err := running.Restore(ctx, location, manifest, newIndexIDs); err != nil {
+			return err
+		}
+		status, err := running.Get(ctx)
+		if err != nil {
+			return err
+		}
+		summary.ByteCount = status.Job.ByteCount
+		return m.commitJobChange(ctx, running, job.StateSucceeded, func(*kv.Reader, *catalog.Catalog) (*metapb.CatalogChange, error) { return change, nil })
+	})
+	return summary, err
+}
+
+// selectRestoredTables fails early for a name that the commit would find taken.
+func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Manifest, tableName string) (tables []*catalog.Table, err error) {
+	var names []string
+	for _, descriptor := range manifest.TableDescriptors {
+		table, err := catalog.DecodeDescriptor(0, 0, descriptor)
+		if err != nil {
+			return nil, err
+		}
+		if tableName != "" && table.Name != tableName {
+			continue
+		}
+		// Their timestamp belongs to another commit order. Gateways sample the table anew.
+		table.Statistics = nil
+		tables = append(tables, table)
+		names = append(names, table.Name)
+		for _, index := range table.Indexes {
+			names = append(names, index.Name)
+		}
+	}
+	if tableName != "" && len(tables) == 0 {
+		return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
+	}
+	return tables, m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		schema, err := m.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(names, schema.HasRelation); index >= 0 {
+			return newDuplicateRelationError(names[index])
+		}
+		return nil
+	})
+}
+
+// assignRestoredIDs gives tables IDs of this cluster, and maps their old index IDs to the new ones. An index
+// keeps its ID if the cluster has never used it, because its files can then be attached without being rewritten.
+func (m *Manager) assignRestoredIDs(ctx context.Context, tables []*catalog.Table) (map[uint32]uint32, error) {
+	var replacedIDs []*uint32
+	indexesByOldID := map[uint32]*catalog.Index{}
+	var highestID uint64
+	for _, table := range tables {
+		replacedIDs = append(replacedIDs, &table.ID)
+		for _, restored := range listSequences(table) {
+			replacedIDs = append(replacedIDs, &restored.CounterID)
+		}
+		for _, index := range table.Indexes {
+			indexesByOldID[index.ID] = index
+			highestID = max(highestID, uint64(index.ID))
+		}
+	}
+	firstUnusedID, err := m.client.ReserveCounter(ctx, idCounterName, 0)
+	if err == nil && firstUnusedID <= highestID {
+		firstUnusedID, err = m.client.ReserveCounter(ctx, idCounterName, highestID-firstUnusedID+1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexesByOldID {
+		if uint64(index.ID) < firstUnusedID {
+			replacedIDs = append(replacedIDs, &index.ID)
+		}
+	}
+	freshIDs, err := m.reserveIDs(ctx, len(replacedIDs))
+	for i, id := range replacedIDs {
+		*id = freshIDs[i]
+	}
+	newIndexIDs := map[uint32]uint32{}
+	for oldID, index := range indexesByOldID {
+		newIndexIDs[oldID] = index.ID
+	}
+	return newIndexIDs, err
+}

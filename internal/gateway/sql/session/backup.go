@@ -1,0 +1,25 @@
+package session
+
+import "ordex.invalid/ordex.git/internal/data/types"
+
+var backupColumnNames = []string{"backup_name", "table_count", "byte_count"}
+
+// backUp takes a location.
+func (p *portal) backUp(arguments []types.Datum) ([][]string, error) {
+	summary, err := p.engine.services.Schemas.BackUp(p.getContext(), string(arguments[0].Bytes()))
+	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
+}
+
+// restore takes a location, and the names of a backup and of a table, which may be empty.
+func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
+	summary, err := p.engine.services.Schemas.Restore(p.getContext(), string(arguments[0].Bytes()), string(arguments[1].Bytes()), string(arguments[2].Bytes()))
+	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
+}
+
+func (p *portal) listJobs([]types.Datum) (rows [][]string, err error) {
+	jobs, err := p.engine.services.Schemas.ListJobs(p.getContext())
+	for _, job := range jobs {
+		rows = append(rows, formatRow(job.Id, job.GetKindName(), job.Description, job.GetStateName(), job.FinishedStepCount, job.StepCount)...)
+	}
+	return rows, err
+}

@@ -1,0 +1,167 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
+)
+
+// pauseCheckEntryCount is the number of entries between two chances for queries to run.
+const pauseCheckEntryCount = 512
+
+var (
+	sortBufferPool  = sync.Pool{New: func() any { return new(sortedrun.Buffer) }}
+	errDuplicateKey = errors.New("duplicate key")
+)
+
+// seal is a decoded bulkpb.Seal.
+type seal struct {
+	isFinishedUpload map[uint64]bool
+	entryCounts      []uint64
+}
+
+func (j *jobRuns) getSeal(ctx context.Context, record job.Record) (*seal, error) {
+	if cached := j.seal.Load(); cached != nil {
+		return cached, nil
+	}
+	stored := &bulkpb.Seal{}
+	if err := record.ReadItem(ctx, job.ItemSeal, 0, stored); err != nil {
+		return nil, err
+	}
+	result := &seal{isFinishedUpload: map[uint64]bool{}, entryCounts: stored.EntryCounts}
+	for _, part := range stored.Parts {
+		result.isFinishedUpload[part.UploadId] = true
+	}
+	j.seal.Store(result)
+	return result, nil
+}
+
+// partitionBuild is one attempt at a bulkpb.BuildRequest.
+type partitionBuild struct {
+	*Service
+	request *bulkpb.BuildRequest
+	reply   *bulkpb.BuildReply
+	runs    *runFile
+	seal    *seal
+}
+
+func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildRequest) (*bulkpb.BuildReply, error) {
+	runs := s.getJobRuns(request.JobId)
+	built := runs.getPartition(request.PartitionNumber)
+	built.buildMutex.Lock()
+	defer built.buildMutex.Unlock()
+	build := &partitionBuild{Service: s, request: request, reply: &bulkpb.BuildReply{}, runs: &built.runs}
+	step := s.newStep(request.JobId, uint64(request.PartitionNumber), request.GroupId)
+	_, isFinished, err := step.getStatus(ctx)
+	if isFinished || err != nil {
+		return build.reply, err
+	}
+	build.seal, err = runs.getSeal(ctx, step.record)
+	if err != nil {
+		return nil, err
+	}
+	output := newExtentWriter(s.Files)
+	defer output.close()
+	output.addSpans(request.Spans...)
+	err = build.writeSegments(ctx, runs.directory, output)
+	if errors.Is(err, errDuplicateKey) {
+		return build.reply, build.findOrigins()
+	}
+	if err != nil {
+		return nil, s.convertDiskError(err)
+	}
+	if err := step.finish(ctx, output.extents, output.sizeBytes); err != nil {
+		return nil, err
+	}
+	return build.reply, built.runs.remove()
+}
+
+func (b *partitionBuild) writeSegments(ctx context.Context, directory string, output *extentWriter) error {
+	if err := b.workers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.workers.Release(1)
+	buffer := sortBufferPool.Get().(*sortedrun.Buffer)
+	defer sortBufferPool.Put(buffer)
+	buffer.Reset(job.SortMemoryBytes)
+	sorter := sortedrun.NewSorter(buffer, directory)
+	defer sorter.Close()
+	if err := b.readEntries(func(_ uint64, entry *sortedrun.Entry) error { return sorter.Add(entry.Key, entry.Value) }); err != nil {
+		return err
+	}
+	pacer, entryCount := b.DB.NewTaskPacer(), 0
+	var previousKey []byte
+	err := sorter.Finish(func(key, value []byte) error {
+		entryCount++
+		if entryCount%pauseCheckEntryCount == 0 {
+			pacer.PauseIfDue()
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		if bytes.Equal(key, previousKey) {
+			return b.recordDuplicate(key)
+		}
+		previousKey = append(previousKey[:0], key...)
+		return output.add(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	return output.finish()
+}
+
+// readEntries visits the entries of the finished uploads, and then fails if any is missing.
+func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedrun.Entry) error) error {
+	pacer := b.DB.NewTaskPacer()
+	var reader sortedrun.BlockReader
+	var entryCount uint64
+	err := b.runs.visitFrames(func(stored frame) error {
+		if !b.seal.isFinishedUpload[stored.uploadID] {
+			return nil
+		}
+		pacer.PauseIfDue()
+		if err := reader.Reset(stored.block); err != nil {
+			return err
+		}
+		for ; reader.Next(); entryCount++ {
+			if err := visit(stored.uploadID, &reader.Entry); err != nil {
+				return err
+			}
+		}
+		return reader.Err()
+	})
+	if expectedCount := b.seal.entryCounts[b.request.PartitionNumber-1]; err == nil && entryCount != expectedCount {
+		return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s has lost sorted runs: partition %d has %d entries, expected %d",
+			b.Node.Address(), b.request.PartitionNumber, entryCount, expectedCount)
+	}
+	return err
+}
+
+func (b *partitionBuild) recordDuplicate(key []byte) error {
+	if b.reply.DuplicateKey == nil {
+		b.reply.DuplicateKey = bytes.Clone(key)
+	}
+	if b.request.AllowsDuplicates {
+		return nil
+	}
+	return errDuplicateKey
+}
+
+// findOrigins reads the runs again, so that a build without duplicates need not sort the origins.
+func (b *partitionBuild) findOrigins() error {
+	return b.readEntries(func(uploadID uint64, entry *sortedrun.Entry) error {
+		if len(b.reply.Origins) < 2 && bytes.Equal(entry.Key, b.reply.DuplicateKey) {
+			b.reply.Origins = append(b.reply.Origins, &bulkpb.Origin{UploadId: uploadID, Line: entry.Line})
+		}
+		return nil
+	})
+}

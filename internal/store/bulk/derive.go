@@ -1,0 +1,126 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/base/sampling"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// deriver turns the entries of a primary index into those of another index.
+type deriver struct {
+	// Entry is the result of the last call of derive.
+	encoding.Entry
+	decoder   *encoding.Decoder
+	layout    *encoding.IndexLayout
+	indexName string
+	row       []types.Datum
+	scratch   []byte
+}
+
+func newDeriver(derivation *bulkpb.Derivation) (*deriver, error) {
+	primary, err := derivation.GetPrimary().Decode()
+	if err != nil {
+		return nil, err
+	}
+	d := &deriver{indexName: derivation.GetIndexName()}
+	d.layout, err = derivation.GetIndex().Decode()
+	if err != nil {
+		return nil, err
+	}
+	var slots []encoding.ColumnSlot
+	slotCount := 0
+	for _, column := range derivation.GetIndex().ListColumns() {
+		slots = append(slots, encoding.ColumnSlot{Column: int(column.Position), Slot: int(column.Position)})
+		slotCount = max(slotCount, int(column.Position)+1)
+	}
+	d.row = make([]types.Datum, slotCount)
+	d.decoder, err = encoding.NewDecoder(primary, slots)
+	return d, err
+}
+
+func (d *deriver) derive(key, value []byte) error {
+	d.scratch = d.scratch[:0]
+	if err := d.decoder.Decode(key, value, d.row, &d.scratch); err != nil {
+		return err
+	}
+	return d.Encode(d.layout, d.indexName, d.row)
+}
+
+// scanSource visits the entries of source on this store's replica.
+func (s *Service) scanSource(ctx context.Context, source *bulkpb.Source, visit func(key, value []byte) error) error {
+	snapshot, err := s.OpenSnapshot(ctx, source.GetSnapshot())
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	for _, span := range source.Spans {
+		scanErr := snapshot.Scan(span.Start, span.End, func(key, value []byte) bool {
+			err = visit(key, value)
+			return err == nil
+		})
+		if err := cmp.Or(err, scanErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleRequest) (*bulkpb.SampleReply, error) {
+	derived, err := newDeriver(request.Derivation)
+	if err != nil {
+		return nil, err
+	}
+	type sampledEntry struct {
+		key       []byte
+		sizeBytes uint64
+	}
+	var sample sampling.Sample[sampledEntry]
+	reply := &bulkpb.SampleReply{Sample: &bulkpb.Sample{}}
+	err = s.scanSource(ctx, request.Source, func(key, value []byte) error {
+		reply.EntryCount++
+		level, isKept := sample.Draw()
+		if !isKept || request.Derivation == nil {
+			return nil
+		}
+		err := derived.derive(key, value)
+		sample.Add(sampledEntry{job.CloneSampleKey(derived.Key), job.GetSortBytes(derived.Key, derived.Value)}, level)
+		if sample.Len() > int(request.MaxKeyCount) {
+			sample.Halve()
+		}
+		return err
+	})
+	for sampled := range sample.All() {
+		reply.Sample.Keys = append(reply.Sample.Keys, sampled.key)
+		reply.Sample.Weights = append(reply.Sample.Weights, sampled.sizeBytes*reply.EntryCount/uint64(sample.Len()))
+	}
+	return reply, err
+}
+
+func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveRequest) (*bulkpb.Part, error) {
+	derived, err := newDeriver(request.Derivation)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.getJobRuns(request.JobId).plans.Get(ctx, job.Record{Meta: s.Meta, ID: request.JobId})
+	if err != nil {
+		return nil, err
+	}
+	sender := job.NewSender(ctx, s.Node, plan, min(plan.GetSenderMemoryBytes(), job.SortMemoryBytes))
+	defer sender.Close()
+	err = s.scanSource(ctx, request.Source, func(key, value []byte) error {
+		if err := derived.derive(key, value); err != nil {
+			return err
+		}
+		sender.Add(derived.Key, derived.Value, 0)
+		return sender.FlushIfFull()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sender.Finish()
+}

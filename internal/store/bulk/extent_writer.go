@@ -1,0 +1,153 @@
+package bulk
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/files"
+)
+
+const (
+	// A move or a merge handles whole files, so a file ends with its range unless it is below minFileBytes.
+	minFileBytes = 1 << 20
+	maxFileBytes = 8 << 20
+)
+
+// extentWriter turns the sorted entries of disjoint spans into segment files, and extents that cover the spans.
+type extentWriter struct {
+	directory *files.Directory
+	// spans are those that no extent covers yet. start is where the next extent begins, within the first.
+	spans []*storepb.Span
+	start []byte
+
+	// file is nil between two files.
+	file   *files.Writer
+	writer *segment.Writer
+	// openExtents belong to file, and have no checksum yet.
+	extents, openExtents []*storepb.Extent
+	committed            []*files.File
+	sizeBytes            int64
+}
+
+// newExtentWriter returns a writer whose files exist until it is closed.
+func newExtentWriter(directory *files.Directory) *extentWriter {
+	return &extentWriter{directory: directory, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &directory.Models})}
+}
+
+// addSpans precedes the entries of spans, which follow all earlier ones.
+func (w *extentWriter) addSpans(spans ...*storepb.Span) {
+	if len(w.spans) == 0 && len(spans) > 0 {
+		w.start = spans[0].Start
+	}
+	w.spans = append(w.spans, spans...)
+}
+
+// addFile adds an extent, outside all spans, whose file has content.
+func (w *extentWriter) addFile(extent *storepb.Extent, content []byte) error {
+	w.extents = append(w.extents, extent)
+	checksum := segment.Checksum(extent.Checksum)
+	if file := w.directory.Acquire(checksum); file != nil {
+		w.committed = append(w.committed, file)
+		return nil
+	}
+	output, err := w.directory.Create()
+	if err != nil {
+		return err
+	}
+	defer output.Abort()
+	if _, err := output.Write(content); err != nil {
+		return err
+	}
+	return w.commitFile(output, checksum)
+}
+
+func (w *extentWriter) commitFile(output *files.Writer, checksum segment.Checksum) error {
+	file, err := output.Commit(checksum)
+	if err == nil {
+		w.committed = append(w.committed, file)
+		w.sizeBytes += file.Size()
+	}
+	return err
+}
+
+func (w *extentWriter) add(key, value []byte) (err error) {
+	for len(w.spans) > 0 && bytes.Compare(key, w.spans[0].End) >= 0 {
+		if err := w.endSpan(); err != nil {
+			return err
+		}
+	}
+	if len(w.spans) == 0 || bytes.Compare(key, w.start) < 0 {
+		return fmt.Errorf("key %x is in no span of its partition", key)
+	}
+	if w.file != nil && w.writer.EstimateSize() >= maxFileBytes {
+		w.endExtent(bytes.Clone(key))
+		if err := w.endFile(); err != nil {
+			return err
+		}
+	}
+	if w.file == nil {
+		w.file, err = w.directory.Create()
+		if err != nil {
+			return err
+		}
+		w.writer.Reset(w.file)
+		w.openExtents = nil
+	}
+	return w.writer.Add(key, value)
+}
+
+func (w *extentWriter) endExtent(end []byte) {
+	extent := &storepb.Extent{Start: w.start, End: end}
+	w.extents, w.openExtents = append(w.extents, extent), append(w.openExtents, extent)
+	w.start = end
+}
+
+func (w *extentWriter) endSpan() error {
+	w.endExtent(w.spans[0].End)
+	w.spans = w.spans[1:]
+	if len(w.spans) > 0 {
+		w.start = w.spans[0].Start
+	}
+	if w.file != nil && (len(w.spans) == 0 || w.writer.EstimateSize() >= minFileBytes) {
+		return w.endFile()
+	}
+	return nil
+}
+
+func (w *extentWriter) endFile() error {
+	summary, err := w.writer.Finish()
+	if err != nil {
+		return err
+	}
+	if err := w.commitFile(w.file, summary.Checksum); err != nil {
+		return err
+	}
+	w.file = nil
+	for _, extent := range w.openExtents {
+		extent.Checksum = summary.Checksum[:]
+	}
+	return nil
+}
+
+// finish completes extents.
+func (w *extentWriter) finish() error {
+	for len(w.spans) > 0 {
+		if err := w.endSpan(); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(w.extents, func(a, b *storepb.Extent) int { return bytes.Compare(a.Start, b.Start) })
+	return nil
+}
+
+func (w *extentWriter) close() {
+	if w.file != nil {
+		w.file.Abort()
+	}
+	for _, file := range w.committed {
+		file.Release()
+	}
+}

@@ -1,0 +1,139 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/segment"
+)
+
+// backupFile is the last file that a restore has read for one purpose.
+type backupFile struct {
+	checksum, content []byte
+	index             *segment.Index
+	entries           segment.Iterator
+}
+
+func (f *backupFile) load(ctx context.Context, archive *backup.Archive, checksum []byte) (err error) {
+	if bytes.Equal(checksum, f.checksum) {
+		return nil
+	}
+	f.checksum = checksum
+	f.content, err = archive.ReadSegment(ctx, checksum, f.content)
+	if err == nil {
+		f.index, err = segment.ReadIndex(bytes.NewReader(f.content), int64(len(f.content)))
+	}
+	return err
+}
+
+// seek moves entries to the first of extent in the file with checksum, which may be empty, and reports whether there is one.
+func (f *backupFile) seek(ctx context.Context, archive *backup.Archive, checksum []byte, extent *bulkpb.BackupExtent) (bool, error) {
+	if len(checksum) == 0 {
+		return false, nil
+	}
+	if err := f.load(ctx, archive, checksum); err != nil {
+		return false, err
+	}
+	f.entries.Reset(bytes.NewReader(f.content), f.index, segment.IteratorOptions{Start: extent.Start, End: extent.End})
+	return f.entries.First(), f.entries.Err()
+}
+
+// restore is one attempt at a bulkpb.RestoreRequest.
+type restore struct {
+	*Service
+	archive     *backup.Archive
+	indexID     uint32
+	base, delta backupFile
+	output      *extentWriter
+}
+
+func (s *Service) restoreExtents(ctx context.Context, request *bulkpb.RestoreRequest) (*bulkpb.RestoreReply, error) {
+	step := s.newStep(request.JobId, request.StepNumber, request.GroupId)
+	if _, isFinished, err := step.getStatus(ctx); isFinished || err != nil {
+		return &bulkpb.RestoreReply{}, err
+	}
+	archive, err := backup.Open(ctx, request.Location)
+	if err != nil {
+		return nil, err
+	}
+	r := &restore{Service: s, archive: archive, indexID: request.IndexId, output: newExtentWriter(s.Files)}
+	defer r.output.close()
+	if err := r.writeSegments(ctx, request.Extents); err != nil {
+		return nil, s.convertDiskError(err)
+	}
+	return &bulkpb.RestoreReply{}, step.finish(ctx, r.output.extents, r.output.sizeBytes)
+}
+
+func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExtent) error {
+	// reusedBytes has the share of each file that could be attached as it is.
+	reusedBytes := map[string]uint64{}
+	isUnchanged := func(extent *bulkpb.BackupExtent) bool {
+		return len(extent.DeltaChecksum) == 0 && encoding.GetIndexID(extent.Start) == r.indexID
+	}
+	for _, extent := range extents {
+		if isUnchanged(extent) {
+			reusedBytes[string(extent.BaseChecksum)] += extent.SizeBytes
+		}
+	}
+	for _, extent := range extents {
+		err := ctx.Err()
+		if err == nil && isUnchanged(extent) {
+			err = r.base.load(ctx, r.archive, extent.BaseChecksum)
+		}
+		switch {
+		case err != nil:
+		case isUnchanged(extent) && reusedBytes[string(extent.BaseChecksum)] > uint64(len(r.base.content))*3/4:
+			err = r.output.addFile(&storepb.Extent{Start: extent.Start, End: extent.End, Checksum: extent.BaseChecksum}, r.base.content)
+		default:
+			err = r.rewriteExtent(ctx, extent)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.output.finish()
+}
+
+// rewriteExtent merges the files of extent, under the new index ID.
+func (r *restore) rewriteExtent(ctx context.Context, extent *bulkpb.BackupExtent) error {
+	hasBase, err := r.base.seek(ctx, r.archive, extent.BaseChecksum, extent)
+	if err != nil {
+		return err
+	}
+	hasDelta, err := r.delta.seek(ctx, r.archive, extent.DeltaChecksum, extent)
+	if err == nil {
+		err = r.workers.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
+	defer r.workers.Release(1)
+	r.output.addSpans(backup.MoveSpan(extent.Start, extent.End, r.indexID))
+	base, delta := &r.base.entries, &r.delta.entries
+	key, pacer := encoding.AppendIndexID(nil, r.indexID), r.DB.NewTaskPacer()
+	for count := 0; (hasBase || hasDelta) && err == nil; count++ {
+		if count%pauseCheckEntryCount == 0 {
+			pacer.PauseIfDue()
+		}
+		if !hasDelta || hasBase && bytes.Compare(base.Key(), delta.Key()) < 0 {
+			key = append(key[:encoding.IndexIDLength], base.Key()[encoding.IndexIDLength:]...)
+			err = r.output.add(key, base.Value())
+			hasBase = base.Next()
+			continue
+		}
+		if hasBase && bytes.Equal(base.Key(), delta.Key()) {
+			hasBase = base.Next()
+		}
+		if value, isLive := backup.DecodeDeltaValue(delta.Value()); isLive {
+			key = append(key[:encoding.IndexIDLength], delta.Key()[encoding.IndexIDLength:]...)
+			err = r.output.add(key, value)
+		}
+		hasDelta = delta.Next()
+	}
+	return errors.Join(err, base.Err(), delta.Err())
+}

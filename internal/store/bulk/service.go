@@ -1,0 +1,225 @@
+// Package bulk is a store's part of bulk jobs, whose steps package job describes. It keeps the sorted
+// runs of the store's partitions, and turns them into attached segments.
+//
+// It has no durable state. Meta says which jobs are open and how many entries each partition has, so
+// runs that a crash or an old disk has shortened are noticed before anything is attached.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/semaphore"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+const (
+	cleanupInterval = time.Second
+	// maxOpenRunFileCount is the number of file descriptors that one job keeps open.
+	maxOpenRunFileCount = 1024
+	maxWorkerCount      = 4
+)
+
+// Store is what the service uses of its store.
+type Store struct {
+	// RunDirectory has a subdirectory for each job.
+	RunDirectory string
+	Node         *transport.Node
+	Meta         *metaclient.Client
+	DB           *disk.DB
+	Files        *files.Directory
+	OpenSnapshot func(context.Context, *storepb.SnapshotRef) (*mvcc.Snapshot, error)
+}
+
+// Service serves the methods of package bulkpb.
+type Service struct {
+	Store
+	// workers bounds the tasks that hold sort memory.
+	workers *semaphore.Weighted
+
+	mutex sync.Mutex
+	jobs  map[uint64]*jobRuns
+}
+
+// jobRuns is what the store holds for one job.
+type jobRuns struct {
+	directory string
+	// seal is nil until it is needed.
+	seal  atomic.Pointer[seal]
+	plans job.PlanCache
+
+	mutex      sync.Mutex
+	partitions map[uint32]*partition
+}
+
+type partition struct {
+	runs runFile
+	// buildMutex makes a repeated request wait for the first.
+	buildMutex sync.Mutex
+}
+
+// NewService returns a service whose handlers are registered.
+func NewService(store Store) *Service {
+	workerCount := min((machine.GetCoreCount()+1)/2, maxWorkerCount)
+	s := &Service{Store: store, workers: semaphore.NewWeighted(int64(workerCount)), jobs: map[uint64]*jobRuns{}}
+	transport.HandleProto(s.Node, bulkpb.MethodAppendRuns, s.appendRuns)
+	transport.HandleProto(s.Node, bulkpb.MethodCountRuns, s.countRuns)
+	transport.HandleProto(s.Node, bulkpb.MethodBuild, s.buildPartition)
+	transport.HandleProto(s.Node, bulkpb.MethodSample, runOnWorker(s, s.sampleEntries))
+	transport.HandleProto(s.Node, bulkpb.MethodDerive, runOnWorker(s, s.deriveEntries))
+	transport.HandleProto(s.Node, bulkpb.MethodExport, s.exportSpans)
+	transport.HandleProto(s.Node, bulkpb.MethodRestore, s.restoreExtents)
+	return s
+}
+
+// runOnWorker returns a handler that waits for one of the service's workers.
+func runOnWorker[Request, Reply any](s *Service, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (reply Reply, err error) {
+		if err := s.workers.Acquire(ctx, 1); err != nil {
+			return reply, err
+		}
+		defer s.workers.Release(1)
+		return handle(ctx, request)
+	}
+}
+
+func (s *Service) getJobRuns(jobID uint64) *jobRuns {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.jobs[jobID] == nil {
+		s.jobs[jobID] = &jobRuns{directory: filepath.Join(s.RunDirectory, strconv.FormatUint(jobID, 10)), partitions: map[uint32]*partition{}}
+	}
+	return s.jobs[jobID]
+}
+
+func (j *jobRuns) getPartition(number uint32) *partition {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.partitions[number] == nil {
+		path := filepath.Join(j.directory, strconv.FormatUint(uint64(number), 10)+".run")
+		j.partitions[number] = &partition{runs: runFile{path: path, keepsOpen: len(j.partitions) < maxOpenRunFileCount}}
+	}
+	return j.partitions[number]
+}
+
+func (s *Service) appendRuns(_ context.Context, request *bulkpb.AppendRunsRequest) (*bulkpb.AppendRunsReply, error) {
+	runs := s.getJobRuns(request.JobId)
+	var buffer []byte
+	for _, block := range request.Blocks {
+		if err := runs.getPartition(block.PartitionNumber).runs.appendBlock(request.UploadId, block, &buffer); err != nil {
+			return nil, s.convertDiskError(err)
+		}
+	}
+	return &bulkpb.AppendRunsReply{}, nil
+}
+
+func (s *Service) countRuns(_ context.Context, request *bulkpb.CountRunsRequest) (*bulkpb.CountRunsReply, error) {
+	reply := &bulkpb.CountRunsReply{
+		PartitionEntryCounts: make([]uint64, len(request.PartitionNumbers)), UploadEntryCounts: make([]uint64, len(request.UploadIds)),
+	}
+	for partitionIndex, number := range request.PartitionNumbers {
+		runs := &s.getJobRuns(request.JobId).getPartition(number).runs
+		err := runs.use(func() error {
+			for uploadIndex, uploadID := range request.UploadIds {
+				entryCount := runs.uploads[uploadID].entryCount
+				reply.PartitionEntryCounts[partitionIndex] += entryCount
+				reply.UploadEntryCounts[uploadIndex] += entryCount
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, s.convertDiskError(err)
+		}
+	}
+	return reply, nil
+}
+
+// convertDiskError gives an error of the file system its SQLSTATE and the store's address.
+func (s *Service) convertDiskError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return sqlerror.Newf(pgerrcode.DiskFull, "the store at %s has no disk space for the job", s.Node.Address())
+	}
+	if _, isDiskError := errors.AsType[*fs.PathError](err); isDiskError {
+		return sqlerror.Newf(pgerrcode.IOError, "the store at %s failed: %v", s.Node.Address(), err)
+	}
+	return err
+}
+
+// RunCleanup deletes the runs of jobs that have ended, until ctx ends.
+func (s *Service) RunCleanup(ctx context.Context) {
+	for range wait.Tick(ctx, cleanupInterval) {
+		if err := s.removeEndedJobs(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot delete the sorted runs of ended jobs", "error", err)
+		}
+	}
+}
+
+// listJobIDs returns the jobs that have a directory or a jobRuns.
+func (s *Service) listJobIDs() (jobIDs []uint64) {
+	// The directory is missing until the first job.
+	entries, _ := os.ReadDir(s.RunDirectory)
+	for _, entry := range entries {
+		if jobID, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			s.getJobRuns(jobID)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.jobs))
+}
+
+func (s *Service) removeEndedJobs(ctx context.Context) error {
+	// Each of these jobs began before meta's list is taken.
+	jobIDs := s.listJobIDs()
+	if len(jobIDs) == 0 {
+		return nil
+	}
+	jobs, err := s.Meta.ListJobs(ctx)
+	if err != nil {
+		return err
+	}
+	for _, jobID := range jobIDs {
+		if !slices.ContainsFunc(jobs, func(job *metapb.Job) bool { return job.Id == jobID && job.IsOpen() }) {
+			err = errors.Join(err, s.removeJob(jobID))
+		}
+	}
+	return err
+}
+
+func (s *Service) removeJob(jobID uint64) error {
+	runs := s.getJobRuns(jobID)
+	s.mutex.Lock()
+	delete(s.jobs, jobID)
+	s.mutex.Unlock()
+	runs.mutex.Lock()
+	defer runs.mutex.Unlock()
+	var err error
+	for _, removed := range runs.partitions {
+		err = errors.Join(err, removed.runs.remove())
+	}
+	return errors.Join(err, os.RemoveAll(runs.directory))
+}
