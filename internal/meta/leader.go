@@ -36,7 +36,8 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 // lead performs the tasks of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
 	if s.machine.GetClusterID() == 0 {
-		if err := s.propose(ctx, metapb.MethodBootstrap, &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID())}, nil); err != nil {
+		command := &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID()), Settings: &metapb.DatabaseSettings{}}
+		if err := s.propose(ctx, metapb.MethodBootstrap, command, nil); err != nil {
 			return err
 		}
 	}

@@ -25,8 +25,9 @@ type View struct {
 // Catalog is the set of tables, in ID order.
 type Catalog struct {
 	// Version is the timestamp of the last change.
-	Version uint64
-	Tables  []*metapb.Table
+	Version  uint64
+	Tables   []*metapb.Table
+	settings *metapb.DatabaseSettings
 }
 
 // Topology holds the groups and stores. Both slices are indexed by ID; unused IDs are nil.
@@ -114,6 +115,14 @@ func (t *Topology) RaiseRequired(groupID uint32, term, index uint64) {
 	}
 }
 
+// firstReleaseSettings are those of a cluster that the first release created, whose only isolation level they keep.
+var firstReleaseSettings = &metapb.DatabaseSettings{Values: map[string]string{"default_transaction_isolation": "repeatable read"}}
+
+// GetSettings returns the defaults of new sessions.
+func (c *Catalog) GetSettings() *metapb.DatabaseSettings {
+	return cmp.Or(c.settings, firstReleaseSettings)
+}
+
 // GetTable returns the table with the ID, or nil.
 func (c *Catalog) GetTable(id uint32) *metapb.Table {
 	if i, found := searchTable(c.Tables, id); found {
@@ -141,7 +150,7 @@ func (c *Catalog) Change(version uint64, tables []*metapb.Table, droppedIDs []ui
 			result = slices.Insert(result, i, table)
 		}
 	}
-	return &Catalog{Version: version, Tables: result}
+	return &Catalog{Version: version, Tables: result, settings: c.settings}
 }
 
 // Apply applies update, which it retains. It leaves Timestamp and GCWatermark to the caller.
@@ -156,6 +165,7 @@ func (v *View) Apply(update *metapb.Update) error {
 	v.Ranges = v.Ranges.Apply(edits)
 	if update.CatalogVersion != 0 {
 		v.Catalog = v.Catalog.Change(update.CatalogVersion, update.Tables, update.DroppedTableIds)
+		v.Catalog.settings = cmp.Or(update.Settings, v.Catalog.settings)
 	}
 	if len(update.Groups) > 0 || len(update.Stores) > 0 {
 		v.Topology = v.Topology.change(update.Groups, update.Stores)
@@ -190,6 +200,7 @@ func (v *View) BuildCompleteUpdate() *metapb.Update {
 		Stores:         v.Topology.ListStores(),
 		CatalogVersion: v.Catalog.Version,
 		Tables:         v.Catalog.Tables,
+		Settings:       v.Catalog.settings,
 		RangeEdits:     v.Ranges.AppendTo(nil),
 	}
 	for _, group := range v.Topology.ListAllGroups() {

@@ -85,7 +85,9 @@ type Update struct {
 	Tables          []*Table `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	DroppedTableIds []uint32 `protobuf:"varint,7,rep,packed,name=dropped_table_ids,json=droppedTableIds,proto3" json:"dropped_table_ids,omitempty"`
 	// range_edits is encoded by rangemap.AppendEdits.
-	RangeEdits    []byte `protobuf:"bytes,8,opt,name=range_edits,json=rangeEdits,proto3" json:"range_edits,omitempty"`
+	RangeEdits []byte `protobuf:"bytes,8,opt,name=range_edits,json=rangeEdits,proto3" json:"range_edits,omitempty"`
+	// settings is absent if they are unchanged.
+	Settings      *DatabaseSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,10 +178,19 @@ func (x *Update) GetRangeEdits() []byte {
 	return nil
 }
 
+func (x *Update) GetSettings() *DatabaseSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // BootstrapCommand sets the cluster ID, unless it is set.
 type BootstrapCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// settings is absent in a cluster that the first release created.
+	Settings      *DatabaseSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +230,13 @@ func (x *BootstrapCommand) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *BootstrapCommand) GetSettings() *DatabaseSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // PutGroupsCommand stores all records if each is the successor of the stored version, or none.
@@ -1172,7 +1190,7 @@ var File_internal_api_metapb_log_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/api/metapb/log.proto\x12\n" +
-	"ordex.meta\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\xda\x02\n" +
+	"ordex.meta\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\x94\x03\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12)\n" +
@@ -1182,10 +1200,12 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x06tables\x18\x06 \x03(\v2\x11.ordex.meta.TableR\x06tables\x12*\n" +
 	"\x11dropped_table_ids\x18\a \x03(\rR\x0fdroppedTableIds\x12\x1f\n" +
 	"\vrange_edits\x18\b \x01(\fR\n" +
-	"rangeEdits\"1\n" +
+	"rangeEdits\x128\n" +
+	"\bsettings\x18\f \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"k\n" +
 	"\x10BootstrapCommand\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"J\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"J\n" +
 	"\x10PutGroupsCommand\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\"d\n" +
 	"\x12SetLivenessCommand\x12$\n" +
@@ -1323,41 +1343,44 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(*Store)(nil),                     // 22: ordex.meta.Store
 	(*Position)(nil),                  // 23: ordex.meta.Position
 	(*Table)(nil),                     // 24: ordex.meta.Table
-	(Membership)(0),                   // 25: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 26: ordex.store.Move
-	(Outcome)(0),                      // 27: ordex.meta.Outcome
-	(*JobRecord)(nil),                 // 28: ordex.meta.JobRecord
+	(*DatabaseSettings)(nil),          // 25: ordex.meta.DatabaseSettings
+	(Membership)(0),                   // 26: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 27: ordex.store.Move
+	(Outcome)(0),                      // 28: ordex.meta.Outcome
+	(*JobRecord)(nil),                 // 29: ordex.meta.JobRecord
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	21, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
 	22, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
 	23, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
 	24, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	21, // 4: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	25, // 5: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	26, // 6: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
-	0,  // 7: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	26, // 8: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	23, // 9: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	23, // 10: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
-	11, // 11: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	13, // 12: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
-	27, // 13: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	23, // 14: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
-	1,  // 15: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
-	17, // 16: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	15, // 17: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
-	14, // 18: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
-	18, // 19: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
-	7,  // 20: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	19, // 21: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	20, // 22: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	28, // 23: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
+	25, // 5: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
+	21, // 6: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	26, // 7: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	27, // 8: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	0,  // 9: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
+	27, // 10: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	23, // 11: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	23, // 12: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	11, // 13: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
+	13, // 14: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
+	28, // 15: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	23, // 16: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	1,  // 17: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
+	17, // 18: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
+	15, // 19: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
+	14, // 20: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
+	18, // 21: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
+	7,  // 22: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
+	19, // 23: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	20, // 24: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	29, // 25: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }

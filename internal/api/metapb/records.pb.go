@@ -575,8 +575,10 @@ type CatalogChange struct {
 	// If nonzero, the change also requires this catalog version.
 	ExpectedCatalogVersion uint64   `protobuf:"varint,3,opt,name=expected_catalog_version,json=expectedCatalogVersion,proto3" json:"expected_catalog_version,omitempty"`
 	DroppedCounters        []string `protobuf:"bytes,4,rep,name=dropped_counters,json=droppedCounters,proto3" json:"dropped_counters,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// settings, if present, replace those of the previous version.
+	Settings      *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -637,6 +639,66 @@ func (x *CatalogChange) GetDroppedCounters() []string {
 	return nil
 }
 
+func (x *CatalogChange) GetSettings() *DatabaseSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// DatabaseSettings are the defaults of new sessions, by lower-case name.
+type DatabaseSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Values        map[string]string      `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatabaseSettings) Reset() {
+	*x = DatabaseSettings{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatabaseSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatabaseSettings) ProtoMessage() {}
+
+func (x *DatabaseSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatabaseSettings.ProtoReflect.Descriptor instead.
+func (*DatabaseSettings) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DatabaseSettings) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DatabaseSettings) GetValues() map[string]string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // TransactionRef identifies a transaction. id alone is unique in the cluster.
 type TransactionRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +711,7 @@ type TransactionRef struct {
 
 func (x *TransactionRef) Reset() {
 	*x = TransactionRef{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +723,7 @@ func (x *TransactionRef) String() string {
 func (*TransactionRef) ProtoMessage() {}
 
 func (x *TransactionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +736,7 @@ func (x *TransactionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRef.ProtoReflect.Descriptor instead.
 func (*TransactionRef) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransactionRef) GetId() uint64 {
@@ -708,7 +770,7 @@ type TableVersion struct {
 
 func (x *TableVersion) Reset() {
 	*x = TableVersion{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +782,7 @@ func (x *TableVersion) String() string {
 func (*TableVersion) ProtoMessage() {}
 
 func (x *TableVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +795,7 @@ func (x *TableVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableVersion.ProtoReflect.Descriptor instead.
 func (*TableVersion) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableVersion) GetTableId() uint32 {
@@ -767,7 +829,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +841,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +854,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -848,7 +910,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +922,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +935,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -907,7 +969,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +981,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +994,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -985,13 +1047,20 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
-	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\"\xc4\x01\n" +
+	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\"\xfe\x01\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x128\n" +
 	"\x18expected_catalog_version\x18\x03 \x01(\x04R\x16expectedCatalogVersion\x12)\n" +
-	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\"[\n" +
+	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\x128\n" +
+	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"\xa9\x01\n" +
+	"\x10DatabaseSettings\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
+	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +
 	"\x0eTransactionRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1047,7 +1116,7 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_api_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
@@ -1058,28 +1127,32 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*Table)(nil),             // 6: ordex.meta.Table
 	(*TableChange)(nil),       // 7: ordex.meta.TableChange
 	(*CatalogChange)(nil),     // 8: ordex.meta.CatalogChange
-	(*TransactionRef)(nil),    // 9: ordex.meta.TransactionRef
-	(*TableVersion)(nil),      // 10: ordex.meta.TableVersion
-	(*Commit)(nil),            // 11: ordex.meta.Commit
-	(*CommitResult)(nil),      // 12: ordex.meta.CommitResult
-	(*TransactionStatus)(nil), // 13: ordex.meta.TransactionStatus
+	(*DatabaseSettings)(nil),  // 9: ordex.meta.DatabaseSettings
+	(*TransactionRef)(nil),    // 10: ordex.meta.TransactionRef
+	(*TableVersion)(nil),      // 11: ordex.meta.TableVersion
+	(*Commit)(nil),            // 12: ordex.meta.Commit
+	(*CommitResult)(nil),      // 13: ordex.meta.CommitResult
+	(*TransactionStatus)(nil), // 14: ordex.meta.TransactionStatus
+	nil,                       // 15: ordex.meta.DatabaseSettings.ValuesEntry
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
 	5,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
 	6,  // 2: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
 	7,  // 3: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
-	9,  // 4: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	10, // 5: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	3,  // 6: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	8,  // 7: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	1,  // 8: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 9: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 4: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
+	15, // 5: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	10, // 6: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	11, // 7: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	3,  // 8: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	8,  // 9: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	1,  // 10: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 11: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1093,7 +1166,7 @@ func file_internal_api_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

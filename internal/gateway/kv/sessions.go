@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -25,4 +26,15 @@ func (c *Client) CallOtherGateways(ctx context.Context, request *metapb.Sessions
 	request.SenderGatewayId = c.GetGatewayID()
 	reply, err := c.Meta.RelaySessionsRequest(callContext, request)
 	return reply, route.ConvertMetaError(ctx, err)
+}
+
+// settingsTimeout bounds how long a login waits for meta.
+const settingsTimeout = time.Second
+
+// FetchDatabaseSettings returns the current defaults of a new session or, if meta is unavailable, the last known ones.
+func (c *Client) FetchDatabaseSettings() map[string]string {
+	ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
+	defer cancel()
+	_, _ = c.RefreshView(ctx)
+	return c.Mirror.GetLatestView().Catalog.GetSettings().Values
 }

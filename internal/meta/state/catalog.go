@@ -17,6 +17,7 @@ type catalogChange struct {
 	droppedTableIDs []uint32
 	droppedIndexIDs []uint32
 	droppedCounters []string
+	settings        *metapb.DatabaseSettings
 	// rangeStarts are the sorted starts of the ranges of new indexes.
 	rangeStarts [][]byte
 }
@@ -26,7 +27,10 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 	if request.ExpectedCatalogVersion != 0 && request.ExpectedCatalogVersion != catalog.Version {
 		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
 	}
-	change := &catalogChange{droppedCounters: request.DroppedCounters}
+	if request.Settings != nil && request.Settings.Version != catalog.GetSettings().Version+1 {
+		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
+	}
+	change := &catalogChange{droppedCounters: request.DroppedCounters, settings: request.Settings}
 	for _, table := range request.Tables {
 		switch current := catalog.GetTable(table.TableId); {
 		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > snapshot:
@@ -134,6 +138,7 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	s.applyUpdate(&metapb.Update{
 		CatalogVersion:  s.view.Timestamp,
 		Tables:          change.tables,
+		Settings:        change.settings,
 		DroppedTableIds: change.droppedTableIDs,
 		RangeEdits:      rangemap.AppendEdits(nil, edits),
 	})

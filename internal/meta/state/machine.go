@@ -211,7 +211,11 @@ func (s *state) applyUpdate(update *metapb.Update) {
 func (s *state) bootstrap(request *metapb.BootstrapCommand) (*metapb.Empty, error) {
 	if s.clusterID == 0 {
 		s.clusterID = request.ClusterId
-		s.publish(&metapb.Update{})
+		update := &metapb.Update{Settings: request.Settings}
+		if request.Settings != nil {
+			update.CatalogVersion = s.view.Timestamp + 1
+		}
+		s.publish(update)
 		// A request that lacks its snapshot is refused from the start, not only after the first GC.
 		s.view.GCWatermark = s.view.Timestamp
 	}

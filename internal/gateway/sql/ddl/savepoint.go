@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -11,6 +12,7 @@ type Savepoint struct {
 	schema              *catalog.Catalog
 	changes             map[uint32]*pendingChange
 	droppedCounterCount int
+	settings            *metapb.DatabaseSettings
 }
 
 // TakeSavepoint stages the new indexes, so that a rollback never has to unstage one, and returns the state.
@@ -18,12 +20,13 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	if err := t.StageIndexes(ctx); err != nil {
 		return nil, err
 	}
-	return &Savepoint{schema: t.schema, changes: cloneChanges(t.changes), droppedCounterCount: len(t.droppedCounters)}, nil
+	return &Savepoint{schema: t.schema, changes: cloneChanges(t.changes), droppedCounterCount: len(t.droppedCounters), settings: t.settings}, nil
 }
 
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
+	t.settings = savepoint.settings
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)

@@ -45,6 +45,8 @@ type Transaction struct {
 	// buildingIndexIDs lists the indexes that this transaction may have added to meta.
 	buildingIndexIDs []uint32
 	droppedCounters  []string
+	// settings is nil unless the transaction has changed those of the database.
+	settings *metapb.DatabaseSettings
 }
 
 // pendingChange is the uncommitted change of one table.
@@ -88,6 +90,8 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE INDEX"
 	case *pg.Node_AlterTableStmt:
 		return "ALTER TABLE"
+	case *pg.Node_AlterDatabaseSetStmt:
+		return "ALTER DATABASE"
 	case *pg.Node_TruncateStmt:
 		return "TRUNCATE TABLE"
 	case *pg.Node_DropStmt:
@@ -111,6 +115,8 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 		return s.createIndex(kind.IndexStmt)
 	case *pg.Node_AlterTableStmt:
 		return s.alterTable(kind.AlterTableStmt)
+	case *pg.Node_AlterDatabaseSetStmt:
+		return s.alterDatabase(kind.AlterDatabaseSetStmt)
 	case *pg.Node_TruncateStmt:
 		return s.truncateTables(kind.TruncateStmt)
 	case *pg.Node_DropStmt:
@@ -216,7 +222,7 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit() error {
-	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters}
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings}
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
 		changes = append(changes, &pendingChange{committed: table})
@@ -234,7 +240,7 @@ func (t *Transaction) PrepareCommit() error {
 		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
 		change.Tables = append(change.Tables, tableChange)
 	}
-	if len(change.Tables) > 0 {
+	if len(change.Tables) > 0 || change.Settings != nil {
 		t.host.GetWrites().SetCatalogChange(change)
 	}
 	return nil

@@ -40,7 +40,7 @@ type Session struct {
 
 // OpenSession returns a session with the settings of the startup message. The caller must close it.
 func (e *Engine) OpenSession(client Client, clientAddress string, startupSettings map[string]string) (*Session, error) {
-	state, err := settings.NewState(startupSettings)
+	state, err := settings.NewState(e.services.Client.FetchDatabaseSettings(), startupSettings)
 	if err != nil {
 		return nil, err
 	}

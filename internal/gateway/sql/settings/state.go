@@ -15,13 +15,15 @@ type State struct {
 // Savepoint is the part of a State that ROLLBACK TO restores.
 type Savepoint struct{ pending, current *Values }
 
-// NewState returns the defaults, overridden by the settings of the startup message.
-func NewState(startupSettings map[string]string) (*State, error) {
+// NewState returns the defaults, overridden by the database's settings and then by those of the startup message.
+func NewState(databaseSettings, startupSettings map[string]string) (*State, error) {
 	initial := defaultValues
-	for name, value := range startupSettings {
-		var err error
-		if initial, err = initial.withValue(name, value); err != nil {
-			return nil, err
+	for _, overrides := range []map[string]string{databaseSettings, startupSettings} {
+		for name, value := range overrides {
+			var err error
+			if initial, err = initial.withValue(name, value); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return &State{initial: initial, committed: initial, pending: initial, Current: initial}, nil

@@ -1,9 +1,11 @@
 package settings
 
 import (
+	"maps"
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -72,4 +74,29 @@ func (s *State) SetTransactionModes(modes []*pg.Node, isCurrent bool) error {
 		}
 	}
 	return nil
+}
+
+// ApplyToDefaults returns a copy of the database's settings with the change of ALTER DATABASE.
+func ApplyToDefaults(defaults map[string]string, node *pg.VariableSetStmt) (map[string]string, error) {
+	state, err := NewState(defaults, nil)
+	switch {
+	case node.Kind == pg.VariableSetKind_VAR_RESET_ALL:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case node.Kind == pg.VariableSetKind_VAR_SET_MULTI || isTransactionMode(node.Name):
+		return nil, sqlerror.NewUnsupported("a transaction mode as a setting of the database").WithHint("Set " + defaultIsolationSetting + " or " + defaultReadOnlySetting + ".")
+	}
+	if err := state.Apply(node); err != nil {
+		return nil, err
+	}
+	values := maps.Clone(state.Current.values)
+	if node.Kind != pg.VariableSetKind_VAR_SET_VALUE {
+		delete(values, strings.ToLower(node.Name))
+	}
+	// Otherwise a startup message with settings of its own could be refused.
+	if len(values) > maxSettingCount/2 {
+		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the database can have %d settings", maxSettingCount/2)
+	}
+	return values, nil
 }
