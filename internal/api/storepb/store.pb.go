@@ -313,7 +313,10 @@ type Outcome struct {
 	// resume_index, unless 0, belongs in a repetition of an UndoRequest that is unfinished.
 	ResumeIndex uint64 `protobuf:"varint,15,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
 	// With CODE_NOT_LEADER, is_unlogged means that the request will never be applied.
-	IsUnlogged    bool `protobuf:"varint,16,opt,name=is_unlogged,json=isUnlogged,proto3" json:"is_unlogged,omitempty"`
+	IsUnlogged bool `protobuf:"varint,16,opt,name=is_unlogged,json=isUnlogged,proto3" json:"is_unlogged,omitempty"`
+	// These answer SkipLocked, in ascending order. blockers hold the skipped keys.
+	LockedRanks   []uint32 `protobuf:"varint,17,rep,packed,name=locked_ranks,json=lockedRanks,proto3" json:"locked_ranks,omitempty"`
+	SkippedRanks  []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +449,20 @@ func (x *Outcome) GetIsUnlogged() bool {
 	return false
 }
 
+func (x *Outcome) GetLockedRanks() []uint32 {
+	if x != nil {
+		return x.LockedRanks
+	}
+	return nil
+}
+
+func (x *Outcome) GetSkippedRanks() []uint32 {
+	if x != nil {
+		return x.SkippedRanks
+	}
+	return nil
+}
+
 // PrepareRequest logs writes as intents, all or none. It is idempotent.
 type PrepareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +480,8 @@ type PrepareRequest struct {
 	// locks_on_conflict makes a request with CODE_CONFLICT lock the keys that it would have changed or locked.
 	LocksOnConflict bool `protobuf:"varint,7,opt,name=locks_on_conflict,json=locksOnConflict,proto3" json:"locks_on_conflict,omitempty"`
 	// previous_index is set only in a spilled record: the log index of the transaction's previous one.
-	PreviousIndex uint64 `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	PreviousIndex uint64      `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	SkipLocked    *SkipLocked `protobuf:"bytes,9,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
 	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
 	InsertCheck   *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -556,6 +574,13 @@ func (x *PrepareRequest) GetPreviousIndex() uint64 {
 	return 0
 }
 
+func (x *PrepareRequest) GetSkipLocked() *SkipLocked {
+	if x != nil {
+		return x.SkipLocked
+	}
+	return nil
+}
+
 func (x *PrepareRequest) GetInsertCheck() *InsertCheck {
 	if x != nil {
 		return x.InsertCheck
@@ -625,6 +650,70 @@ func (x *InsertCheck) GetExistingKeys() [][]byte {
 	return nil
 }
 
+// SkipLocked makes a prepare of locks take only the first max_count that are available, in the order of
+// their ranks. With locks_on_conflict, a key with a newer version is unavailable too.
+type SkipLocked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ranks is parallel to the writes.
+	Ranks    []uint32 `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	MaxCount uint32   `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// The keys from rank_limit on are only examined.
+	RankLimit     uint32 `protobuf:"varint,3,opt,name=rank_limit,json=rankLimit,proto3" json:"rank_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipLocked) Reset() {
+	*x = SkipLocked{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipLocked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipLocked) ProtoMessage() {}
+
+func (x *SkipLocked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipLocked.ProtoReflect.Descriptor instead.
+func (*SkipLocked) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SkipLocked) GetRanks() []uint32 {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *SkipLocked) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *SkipLocked) GetRankLimit() uint32 {
+	if x != nil {
+		return x.RankLimit
+	}
+	return 0
+}
+
 // UndoRequest removes a transaction's intents with sequences in (after_sequence, through_sequence].
 // It is idempotent. No prepare of the transaction has a higher sequence yet.
 type UndoRequest struct {
@@ -645,7 +734,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +746,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +759,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UndoRequest) GetGroupId() uint32 {
@@ -734,7 +823,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +835,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +848,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resolution) GetTransactionId() uint64 {
@@ -788,7 +877,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +889,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +902,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveRequest) GetGroupId() uint32 {
@@ -845,7 +934,7 @@ type BackfillRequest struct {
 
 func (x *BackfillRequest) Reset() {
 	*x = BackfillRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +946,7 @@ func (x *BackfillRequest) String() string {
 func (*BackfillRequest) ProtoMessage() {}
 
 func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +959,7 @@ func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRequest.ProtoReflect.Descriptor instead.
 func (*BackfillRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackfillRequest) GetGroupId() uint32 {
@@ -915,7 +1004,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\x82\x04\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xca\x04\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -933,7 +1022,9 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
 	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\x12\x1f\n" +
 	"\vis_unlogged\x18\x10 \x01(\bR\n" +
-	"isUnlogged\"\xf7\x02\n" +
+	"isUnlogged\x12!\n" +
+	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
+	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xb1\x03\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -942,12 +1033,20 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x06writes\x18\x05 \x01(\fR\x06writes\x12%\n" +
 	"\x0eread_timestamp\x18\x06 \x01(\x04R\rreadTimestamp\x12*\n" +
 	"\x11locks_on_conflict\x18\a \x01(\bR\x0flocksOnConflict\x12%\n" +
-	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x12;\n" +
+	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x128\n" +
+	"\vskip_locked\x18\t \x01(\v2\x17.ordex.store.SkipLockedR\n" +
+	"skipLocked\x12;\n" +
 	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\"\\\n" +
 	"\vInsertCheck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
-	"\rexisting_keys\x18\x03 \x03(\fR\fexistingKeys\"\x99\x02\n" +
+	"\rexisting_keys\x18\x03 \x03(\fR\fexistingKeys\"^\n" +
+	"\n" +
+	"SkipLocked\x12\x14\n" +
+	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12\x1d\n" +
+	"\n" +
+	"rank_limit\x18\x03 \x01(\rR\trankLimit\"\x99\x02\n" +
 	"\vUndoRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12%\n" +
@@ -1002,7 +1101,7 @@ func file_internal_api_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_storepb_store_proto_goTypes = []any{
 	(Code)(0),               // 0: ordex.store.Code
 	(LockMode)(0),           // 1: ordex.store.LockMode
@@ -1011,10 +1110,11 @@ var file_internal_api_storepb_store_proto_goTypes = []any{
 	(*Outcome)(nil),         // 4: ordex.store.Outcome
 	(*PrepareRequest)(nil),  // 5: ordex.store.PrepareRequest
 	(*InsertCheck)(nil),     // 6: ordex.store.InsertCheck
-	(*UndoRequest)(nil),     // 7: ordex.store.UndoRequest
-	(*Resolution)(nil),      // 8: ordex.store.Resolution
-	(*ResolveRequest)(nil),  // 9: ordex.store.ResolveRequest
-	(*BackfillRequest)(nil), // 10: ordex.store.BackfillRequest
+	(*SkipLocked)(nil),      // 7: ordex.store.SkipLocked
+	(*UndoRequest)(nil),     // 8: ordex.store.UndoRequest
+	(*Resolution)(nil),      // 9: ordex.store.Resolution
+	(*ResolveRequest)(nil),  // 10: ordex.store.ResolveRequest
+	(*BackfillRequest)(nil), // 11: ordex.store.BackfillRequest
 }
 var file_internal_api_storepb_store_proto_depIdxs = []int32{
 	2,  // 0: ordex.store.LockHolder.transaction:type_name -> ordex.store.Transaction
@@ -1024,14 +1124,15 @@ var file_internal_api_storepb_store_proto_depIdxs = []int32{
 	3,  // 4: ordex.store.Outcome.holders:type_name -> ordex.store.LockHolder
 	1,  // 5: ordex.store.Outcome.requested_mode:type_name -> ordex.store.LockMode
 	2,  // 6: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
-	6,  // 7: ordex.store.PrepareRequest.insert_check:type_name -> ordex.store.InsertCheck
-	2,  // 8: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
-	8,  // 9: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 7: ordex.store.PrepareRequest.skip_locked:type_name -> ordex.store.SkipLocked
+	6,  // 8: ordex.store.PrepareRequest.insert_check:type_name -> ordex.store.InsertCheck
+	2,  // 9: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
+	9,  // 10: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_store_proto_init() }
@@ -1045,7 +1146,7 @@ func file_internal_api_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_store_proto_rawDesc), len(file_internal_api_storepb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

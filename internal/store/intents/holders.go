@@ -90,13 +90,17 @@ func (t *Table) findInRuns(writes []storepb.Write, visit func(writeIndex int, fo
 	}
 }
 
-// addHolders adds the intents that block write to refusal, which is nil before the first blocked write.
-func addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
-	// A transaction blocks the write until it undoes the earliest of its conflicting intents.
+// sortHolders leaves the earliest intent of each transaction, which blocks a write for longest, in the order of IDs.
+func sortHolders(holders []*storepb.LockHolder) []*storepb.LockHolder {
 	slices.SortFunc(holders, func(a, b *storepb.LockHolder) int {
 		return cmp.Or(cmp.Compare(a.Transaction.Id, b.Transaction.Id), cmp.Compare(a.Sequence, b.Sequence))
 	})
-	holders = slices.CompactFunc(holders, func(a, b *storepb.LockHolder) bool { return a.Transaction == b.Transaction })
+	return slices.CompactFunc(holders, func(a, b *storepb.LockHolder) bool { return a.Transaction == b.Transaction })
+}
+
+// addHolders adds the intents that block write to refusal, which is nil before the first blocked write.
+func addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
+	holders = sortHolders(holders)
 	for _, holder := range holders {
 		refusal = AddBlocker(refusal, holder.Transaction)
 	}

@@ -37,7 +37,8 @@ func IsValidKey(key []byte) bool {
 	return len(key) >= encoding.IndexIDLength && len(key) <= storepb.MaxKeyBytes
 }
 
-// Prepare adds the intents of request, or returns its refusal. writes are the views of request.Writes.
+// Prepare adds the intents of request, and returns its outcome, which may be nil for CODE_OK.
+// writes are the views of request.Writes.
 // It modifies both, and writes must stay valid until End.
 func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Write) *storepb.Outcome {
 	table := c.table
@@ -45,9 +46,13 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	if table.isFenced(request) || !isVersion1(request) && owner.isBeingResolved() {
 		return &storepb.Outcome{Code: storepb.Code_CODE_FENCED}
 	}
-	accepted, refusal := c.checkWrites(request, writes)
+	check := c.checkWrites
+	if request.SkipLocked != nil {
+		check = c.chooseLocks
+	}
+	accepted, outcome := check(request, writes)
 	if len(accepted) == 0 {
-		return refusal
+		return outcome
 	}
 	repackWrites(request, accepted)
 	if len(accepted) <= MaxSmallWrites && len(table.runs) == 0 && request.Transaction.Snapshot >= table.recent.newest {
@@ -58,7 +63,7 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	} else {
 		c.added = append(c.added, addition{&prepare{request: request, logIndex: c.logIndex}, accepted})
 	}
-	return refusal
+	return outcome
 }
 
 // isVersion1 reports whether the first release logged request.

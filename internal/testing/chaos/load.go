@@ -54,7 +54,7 @@ type clientKind struct {
 
 var clientKinds = []clientKind{
 	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction, probeBatchAction}, 20 * time.Millisecond, 2},
-	{"writer", []action{advanceAction}, 40 * time.Millisecond, 2},
+	{"writer", []action{advanceAction, advanceLockedAction}, 40 * time.Millisecond, 2},
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
@@ -67,7 +67,7 @@ var clientKinds = []clientKind{
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{advanceAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction}
+	finalWrites = []action{advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction}
 	finalReads  = []action{pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
 )
 

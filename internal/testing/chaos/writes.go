@@ -25,7 +25,7 @@ func (c *client) advanceStreams(ctx context.Context, event *history.Event) error
 		return err
 	}
 	if c.random.IntN(4) == 0 {
-		version, err := c.readVersion(ctx, event, lockedStream, " FOR UPDATE")
+		version, err := c.readVersion(ctx, event, lockedStream, drawElement(c.random, " FOR UPDATE", " FOR SHARE"))
 		if err != nil {
 			return err
 		}
@@ -39,6 +39,9 @@ func (c *client) advanceStreams(ctx context.Context, event *history.Event) error
 		if err := c.replaceItems(ctx, event, stream, version); err != nil {
 			return err
 		}
+	}
+	if err := c.writeAndUndo(ctx, streams[0]); err != nil {
+		return err
 	}
 	if c.random.IntN(4) == 0 {
 		if err := c.readOwnWrites(ctx, event, streams[0]); err != nil {

@@ -16,7 +16,8 @@ type writeRequest struct {
 	groupID      uint32
 	routeVersion uint64
 	// writes are packed in key order.
-	writes []byte
+	writes     []byte
+	skipLocked *storepb.SkipLocked
 	// outcome is the last answer of the group.
 	outcome *storepb.Outcome
 }
@@ -82,7 +83,7 @@ func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
 	t.groups.addUnanswered(request.groupID, 1)
 	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
 		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
-		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(),
+		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(), SkipLocked: request.skipLocked,
 	})
 }
 

@@ -50,10 +50,15 @@ func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 			return t.undo(ctx, after, through, true)
 		}
 		t.hasConflict.Store(false)
-		t.waiter.recordRelease(after, through)
-		defer t.leaveQueues(ctx)
-		return t.undo(ctx, after, through, false)
+		return t.release(ctx, after, through)
 	})
+}
+
+// release removes the intents with sequences in (after, through], and wakes those that wait for them.
+func (t *Transaction) release(ctx context.Context, after, through uint32) error {
+	t.waiter.recordRelease(after, through)
+	defer t.leaveQueues(ctx)
+	return t.undo(ctx, after, through, false)
 }
 
 // undo removes the intents with sequences in (after, through], and fences the prepares up to through that

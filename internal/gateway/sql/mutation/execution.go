@@ -3,6 +3,7 @@ package mutation
 import (
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -24,9 +25,9 @@ type Execution struct {
 	statement *planner.Statement
 	table     *Table
 	context   *expr.Context
-	// writtenKeys has the arbiter keys that an INSERT ... ON CONFLICT has written or replaced. The
+	// writtenKeys has the arbiter keys that an INSERT ... ON CONFLICT has written or, with false, vacated. The
 	// plan does not see them, since a statement does not read its own writes.
-	writtenKeys     map[string]struct{}
+	writtenKeys     map[string]bool
 	writtenKeyBytes int
 }
 
@@ -99,33 +100,47 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 	case isRepeated && clause.IsUpdate:
 		return false, sqlerror.New(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
 			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
-	case isRepeated || action == planner.SkipRow:
+	case isRepeated || action == planner.SkipRow && !clause.IsUpdate:
+		return false, nil
+	case action != planner.InsertRow && e.IsKeyVacated(clause.Arbiters[0], proposedRow):
+		// A subquery made the plan choose the action before the earlier row was applied.
+		return false, sqlerror.NewUnsupported("a subquery in an ON CONFLICT DO UPDATE that changes a key which a later row proposes again")
+	case action == planner.SkipRow:
+		e.lockTableRow(mutation.Table, row[mutation.OldOffset:], storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
 		return false, nil
 	case action == planner.UpdateRow:
-		e.addWrittenKeys(clause.Arbiters, row[mutation.OldOffset:])
+		e.recordKeys(clause.Arbiters, row[mutation.OldOffset:], false)
 	}
-	e.addWrittenKeys(clause.Arbiters, row[mutation.NewOffset:])
+	e.recordKeys(clause.Arbiters, row[mutation.NewOffset:], true)
 	return true, e.writeRow(mutation, row, action == planner.UpdateRow)
+}
+
+// IsKeyVacated implements planner.ConflictTracker.
+func (e *Execution) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
+	var isUnique bool
+	e.key, isUnique = index.Layout.AppendKey(e.key[:0], row)
+	isTaken, isKnown := e.writtenKeys[string(e.key)]
+	return isUnique && isKnown && !isTaken
 }
 
 func (e *Execution) hasWrittenKey(arbiters []*catalog.Index, row []types.Datum) bool {
 	for _, index := range arbiters {
 		var isUnique bool
 		e.key, isUnique = index.Layout.AppendKey(e.key[:0], row)
-		if _, isWritten := e.writtenKeys[string(e.key)]; isUnique && isWritten {
+		if isUnique && e.writtenKeys[string(e.key)] {
 			return true
 		}
 	}
 	return false
 }
 
-func (e *Execution) addWrittenKeys(arbiters []*catalog.Index, row []types.Datum) {
+func (e *Execution) recordKeys(arbiters []*catalog.Index, row []types.Datum, isTaken bool) {
 	if e.writtenKeys == nil {
-		e.writtenKeys = map[string]struct{}{}
+		e.writtenKeys = map[string]bool{}
 	}
 	for _, index := range arbiters {
 		e.key, _ = index.Layout.AppendKey(e.key[:0], row)
-		e.writtenKeys[string(e.key)] = struct{}{}
+		e.writtenKeys[string(e.key)] = isTaken
 		e.writtenKeyBytes += len(e.key) + keyOverheadBytes
 	}
 }

@@ -78,10 +78,15 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 		}
 	}
 	if changesKey {
-		w.oldKey, _ = table.GetPrimaryIndex().Layout.AppendKey(w.oldKey[:0], oldRow)
-		w.Sink.Lock(w.oldKey, storepb.LockMode_LOCK_MODE_UPDATE)
+		w.lockTableRow(table, oldRow, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
 	return nil
+}
+
+func (w *Writer) lockTableRow(table *catalog.Table, row []types.Datum, mode storepb.LockMode) {
+	w.key, _ = table.GetPrimaryIndex().Layout.AppendKey(w.key[:0], row)
+	w.writtenBytes += len(w.key)
+	w.Sink.Lock(w.key, mode)
 }
 
 // DeleteRow deletes the entries of row.

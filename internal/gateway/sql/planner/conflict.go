@@ -44,6 +44,12 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	}
 
 	newRow, actionOnConflict := proposed, newAction(SkipRow)
+	oldRow := getTableRow(table)
+	if conflict.IsUpdate && assignsKey(clause, table.Table, conflict.Arbiters[0]) {
+		if hasConflict, oldRow, err = b.excludeVacatedKeys(s, table, conflict.Arbiters[0], proposed, hasConflict); err != nil {
+			return nil, err
+		}
+	}
 	if conflict.IsUpdate {
 		if newRow, actionOnConflict, err = b.bindConflictUpdate(s, clause, table, proposed, hasConflict); err != nil {
 			return nil, err
@@ -54,7 +60,7 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 		return nil, err
 	}
 	s.sources = []*source{newRowSource(table.Alias, table.Table, newRow)}
-	if err := b.bindReturning(s.withRowVersions(table.Table, getTableRow(table), newRow), node.ReturningList, statement); err != nil {
+	if err := b.bindReturning(s.withRowVersions(table.Table, oldRow, newRow), node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	mutation := &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(newRow...), OnConflict: conflict}

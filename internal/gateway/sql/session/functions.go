@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -32,4 +33,8 @@ func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, err
 
 func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, error) {
 	return h.engine.sequences.GetNextValue(h.getContext(), table, position)
+}
+
+func (h functionHost) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
+	return h.execution.IsKeyVacated(index, row)
 }

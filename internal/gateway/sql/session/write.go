@@ -59,14 +59,16 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, holdsRows bool) error {
 	previousBytes := execution.GetSizeBytes()
 	isAffected, err := execution.ApplyRow(row)
-	if err != nil || !isAffected {
+	if err != nil {
 		return err
 	}
 	if err := p.chargeHeldBytes(execution.GetSizeBytes() - previousBytes); err != nil {
 		return err
 	}
-	p.rowCount++
-	if holdsRows {
+	if isAffected {
+		p.rowCount++
+	}
+	if isAffected && holdsRows {
 		if err := p.holdRow(row[:len(p.columns)]); err != nil {
 			return err
 		}

@@ -1,0 +1,132 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+// LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
+// their indexes. keys may repeat.
+//
+// A key is unavailable if another transaction holds it. If the statement could change its snapshot, so is a
+// key that has changed since: it was locked while the statement ran, and a restart would meet the next such key.
+func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error) {
+	if err := t.waitForTasks(ctx, 0); err != nil {
+		return nil, err
+	}
+	isLocked := map[string]bool{}
+	for index := 0; index < len(keys) && len(indexes) < maxCount; index++ {
+		for _, isKnown := isLocked[string(keys[index])]; !isKnown; _, isKnown = isLocked[string(keys[index])] {
+			if err := t.tryLocks(ctx, keys[index:], mode, maxCount-len(indexes), isLocked); err != nil {
+				return nil, t.Fail(err)
+			}
+		}
+		if isLocked[string(keys[index])] {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, nil
+}
+
+// tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to isLocked.
+func (t *Transaction) tryLocks(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int, isLocked map[string]bool) error {
+	t.sequence++
+	f := &flush{transaction: t, statement: t.statement, sequence: t.sequence}
+	candidates, maxCount := listCandidates(keys, maxCount, isLocked)
+	requests, err := f.buildLockRequests(candidates, mode, maxCount)
+	if err == nil {
+		err = f.sendRequests(ctx, requests)
+	}
+	// A repeated request may have locked more keys than it reports.
+	isValid := len(t.groups.listAfter(f.sequence)) == 0
+	for index := 0; index < len(requests) && err == nil; index++ {
+		var isCurrent bool
+		isCurrent, err = f.checkSkippedKeys(ctx, requests[index])
+		isValid = isValid && isCurrent
+	}
+	if err != nil {
+		return err
+	}
+	if !isValid {
+		return t.release(ctx, f.sequence-1, f.sequence)
+	}
+	for _, request := range requests {
+		for _, rank := range slices.Concat(request.outcome.LockedRanks, request.outcome.SkippedRanks) {
+			_, isLocked[string(candidates[rank])] = slices.BinarySearch(request.outcome.LockedRanks, rank)
+		}
+	}
+	return nil
+}
+
+// listCandidates returns the distinct keys that are not in isLocked, and how many of them may be locked at once.
+func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]byte, int) {
+	var candidates [][]byte
+	isListed := map[string]bool{}
+	for index, key := range keys {
+		if isListed[string(key)] || isLocked[string(key)] {
+			// This row needs no further lock, and takes the place of a later one.
+			if index < maxCount {
+				maxCount = max(len(candidates), 1)
+			}
+		} else if _, isSkipped := isLocked[string(key)]; !isSkipped {
+			candidates = append(candidates, key)
+			isListed[string(key)] = true
+		}
+	}
+	return candidates, min(maxCount, len(candidates))
+}
+
+// buildLockRequests ranks candidates by their order. Groups cannot count together, so each may lock only
+// keys among the first maxCount, unless all earlier candidates are its own. It reports on the others.
+func (f *flush) buildLockRequests(candidates [][]byte, mode storepb.LockMode, maxCount int) ([]*writeRequest, error) {
+	ranks := make(map[string]uint32, len(candidates))
+	for rank, key := range candidates {
+		ranks[string(key)] = uint32(rank)
+		if err := f.buffer.add(mode.GetLockKind(), key, nil); err != nil {
+			return nil, err
+		}
+	}
+	requests, err := f.buildRequests(f.transaction.client.Mirror.GetLatestView())
+	groupIDs := make([]uint32, len(candidates))
+	for _, request := range requests {
+		request.skipLocked = &storepb.SkipLocked{MaxCount: uint32(maxCount)}
+		for write, rest, err := storepb.NextWrite(request.writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
+			rank := ranks[string(write.Key)]
+			request.skipLocked.Ranks = append(request.skipLocked.Ranks, rank)
+			groupIDs[rank] = request.groupID
+		}
+	}
+	rankLimit := 0
+	for rankLimit < len(groupIDs) && groupIDs[rankLimit] == groupIDs[0] {
+		rankLimit++
+	}
+	for _, request := range requests {
+		request.skipLocked.RankLimit = uint32(max(rankLimit, maxCount))
+	}
+	return requests, err
+}
+
+// checkSkippedKeys reports whether the outcome of request stands. It does not if the route was outdated, or
+// if a key was skipped for the unresolved intent of a transaction that has aborted or that the statement sees.
+func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (isCurrent bool, err error) {
+	client := f.transaction.client
+	if request.needsRerouting() {
+		if err := wait.Sleep(ctx, resolveDelay); err != nil {
+			return false, err
+		}
+		_, err := client.RefreshView(ctx)
+		return false, err
+	}
+	if len(request.outcome.Blockers) == 0 {
+		return true, f.convertOutcome(request)
+	}
+	resolutions, err := client.findResolutions(ctx, request.outcome.Blockers)
+	isOutdated := slices.ContainsFunc(resolutions, func(r *storepb.Resolution) bool { return r.CommitTimestamp <= f.statement.readTimestamp })
+	if err != nil || !isOutdated {
+		return true, err
+	}
+	return false, client.applyResolutions(ctx, request.groupID, resolutions)
+}

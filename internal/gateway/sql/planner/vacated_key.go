@@ -1,0 +1,74 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// ConflictTracker knows what the earlier rows of an INSERT ... ON CONFLICT have done. The Session of the
+// expr.Context implements it.
+type ConflictTracker interface {
+	// IsKeyVacated reports whether the statement has updated the row that had the key of row in index, and changed that key.
+	IsKeyVacated(index *catalog.Index, row []types.Datum) bool
+}
+
+// keyStillTaken is false for a proposed row whose conflict an earlier row of the statement has removed.
+type keyStillTaken struct {
+	index    *catalog.Index
+	proposed []expr.Expr
+}
+
+func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalog.Index) bool {
+	return slices.ContainsFunc(clause.TargetList, func(node *pg.Node) bool {
+		position, isFound := table.FindColumn(node.GetResTarget().GetName())
+		return isFound && slices.Contains(index.ListKeyPositions(), position)
+	})
+}
+
+// excludeVacatedKeys turns hadConflict, which describes the table before the statement, into the condition
+// that the conflict remains. It also returns the conflicting row, which is otherwise NULL.
+func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catalog.Index, proposed tableRow, hadConflict expr.Expr) (expr.Expr, tableRow, error) {
+	isTaken := &keyStillTaken{index: index}
+	for _, column := range proposed {
+		isTaken.proposed = append(isTaken.proposed, column)
+	}
+	condition, err := expr.NewAnd(hadConflict, isTaken)
+	if err != nil {
+		return nil, nil, err
+	}
+	hasConflict, oldRow := b.slots.Define(s.query, "has conflict", condition), getTableRow(table)
+	for position, column := range oldRow {
+		value, err := expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{column}, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		oldRow[position] = b.defineColumn(s, table, position, value)
+	}
+	return hasConflict, oldRow, nil
+}
+
+func (k *keyStillTaken) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
+	values := make([]types.Datum, len(k.proposed))
+	for _, position := range k.index.ListKeyPositions() {
+		if values[position], err = k.proposed[position].Eval(ctx, row); err != nil {
+			return types.Null, err
+		}
+	}
+	tracker, isTracked := ctx.Session.(ConflictTracker)
+	return types.NewBool(!isTracked || !tracker.IsKeyVacated(k.index, values)), nil
+}
+
+func (k *keyStillTaken) String() string        { return "still_taken(" + k.index.Name + ")" }
+func (k *keyStillTaken) Type() types.Type      { return types.Bool }
+func (k *keyStillTaken) Operands() []expr.Expr { return k.proposed }
+func (k *keyStillTaken) HasSideEffect()        {}
+
+func (k *keyStillTaken) WithOperands(operands []expr.Expr) expr.Expr {
+	return &keyStillTaken{k.index, operands}
+}
