@@ -3,12 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
-	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/node"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/merger"
@@ -16,8 +14,7 @@ import (
 
 const (
 	minCacheBytes          = 1 << 20
-	maxDefaultCacheBytes   = 2 << 30
-	defaultRowCachePercent = 80
+	defaultRowCachePercent = 15
 	maxRowCachePercent     = 95
 )
 
@@ -26,9 +23,11 @@ type Config struct {
 	transport.Config
 	// DataDirectory holds the store's identity, log and data. It is created if it does not exist.
 	DataDirectory string
-	// CacheBytes is the memory for caches. 0 selects a quarter of the machine's, at most 2 GiB.
+	// MemoryLimitBytes bounds the process. 0 selects most of the machine's memory.
+	MemoryLimitBytes int64
+	// CacheBytes is the memory for caches. 0 selects all that MemoryLimitBytes leaves.
 	CacheBytes int64
-	// RowCachePercent is the share of CacheBytes for rows; the rest holds file blocks. 0 disables the row cache.
+	// RowCachePercent is the share of decoded rows in the caches of segment files. 0 disables the row cache.
 	RowCachePercent int
 	Replication     replication.Settings
 	Merger          merger.Settings
@@ -43,18 +42,12 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	}
 	c.Config.RegisterFlags(flags)
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
-	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of --cache-size that holds rows instead of file blocks; 0 disables the row cache")
+	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of the cached segment data that is held as rows instead of pages; 0 disables the row cache")
 	c.Replication.RegisterFlags(flags)
 	c.Merger.RegisterFlags(flags)
-	flags.Func("cache-size", "memory for caches, as a `size` such as 512MiB (default: a quarter of the machine's memory, at most 2GiB)",
-		func(text string) error {
-			size, err := humanize.ParseBytes(text)
-			if err != nil || size < minCacheBytes || size > math.MaxInt64 {
-				return fmt.Errorf("expected a size of at least %s", humanize.IBytes(minCacheBytes))
-			}
-			c.CacheBytes = int64(size)
-			return nil
-		})
+	node.RegisterSizeFlag(flags, &c.MemoryLimitBytes, "memory-limit", minMemoryLimitBytes,
+		fmt.Sprintf("memory of the process, as a `size` such as 4GiB (default: %d%% of the machine's)", defaultLimitPercent))
+	node.RegisterSizeFlag(flags, &c.CacheBytes, "cache-size", minCacheBytes, "memory for caches, as a `size` (default: what --memory-limit leaves)")
 }
 
 func (c *Config) validate() error {
@@ -68,11 +61,4 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--row-cache-percent is %d, expected 0 to %d", c.RowCachePercent, maxRowCachePercent)
 	}
 	return nil
-}
-
-func (c *Config) getCacheBytes() int64 {
-	if c.CacheBytes != 0 {
-		return c.CacheBytes
-	}
-	return min(machine.GetMemoryBytes()/4, maxDefaultCacheBytes)
 }

@@ -17,12 +17,14 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
-	"ordex.invalid/ordex.git/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 const (
@@ -34,6 +36,8 @@ const (
 // server holds the parts of a running store.
 type server struct {
 	config   Config
+	memory   memoryPlan
+	caches   reads.Caches
 	identity identity
 	node     *transport.Node
 	meta     *metaclient.Client
@@ -55,11 +59,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	s := &server{config: config}
-	cacheBytes := config.getCacheBytes()
-	rowCacheBytes := cacheBytes / 100 * int64(config.RowCachePercent)
+	s := &server{config: config, memory: planMemory(&config, machine.GetMemoryBytes())}
 	// Opening the database also locks the directory against a second process.
-	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: cacheBytes - rowCacheBytes})
+	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes})
 	if err != nil {
 		return err
 	}
@@ -67,7 +69,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	result := make(chan error, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { result <- errors.Join(s.serve(ctx, rowCacheBytes), s.db.Close()) }()
+	go s.memory.limitHeap(ctx)
+	go func() { result <- errors.Join(s.serve(ctx), s.db.Close()) }()
 	select {
 	case err := <-result:
 		return err
@@ -76,14 +79,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 }
 
-func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
-	var cache *rowcache.Cache
-	if rowCacheBytes > 0 {
-		if cache, err = rowcache.New(rowCacheBytes); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, cache.Close()) }()
+func (s *server) serve(ctx context.Context) (err error) {
+	s.caches, err = reads.OpenCaches(s.memory.pageCacheBytes, s.memory.rowCacheBytes)
+	if err != nil {
+		return err
 	}
+	defer func() { err = errors.Join(err, s.caches.Close()) }()
 	if err := s.checkIdentity(); err != nil {
 		return err
 	}
@@ -92,11 +93,15 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.files.Close()) }()
-	s.engine, err = mvcc.OpenEngine(s.db, s.files, cache)
+	s.engine, err = mvcc.OpenEngine(s.db, s.files)
 	if err != nil {
 		return err
 	}
-	defer s.engine.Close()
+	readService, err := s.newReadService()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, readService.Close()) }()
 	if s.node, err = transport.NewNode(s.config.Config); err != nil {
 		return err
 	}
@@ -124,13 +129,14 @@ func (s *server) serve(ctx context.Context, rowCacheBytes int64) (err error) {
 	if err != nil {
 		return err
 	}
-	newReadService(s).register()
+	readService.Register(s.node)
+	transport.HandleProto(s.node, storepb.MethodChecksum, s.handleChecksum)
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
 	s.copier.RegisterHandlers()
 	defer s.serveBulkJobs(ctx)()
 	s.node.Serve()
-	defer registerStorageMetrics(s.db, s.engine)()
+	defer registerStorageMetrics(s.db, s.caches)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
 	if s.config.Ready != nil {
 		s.config.Ready()

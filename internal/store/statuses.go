@@ -4,12 +4,12 @@ import (
 	"context"
 	"math"
 	"sync"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 // maxPrefetchedStatuses bounds the transactions that a call includes although no reader has met them.
@@ -39,7 +39,6 @@ func (f *statusFetcher) fetch(ctx context.Context, transactions []*intents.Trans
 	if len(transactions) == 0 {
 		return nil
 	}
-	defer observeSince(intentStatusSeconds, time.Now())
 	f.mutex.Lock()
 	if f.next == nil {
 		f.next = &statusBatch{timestamps: map[*intents.Transaction]uint64{}, done: make(chan struct{})}
@@ -96,7 +95,7 @@ func (f *statusFetcher) call(batch *statusBatch) error {
 		references[index] = buildReference(transaction.Record)
 	}
 	statusCalls.Inc()
-	ctx, cancel := context.WithTimeout(context.Background(), obstacleTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), reads.WaitTimeout)
 	defer cancel()
 	reply, err := f.meta.GetStatuses(ctx, references, newest)
 	if err != nil {

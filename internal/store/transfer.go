@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *server) handleImport(ctx context.Context, request *storepb.ImportReques
 }
 
 func (s *server) handleMeasure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
-	waitContext, cancel := context.WithTimeout(ctx, obstacleTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, reads.WaitTimeout)
 	defer cancel()
 	if err := s.waitApplied(waitContext, request.GroupId, replication.Position{Term: request.RequiredTerm, Index: max(request.RequiredIndex, 1)}); err != nil {
 		return nil, fmt.Errorf("store %d has no current replica of group %d: %w", s.identity.StoreID, request.GroupId, err)

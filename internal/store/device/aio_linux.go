@@ -167,6 +167,7 @@ func (q *aioQueue) collectEvents() {
 		return
 	}
 	wakeUps.Inc()
+	byteCount := 0
 	q.mutex.Lock()
 	for _, event := range q.events[:count] {
 		read := q.releaseSlotLocked(event.slot)
@@ -174,9 +175,11 @@ func (q *aioQueue) collectEvents() {
 		if event.result != int64(len(read.Buffer)) {
 			read.Err = errNotRead
 		}
+		byteCount += len(read.Buffer)
 		q.completed = append(q.completed, read)
 	}
 	q.mutex.Unlock()
+	readBytes.Add(float64(byteCount))
 	q.complete(q.completed)
 	clear(q.completed)
 	q.completed = q.completed[:0]

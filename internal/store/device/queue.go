@@ -26,6 +26,15 @@ type Read struct {
 	batch *Batch
 }
 
+// ReadBlocking performs the read without a queue.
+func (r *Read) ReadBlocking() {
+	count, err := r.File.ReadAt(r.Buffer, r.Offset)
+	r.Err = nil
+	if count < len(r.Buffer) {
+		r.Err = err
+	}
+}
+
 func (r *Read) getDepth() int { return min(1+len(r.Buffer)/depthUnitSize, maxBackgroundDepth/2) }
 
 // Batch is a set of reads that is reported as a whole.
@@ -167,11 +176,7 @@ func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) 
 }
 
 func (q *Queue) readBlocking(read *Read) {
-	count, err := read.File.ReadAt(read.Buffer, read.Offset)
-	read.Err = nil
-	if count < len(read.Buffer) {
-		read.Err = err
-	}
+	read.ReadBlocking()
 	q.completeReads([]*Read{read})
 }
 

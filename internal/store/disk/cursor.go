@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -71,6 +72,14 @@ func (c *Cursor) Open(db *DB, view View) {
 
 // IsOpen reports whether the cursor has a view.
 func (c *Cursor) IsOpen() bool { return c.iterator != nil }
+
+// GetReadTime returns the time for which the current view has read blocks that were not cached.
+func (c *Cursor) GetReadTime() time.Duration {
+	if c.iterator == nil {
+		return 0
+	}
+	return c.iterator.Stats().InternalStats.BlockReadDuration
+}
 
 // Close releases the view, if any. Err keeps its value.
 func (c *Cursor) Close() {

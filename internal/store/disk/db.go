@@ -87,8 +87,13 @@ func Open(config Config) (*DB, error) {
 	return db, nil
 }
 
+// GetMemtableReserve returns the memory that two memtables take beyond a block cache of cacheBytes.
+func GetMemtableReserve(cacheBytes int64) int64 {
+	return 2 * min(max(cacheBytes/2, minMemtableBytes), maxMemtableBytes)
+}
+
 func (db *DB) buildOptions(config Config) *pebble.Options {
-	memtableBytes := min(max(config.CacheBytes/2, minMemtableBytes), maxMemtableBytes)
+	memtableBytes := GetMemtableReserve(config.CacheBytes) / 2
 	options := &pebble.Options{
 		FS:                 pacedFS{cmp.Or(config.FS, vfs.Default), db},
 		Comparer:           comparer,

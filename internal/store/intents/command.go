@@ -17,8 +17,8 @@ type Versions interface {
 	// FindNewest returns the timestamp of the newest version of a key of the prepare, or 0, and whether
 	// that version is live. The keys of one prepare ascend.
 	FindNewest(write storepb.Write) (timestamp uint64, exists bool)
-	// PutVersion stores a committed write. If isSmall, write stays valid until the entry is applied.
-	PutVersion(write storepb.Write, timestamp uint64, isSmall bool)
+	// PutVersion stores a committed write.
+	PutVersion(write storepb.Write, timestamp uint64)
 }
 
 // Command applies one log entry at a time to a table. For each entry the caller:

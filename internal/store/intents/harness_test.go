@@ -66,7 +66,7 @@ func (g *testGroup) FindNewest(write storepb.Write) (timestamp uint64, exists bo
 	return version.Timestamp, version.Value != nil && storepb.WriteKind(version.Value[0]).HasValue()
 }
 
-func (g *testGroup) PutVersion(write storepb.Write, timestamp uint64, _ bool) {
+func (g *testGroup) PutVersion(write storepb.Write, timestamp uint64) {
 	g.batch.PutVersion(testVersionSpace, write.Key, timestamp, []byte{byte(write.Kind)}, write.Value)
 	g.newestTimestamp = max(g.newestTimestamp, timestamp)
 }

@@ -53,7 +53,7 @@ func (c *Command) resolvePrepare(resolved *prepare, timestamp uint64) {
 	}
 	for index := range resolved.intents {
 		if write := resolved.intents[index].Write; !write.Kind.IsLock() {
-			c.versions.PutVersion(write, timestamp, true)
+			c.versions.PutVersion(write, timestamp)
 			c.table.recent.addSmall(write, timestamp)
 		}
 	}
@@ -62,7 +62,7 @@ func (c *Command) resolvePrepare(resolved *prepare, timestamp uint64) {
 func (c *Command) commitRun(run *run, timestamp uint64) {
 	for index := range run.offsets {
 		if write := run.getWrite(index); !write.Kind.IsLock() {
-			c.versions.PutVersion(write, timestamp, false)
+			c.versions.PutVersion(write, timestamp)
 		}
 	}
 	c.table.recent.addCommit(run.generation, timestamp)

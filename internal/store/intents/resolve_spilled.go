@@ -71,7 +71,7 @@ func (c *Command) resolveInLogOrder(record *storepb.SpilledTransaction, timestam
 		}
 		for _, write := range writes {
 			if timestamp != 0 && !write.Kind.IsLock() {
-				c.versions.PutVersion(write, timestamp, false)
+				c.versions.PutVersion(write, timestamp)
 			}
 		}
 		c.deleteSpilledPrepare(request, writes, getLogIndex(name))
@@ -126,7 +126,7 @@ func (c *Command) resolveSpan(ownerID uint64, start, end []byte, timestamp uint6
 		*budget -= 1 + (len(version.Key)+len(version.Value))/bytesPerKeyOfWork
 		id, write := decodeSpilledIntent(version)
 		if id == ownerID && isNewest && timestamp != 0 && !write.Kind.IsLock() {
-			c.versions.PutVersion(write, timestamp, false)
+			c.versions.PutVersion(write, timestamp)
 		}
 		if id == ownerID && isShared {
 			c.batch.DeleteVersionPutOnce(space, version.Key, version.Timestamp)

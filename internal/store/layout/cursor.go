@@ -2,10 +2,12 @@ package layout
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 )
 
 // A stored delta version is one of these, and then the value.
@@ -54,11 +56,31 @@ type Cursor struct {
 	// unread has the extents that a scan has not reached, in its order.
 	unread    []Extent
 	isReverse bool
+
+	pages         PageSource
+	skippedFields segment.FieldMask
+}
+
+// PageSource is a segment.PageSource for any file. It reports the damage that it finds.
+type PageSource interface {
+	GetPage(file *files.File, number, last int) ([]byte, error)
+}
+
+// extentPages is the segment.PageSource of a cursor's current extent.
+type extentPages Cursor
+
+func (p *extentPages) GetPage(number, last int) ([]byte, error) {
+	return p.pages.GetPage(p.extent.File, number, last)
 }
 
 // Reset makes the cursor read list, and space through delta. Both must belong to one view (I20).
 func (c *Cursor) Reset(list *List, delta *disk.Cursor, space disk.Space) {
 	*c = Cursor{list: list, delta: delta, space: space, iterator: c.iterator}
+}
+
+// SetPageSource replaces the cursor's reads of files until Reset, and lets it leave skippedFields undecoded.
+func (c *Cursor) SetPageSource(pages PageSource, skippedFields segment.FieldMask) {
+	c.pages, c.skippedFields = pages, skippedFields
 }
 
 // Err returns the first error since Reset.
@@ -76,14 +98,20 @@ func (c *Cursor) enter(extent Extent) bool {
 	}
 	if c.err == nil {
 		c.extent = extent
-		c.iterator.Reset(extent.File.Device, extent.File.Index, segment.IteratorOptions{Start: extent.Start, End: extent.End})
+		options := segment.IteratorOptions{Start: extent.Start, End: extent.End, SkippedFields: c.skippedFields}
+		if c.pages != nil {
+			options.Source = (*extentPages)(c)
+		}
+		c.iterator.Reset(extent.File.Device, extent.File.Index, options)
 	}
 	return c.err == nil
 }
 
 func (c *Cursor) checkIterator() {
 	if err := c.iterator.Err(); err != nil && c.err == nil {
-		c.extent.File.ReportDamage(err)
+		if c.pages == nil || errors.Is(err, segment.ErrCorrupt) {
+			c.extent.File.ReportDamage(err)
+		}
 		c.err = err
 	}
 }
@@ -122,6 +150,11 @@ func (c *Cursor) Get(key []byte, timestamp uint64) Entry {
 // Scan visits each key in [start, end) once, with its state at timestamp, until visit returns false.
 // It also visits keys that are deleted or newer, so that callers can bound work.
 func (c *Cursor) Scan(start, end []byte, timestamp uint64, isReverse bool, visit func(Entry) bool) {
+	c.ScanLayers(start, end, timestamp, isReverse, c.list.DeltaMayOverlap(start, end), visit)
+}
+
+// ScanLayers is Scan for a caller that has probed the delta's filter. Unless usesDelta, the delta cursor may be closed.
+func (c *Cursor) ScanLayers(start, end []byte, timestamp uint64, isReverse, usesDelta bool, visit func(Entry) bool) {
 	c.unread, c.isReverse = c.list.ListSettled(start, end), isReverse
 	if isReverse {
 		slices.Reverse(c.unread)
@@ -131,7 +164,7 @@ func (c *Cursor) Scan(start, end []byte, timestamp uint64, isReverse bool, visit
 		isContinued = visit(Entry{Key: c.iterator.Key(), Value: c.iterator.Value(), IsLive: true})
 		hasSettled = isContinued && c.stepSettled()
 	}
-	if c.list.DeltaMayOverlap(start, end) {
+	if usesDelta {
 		c.delta.Scan(c.space, start, end, timestamp, isReverse, func(version disk.Version) bool {
 			for hasSettled {
 				order := bytes.Compare(c.iterator.Key(), version.Key)

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/base/node"
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
 
@@ -35,15 +36,7 @@ func (s *Settings) RegisterFlags(flags *pflag.FlagSet) {
 }
 
 func registerSizeFlag(flags *pflag.FlagSet, destination *int64, name, usage string, defaultBytes uint64) {
-	const minBytes, maxBytes = segment.UnitSize, 1 << 40
-	flags.Func(name, fmt.Sprintf("%s (default: %s)", usage, humanize.IBytes(defaultBytes)), func(text string) error {
-		size, err := humanize.ParseBytes(text)
-		if err != nil || size < minBytes || size > maxBytes {
-			return fmt.Errorf("expected a size from %s to %s", humanize.IBytes(minBytes), humanize.IBytes(maxBytes))
-		}
-		*destination = int64(size)
-		return nil
-	})
+	node.RegisterSizeFlag(flags, destination, name, segment.UnitSize, fmt.Sprintf("%s (default: %s)", usage, humanize.IBytes(defaultBytes)))
 }
 
 func (s Settings) withDefaults() Settings {

@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 // The table is (owner bigint, id bigint, category bigint, amount bigint, price numeric, label text), with the key (owner, id).
@@ -150,11 +151,11 @@ func TestPartialAggregatesMatchRows(t *testing.T) {
 				expected.addRow(t, rows[id], nil)
 			}
 		}
-		limits := Limits{KeyCount: 1 << random.IntN(10), DataBytes: 100 << random.IntN(8)}
+		limits := reads.Limits{KeyCount: 1 << random.IntN(10), DataBytes: 100 << random.IntN(8)}
 		item := readwire.Item{Start: buildKey(1, 1), End: encoding.AppendKeyEnd(buildKey(1, 1)), RowLimit: random.IntN(2) * random.IntN(8)}
 		for result := (readwire.Result{Code: readwire.Resume}); result.Code != readwire.Complete; {
 			result = executeRead(t, s.reader, limits, header, readwire.Group{ID: groupID}, item)[0]
-			s.reader.EndBurst()
+			s.reader.ReleaseViews()
 			require.True(t, result.Code == readwire.Complete || len(result.ResumeKey) > 0, "%s without progress", result.Code)
 			require.LessOrEqual(t, len(result.Data), header.MaxBytes)
 			for key, value, rest := readwire.NextEntry(result.Data); key != nil; key, value, rest = readwire.NextEntry(rest) {

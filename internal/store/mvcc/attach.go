@@ -54,7 +54,7 @@ func (c *command) listExtents(extents []*storepb.Extent) {
 		c.group.cancelMerge(edit.Removed...)
 		c.editList(edit)
 		c.group.settledIndex = c.position.Index
-		c.hasNewData, c.cache.isNamespaceStale = true, true
+		c.hasNewData = true
 	}
 }
 

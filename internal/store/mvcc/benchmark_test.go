@@ -12,12 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
-	"ordex.invalid/ordex.git/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 const (
@@ -41,26 +39,22 @@ type benchmarkStore struct {
 
 func newBenchmarkStore(b *testing.B) *benchmarkStore {
 	s := &benchmarkStore{testStore: testStore{t: b}, directory: b.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
-	s.openWithCaches(400<<20, 1<<30)
+	s.openOnDisk()
 	b.Cleanup(s.close)
 	return s
 }
 
-func (s *benchmarkStore) openWithCaches(blockBytes, rowBytes int64) {
+func (s *benchmarkStore) openOnDisk() {
 	var err error
-	s.db, err = disk.Open(disk.Config{Directory: s.directory, CacheBytes: blockBytes})
+	s.db, err = disk.Open(disk.Config{Directory: s.directory, CacheBytes: 400 << 20})
 	require.NoError(s.t, err)
-	s.cache, err = rowcache.New(rowBytes)
+	s.caches, err = reads.OpenCaches(1, 0)
 	require.NoError(s.t, err)
 	s.files, err = files.Open(nil, filepath.Join(s.directory, "segments"))
 	require.NoError(s.t, err)
-	s.engine, err = OpenEngine(s.db, s.files, s.cache)
+	s.engine, err = OpenEngine(s.db, s.files)
 	require.NoError(s.t, err)
-	if rowBytes == 0 {
-		s.engine.cache = nil
-	}
-	s.engine.warmer.delay = time.Hour
-	s.reader = s.engine.NewReader()
+	s.reader = s.newReader()
 	s.getGroup(benchmarkGroupID)
 }
 
@@ -132,60 +126,4 @@ func BenchmarkSmallTransaction(b *testing.B) {
 		}
 		return count
 	})
-}
-
-func BenchmarkRead(b *testing.B) {
-	s := newBenchmarkStore(b)
-	s.load(s.buildLoad())
-	header, group := readwire.Header{Timestamp: lastLoadTimestamp, MaxBytes: 1 << 20}, readwire.Group{ID: benchmarkGroupID}
-	var points, pages [][]byte
-	for id, order := 0, s.random.Perm(benchmarkRowCount); id < benchmarkRowCount; id += 10 {
-		var items []readwire.Item
-		for _, id := range order[id : id+10] {
-			items = append(items, readwire.Item{Start: buildKey(rowIndexID, id)})
-		}
-		points = append(points, buildRequest(header, group, items...))
-	}
-	header.Reverse = true
-	for _, owner := range s.random.Perm(benchmarkOwnerCount) {
-		item := readwire.Item{Start: buildKey(ownerIndexID, owner), End: encoding.AppendKeyEnd(buildKey(ownerIndexID, owner)), RowLimit: 50}
-		pages = append(pages, buildRequest(header, group, item))
-	}
-	for _, caches := range []struct {
-		name                 string
-		blockBytes, rowBytes int64
-	}{{"row cache", 64 << 20, 1 << 30}, {"block cache", 1 << 30, 0}, {"small block cache", 2 << 20, 0}} {
-		s.close()
-		s.openWithCaches(caches.blockBytes, caches.rowBytes)
-		b.Run(caches.name+"/point", func(b *testing.B) { benchmarkRequests(b, s.reader, points) })
-		b.Run(caches.name+"/page", func(b *testing.B) { benchmarkRequests(b, s.reader, pages) })
-	}
-}
-
-// benchmarkRequests executes requests in bursts of 10, after one pass that warms the caches.
-func benchmarkRequests(b *testing.B, reader *Reader, requests [][]byte) {
-	const burstSize = 10
-	var reply []byte
-	executeBurst := func(burst [][]byte) {
-		reader.Prefetch(burst)
-		for _, request := range burst {
-			reply, _ = reader.Execute(reply[:0], request, testLimits)
-		}
-		reader.EndBurst()
-	}
-	for burst := range slices.Chunk(requests, burstSize) {
-		if executeBurst(burst); reader.engine.cache == nil && reader.Statistics.ItemCount > benchmarkRowCount/4 {
-			break
-		}
-	}
-	reader.engine.warmer.passes.Wait()
-	reader.Statistics = Statistics{}
-	b.ReportAllocs()
-	measureCPU(b, "item", func() int {
-		for index := 0; b.Loop(); index = (index + burstSize) % len(requests) {
-			executeBurst(requests[index : index+burstSize])
-		}
-		return reader.Statistics.ItemCount
-	})
-	reader.Statistics = Statistics{}
 }

@@ -38,9 +38,6 @@ type command struct {
 
 	writes []storepb.Write
 	name   []byte
-	// checkedPrefix is the last prefix that the command has looked up.
-	checkedPrefix        []byte
-	isCheckedPrefixEmpty bool
 	effects
 }
 
@@ -52,7 +49,6 @@ type effects struct {
 	acquired, unlisted []*files.File
 	// hasNewData is set if the batch has versions.
 	hasNewData bool
-	cache      cacheChanges
 }
 
 func (c *command) apply(entry *replication.Entry) error {
@@ -160,21 +156,10 @@ func (c *command) commit() error {
 	}
 	engine.unlisted.add(c.unlisted)
 	c.intents.Publish()
-	c.publishToCache()
-	engine.mutex.Lock()
-	group.applied.Store(new(c.position))
-	c.cacheEmptyPrefixesLocked()
-	engine.droppedIndexIDs = append(engine.droppedIndexIDs, c.cache.droppedIndexIDs...)
-	if len(c.cache.invalidated)+len(c.cache.droppedIndexIDs) > 0 {
-		engine.warmer.noteCold(group, uint64(len(c.cache.invalidated)/hashesPerKey))
-	}
-	if c.cache.isNamespaceStale {
-		group.dropCachedLocked()
-	}
 	if c.hasNewData || group.intents.HasSpilled() {
-		group.markChangedLocked()
+		group.markChanged()
 	}
-	engine.mutex.Unlock()
+	group.publishApplied(c.position)
 	c.intents.End()
 	c.effects = effects{}
 	return nil
@@ -192,18 +177,11 @@ func (c *command) commitBatch(position replication.Position) error {
 	return c.batch.Commit()
 }
 
-// putVersion stores a committed write, and records it for the moves that include it and for
-// the row cache. isSmall permits updating the cache: write is the newest version of its key, and
-// stays valid until the command ends. The caller updates Group.recent.
-func (c *command) putVersion(write storepb.Write, timestamp uint64, isSmall bool) {
+// putVersion stores a committed write, and records it for the moves that include it.
+func (c *command) putVersion(write storepb.Write, timestamp uint64) {
 	group := c.group
 	version := layout.Entry{Key: write.Key, Value: write.Value, Timestamp: timestamp, IsLive: write.Kind.HasValue()}
 	c.addToDelta(version)
-	if isSmall && group.engine.cache != nil {
-		c.cache.updates = append(c.cache.updates, cacheUpdate{write, timestamp})
-	} else {
-		c.invalidate(write.Key)
-	}
 	if move := findMove(group.state, write.Key); move != nil && move.Move.SourceGroupId == group.id {
 		c.name = append(appendUint64s(c.name[:0], move.Move.Id, timestamp), write.Key...)
 		c.batch.PutRecord(group.getSpace(spaceRemainder), c.name, slices.Concat(version.GetHeader(), write.Value))

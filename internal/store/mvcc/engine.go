@@ -9,7 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
-	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 // maxGroupID bounds the table of groups.
@@ -23,34 +22,24 @@ type Engine struct {
 	limits        intents.Limits
 	installLimits installLimits
 	load          loadSampler
-	warmer        *warmer
 
 	// groups is indexed by ID, and replaced under mutex. A removed replica stays as an empty group.
 	groups atomic.Pointer[[]*Group]
 	// changeCount counts the publications of new stored data. It dates cursors.
 	changeCount atomic.Uint64
 
-	mutex sync.RWMutex
-	// cache is nil if it is disabled. Each record equals the newest versions that are published.
-	cache              *rowcache.Cache
-	cacheEditor        cacheEditor
-	lastCacheNamespace uint32
-	// staleNamespaces and droppedIndexIDs name the records that only take room, until the warmer purges them.
-	staleNamespaces, droppedIndexIDs []uint32
+	mutex sync.Mutex
 }
 
-// OpenEngine loads every group in db, so that their files stay in directory. cache may be nil.
-// Close the engine before its arguments.
-func OpenEngine(db *disk.DB, directory *files.Directory, cache *rowcache.Cache) (*Engine, error) {
-	engine := &Engine{db: db, files: directory, cache: cache, limits: intents.DefaultLimits, installLimits: defaultInstallLimits}
+// OpenEngine loads every group in db, so that their files stay in directory.
+func OpenEngine(db *disk.DB, directory *files.Directory) (*Engine, error) {
+	engine := &Engine{db: db, files: directory, limits: intents.DefaultLimits, installLimits: defaultInstallLimits}
 	engine.groups.Store(new([]*Group))
-	engine.warmer = newWarmer(engine)
 	groupIDs, err := db.ListGroups()
 	for index := 0; index < len(groupIDs) && err == nil; index++ {
 		_, err = engine.OpenGroup(groupIDs[index])
 	}
 	if err != nil {
-		engine.Close()
 		return nil, err
 	}
 	return engine, nil
@@ -58,16 +47,6 @@ func OpenEngine(db *disk.DB, directory *files.Directory, cache *rowcache.Cache) 
 
 // GetChangeCount dates a cursor that is opened after the call.
 func (e *Engine) GetChangeCount() uint64 { return e.changeCount.Load() }
-
-// GetCachedBytes returns the total size of the records in the row cache.
-func (e *Engine) GetCachedBytes() int {
-	if e.cache == nil {
-		return 0
-	}
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return e.cache.GetLiveBytes()
-}
 
 // OpenGroup loads a group from disk, or returns the group that is already open.
 // Calls for one group must not run concurrently.

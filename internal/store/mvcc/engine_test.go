@@ -42,7 +42,7 @@ func TestReadChecksPositionRouteAndWatermark(t *testing.T) {
 	require.Equal(t, readwire.Unavailable, getCode(12, 15, readwire.Group{ID: 2}))
 	for _, group := range []readwire.Group{{ID: 1, RequiredTerm: 1, RequiredIndex: 5}, {ID: 1, RequiredTerm: 2, RequiredIndex: 4}} {
 		require.Equal(t, readwire.Unavailable, getCode(12, 15, group))
-		require.Equal(t, []readwire.Group{group}, s.reader.Obstacles.Lagging)
+		require.Equal(t, []readwire.Group{group}, s.reader.Conditions.Lagging)
 	}
 	require.NoError(t, s.getGroup(1).Wipe())
 	require.Equal(t, readwire.Unavailable, getCode(12, 15, readwire.Group{ID: 1, RequiredIndex: 2}), "the cached row is gone too")
@@ -56,7 +56,7 @@ func TestIntentNeedsAStatusOnlyIfTheSnapshotRequiresIt(t *testing.T) {
 	require.Equal(t, readwire.Absent, executeRead(t, s.reader, testLimits, header, readwire.Group{ID: 1}, point)[0].Code)
 
 	require.Equal(t, readwire.Unavailable, s.read(1, 10, point).Code)
-	owner := s.reader.Obstacles.Undecided[0]
+	owner := s.reader.Conditions.Undecided[0]
 	owner.SetStatus(intents.Status{InvisibleFrom: 8, InvisibleThrough: 10})
 	require.Equal(t, readwire.Absent, s.read(1, 10, point).Code)
 	require.Equal(t, readwire.SnapshotTooOld, s.read(1, 7, point).Code, "meta may have forgotten the commit (I5)")
@@ -231,16 +231,16 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 	var readers sync.WaitGroup
 	items := []readwire.Item{buildPrefixSpan(0), {Start: buildKey(1, 0, 0)}, {Start: buildKey(1, 0, keyCount-1)}}
 	runReader := func() {
-		reader := s.engine.NewReader()
-		defer reader.EndBurst()
+		reader := s.newReader()
+		defer reader.ReleaseViews()
 		for step := 0; ; step++ {
 			view := latest.Load()
 			header := readwire.Header{Timestamp: view.timestamp, MaxBytes: 1 << 20, Reverse: step%2 == 0}
 			results := executeRead(t, reader, testLimits, header, readwire.Group{ID: 1, RequiredIndex: view.requiredIndex}, items...)
-			for _, owner := range reader.Obstacles.Undecided {
+			for _, owner := range reader.Conditions.Undecided {
 				owner.SetStatus(intents.Status{CommitTimestamp: owner.Record.Id})
 			}
-			if !reader.Obstacles.IsEmpty() {
+			if !reader.Conditions.IsEmpty() {
 				continue
 			}
 			values := []string{string(results[1].Data), string(results[2].Data)}
@@ -257,7 +257,7 @@ func TestConcurrentReadsSeeWholeCommits(t *testing.T) {
 				return
 			}
 			if step%3 == 0 {
-				reader.EndBurst()
+				reader.ReleaseViews()
 			}
 		}
 	}
@@ -292,9 +292,8 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		s := *s
 		s.t = t
-		s.reader.Prefetch([][]byte{request})
 		_, _ = s.reader.Execute(nil, request, testLimits)
-		s.reader.EndBurst()
+		s.reader.ReleaseViews()
 		require.Len(t, formatEntries(s.read(1, 2, buildPrefixSpan(1)).Data), 2)
 	})
 }

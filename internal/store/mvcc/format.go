@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
@@ -116,6 +115,3 @@ func appendMessage(buffer []byte, message proto.Message) []byte {
 	}
 	return buffer
 }
-
-// getPrefix returns the index ID and first column of key.
-func getPrefix(key []byte) []byte { return key[:encoding.GetPrefixLength(key)] }

@@ -25,17 +25,13 @@ type Group struct {
 	// changedAt is engine.changeCount at the last publication of new stored data.
 	changedAt atomic.Uint64
 
-	// These two fields change under engine.mutex.
-	cacheNamespace uint32
-	// cachedIndexes includes every index that has a record in cacheNamespace.
-	cachedIndexes indexSet
+	// publishMutex orders changes of applied with ListTransactions.
+	publishMutex sync.Mutex
 
 	intents intents.Table
 
 	id     uint32
 	engine *Engine
-	// coldKeyCount is the total number of keys that changes have left uncached.
-	coldKeyCount atomic.Uint64
 
 	// mergeMutex is held throughout a merge. It precedes applyMutex.
 	mergeMutex sync.Mutex
@@ -51,8 +47,6 @@ type Group struct {
 	settledIndex uint64
 	// checkpointed is the applied position on disk. The entries after it changed only memory.
 	checkpointed replication.Position
-	// releasedSpans were deleted without invalidating their cached records.
-	releasedSpans []*storepb.Span
 }
 
 func newGroup(engine *Engine, id uint32) *Group {
@@ -70,9 +64,6 @@ func (g *Group) getSpace(kind byte) disk.Space { return disk.Space{GroupID: g.id
 
 // GetAppliedPosition returns the position of the last applied entry.
 func (g *Group) GetAppliedPosition() replication.Position { return *g.applied.Load() }
-
-// HasChangedSince reports whether a cursor that was opened at changeCount may lack data of the group.
-func (g *Group) HasChangedSince(changeCount uint64) bool { return g.changedAt.Load() > changeCount }
 
 // Apply applies consecutive log entries.
 func (g *Group) Apply(entries []replication.Entry) error {
@@ -112,17 +103,13 @@ func (g *Group) updateCheckpoint() error {
 	return g.command.commitBatch(g.GetAppliedPosition())
 }
 
-// markChangedLocked makes readers replace the cursors that they opened before now.
-func (g *Group) markChangedLocked() {
+// markChanged makes readers replace the cursors that they opened before now.
+func (g *Group) markChanged() {
 	g.changedAt.Store(g.engine.changeCount.Add(1))
 }
 
-// dropCachedLocked invalidates all of the group's cached records.
-func (g *Group) dropCachedLocked() {
-	if g.cachedIndexes != 0 {
-		g.engine.staleNamespaces = append(g.engine.staleNamespaces, g.cacheNamespace)
-	}
-	g.engine.lastCacheNamespace++
-	g.engine.warmer.noteCold(g, allKeysCold)
-	g.cacheNamespace, g.cachedIndexes = g.engine.lastCacheNamespace, 0
+func (g *Group) publishApplied(position replication.Position) {
+	g.publishMutex.Lock()
+	defer g.publishMutex.Unlock()
+	g.applied.Store(&position)
 }

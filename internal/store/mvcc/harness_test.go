@@ -20,10 +20,10 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
-	"ordex.invalid/ordex.git/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
-var testLimits = Limits{KeyCount: 1 << 20, DataBytes: 1 << 20}
+var testLimits = reads.Limits{KeyCount: 1 << 20, DataBytes: 1 << 20}
 
 // buildKey returns the key of integer columns in an index.
 func buildKey(indexID uint32, columns ...int) []byte {
@@ -41,9 +41,9 @@ type testStore struct {
 	limits intents.Limits
 	db     *disk.DB
 	files  *files.Directory
-	cache  *rowcache.Cache
+	caches reads.Caches
 	engine *Engine
-	reader *Reader
+	reader *reads.Reader
 }
 
 func newTestStore(t testing.TB, limits intents.Limits) *testStore {
@@ -57,24 +57,26 @@ func (s *testStore) open() {
 	var err error
 	s.db, err = disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: s.fs})
 	require.NoError(s.t, err)
-	s.cache, err = rowcache.New(0)
+	s.caches, err = reads.OpenCaches(1, 1)
 	require.NoError(s.t, err)
 	s.files, err = files.Open(s.fs, "data/segments")
 	require.NoError(s.t, err)
-	s.engine, err = OpenEngine(s.db, s.files, s.cache)
+	s.engine, err = OpenEngine(s.db, s.files)
 	require.NoError(s.t, err)
 	s.engine.installLimits = installLimits{survivorBytes: 200, pointDeletionCount: 3}
-	s.engine.limits, s.engine.warmer.missCount = s.limits, 20
-	s.engine.warmer.delay = time.Hour
-	s.reader = s.engine.NewReader()
+	s.engine.limits = s.limits
+	s.reader = s.newReader()
+}
+
+func (s *testStore) newReader() *reads.Reader {
+	return reads.NewReader(reads.Storage{Source: s.engine, DB: s.db, Caches: s.caches})
 }
 
 func (s *testStore) close() {
-	s.reader.EndBurst()
-	s.engine.Close()
+	s.reader.ReleaseViews()
 	require.NoError(s.t, s.files.Close())
 	require.NoError(s.t, s.db.Close())
-	require.NoError(s.t, s.cache.Close())
+	require.NoError(s.t, s.caches.Close())
 }
 
 func (s *testStore) crash() {
@@ -146,11 +148,11 @@ func buildRequest(header readwire.Header, group readwire.Group, items ...readwir
 	return request
 }
 
-func executeRead(t testing.TB, reader *Reader, limits Limits, header readwire.Header, group readwire.Group, items ...readwire.Item) []readwire.Result {
+func executeRead(t testing.TB, reader *reads.Reader, limits reads.Limits, header readwire.Header, group readwire.Group, items ...readwire.Item) []readwire.Result {
 	return executeRequest(t, reader, limits, buildRequest(header, group, items...), len(items))
 }
 
-func executeRequest(t testing.TB, reader *Reader, limits Limits, request []byte, itemCount int) []readwire.Result {
+func executeRequest(t testing.TB, reader *reads.Reader, limits reads.Limits, request []byte, itemCount int) []readwire.Result {
 	reply, err := reader.Execute(nil, request, limits)
 	require.NoError(t, err)
 	var replyReader readwire.ReplyReader
@@ -165,7 +167,7 @@ func executeRequest(t testing.TB, reader *Reader, limits Limits, request []byte,
 // read returns the result of one item at timestamp, requiring the whole log.
 func (s *testStore) read(groupID uint32, timestamp uint64, item readwire.Item) readwire.Result {
 	applied := s.getGroup(groupID).GetAppliedPosition()
-	defer s.reader.EndBurst()
+	defer s.reader.ReleaseViews()
 	return executeRead(s.t, s.reader, testLimits, readwire.Header{Timestamp: timestamp, RouteVersion: timestamp, MaxBytes: 1 << 20},
 		readwire.Group{ID: groupID, RequiredTerm: applied.Term, RequiredIndex: applied.Index}, item)[0]
 }

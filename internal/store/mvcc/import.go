@@ -56,12 +56,10 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 	if request.IsEndOfView {
 		findMoveByID(c.editState(), request.Move.Id).HasWholeView = true
 	}
-	c.noteReturned(request.Move.Spans)
 	c.raiseWatermark(&storepb.CollectGarbageRequest{GcWatermark: request.GcWatermark, UnpublishedIndexIds: request.UnpublishedIndexIds})
 	c.listExtents(request.Extents)
 	for _, version := range versions {
 		c.addToDelta(version)
-		c.invalidate(version.Key)
 		c.group.intents.RecordVersions(version.Timestamp)
 	}
 	return nil

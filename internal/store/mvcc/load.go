@@ -11,8 +11,6 @@ import (
 const (
 	// maxLoadSamples bounds the read samples, and the write samples, of one report.
 	maxLoadSamples = 32
-	// readSampleInterval is the number of read items for which a Reader records one key.
-	readSampleInterval = 509
 )
 
 // loadSampler attributes a store's traffic to a bounded number of keys.
@@ -55,10 +53,11 @@ func (r *reservoir) take(visit func(groupID uint32, key []byte, keyCount, weight
 	r.keyCount, r.weight = 0, 0
 }
 
-func (s *loadSampler) recordRead(groupID uint32, key []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reads.add(groupID, readSampleInterval, readSampleInterval, func() []byte { return key })
+// RecordReads implements reads.Source.
+func (e *Engine) RecordReads(groupID uint32, key []byte, itemCount uint64) {
+	e.load.mutex.Lock()
+	defer e.load.mutex.Unlock()
+	e.load.reads.add(groupID, itemCount, itemCount, func() []byte { return key })
 }
 
 func (s *loadSampler) recordWrites(groupID uint32, writes []storepb.Write) {

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
@@ -17,13 +16,9 @@ import (
 // ascendingLookupCount is the number of writes from which ordered seeks beat bloom filters.
 const ascendingLookupCount = 32
 
-// getPrefixEnd returns the end of the keys with prefix as their index ID and first column.
-func getPrefixEnd(prefix []byte) []byte { return encoding.AppendKeyEnd(slices.Clip(prefix)) }
-
 // beginLookups starts the checks of a prepare. A key without a version in the delta has not changed since
 // settledIndex, so the leader's check of a later state still holds for it.
 func (c *command) beginLookups(check *storepb.InsertCheck) {
-	c.checkedPrefix = c.checkedPrefix[:0]
 	c.settled.Reset(c.group.list, nil, disk.Space{})
 	c.insertCheck = nil
 	if check != nil && check.Term == c.position.Term && check.Index >= c.group.settledIndex {
@@ -50,23 +45,6 @@ func (c *command) isSettled(key []byte) bool {
 	}
 	_, existed := slices.BinarySearchFunc(c.insertCheck.ExistingKeys, key, bytes.Compare)
 	return existed
-}
-
-// isPrefixEmpty reports whether a small insert is known to be the first under its prefix, as the
-// children of a new parent are. Then one probe serves them all, and the row cache learns of them.
-func (c *command) isPrefixEmpty(write storepb.Write) bool {
-	if write.Kind != storepb.Insert || len(c.writes) >= ascendingLookupCount {
-		return false
-	}
-	if prefix := getPrefix(write.Key); !bytes.Equal(prefix, c.checkedPrefix) {
-		list, end := c.group.list, getPrefixEnd(prefix)
-		c.checkedPrefix = append(c.checkedPrefix[:0], prefix...)
-		c.isCheckedPrefixEmpty = !list.DeltaMayOverlap(prefix, end) && len(list.ListSettled(prefix, end)) == 0
-		if c.isCheckedPrefixEmpty {
-			c.noteEmptyPrefix(write)
-		}
-	}
-	return c.isCheckedPrefixEmpty
 }
 
 // listInsertedKeys yields the keys of the inserts among packed writes, up to the first malformed one.

@@ -18,7 +18,7 @@ func (s *testStore) get(groupID uint32, timestamp uint64, key []byte) string {
 	require.Empty(s.t, unresolved)
 	defer snapshot.Close()
 	result := "absent"
-	require.NoError(s.t, snapshot.Scan(key, getPrefixEnd(key), func(_, value []byte) bool {
+	require.NoError(s.t, snapshot.Scan(key, append(key, 0xff), func(_, value []byte) bool {
 		result = string(value)
 		return true
 	}))

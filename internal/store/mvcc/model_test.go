@@ -19,6 +19,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 const (
@@ -43,9 +44,6 @@ type model struct {
 	lastID               uint64
 	history              map[string][]modelVersion
 	transactions         []*modelTransaction
-
-	warmTarget warmTarget
-	warmStart  []byte
 }
 
 type modelVersion struct {
@@ -115,9 +113,7 @@ func (m *model) runStep() {
 		}
 	case choice < 107:
 		m.follower.copyGroup(m.leader, 1+m.random.Uint32N(2))
-	case choice < 122:
-		m.runWarmerStep()
-	case choice < 134:
+	case choice < 119:
 		m.changeLayout([]*testStore{m.leader, m.follower}[m.random.IntN(2)])
 	default:
 		m.checkRead()
@@ -388,7 +384,7 @@ func (m *model) checkRead() {
 		require.Equal(m.t, expected, m.readToEnd(store, header, group, item), "item %x, header %+v", item, header)
 	}
 	if m.random.IntN(2) == 0 {
-		store.reader.EndBurst()
+		store.reader.ReleaseViews()
 	}
 }
 
@@ -402,14 +398,14 @@ func (m *model) listKeys(x *modelTransaction) []string {
 }
 
 func (m *model) readToEnd(store *testStore, header readwire.Header, group readwire.Group, item readwire.Item) (entries []string) {
-	limits := Limits{KeyCount: 1 + m.random.IntN(1<<m.random.IntN(9)), DataBytes: 1 + m.random.IntN(2000)}
+	limits := reads.Limits{KeyCount: 1 + m.random.IntN(1<<m.random.IntN(9)), DataBytes: 1 + m.random.IntN(2000)}
 	header.MaxBytes = m.random.IntN(1 << m.random.IntN(14))
 	for {
 		result := executeRead(m.t, store.reader, limits, header, group, item)[0]
 		require.LessOrEqual(m.t, len(result.Data), header.MaxBytes)
 		switch {
 		case result.Code == readwire.Unavailable:
-			m.answerStatuses(store.reader.Obstacles.Undecided)
+			m.answerStatuses(store.reader.Conditions.Undecided)
 			continue
 		case result.Code == readwire.Absent:
 			return nil

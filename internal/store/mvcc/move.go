@@ -152,10 +152,6 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 		for _, span := range move.Spans {
 			c.clearSpan(span)
 		}
-		c.noteReleased(move.Spans)
-		if move.DestinationGroupId == 0 {
-			c.noteDropped(move.Spans)
-		}
 	}
 	return nil
 }

@@ -46,9 +46,6 @@ func (v committedVersions) GetCursor() *disk.Cursor { return v.getCursor() }
 
 // FindNewest needs the files only for an insert: their entries are older than any snapshot that is admitted (I19).
 func (v committedVersions) FindNewest(write storepb.Write) (timestamp uint64, exists bool) {
-	if v.isPrefixEmpty(write) {
-		return 0, false
-	}
 	version := v.getNewestVersion(write.Key)
 	if version.Timestamp == 0 && write.Kind == storepb.Insert {
 		return 0, v.isSettled(write.Key)
@@ -56,8 +53,8 @@ func (v committedVersions) FindNewest(write storepb.Write) (timestamp uint64, ex
 	return version.Timestamp, version.IsLive
 }
 
-func (v committedVersions) PutVersion(write storepb.Write, timestamp uint64, isSmall bool) {
-	v.putVersion(write, timestamp, isSmall)
+func (v committedVersions) PutVersion(write storepb.Write, timestamp uint64) {
+	v.putVersion(write, timestamp)
 }
 
 func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
@@ -105,7 +102,7 @@ func (c *command) backfill(request *storepb.BackfillRequest) *storepb.Outcome {
 	c.group.intents.RecordVersions(request.Timestamp)
 	for _, write := range c.writes {
 		write.Kind = storepb.Insert
-		c.putVersion(write, request.Timestamp, false)
+		c.putVersion(write, request.Timestamp)
 	}
 	return &storepb.Outcome{Blockers: c.intents.ListDeleters(c.writes, request.Timestamp)}
 }

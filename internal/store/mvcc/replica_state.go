@@ -122,16 +122,13 @@ func (g *Group) replaceState(replace func() error) error {
 func (g *Group) clear() {
 	g.cancelMerge(layout.Extent{})
 	g.replaceView(&storepb.GroupState{MinRouteVersion: routeVersionCleared}, layout.NewList(nil))
-	g.engine.mutex.Lock()
-	defer g.engine.mutex.Unlock()
 	g.setCheckpoint(checkpoint{})
-	g.markChangedLocked()
-	g.dropCachedLocked()
+	g.markChanged()
 	g.intents.Reset()
 }
 
 func (g *Group) setCheckpoint(stored checkpoint) {
-	g.applied.Store(&stored.applied)
+	g.publishApplied(stored.applied)
 	g.newestTimestamp.Store(stored.newestTimestamp)
 	g.checkpointed, g.settledIndex = stored.applied, stored.applied.Index
 }
@@ -146,12 +143,8 @@ func (g *Group) load() error {
 		err = errors.Join(g.intents.Load(&cursor, stored.newestTimestamp), g.deleteGarbageRecords(&cursor))
 	}
 	if err == nil {
-		g.engine.mutex.Lock()
 		g.setCheckpoint(stored)
-		// The warmer may have cached the previous contents since clear.
-		g.dropCachedLocked()
-		g.markChangedLocked()
-		g.engine.mutex.Unlock()
+		g.markChanged()
 		err = g.loadView(&cursor)
 	}
 	if err != nil {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
@@ -35,7 +35,7 @@ type Snapshot struct {
 func (g *Group) OpenSnapshotAt(ctx context.Context, reference *storepb.SnapshotRef) (*Snapshot, []*intents.Transaction, error) {
 	for {
 		s := &Snapshot{view: g.AcquireView(), timestamp: reference.Timestamp, pacer: g.engine.newScanPacer(ctx)}
-		err := s.view.check(g.GetAppliedPosition(), reference)
+		err := s.view.checkSnapshot(reference)
 		unresolved := slices.DeleteFunc(g.intents.ListTransactions(), func(owner *intents.Transaction) bool { return owner.IsInvisible(s.timestamp) })
 		if err != nil || len(unresolved) > 0 {
 			s.Close()
@@ -50,16 +50,18 @@ func (g *Group) OpenSnapshotAt(ctx context.Context, reference *storepb.SnapshotR
 	}
 }
 
-func (v *View) check(applied replication.Position, reference *storepb.SnapshotRef) error {
-	switch {
-	case v.IsCleared() || !applied.Covers(replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex}):
-		return ErrNotApplied
-	case reference.RouteVersion < v.MinRouteVersion:
+func (v *View) checkSnapshot(reference *storepb.SnapshotRef) error {
+	code, _ := v.CheckRead(&readwire.Header{Timestamp: reference.Timestamp, RouteVersion: reference.RouteVersion},
+		&readwire.Group{RequiredTerm: reference.RequiredTerm, RequiredIndex: reference.RequiredIndex})
+	switch code {
+	case readwire.Complete:
+		return nil
+	case readwire.StaleRoute:
 		return ErrStaleRoute
-	case reference.Timestamp < v.GCWatermark:
+	case readwire.SnapshotTooOld:
 		return ErrSnapshotTooOld
 	}
-	return nil
+	return ErrNotApplied
 }
 
 // Close releases the files and memtables of the snapshot.

@@ -11,9 +11,9 @@ const slowResolveBytes = 8 << 20
 // ListTransactions returns the applied position, and at least the transactions with intents at it that
 // were not undone since.
 func (g *Group) ListTransactions() (replication.Position, []*intents.Transaction) {
-	// The engine's lock keeps a later entry from publishing, and so from removing resolved intents.
-	g.engine.mutex.RLock()
-	defer g.engine.mutex.RUnlock()
+	// The lock keeps a later entry from publishing, and so from removing resolved intents.
+	g.publishMutex.Lock()
+	defer g.publishMutex.Unlock()
 	return g.GetAppliedPosition(), g.intents.ListTransactions()
 }
 

@@ -36,8 +36,8 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		name: "ignore_required_index", path: "internal/store/mvcc/reader.go",
-		old: "case !group.GetAppliedPosition().Covers(", new: "case false && !group.GetAppliedPosition().Covers(",
+		name: "ignore_required_index", path: "internal/store/mvcc/read_view.go",
+		old: "case !v.group.GetAppliedPosition().Covers(", new: "case false && !v.group.GetAppliedPosition().Covers(",
 		promise: history.Snapshot,
 	},
 	{
@@ -85,8 +85,8 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "keep_stale_store_cache", path: "internal/store/mvcc/cache_write.go",
-		old: "if !window.Covers(update.Key) {", new: "if true {",
+		name: "keep_stale_store_cache", path: "internal/store/reads/cached_rows.go",
+		old: "binary.AppendUvarint(c.key, file.ID)", new: "c.key",
 		promise: history.Snapshot,
 	},
 	{
@@ -95,10 +95,9 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "resume_warming_inside_prefix", path: "internal/store/mvcc/warmer.go",
-		old: "next = getPrefix(next)", new: "_ = next",
-		storeFlags: []string{"--gomaxprocs=1", "--cache-size=64MiB"},
-		promise:    history.Completeness,
+		name: "end_span_with_cached_rows", path: "internal/store/reads/cached_rows.go",
+		old: "c.record[0] = recordPartial", new: "_ = c",
+		promise: history.Completeness,
 	},
 	{
 		name: "trust_tentative_reads", path: "internal/gateway/kv/read/tentative.go",

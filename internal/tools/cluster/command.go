@@ -42,6 +42,9 @@ func (c *Cluster) createProcesses(role Role, layout layout, options Options) []*
 	return processes
 }
 
+// minStoreMemoryBytes is the least memory limit of a store. It uses only as much as its data needs.
+const minStoreMemoryBytes = 256 << 20
+
 // getRoleFlags divides the machine among the processes. Each would otherwise size its thread
 // pool and its caches as if it had the machine to itself.
 func getRoleFlags(role Role, layout layout, options Options) []string {
@@ -52,8 +55,8 @@ func getRoleFlags(role Role, layout layout, options Options) []string {
 	case RoleMeta:
 		return []string{"--gomaxprocs", "2", "--initial-stores", strconv.Itoa(layout.InitialStoreCount)}
 	case RoleStore:
-		cacheMebibytes := min(max(machine.GetMemoryBytes()>>20/4/int64(processCount), 16), 2048)
-		return append(flags, "--cache-size", fmt.Sprintf("%dMiB", cacheMebibytes))
+		limitBytes := max(machine.GetMemoryBytes()/2/int64(processCount), minStoreMemoryBytes)
+		return append(flags, "--memory-limit", fmt.Sprintf("%dMiB", limitBytes>>20))
 	default:
 		return append(flags, "--drain-delay", "0s", "--password-file", filepath.Join(options.DataDirectory, passwordFileName))
 	}

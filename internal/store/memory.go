@@ -1,0 +1,79 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+const (
+	minMemoryLimitBytes = 128 << 20
+	// defaultLimitPercent of the machine's memory leaves room for the kernel's sockets and file buffers.
+	defaultLimitPercent = 80
+	// unmanagedBytes is set aside for the binary and the allocator of Pebble.
+	unmanagedBytes = 40 << 20
+	// The heap gets a third of the limit up to fullHeapBytes, or an eighth if that is more.
+	fullHeapBytes = 512 << 20
+	// The block cache gets a quarter of the caches up to fullBlockCacheBytes, which holds the whole
+	// delta, or an eighth if that is more.
+	fullBlockCacheBytes = 256 << 20
+	heapCheckInterval   = 500 * time.Millisecond
+)
+
+// memoryPlan divides --memory-limit. Every part is touched only as it fills.
+type memoryPlan struct {
+	// heapBytes is for intents, the log, the indexes of files, requests and garbage.
+	heapBytes int64
+	// Pebble's memtables come on top of blockCacheBytes.
+	blockCacheBytes, pageCacheBytes, rowCacheBytes int64
+}
+
+func planMemory(config *Config, machineBytes int64) memoryPlan {
+	limitBytes := cmp.Or(config.MemoryLimitBytes, max(machineBytes/100*defaultLimitPercent, minMemoryLimitBytes))
+	plan := memoryPlan{heapBytes: max(min(limitBytes/3, fullHeapBytes), limitBytes/8)}
+	cacheBytes := limitBytes - unmanagedBytes - plan.heapBytes
+	cacheBytes -= disk.GetMemtableReserve(getBlockCacheBytes(cacheBytes))
+	switch {
+	case config.CacheBytes == 0:
+	case config.CacheBytes <= cacheBytes || config.MemoryLimitBytes == 0:
+		plan.heapBytes += max(cacheBytes-config.CacheBytes, 0)
+		cacheBytes = config.CacheBytes
+	default:
+		slog.Info("--cache-size is reduced to fit --memory-limit", "size", humanize.IBytes(uint64(cacheBytes)))
+	}
+	plan.blockCacheBytes = getBlockCacheBytes(cacheBytes)
+	segmentBytes := cacheBytes - plan.blockCacheBytes
+	plan.rowCacheBytes = segmentBytes / 100 * int64(config.RowCachePercent)
+	plan.pageCacheBytes = segmentBytes - plan.rowCacheBytes
+	return plan
+}
+
+func getBlockCacheBytes(cacheBytes int64) int64 {
+	return max(min(cacheBytes/4, fullBlockCacheBytes), cacheBytes/8)
+}
+
+func (m memoryPlan) getReadBufferBytes() int64 { return m.heapBytes / 3 }
+
+// limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
+// objects alone come close to that, it leaves them room, since collecting without pause would free nothing.
+func (m memoryPlan) limitHeap(ctx context.Context) {
+	limitBytes := m.heapBytes
+	previousLimitBytes := debug.SetMemoryLimit(limitBytes)
+	defer debug.SetMemoryLimit(previousLimitBytes)
+	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for range wait.Tick(ctx, heapCheckInterval) {
+		metrics.Read(liveBytes)
+		if neededBytes := max(m.heapBytes, int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
+			limitBytes = neededBytes
+			debug.SetMemoryLimit(limitBytes)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/store/disk"
+)
+
+func (m memoryPlan) getCacheBytes() int64 {
+	return m.blockCacheBytes + m.pageCacheBytes + m.rowCacheBytes
+}
+
+func TestMemoryPlanStaysWithinLimit(t *testing.T) {
+	for limitBytes := int64(minMemoryLimitBytes); limitBytes < 1<<41; limitBytes += limitBytes / 3 {
+		for _, cacheBytes := range []int64{0, minCacheBytes, limitBytes} {
+			plan := planMemory(&Config{MemoryLimitBytes: limitBytes, CacheBytes: cacheBytes, RowCachePercent: maxRowCachePercent}, 1<<30)
+			totalBytes := unmanagedBytes + plan.heapBytes + plan.getCacheBytes() + disk.GetMemtableReserve(plan.blockCacheBytes)
+			require.LessOrEqual(t, totalBytes, limitBytes)
+			require.Greater(t, totalBytes, limitBytes*8/10)
+			require.Positive(t, plan.pageCacheBytes)
+		}
+	}
+}
+
+func TestDefaultMemoryPlanUsesMostOfTheMachineForCaches(t *testing.T) {
+	require.InDelta(t, 2.5, float64(planMemory(&Config{}, 4<<30).getCacheBytes())/(1<<30), 0.1)
+}
+
+func TestCacheSizeWithoutMemoryLimitIsExact(t *testing.T) {
+	for _, cacheBytes := range []int64{minCacheBytes, 3 << 30} {
+		require.Equal(t, cacheBytes, planMemory(&Config{CacheBytes: cacheBytes, RowCachePercent: 10}, 4<<30).getCacheBytes())
+	}
+}

@@ -1,0 +1,196 @@
+// Package pagecache keeps the 4 KiB units of segment files in memory, outside the Go heap.
+//
+// Files never change and their IDs are never reused, so nothing is invalidated: the units of a deleted
+// file age out. Units are copied in and out, so no reader pins anything. The copy costs less than the
+// scattered CPU cache misses that decoding in place would incur.
+//
+// The cache is set-associative, and each set evicts by re-reference interval prediction (RRIP): a new
+// unit is older than one that has been read again, and a unit of a scan is the oldest of all.
+package pagecache
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/data/segment"
+)
+
+const (
+	wayCount = 32
+	// A tag is the file ID, and the unit's index in its low unitIndexBits.
+	unitIndexBits = 26
+
+	// A lookup replaces a unit of at least evictableAge, and ages the set if there is none. A scan
+	// replaces only a unit of scannedAge.
+	reusedAge    = 0
+	insertedAge  = 2
+	evictableAge = 3
+	scannedAge   = 4
+	// A set also ages once for this many scanned units. So a scan must be over 30 times larger than
+	// the cache to displace what nobody reads meanwhile, and still reclaims the units of deleted files.
+	scanAgingInterval = 32 * wayCount
+)
+
+// set is the part of the cache in which a unit can be. Its first usedCount ways have a frame.
+type set struct {
+	mutex        sync.Mutex
+	usedCount    uint8
+	hand         uint8
+	scannedCount uint16
+	// hashes has one byte of each tag's hash, so that a search reads one CPU cache line.
+	hashes [wayCount]uint8
+	ways   [wayCount]way
+}
+
+type way struct {
+	tag   uint64
+	frame uint32
+	age   uint8
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	sets []set
+	// Frames are taken from memory in order, so that only the used part of it is resident.
+	memory     []byte
+	frameCount atomic.Uint32
+}
+
+// New returns a cache of about size bytes.
+func New(size int64) (*Cache, error) {
+	setCount := max(size/(wayCount*segment.UnitSize), 1)
+	memory, err := machine.MapMemory(int(setCount) * wayCount * segment.UnitSize)
+	if err != nil {
+		return nil, fmt.Errorf("reserve %d bytes for the page cache: %w", size, err)
+	}
+	return &Cache{sets: make([]set, setCount), memory: memory}, nil
+}
+
+// Close releases the memory. The cache must not be in use.
+func (c *Cache) Close() error { return machine.UnmapMemory(c.memory) }
+
+// GetUsedBytes returns the size of the cached units.
+func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segment.UnitSize }
+
+// key locates one unit.
+type key struct {
+	set  *set
+	tag  uint64
+	hash uint8
+}
+
+func (c *Cache) getKey(fileID uint64, offset int64) key {
+	tag := fileID<<unitIndexBits | uint64(offset/segment.UnitSize)
+	// Fibonacci hashing spreads the consecutive units of a file evenly over the sets.
+	index, fraction := bits.Mul64(tag*0x9e3779b97f4a7c15, uint64(len(c.sets)))
+	return key{set: &c.sets[index], tag: tag, hash: uint8(fraction >> 56)}
+}
+
+func (k key) findWayLocked() *way {
+	for index, hash := range k.set.hashes[:k.set.usedCount] {
+		if hash == k.hash && k.set.ways[index].tag == k.tag {
+			return &k.set.ways[index]
+		}
+	}
+	return nil
+}
+
+func (c *Cache) getFrame(w *way) []byte {
+	return c.memory[int(w.frame)*segment.UnitSize:][:segment.UnitSize]
+}
+
+// Contains reports whether the unit at offset is cached. It does not count as a use.
+func (c *Cache) Contains(fileID uint64, offset int64) bool {
+	k := c.getKey(fileID, offset)
+	k.set.mutex.Lock()
+	defer k.set.mutex.Unlock()
+	return k.findWayLocked() != nil
+}
+
+// Get fills buffer with whole units from offset on, and reports whether all were cached.
+func (c *Cache) Get(fileID uint64, offset int64, buffer []byte) bool {
+	for start := 0; start < len(buffer); start += segment.UnitSize {
+		if !c.getUnit(c.getKey(fileID, offset+int64(start)), buffer[start:]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Cache) getUnit(k key, buffer []byte) bool {
+	k.set.mutex.Lock()
+	defer k.set.mutex.Unlock()
+	found := k.findWayLocked()
+	if found == nil {
+		return false
+	}
+	found.age = reusedAge
+	copy(buffer, c.getFrame(found))
+	return true
+}
+
+// Put offers the whole units of data, which are at offset.
+func (c *Cache) Put(fileID uint64, offset int64, data []byte, isScan bool) {
+	for start := 0; start < len(data); start += segment.UnitSize {
+		c.putUnit(c.getKey(fileID, offset+int64(start)), data[start:], isScan)
+	}
+}
+
+func (c *Cache) putUnit(k key, data []byte, isScan bool) {
+	s := k.set
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if k.findWayLocked() != nil {
+		return
+	}
+	index := int(s.usedCount)
+	if index < wayCount {
+		s.ways[index].frame = c.frameCount.Add(1) - 1
+		s.usedCount++
+	} else {
+		index = s.chooseVictim(isScan)
+	}
+	if index < 0 {
+		return
+	}
+	s.hashes[index] = k.hash
+	victim := &s.ways[index]
+	victim.tag, victim.age = k.tag, insertedAge
+	if isScan {
+		victim.age = scannedAge
+	}
+	copy(c.getFrame(victim), data)
+}
+
+// chooseVictim returns the index of the oldest way, or -1 if a scan may not replace it. Equal ways take turns.
+func (s *set) chooseVictim(isScan bool) int {
+	victim := (s.hand + 1) % wayCount
+	for step := range uint8(wayCount) {
+		if index := (s.hand + 1 + step) % wayCount; s.ways[index].age > s.ways[victim].age {
+			victim = index
+		}
+	}
+	if !isScan {
+		s.addAge(evictableAge - min(s.ways[victim].age, evictableAge))
+		s.hand = victim
+		return int(victim)
+	}
+	s.scannedCount = (s.scannedCount + 1) % scanAgingInterval
+	if s.scannedCount == 0 {
+		s.addAge(1)
+	}
+	if s.ways[victim].age < scannedAge {
+		return -1
+	}
+	s.hand = victim
+	return int(victim)
+}
+
+func (s *set) addAge(increment uint8) {
+	for index := 0; index < wayCount && increment > 0; index++ {
+		s.ways[index].age = min(s.ways[index].age+increment, scannedAge)
+	}
+}

@@ -1,0 +1,102 @@
+package pagecache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/segment"
+)
+
+const unitCapacity = 1024
+
+func newTestCache(t *testing.T) *Cache {
+	cache, err := New(unitCapacity * segment.UnitSize)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cache.Close()) })
+	return cache
+}
+
+func generateUnits(fileID uint64, first, count int) []byte {
+	data := make([]byte, count*segment.UnitSize)
+	for index := range count {
+		binary.LittleEndian.PutUint64(data[index*segment.UnitSize:], fileID)
+		binary.LittleEndian.PutUint64(data[(index+1)*segment.UnitSize-8:], uint64(first+index))
+	}
+	return data
+}
+
+// readUnits reads the first count units of a file through cache, and returns the fraction of hits.
+func readUnits(cache *Cache, fileID uint64, count int, isScan bool) float64 {
+	buffer := make([]byte, segment.UnitSize)
+	hitCount := 0
+	for unit := range int64(count) {
+		if cache.Get(fileID, unit*segment.UnitSize, buffer) {
+			hitCount++
+		} else {
+			cache.Put(fileID, unit*segment.UnitSize, buffer, isScan)
+		}
+	}
+	return float64(hitCount) / float64(count)
+}
+
+func TestConcurrentReadsReturnTheirUnits(t *testing.T) {
+	cache := newTestCache(t)
+	var workers sync.WaitGroup
+	for seed := range uint64(4) {
+		workers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 5000 {
+				fileID, first := random.Uint64N(3), random.IntN(unitCapacity)
+				expected := generateUnits(fileID, first, 1+random.IntN(3))
+				actual := make([]byte, len(expected))
+				if !cache.Get(fileID, int64(first)*segment.UnitSize, actual) {
+					cache.Put(fileID, int64(first)*segment.UnitSize, expected, random.IntN(4) == 0)
+				} else if !bytes.Equal(actual, expected) {
+					t.Errorf("unit %d of file %d has foreign contents", first, fileID)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	require.EqualValues(t, unitCapacity*segment.UnitSize, cache.GetUsedBytes())
+}
+
+func TestScanFillsUnusedMemory(t *testing.T) {
+	cache := newTestCache(t)
+	require.Zero(t, readUnits(cache, 1, unitCapacity*3/4, true))
+	require.Equal(t, 1.0, readUnits(cache, 1, unitCapacity*3/4, true))
+	require.True(t, cache.Contains(1, 0))
+	require.False(t, cache.Contains(2, 0))
+}
+
+func TestScanDoesNotDisplaceLookups(t *testing.T) {
+	cache := newTestCache(t)
+	readUnits(cache, 1, unitCapacity, false)
+	readUnits(cache, 2, 20*unitCapacity, true)
+	require.Greater(t, readUnits(cache, 1, unitCapacity, true), 0.95)
+}
+
+func TestReusedUnitsOutliveUnitsThatAreReadOnce(t *testing.T) {
+	cache := newTestCache(t)
+	readUnits(cache, 1, unitCapacity/4, false)
+	for fileID := range uint64(10) {
+		require.Greater(t, readUnits(cache, 1, unitCapacity/4, false), 0.95)
+		readUnits(cache, 2+fileID, unitCapacity, false)
+	}
+}
+
+func TestUnitsOfDeletedFilesAreReclaimed(t *testing.T) {
+	for isScan, passCount := range map[bool]int{false: 1, true: 200} {
+		cache := newTestCache(t)
+		readUnits(cache, 1, 2*unitCapacity, false)
+		for range passCount {
+			readUnits(cache, 2, unitCapacity/2, isScan)
+		}
+		require.Greater(t, readUnits(cache, 2, unitCapacity/2, isScan), 0.9)
+	}
+}

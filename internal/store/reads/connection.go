@@ -1,0 +1,81 @@
+package reads
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/transport"
+)
+
+const (
+	// A request examines pageKeyCount keys more than it can name, and a bulk request bulkKeyCount more.
+	pageKeyCount = 4 << 10
+	bulkKeyCount = 256 << 10
+	// maxDataBytes caps a reply, unless its first entry is larger.
+	maxDataBytes = 1 << 20
+	idLength     = 8
+)
+
+// requestHandler receives the read requests of one connection.
+type requestHandler struct {
+	service *Service
+	conn    *transport.Conn
+	// burst is nil between bursts.
+	burst *round
+}
+
+func (h *requestHandler) HandleMessage(message []byte) error {
+	r, err := newRequest(message)
+	if err != nil {
+		return err
+	}
+	r.conn, r.arrivedAt = h.conn, h.conn.GetArrivalTime()
+	r.limits = Limits{KeyCount: len(message) + pageKeyCount, DataBytes: maxDataBytes}
+	if r.header.Bulk {
+		r.limits.KeyCount = len(message) + bulkKeyCount
+		r.path = pathBulk
+	}
+	r.restart()
+	if h.burst == nil {
+		h.burst = h.service.rounds.Get().(*round)
+	}
+	h.burst.requests = append(h.burst.requests, r)
+	return nil
+}
+
+func (h *requestHandler) EndBurst() {
+	if h.burst == nil {
+		return
+	}
+	observeSince(schedulingSeconds, h.burst.requests[0].arrivedAt)
+	h.burst.run(false)
+	h.burst = nil
+}
+
+func (h *requestHandler) Close() {}
+
+// cancellationHandler stops long requests. The others finish sooner than they could be found.
+type cancellationHandler struct {
+	scheduler *longScheduler
+	conn      *transport.Conn
+	ids       []byte
+}
+
+func (h *cancellationHandler) HandleMessage(message []byte) error {
+	if len(message)%idLength != 0 {
+		return readwire.ErrMalformed
+	}
+	h.ids = append(h.ids, message...)
+	return nil
+}
+
+// EndBurst follows that of the requestHandler, so it also finds the requests of the same burst.
+func (h *cancellationHandler) EndBurst() {
+	for id := range slices.Chunk(h.ids, idLength) {
+		h.scheduler.cancelRequest(requestKey{h.conn, binary.LittleEndian.Uint64(id)})
+	}
+	h.ids = h.ids[:0]
+}
+
+func (h *cancellationHandler) Close() {}

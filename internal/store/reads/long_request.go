@@ -1,0 +1,179 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/bytepool"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	// maxAdmittedTime ends a request that mostly waits for the device or for a core.
+	maxAdmittedTime = 500 * time.Millisecond
+	// unsentPollInterval separates the checks of a connection whose peer reads slowly.
+	unsentPollInterval = 2 * time.Millisecond
+	// A large entry is in memory up to largeEntryCopyCount times: read, decoded, in a span, in the reply, and unsent.
+	largeEntryCopyCount = 5
+)
+
+// longRequest is the dedicatedGoroutine of one request.
+type longRequest struct {
+	service  *Service
+	request  *request
+	ctx      context.Context
+	class    *requestClass
+	hasPages chan struct{}
+
+	admittedAt time.Time
+	// sliceStartedAt is zero while the request has no core.
+	sliceStartedAt time.Time
+	runTime        time.Duration
+	reservedBytes  int64
+}
+
+// tryStartLongRequest continues r on a goroutine of its own, unless too many requests wait.
+func (s *Service) tryStartLongRequest(r *request) bool {
+	key := requestKey{r.conn, r.header.ID}
+	l := &longRequest{service: s, request: r, ctx: s.long.registerRequest(key), class: &s.long.page, hasPages: make(chan struct{}, 1)}
+	if r.header.Bulk {
+		l.class = &s.long.bulk
+	}
+	r.path = max(r.path, pathLong)
+	isStarted := s.tryDefer(func() { l.run(key) }, r)
+	if !isStarted {
+		s.long.cancelRequest(key)
+	}
+	return isStarted
+}
+
+func (l *longRequest) run(key requestKey) {
+	r := l.request
+	defer r.release()
+	isAnswered, err := l.tryAnswer(key)
+	for err == nil && !isAnswered {
+		l.service.waitAndRestart(l.ctx, r)
+		isAnswered, err = l.tryAnswer(key)
+	}
+	if err == nil {
+		return
+	}
+	l.service.long.cancelRequest(key)
+	if errors.Is(err, errCancelled) {
+		cancelledReads.Inc()
+	} else {
+		r.closeConnection(err)
+	}
+}
+
+// tryAnswer executes the request, and sends its reply unless that could improve by waiting.
+func (l *longRequest) tryAnswer(key requestKey) (isAnswered bool, err error) {
+	s, r := l.service, l.request
+	if err := l.waitForAdmission(); err != nil {
+		return false, err
+	}
+	defer l.releaseAdmission()
+	buffer := bytepool.Acquire(min(r.header.MaxBytes, maxDataBytes) + len(r.message))
+	defer buffer.Release()
+	r.reply = append(buffer.Data, r.reply...)
+	defer r.releaseBuffers()
+	if err := l.acquireCore(); err != nil {
+		return false, err
+	}
+	e := s.acquireExecutor(scheduling{dedicated: l, mayBlock: true})
+	err = e.advance(r)
+	s.releaseExecutor(e)
+	if err != nil || r.shouldWait() {
+		return false, err
+	}
+	// The gateway may reuse the ID as soon as it has the reply.
+	s.long.cancelRequest(key)
+	r.appendReply()
+	r.conn.Flush()
+	return true, nil
+}
+
+// waitForAdmission also waits until the connection can take a reply, so that a stalled gateway holds no admission.
+func (l *longRequest) waitForAdmission() error {
+	defer observeSince(admissionSeconds, time.Now())
+	for l.class.admissions.Acquire(l.ctx, 1) == nil {
+		if l.request.conn.GetUnsentBytes() < maxUnsentBytes {
+			l.admittedAt = time.Now()
+			l.runTime = 0
+			return nil
+		}
+		l.class.admissions.Release(1)
+		for range wait.Tick(l.ctx, unsentPollInterval) {
+			if l.request.conn.GetUnsentBytes() < maxUnsentBytes {
+				break
+			}
+		}
+	}
+	return errCancelled
+}
+
+func (l *longRequest) releaseAdmission() {
+	l.releaseCore()
+	l.releaseMemory()
+	l.class.admissions.Release(1)
+}
+
+func (l *longRequest) acquireCore() error {
+	scheduler := l.service.long
+	if scheduler.cores.Acquire(l.ctx, 1) != nil {
+		return errCancelled
+	}
+	if scheduler.yielder != nil {
+		scheduler.yielder.yield()
+	}
+	l.sliceStartedAt = time.Now()
+	return nil
+}
+
+func (l *longRequest) releaseCore() {
+	if !l.sliceStartedAt.IsZero() {
+		l.runTime += time.Since(l.sliceStartedAt)
+		l.sliceStartedAt = time.Time{}
+		l.service.long.cores.Release(1)
+	}
+}
+
+func (l *longRequest) yieldIfDue() (isExpired bool, err error) {
+	if time.Since(l.sliceStartedAt) >= l.service.long.timeSlice {
+		l.releaseCore()
+		err = l.acquireCore()
+	}
+	return l.runTime >= l.class.maxRunTime || l.sliceStartedAt.Sub(l.admittedAt) >= maxAdmittedTime, err
+}
+
+func (l *longRequest) readPages() error {
+	batch := &l.request.pages.batch
+	batch.Owner = l
+	l.service.queue.Submit(batch)
+	l.releaseCore()
+	// The device cannot cancel a read, so the buffers are in use until it has finished.
+	<-l.hasPages
+	return l.acquireCore()
+}
+
+func (l *longRequest) reserveMemory(size int) error {
+	scheduler := l.service.long
+	neededBytes := min(largeEntryCopyCount*int64(size), scheduler.largeEntryBytes)
+	if neededBytes <= l.reservedBytes {
+		return nil
+	}
+	// A request that waited while it held memory or a core could deadlock with another.
+	l.releaseCore()
+	l.releaseMemory()
+	if scheduler.largeEntryMemory.Acquire(l.ctx, neededBytes) != nil {
+		return errCancelled
+	}
+	l.reservedBytes = neededBytes
+	return l.acquireCore()
+}
+
+func (l *longRequest) releaseMemory() {
+	l.service.long.largeEntryMemory.Release(l.reservedBytes)
+	l.reservedBytes = 0
+}

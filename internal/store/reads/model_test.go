@@ -1,0 +1,132 @@
+package reads
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/store/layout"
+)
+
+const (
+	modelRowCount = 6000
+	// Versions of the delta have this timestamp.
+	changeTimestamp = 10
+)
+
+// readModel has the value of each ID before and after changeTimestamp, or nil.
+type readModel struct {
+	*fixture
+	random        *rand.Rand
+	before, after [][]byte
+	filterProgram []byte
+}
+
+func newReadModel(t *testing.T, seed uint64) *readModel {
+	random := rand.New(rand.NewPCG(seed, 0))
+	getText := func(id int) string {
+		if id%1500 == 7 {
+			return strings.Repeat(getShortText(id), 20_000)
+		}
+		return getShortText(id)
+	}
+	m := &readModel{random: random, before: make([][]byte, modelRowCount+200), filterProgram: buildProgram(t, "a%", "%7 street")}
+	m.fixture = newFixture(t, fixtureOptions{
+		rowCount: modelRowCount, rowsPerFile: 250 << random.IntN(6), getText: getText,
+		pageCacheBytes: int64(seed % 2 << 24), rowCacheBytes: int64(seed % 3 << 17), coreCount: 1 + random.IntN(2),
+	})
+	for id := range modelRowCount {
+		m.before[id] = buildValue(id, getText(id))
+	}
+	m.after = slices.Clone(m.before)
+	for range 1 + random.IntN(1000)>>random.IntN(8) {
+		id := random.IntN(len(m.after))
+		m.after[id] = [][]byte{nil, buildValue(id, "a new text")}[random.IntN(2)]
+		m.writeDelta(layout.Entry{Key: buildKey(id), Value: m.after[id], Timestamp: changeTimestamp, IsLive: m.after[id] != nil})
+	}
+	if seed%4 == 0 {
+		m.service.deltaSlowUntil.Store(math.MaxInt64)
+	}
+	return m
+}
+
+// drawItem returns a point or a span, and its expected answer. Items repeat, so that they hit the row cache.
+func (m *readModel) drawItem(header *readwire.Header) (item readwire.Item, answer string) {
+	values := m.before
+	if header.Timestamp >= changeTimestamp {
+		values = m.after
+	}
+	var evaluator pushdown.Evaluator
+	require.NoError(m.t, evaluator.Load(header.Program))
+	getValue := func(id int) ([]byte, readwire.Code) {
+		if values[id] == nil {
+			return nil, readwire.Absent
+		}
+		if value, isMatch, _ := evaluator.Apply(buildKey(id), values[id]); isMatch {
+			return value, readwire.Complete
+		}
+		return nil, readwire.Filtered
+	}
+	firstID := m.random.IntN(len(values)) &^ []int{0, 127}[m.random.IntN(2)]
+	if m.random.IntN(2) == 0 {
+		if value, code := getValue(firstID); code == readwire.Complete {
+			answer = string(value)
+		} else {
+			answer = code.String()
+		}
+		return buildPoint(firstID), answer
+	}
+	endID := min(firstID+[]int{0, 10, 10, 10, 10, 10, 90, 2000}[m.random.IntN(8)], len(values))
+	var entries []string
+	for id := firstID; id < endID; id++ {
+		if value, code := getValue(id); code == readwire.Complete {
+			entries = append(entries, string(readwire.AppendEntry(nil, buildKey(id), value)))
+		}
+	}
+	if header.Reverse {
+		slices.Reverse(entries)
+	}
+	item = buildSpan(firstID, endID)
+	item.RowLimit = m.random.IntN(2) * (endID - firstID) / 3
+	return item, strings.Join(entries, "")
+}
+
+func TestAnswersDependOnNoCacheLimitOrLayout(t *testing.T) {
+	getRowCacheHits := trackMetric(t, "row_cache_hits_total", "")
+	getRequestCounts := map[string]func() int{}
+	for _, path := range []string{"memory", "device", "delta", "long", "bulk"} {
+		getRequestCounts[path] = trackMetric(t, "read_seconds", path)
+	}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			m := newReadModel(t, seed)
+			for range 60 {
+				header := readwire.Header{
+					Timestamp: changeTimestamp - m.random.Uint64N(2), MaxBytes: 600_000, SpanKeyLimit: m.random.IntN(2) * 500,
+					Reverse: m.random.IntN(2) == 0, Bulk: m.random.IntN(4) == 0, Program: [][]byte{nil, m.filterProgram}[m.random.IntN(2)],
+				}
+				items := make([]readwire.Item, 1+m.random.IntN(60)>>m.random.IntN(5))
+				expected := make([]string, len(items))
+				for index := range items {
+					items[index], expected[index] = m.drawItem(&header)
+				}
+				for index, answer := range m.readToEnd(header, items...) {
+					if answer != expected[index] {
+						t.Fatalf("item %x of request %+v has the answer %.80q, expected %.80q", items[index], header, answer, expected[index])
+					}
+				}
+			}
+		})
+	}
+	require.Positive(t, getRowCacheHits())
+	for path, getRequestCount := range getRequestCounts {
+		require.Positive(t, getRequestCount(), "no request took the path %s", path)
+	}
+}

@@ -1,0 +1,92 @@
+package reads
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/files"
+)
+
+// maxSuspensionCount is the number of times that one item starts over on the shared goroutines.
+const maxSuspensionCount = 2
+
+// pageLoader gets the pages of an executor's current item from the request's page set, the cache or the device.
+type pageLoader struct {
+	executor *executor
+	// buffer holds the last page that came from the cache.
+	buffer []byte
+	// isFromCache describes the last page.
+	isFromCache bool
+	// page decodes page pageNumber of pageFile, unless that is nil.
+	page       segment.Page
+	pageFile   *files.File
+	pageNumber int
+}
+
+// loadPage returns a decoder that is valid until the next call. Consecutive keys of one page share it.
+func (l *pageLoader) loadPage(file *files.File, number int) (*segment.Page, error) {
+	if l.pageFile == file && l.pageNumber == number {
+		return &l.page, nil
+	}
+	data, err := l.GetPage(file, number, number)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.page.Load(file.Index, data); err != nil {
+		file.ReportDamage(err)
+		return nil, errUnreadable
+	}
+	l.pageFile, l.pageNumber = file, number
+	return &l.page, nil
+}
+
+func (l *pageLoader) unloadPage() { l.pageFile = nil }
+
+// GetPage implements layout.PageSource.
+func (l *pageLoader) GetPage(file *files.File, number, last int) ([]byte, error) {
+	e := l.executor
+	l.unloadPage()
+	l.isFromCache = false
+	e.scheduling.work += pageCost
+	pages := &e.request.pages
+	index := pages.findRun(file, number)
+	if index < 0 {
+		size := file.Index.PageSize(number)
+		if err := e.scheduling.admitSize(max(size, getMeanEntrySize(file))); err != nil {
+			return nil, err
+		}
+		l.buffer = slices.Grow(l.buffer[:0], size)[:size]
+		if e.PageCache.Get(file.ID, file.Index.PageOffset(number), l.buffer) {
+			e.statistics.pageCacheHitCount++
+			l.isFromCache = true
+			return l.buffer, nil
+		}
+		if err := l.readFromDevice(file, number, last); err != nil {
+			return nil, err
+		}
+		index = 0
+	}
+	if pages.batch.Reads[index].Err != nil {
+		return nil, errUnreadable
+	}
+	return pages.runs[index].getPage(number), nil
+}
+
+// readFromDevice replaces the request's page set with one whose first run has page number.
+func (l *pageLoader) readFromDevice(file *files.File, number, last int) error {
+	e := l.executor
+	r, dedicated := e.request, e.scheduling.dedicated
+	if dedicated == nil && r.suspensionCount == maxSuspensionCount {
+		return errIsLong
+	}
+	planReads(e.Storage, r, &e.item, file, number, last)
+	r.suspensionCount++
+	if dedicated == nil {
+		return errNeedsPages
+	}
+	if err := dedicated.readPages(); err != nil {
+		return err
+	}
+	r.pages.verifyPages(e.PageCache)
+	return nil
+}

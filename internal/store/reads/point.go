@@ -1,0 +1,110 @@
+package reads
+
+import (
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
+)
+
+func (e *executor) readPoint() error {
+	key := e.item.Start
+	e.overlay.Reset(&e.item)
+	if e.view.GetIntents().MayHavePrefix(intents.HashPrefix(key)) {
+		if err := e.collectIntents(); err != nil {
+			return err
+		}
+	}
+	extent := e.view.GetList().Find(key)
+	usesDelta := e.overlay.Code == readwire.Complete && len(e.overlay.Writes) == 0 && extent.Delta.MayContain(key)
+	if err := e.confirmView(usesDelta); err != nil {
+		return err
+	}
+	switch {
+	case e.overlay.Code != readwire.Complete:
+		e.request.appendCode(e.overlay.Code)
+		return nil
+	case len(e.overlay.Writes) > 0:
+		return e.appendPoint(e.overlay.Writes[0].Value, e.overlay.Writes[0].Kind.HasValue())
+	case usesDelta:
+		version := e.delta.GetVersion(e.view.GetDeltaSpace(), key, e.request.header.Timestamp)
+		if e.delta.Err() != nil {
+			return errUnreadable
+		}
+		if version.Value != nil {
+			entry := layout.DecodeVersion(version)
+			return e.appendPoint(entry.Value, entry.IsLive)
+		}
+	}
+	value, exists, err := e.getSettledValue(extent.File)
+	if err != nil {
+		return err
+	}
+	return e.appendPoint(value, exists)
+}
+
+// getSettledValue looks the current key up in file, which may be nil.
+func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool, err error) {
+	key := e.item.Start
+	switch {
+	case file == nil:
+		return nil, false, nil
+	case file.Err() != nil:
+		return nil, false, errUnreadable
+	case !file.Index.MayContain(key):
+		return nil, false, nil
+	}
+	if e.lookUpRecord(file) {
+		e.statistics.rowCacheHitCount++
+	} else if err := e.decodePoint(file); err != nil {
+		return nil, false, err
+	}
+	return e.cached.record[1:], e.cached.record[0] != recordAbsent, nil
+}
+
+// decodePoint builds the record of the current key.
+func (e *executor) decodePoint(file *files.File) error {
+	key, c := e.item.Start, &e.cached
+	page, err := e.pages.loadPage(file, file.Index.FindPage(key))
+	if err != nil {
+		return err
+	}
+	if row, exists := page.SeekKey(key); exists {
+		c.record = page.AppendValue(append(c.record, recordComplete), row, ^segment.FieldMask(e.evaluator.GetSkippedFields()))
+	} else {
+		c.record = append(c.record, recordAbsent)
+	}
+	if err := page.Err(); err != nil {
+		file.ReportDamage(err)
+		return errUnreadable
+	}
+	e.storeRecord()
+	return nil
+}
+
+func (e *executor) appendPoint(value []byte, exists bool) error {
+	r := e.request
+	if !exists {
+		value = nil
+	}
+	if err := e.chargeEntry(value); err != nil {
+		return err
+	}
+	if !exists {
+		r.appendCode(readwire.Absent)
+		return nil
+	}
+	value, isMatch, err := e.evaluator.Apply(e.item.Start, value)
+	switch {
+	case err != nil:
+		r.appendFailure(err)
+	case !isMatch:
+		r.appendCode(readwire.Filtered)
+	case r.budget.reserveBytes(len(value)):
+		r.reply = readwire.AppendComplete(r.reply, value)
+	default:
+		r.reply = readwire.AppendResult(r.reply, &readwire.Result{Code: readwire.Resume, NeededBytes: len(value)})
+	}
+	return nil
+}

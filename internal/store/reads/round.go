@@ -1,0 +1,203 @@
+package reads
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/store/device"
+)
+
+const (
+	// flushWork is the estimated work after which a round sends what it has, and lets another core help.
+	flushWork = 1_000_000
+	// blockingGroupSize requests that may wait for the delta share a goroutine.
+	blockingGroupSize = 8
+	// A reply above smallReplyBytes waits while its connection has maxUnsentBytes.
+	smallReplyBytes = 16 << 10
+	maxUnsentBytes  = 4 << 20
+)
+
+// round advances the requests that have become ready together, on one goroutine. It collects their
+// device reads, waits and replies, so that each kind costs one system call or goroutine.
+type round struct {
+	service  *Service
+	requests []*request
+
+	unflushed                    []*transport.Conn
+	batches                      []*device.Batch
+	lagging, undecided, blocking []*request
+}
+
+// runRound advances requests on the calling goroutine.
+func (s *Service) runRound(requests []*request, mayBlock bool) {
+	current := s.rounds.Get().(*round)
+	current.requests = append(current.requests, requests...)
+	current.run(mayBlock)
+}
+
+// run passes every request on, and returns the round to its pool.
+func (d *round) run(mayBlock bool) {
+	s := d.service
+	e := s.acquireExecutor(scheduling{mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
+	work := 0
+	for remaining := d.requests; len(remaining) > 0; remaining = remaining[1:] {
+		if work >= flushWork {
+			work = 0
+			d.flush()
+			remaining = d.shareRequests(remaining)
+		}
+		work += d.advanceRequest(e, remaining[0])
+	}
+	d.flush()
+	s.releaseExecutor(e)
+	d.requests = truncate(d.requests)
+	s.rounds.Put(d)
+}
+
+func truncate[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+// shareRequests gives half of requests to another goroutine if that can run in parallel, and returns the rest.
+func (d *round) shareRequests(requests []*request) []*request {
+	s := d.service
+	if s.config.CoreCount == 1 || len(requests) < 2 {
+		return requests
+	}
+	shared := slices.Clone(requests[len(requests)/2:])
+	s.tasks.Go(func() { s.runRound(shared, false) })
+	return requests[:len(requests)/2]
+}
+
+// advanceRequest returns the estimated work.
+func (d *round) advanceRequest(e *executor, r *request) (work int) {
+	if r.header.Bulk {
+		d.startLongRequest(r)
+		return 0
+	}
+	err := e.advance(r)
+	if err == nil && len(r.conditions.Lagging) > 0 && d.service.tryApply(r.conditions.Lagging) {
+		r.restart()
+		err = e.advance(r)
+	}
+	switch {
+	case err == nil:
+		d.completeRequest(r)
+	case errors.Is(err, errNeedsPages):
+		d.queueReads(r)
+	case errors.Is(err, errMayBlock):
+		d.blocking = append(d.blocking, r)
+	case errors.Is(err, errIsLong):
+		d.startLongRequest(r)
+	default:
+		r.closeConnection(err)
+		r.release()
+	}
+	return e.scheduling.work
+}
+
+func (d *round) completeRequest(r *request) {
+	switch {
+	case r.shouldWait() && len(r.conditions.Lagging) > 0:
+		d.lagging = append(d.lagging, r)
+	case r.shouldWait():
+		d.undecided = append(d.undecided, r)
+	case len(r.reply) > smallReplyBytes && r.conn.GetUnsentBytes() >= maxUnsentBytes:
+		r.releaseBuffers()
+		r.restart()
+		d.startLongRequest(r)
+	default:
+		d.answerRequest(r)
+	}
+}
+
+func (d *round) answerRequest(r *request) {
+	r.appendReply()
+	if !slices.Contains(d.unflushed, r.conn) {
+		d.unflushed = append(d.unflushed, r.conn)
+	}
+	r.release()
+}
+
+func (d *round) refuseRequest(r *request) {
+	refusedReads.Inc()
+	r.finishWith(readwire.Unavailable)
+	d.answerRequest(r)
+}
+
+func (d *round) startLongRequest(r *request) {
+	if !d.service.tryStartLongRequest(r) {
+		d.refuseRequest(r)
+	}
+}
+
+func (d *round) queueReads(r *request) {
+	if !d.service.tryReserveDeviceQueue(r) {
+		d.refuseRequest(r)
+		return
+	}
+	r.path = max(r.path, pathDevice)
+	r.pages.batch.Owner = r
+	d.batches = append(d.batches, &r.pages.batch)
+}
+
+// flush passes on the collected requests.
+func (d *round) flush() {
+	s := d.service
+	now := time.Now()
+	for _, batch := range d.batches {
+		batch.Owner.(*request).submittedAt = now
+	}
+	s.tasks.Add(len(d.batches))
+	s.queue.Submit(d.batches...)
+	d.batches = truncate(d.batches)
+
+	for group := range slices.Chunk(d.blocking, blockingGroupSize) {
+		d.deferRequests(group, s.runBlocking)
+	}
+	d.deferRequests(d.lagging, s.runAfterConditions)
+	d.deferRequests(d.undecided, s.runAfterConditions)
+	d.blocking = truncate(d.blocking)
+	d.lagging = truncate(d.lagging)
+	d.undecided = truncate(d.undecided)
+
+	for _, conn := range d.unflushed {
+		conn.Flush()
+	}
+	d.unflushed = truncate(d.unflushed)
+}
+
+// deferRequests passes requests to run on a new goroutine, or refuses them if too many requests wait.
+func (d *round) deferRequests(requests []*request, run func([]*request)) {
+	if len(requests) == 0 {
+		return
+	}
+	requests = slices.Clone(requests)
+	if !d.service.tryDefer(func() { run(requests) }, requests...) {
+		for _, r := range requests {
+			d.refuseRequest(r)
+		}
+	}
+}
+
+// appendReply adds the reply to the connection's buffer.
+func (r *request) appendReply() {
+	serviceTime := time.Since(r.arrivedAt)
+	readSecondsByPath[r.path].Observe(serviceTime.Seconds())
+	readwire.SetServiceTime(r.reply, serviceTime)
+	err := r.conn.Append(readwire.MethodReply, r.reply)
+	if err != nil && r.conn.IsConnected() {
+		r.closeConnection(err)
+	}
+}
+
+// closeConnection makes the gateway retry all its requests, since r will get no reply.
+func (r *request) closeConnection(cause error) {
+	slog.Warn("closing a read connection", "error", cause)
+	r.conn.Close()
+}

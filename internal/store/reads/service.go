@@ -1,0 +1,144 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/store/device"
+)
+
+const (
+	// maxDeviceWait is the time in the device's queue above which requests are refused, as long as
+	// the queue has minOverloadBytes.
+	maxDeviceWait    = 100 * time.Millisecond
+	minOverloadBytes = 2 << 20
+	// slowDeltaPeriod is how long reads of the delta avoid the shared goroutines after one has waited for a file.
+	slowDeltaPeriod = 100 * time.Millisecond
+	// blockingGoroutineCount is the queue depth of those reads.
+	blockingGoroutineCount = 32
+	// maxPooledExecutorBytes is the buffer capacity above which an executor is not reused.
+	maxPooledExecutorBytes = 4 << 20
+)
+
+// Config configures a Service.
+type Config struct {
+	Storage
+	Waiter Waiter
+	// BufferBytes bounds the memory of all unanswered requests.
+	BufferBytes int64
+	// CoreCount is the number of goroutines that can run at once.
+	CoreCount int
+}
+
+// Service answers the read requests of all connections.
+type Service struct {
+	config Config
+	// ctx ends when the service closes, and tasks counts its goroutines and its batches in the queue.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+	queue     *device.Queue
+	executors sync.Pool
+	rounds    sync.Pool
+	long      *longScheduler
+
+	// waitingMemory is charged for requests that wait for anything but the device.
+	waitingMemory *semaphore.Weighted
+	blockingSlots *semaphore.Weighted
+	// deviceBytes is the memory of the requests that wait for the device, and deviceWait the last such wait.
+	deviceBytes, deviceWait atomic.Int64
+	// deltaSlowUntil is in Unix nanoseconds.
+	deltaSlowUntil atomic.Int64
+}
+
+// NewService returns a service that reads config.Storage until Close.
+func NewService(config Config) (*Service, error) {
+	// Requests in the device's queue get a quarter of the memory, other waiting ones an eighth, and long ones the rest.
+	long, err := newLongScheduler(config.CoreCount, config.BufferBytes*5/8)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config: config, long: long,
+		waitingMemory: semaphore.NewWeighted(config.BufferBytes / 8), blockingSlots: semaphore.NewWeighted(blockingGoroutineCount),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.executors.New = func() any { return newExecutor(&s.config.Storage) }
+	s.rounds.New = func() any { return &round{service: s} }
+	s.queue = device.NewQueue(s.resumeAfterReads)
+	return s, nil
+}
+
+// Register makes the service handle the read messages of node.
+func (s *Service) Register(node *transport.Node) {
+	node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler {
+		return &requestHandler{service: s, conn: conn}
+	})
+	node.HandleMessages(readwire.MethodCancel, func(conn *transport.Conn) transport.MessageHandler {
+		return &cancellationHandler{scheduler: s.long, conn: conn}
+	})
+}
+
+// Close waits until no request uses the storage. The node must be closed first.
+func (s *Service) Close() error {
+	s.cancel()
+	s.tasks.Wait()
+	return errors.Join(s.queue.Close(), s.long.close())
+}
+
+func (s *Service) acquireExecutor(permissions scheduling) *executor {
+	e := s.executors.Get().(*executor)
+	e.scheduling = permissions
+	return e
+}
+
+func (s *Service) releaseExecutor(e *executor) {
+	e.releaseViews()
+	if e.isDeltaSlow() {
+		s.deltaSlowUntil.Store(time.Now().Add(slowDeltaPeriod).UnixNano())
+	}
+	s.config.DB.NoteReads(e.statistics.itemCount)
+	e.statistics.moveToCounters()
+	if cap(e.cached.record)+cap(e.pages.buffer)+cap(e.span.data)+cap(e.span.spare) <= maxPooledExecutorBytes {
+		s.executors.Put(e)
+	}
+}
+
+// tryReserveDeviceQueue charges a request for its wait in the device's queue, unless that is too long (I18).
+func (s *Service) tryReserveDeviceQueue(r *request) bool {
+	queuedBytes := s.deviceBytes.Load()
+	if queuedBytes > s.config.BufferBytes/4 || queuedBytes > minOverloadBytes && time.Duration(s.deviceWait.Load()) > maxDeviceWait {
+		return false
+	}
+	s.deviceBytes.Add(r.getMemorySize())
+	return true
+}
+
+// resumeAfterReads receives the page sets that the device has read.
+func (s *Service) resumeAfterReads(completed []*device.Batch) {
+	current := s.rounds.Get().(*round)
+	for _, batch := range completed {
+		switch owner := batch.Owner.(type) {
+		case *longRequest:
+			owner.hasPages <- struct{}{}
+		case *request:
+			s.deviceBytes.Add(-owner.getMemorySize())
+			current.requests = append(current.requests, owner)
+		}
+	}
+	count := len(current.requests)
+	if count == 0 {
+		s.rounds.Put(current)
+		return
+	}
+	s.deviceWait.Store(int64(time.Since(current.requests[count-1].submittedAt)))
+	current.run(false)
+	s.tasks.Add(-count)
+}

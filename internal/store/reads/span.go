@@ -1,0 +1,240 @@
+package reads
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
+)
+
+func (e *executor) readSpan() error {
+	overlay := &e.overlay
+	overlay.Reset(&e.item)
+	prefix := disk.GetSharedPrefix(e.item.Start, e.item.End)
+	if prefix == nil || e.view.GetIntents().MayHavePrefix(intents.HashPrefix(prefix)) {
+		if err := e.collectIntents(); err != nil {
+			return err
+		}
+	}
+	list := e.view.GetList()
+	usesDelta := overlay.Code == readwire.Complete && list.DeltaMayOverlap(e.item.Start, e.item.End)
+	if err := e.confirmView(usesDelta); err != nil {
+		return err
+	}
+	if overlay.Code != readwire.Complete {
+		e.request.appendCode(overlay.Code)
+		return nil
+	}
+	e.span.reset()
+	var cachedFile *files.File
+	if prefix != nil && !usesDelta && !overlay.IsClipped {
+		if extents := list.FindSpan(e.item.Start, e.item.End); len(extents) == 1 {
+			cachedFile = extents[0].File
+		}
+	}
+	if !e.lookUpRecord(cachedFile) || !e.replaySpan() {
+		if err := e.scanSpan(usesDelta); err != nil {
+			return err
+		}
+	}
+	return e.span.finish()
+}
+
+// scanSpan feeds the committed entries of the current span to e.span.
+func (e *executor) scanSpan(usesDelta bool) error {
+	header := &e.request.header
+	visit := e.span.mergeEntry
+	if len(e.cached.key) > 0 {
+		e.cached.record = append(e.cached.record[:0], recordComplete)
+		visit = e.recordEntry
+	}
+	e.merged.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
+	e.merged.SetPageSource(&e.pages, segment.FieldMask(e.evaluator.GetSkippedFields()))
+	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, visit)
+	err := e.merged.Err()
+	if _, isInterrupted := errors.AsType[interruption](err); isInterrupted {
+		return err
+	}
+	if err != nil {
+		return errUnreadable
+	}
+	e.storeRecord()
+	return nil
+}
+
+// spanWriter builds the result of one span from its committed entries and its overlay.
+type spanWriter struct {
+	executor *executor
+	combiner pushdown.Combiner
+	// spare is a second buffer for data.
+	data, spare, resumeKey []byte
+	spanProgress
+}
+
+type spanProgress struct {
+	// pending is the part of the overlay that the scan has not reached.
+	pending            []intents.VisibleWrite
+	keyCount, rowCount int
+	// partialBytes is reserved for the partial results of the combiner.
+	partialBytes int
+
+	isStopped   bool
+	neededBytes int
+	// failure is the result of the span. After an interruption it has none.
+	failure, interruption error
+}
+
+func (w *spanWriter) reset() {
+	w.spanProgress = spanProgress{pending: w.executor.overlay.Writes}
+	w.data, w.resumeKey = w.data[:0], w.resumeKey[:0]
+	w.combiner.Reset(&w.executor.evaluator)
+}
+
+// mergeEntry takes the next committed key in scan order, and reports whether the scan should continue.
+func (w *spanWriter) mergeEntry(entry layout.Entry) bool {
+	for len(w.pending) > 0 {
+		order := w.executor.overlay.CompareInScanOrder(w.pending[0].Key, entry.Key)
+		if order > 0 {
+			break
+		}
+		isContinued := w.addPendingWrite()
+		if !isContinued || order == 0 {
+			return isContinued
+		}
+	}
+	return w.addKey(entry.Key, entry.Value, entry.IsLive)
+}
+
+func (w *spanWriter) addPendingWrite() bool {
+	write := w.pending[0].Write
+	w.pending = w.pending[1:]
+	return w.addKey(write.Key, write.Value, write.Kind.HasValue())
+}
+
+func isAtLimit(count, limit int) bool { return count == limit && limit > 0 }
+
+// addKey consumes one key, or stops the span before it.
+func (w *spanWriter) addKey(key, value []byte, exists bool) bool {
+	e := w.executor
+	r := e.request
+	if r.budget.keyCount <= 0 || isAtLimit(w.rowCount, e.item.RowLimit) || isAtLimit(w.keyCount, r.header.SpanKeyLimit) {
+		return w.stopBefore(key)
+	}
+	if err := e.chargeEntry(value); err != nil {
+		w.interruption = err
+		return w.stopBefore(key)
+	}
+	if exists && len(r.header.Program) > 0 {
+		var err error
+		value, exists, err = w.runProgram(key, value)
+		if err != nil {
+			w.failure = err
+			return w.stopBefore(key)
+		}
+	}
+	if exists && !w.appendEntry(key, value) {
+		return w.stopBefore(key)
+	}
+	w.keyCount++
+	return true
+}
+
+func (w *spanWriter) appendEntry(key, value []byte) bool {
+	size := readwire.GetEntrySize(key, value)
+	if !w.executor.request.budget.reserveBytes(size) {
+		w.neededBytes = size
+		return false
+	}
+	w.data = readwire.AppendEntry(w.data, key, value)
+	w.rowCount++
+	if w.combiner.IsActive() {
+		w.combiner.AddGroup(len(w.data))
+	}
+	return true
+}
+
+// runProgram returns the value to send for an entry, unless the program drops it or combines it with an earlier one.
+func (w *spanWriter) runProgram(key, value []byte) (projected []byte, isSent bool, err error) {
+	evaluator := &w.executor.evaluator
+	if isMatch, err := evaluator.Match(key, value); !isMatch {
+		return nil, false, err
+	}
+	if w.combiner.IsActive() {
+		isCombined, err := w.combiner.Combine(key, value, w.reservePartial)
+		if isCombined || err != nil {
+			return nil, false, err
+		}
+	}
+	projected, err = evaluator.Project(key, value)
+	return projected, true, err
+}
+
+func (w *spanWriter) reservePartial(valueBytes int) bool {
+	// The entry also has the lengths of its empty key and of its value.
+	size := 1 + binary.MaxVarintLen32 + valueBytes
+	isReserved := w.executor.request.budget.reserveBytes(size)
+	if isReserved {
+		w.partialBytes += size
+	}
+	return isReserved
+}
+
+// insertPartials puts each partial result after the first entry of its group.
+func (w *spanWriter) insertPartials() error {
+	merged, copiedBytes := w.spare[:0], 0
+	err := w.combiner.VisitPartials(func(offset int, partial []byte) {
+		merged = readwire.AppendEntry(append(merged, w.data[copiedBytes:offset]...), nil, partial)
+		copiedBytes = offset
+	})
+	merged = append(merged, w.data[copiedBytes:]...)
+	w.executor.request.budget.releaseBytes(len(w.data) + w.partialBytes - len(merged))
+	w.data, w.spare = merged, w.data
+	return err
+}
+
+func (w *spanWriter) stopBefore(key []byte) bool {
+	w.isStopped = true
+	switch {
+	case w.keyCount == 0:
+	case w.executor.request.header.Reverse:
+		w.resumeKey = intents.AppendSuccessor(w.resumeKey, key)
+	default:
+		w.resumeKey = append(w.resumeKey, key...)
+	}
+	return false
+}
+
+// finish appends the result, after the last committed key.
+func (w *spanWriter) finish() error {
+	for len(w.pending) > 0 && !w.isStopped {
+		w.addPendingWrite()
+	}
+	if w.interruption != nil {
+		return w.interruption
+	}
+	if w.partialBytes > 0 && w.failure == nil {
+		w.failure = w.insertPartials()
+	}
+	r, overlay := w.executor.request, &w.executor.overlay
+	result := readwire.Result{Code: readwire.Resume, Data: w.data, ResumeKey: w.resumeKey, NeededBytes: w.neededBytes}
+	switch {
+	case w.failure != nil:
+		r.appendFailure(w.failure)
+		return nil
+	case w.isStopped:
+	case !overlay.IsClipped:
+		result.Code = readwire.Complete
+	case r.header.Reverse:
+		result.ResumeKey = overlay.Start
+	default:
+		result.ResumeKey = overlay.End
+	}
+	r.reply = readwire.AppendResult(r.reply, &result)
+	return nil
+}
