@@ -26,6 +26,10 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.ReferenceBinary, "reference-binary", "", "another ordex binary, for the reference scenario")
 	flags.Int64Var(&options.OrderCount, "orders", 2_000_000, "orders in the shop")
 	flags.Int64Var(&options.ExportOrderCount, "export-orders", 3_000_000, "orders of the exported seller, a quarter of that scenario's shop")
+	flags.Int64Var(&options.DiskOrderCount, "disk-orders", 20_000_000, "orders in the disk scenario, which needs 1 GB of temporary space per million")
+	flags.BoolVar(&options.IsMachineDedicated, "dedicated", false,
+		"let the disk scenario occupy all free memory, to measure PostgreSQL with a limited page cache as well as with direct I/O")
+	flags.StringArrayVar(&options.PostgresSettings, "postgres-setting", nil, "NAME=VALUE for PostgreSQL; repeatable")
 	flags.IntVar(&options.StoreCount, "stores", 12, "number of stores")
 	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&options.ServerCoreCount, "server-cores", min(12, runtime.NumCPU()/2), "confine the servers to this many cores; 0 does not confine them")

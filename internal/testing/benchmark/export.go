@@ -19,7 +19,7 @@ func (s *Suite) measureExport(ctx context.Context) error {
 	}
 	defer server.Stop()
 	heap := Metric{"largest gateway heap MiB", func(s Sample) float64 { return s.HeapBytes / (1 << 20) }}
-	trial := Trial{Name: server.Name, Run: func(ctx context.Context) (Sample, error) { return runExport(ctx, server) }}
+	trial := newExportTrial(server)
 	// The first export finds few of its rows in the stores' caches.
 	first, err := trial.Run(ctx)
 	if err != nil {
@@ -36,6 +36,10 @@ func (s *Suite) measureExport(ctx context.Context) error {
 	return s.Compare(ctx, "`newest` in `peak` at half its peak rate", []Metric{TailLatency},
 		s.newMixTrial("beside exports", server, server.getOpenLoopOptions("export", rate/2)),
 		s.newMixTrial("alone", server, server.getOpenLoopOptions("peak", rate/2)))
+}
+
+func newExportTrial(server *Server) Trial {
+	return Trial{Name: server.Name, Run: func(ctx context.Context) (Sample, error) { return runExport(ctx, server) }}
 }
 
 func runExport(ctx context.Context, server *Server) (Sample, error) {
@@ -55,6 +59,9 @@ func runExport(ctx context.Context, server *Server) (Sample, error) {
 			meter.stop()
 			return Sample{Rate: result.RowsPerSecond, BusyCores: meter.busyCores, HeapBytes: heapBytes}, errors.Join(err, meter.err)
 		case <-time.After(250 * time.Millisecond):
+			if server.cluster == nil {
+				continue
+			}
 			metrics, err := server.cluster.FetchMetrics(ctx, server.cluster.Gateways[0])
 			heapBytes, meter.err = max(heapBytes, metrics["go_memstats_heap_alloc_bytes"]), errors.Join(meter.err, err)
 		}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/tools/workload"
@@ -18,6 +20,8 @@ type Sample struct {
 	Goodput float64
 	// BusyCores is the servers' CPU time per second.
 	BusyCores float64
+	// DeviceKibibyteRate is what the whole machine read from its devices per second.
+	DeviceKibibyteRate float64
 	// P50 and P99 are in milliseconds. For a mix they are those of its newest query.
 	P50, P99 float64
 	// IsWithinLimits reports that the p99 of every query met its limit.
@@ -51,11 +55,12 @@ var (
 
 // cpuMeter measures a server's busy cores between two instants.
 type cpuMeter struct {
-	server    *Server
-	startTime time.Time
-	startCPU  time.Duration
-	busyCores float64
-	err       error
+	server                                   *Server
+	startTime                                time.Time
+	startCPU                                 time.Duration
+	busyCores                                float64
+	startDeviceKibibytes, deviceKibibyteRate float64
+	err                                      error
 }
 
 func (m *cpuMeter) readCPU() time.Duration {
@@ -64,9 +69,21 @@ func (m *cpuMeter) readCPU() time.Duration {
 	return usage.CPUTime
 }
 
-func (m *cpuMeter) start() { m.startCPU, m.startTime = m.readCPU(), time.Now() }
+func (m *cpuMeter) readDeviceKibibytes() (kibibytes float64) {
+	counters, err := os.ReadFile("/proc/vmstat")
+	_, rest, _ := strings.Cut(string(counters), "\npgpgin ")
+	_, scanError := fmt.Sscan(rest, &kibibytes)
+	m.err = errors.Join(m.err, err, scanError)
+	return kibibytes
+}
+
+func (m *cpuMeter) start() {
+	m.startCPU, m.startTime = m.readCPU(), time.Now()
+	m.startDeviceKibibytes = m.readDeviceKibibytes()
+}
 
 func (m *cpuMeter) stop() {
+	m.deviceKibibyteRate = (m.readDeviceKibibytes() - m.startDeviceKibibytes) / time.Since(m.startTime).Seconds()
 	m.busyCores = (m.readCPU() - m.startCPU).Seconds() / time.Since(m.startTime).Seconds()
 }
 
@@ -80,7 +97,7 @@ func (s *Suite) runMix(ctx context.Context, server *Server, options workload.Run
 	if err != nil {
 		return Sample{}, err
 	}
-	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, IsWithinLimits: result.IsWithinLimits}
+	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
 	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
 		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
 	}

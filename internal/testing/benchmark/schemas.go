@@ -4,12 +4,10 @@ import (
 	"context"
 	"embed"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,47 +21,34 @@ var schemaFiles embed.FS
 
 const (
 	maxParameterSetCount = 5000
+	// diskSchemaCacheBytes is about a fifth of one Ordex replica of a schema.
+	diskSchemaCacheBytes = 4 << 20
 	schemaCacheBytes     = 2 << 30
 	// A query with few parameter sets scans a whole table.
 	maxScanParameterSetCount = 5
 	scanConnectionCount      = 2
-	idleCores                = 0.3
-	idleTimeout              = time.Minute
 )
 
 // measureSchemas runs queries unlike the shop's on both servers, and checks every answer against PostgreSQL's.
 func (s *Suite) measureSchemas(ctx context.Context) error {
-	return s.runOnEmptyServers(ctx, schemaCacheBytes, func(filter *regexp.Regexp, ordex, postgres *Server) error {
-		for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk"} {
-			if err := s.measureSchema(ctx, name, filter, ordex, postgres); err != nil {
-				return fmt.Errorf("schema %s: %w", name, err)
-			}
+	return s.runOnEmptyServers(ctx, schemaCacheBytes, false, s.compareSchemas)
+}
+
+func (s *Suite) measureSchemasFromDisk(ctx context.Context) error {
+	return s.runOnEmptyServers(ctx, diskSchemaCacheBytes, true, s.compareSchemas)
+}
+
+func (s *Suite) compareSchemas(ctx context.Context, filter *regexp.Regexp, servers serverPair) error {
+	for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk", "documents"} {
+		if err := s.measureSchema(ctx, name, filter, servers); err != nil {
+			return fmt.Errorf("schema %s: %w", name, err)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-// runOnEmptyServers calls run with the query filter, a new cluster, and a new PostgreSQL with cacheBytes of shared_buffers.
-func (s *Suite) runOnEmptyServers(ctx context.Context, cacheBytes int64, run func(filter *regexp.Regexp, ordex, postgres *Server) error) error {
-	filter, err := regexp.Compile(s.QueryFilter)
-	if err != nil {
-		return fmt.Errorf("query filter: %w", err)
-	}
-	s.stopShopServers()
-	ordex, err := s.StartOrdex(ctx, s.StoreCount, nil)
-	if err != nil {
-		return err
-	}
-	defer ordex.Stop()
-	postgres, err := s.StartPostgres(ctx, cacheBytes)
-	if err != nil {
-		return err
-	}
-	defer postgres.Stop()
-	return run(filter, ordex, postgres)
-}
-
-func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.Regexp, ordex, postgres *Server) error {
+func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.Regexp, servers serverPair) error {
+	ordex, postgres := servers.ordex, servers.postgres
 	file, err := schemaFiles.ReadFile("schemas/" + name + ".sql")
 	if err != nil {
 		return err
@@ -78,13 +63,7 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 			continue
 		}
 		if !isLoaded {
-			if err := runScript(ctx, ordex, parts[0]); err != nil {
-				return err
-			}
-			if err := runScript(ctx, postgres, parts[0]+"\nVACUUM (FREEZE, ANALYZE)"); err != nil {
-				return err
-			}
-			if err := waitUntilIdle(ctx, ordex); err != nil {
+			if err := servers.load(ctx, func(server *Server) error { return runScript(ctx, server, parts[0]) }); err != nil {
 				return err
 			}
 			isLoaded = true
@@ -99,16 +78,6 @@ func (s *Suite) measureSchema(ctx context.Context, name string, filter *regexp.R
 		}
 	}
 	return nil
-}
-
-// waitUntilIdle lets the splits, compactions and samples after a load finish, as VACUUM does for PostgreSQL.
-func waitUntilIdle(ctx context.Context, server *Server) error {
-	meter := cpuMeter{server: server, busyCores: idleCores}
-	for deadline := time.Now().Add(idleTimeout); meter.busyCores >= idleCores && time.Now().Before(deadline) && ctx.Err() == nil; meter.stop() {
-		meter.start()
-		time.Sleep(2 * time.Second)
-	}
-	return errors.Join(meter.err, ctx.Err())
 }
 
 // runScript runs each statement of script in a transaction of its own.

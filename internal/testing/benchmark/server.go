@@ -28,6 +28,8 @@ type Server struct {
 	getUsage func() (cluster.Usage, error)
 	// cluster is nil for PostgreSQL.
 	cluster *cluster.Cluster
+	// postgres is nil for Ordex.
+	postgres *postgres.Server
 	// saturatingConnectionCount is the number of closed-loop clients that keeps its cores busy.
 	saturatingConnectionCount int
 	// peakRate is the highest open-loop rate within the latency limits, once it is known.
@@ -47,10 +49,6 @@ func (s *Suite) getCommandPrefix() []string {
 
 // StartOrdex starts an empty cluster.
 func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
-	return s.startBinary(ctx, s.Binary, storeCount, extraFlags)
-}
-
-func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
 	directory, err := os.MkdirTemp("", "ordex-bench-")
 	if err != nil {
 		return nil, err
@@ -61,7 +59,7 @@ func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, 
 		flags[role] = slices.Concat(flags[role], extra)
 	}
 	c, err := cluster.Start(ctx, cluster.Options{
-		Binary: binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
+		Binary: s.Binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
 		CoreCount: s.ServerCoreCount, CommandPrefix: s.getCommandPrefix(), Flags: flags,
 	})
 	if err != nil {
@@ -74,16 +72,43 @@ func (s *Suite) startBinary(ctx context.Context, binary string, storeCount int, 
 	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: stop, getUsage: c.GetUsage, cluster: c, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
 }
 
+// startReferenceBinary starts an empty cluster of another build, with that build's own default flags.
+func (s *Suite) startReferenceBinary(ctx context.Context) (*Server, error) {
+	directory, err := os.MkdirTemp("", "ordex-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c, err := cluster.StartExternal(ctx, append(s.getCommandPrefix(), s.ReferenceBinary), directory,
+		fmt.Sprint("--stores=", s.StoreCount), fmt.Sprint("--gateways=", s.GatewayCount))
+	if err != nil {
+		return nil, err
+	}
+	stop := func() {
+		c.Kill()
+		_ = os.RemoveAll(directory)
+	}
+	return &Server{Name: "Ordex", DSNs: c.Gateways, Stop: stop, getUsage: c.GetUsage, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
+}
+
+func formatSharedBuffers(cacheBytes int64) string {
+	return fmt.Sprintf("shared_buffers=%dkB", cacheBytes>>10)
+}
+
+// restartWithDirectReads makes PostgreSQL bypass the page cache, so that cacheBytes is all that it caches.
+func (s *Server) restartWithDirectReads(ctx context.Context, cacheBytes int64) error {
+	return s.postgres.Restart(ctx, formatSharedBuffers(cacheBytes), "debug_io_direct=data")
+}
+
 // StartPostgres starts an empty PostgreSQL with the given shared_buffers.
-func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64) (*Server, error) {
+func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64, settings ...string) (*Server, error) {
 	server, err := postgres.Start(ctx, postgres.Options{
-		Settings:      []string{fmt.Sprintf("shared_buffers=%dkB", cacheBytes>>10), "max_connections=1000"},
+		Settings:      slices.Concat([]string{formatSharedBuffers(cacheBytes), "max_connections=1000"}, settings, s.PostgresSettings),
 		CommandPrefix: s.getCommandPrefix(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Server{Name: "PostgreSQL", DSNs: []string{server.DSN}, Stop: server.Stop, getUsage: server.GetUsage, saturatingConnectionCount: s.ConnectionCount}, nil
+	return &Server{Name: "PostgreSQL", DSNs: []string{server.DSN}, Stop: server.Stop, getUsage: server.GetUsage, postgres: server, saturatingConnectionCount: s.ConnectionCount}, nil
 }
 
 // getPostgresCacheBytes returns a shared_buffers that holds the shop, which takes about 600 bytes per order.

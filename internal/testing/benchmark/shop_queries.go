@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	shopQueriesCacheBytes = 4 << 30
+	shopQueriesCacheBytes     = 4 << 30
+	diskShopQueriesCacheBytes = 24 << 20
 	// shopQueryTimeout ends an execution, which then counts as taking that long.
 	shopQueryTimeout = time.Minute
 	// minShopQueryRun is how long one run repeats a quick query.
@@ -25,20 +26,21 @@ const (
 
 // measureShopQueries times each of package shopqueries on one connection, and checks its answer against PostgreSQL's.
 func (s *Suite) measureShopQueries(ctx context.Context) error {
-	return s.runOnEmptyServers(ctx, shopQueriesCacheBytes, func(filter *regexp.Regexp, ordex, postgres *Server) error {
-		for _, server := range []*Server{ordex, postgres} {
-			if err := shopqueries.Load(func(statement string) error { return runScript(ctx, server, statement) }); err != nil {
-				return err
-			}
-		}
-		if err := errors.Join(runScript(ctx, postgres, "VACUUM (FREEZE, ANALYZE)"), waitUntilIdle(ctx, ordex)); err != nil {
-			return err
-		}
-		return s.compareShopQueries(ctx, filter, ordex, postgres)
-	})
+	return s.runOnEmptyServers(ctx, shopQueriesCacheBytes, false, s.compareShopQueries)
 }
 
-func (s *Suite) compareShopQueries(ctx context.Context, filter *regexp.Regexp, ordex, postgres *Server) error {
+func (s *Suite) measureShopQueriesFromDisk(ctx context.Context) error {
+	return s.runOnEmptyServers(ctx, diskShopQueriesCacheBytes, true, s.compareShopQueries)
+}
+
+func (s *Suite) compareShopQueries(ctx context.Context, filter *regexp.Regexp, servers serverPair) error {
+	err := servers.load(ctx, func(server *Server) error {
+		return shopqueries.Load(func(statement string) error { return runScript(ctx, server, statement) })
+	})
+	if err != nil {
+		return err
+	}
+	ordex, postgres := servers.ordex, servers.postgres
 	queries := slices.DeleteFunc(shopqueries.List(), func(query shopqueries.Query) bool { return !filter.MatchString(query.Name) })
 	means := []Series{{Name: ordex.Name}, {Name: postgres.Name}}
 	for i := range means {

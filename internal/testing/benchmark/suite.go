@@ -26,6 +26,7 @@ type Options struct {
 	// ReferenceBinary is another build, which the reference scenario compares with Binary.
 	ReferenceBinary          string
 	OrderCount               int64
+	DiskOrderCount           int64
 	ExportOrderCount         int64
 	StoreCount, GatewayCount int
 	// ServerCoreCount confines the servers to the first cores. Zero leaves them unconfined.
@@ -36,6 +37,10 @@ type Options struct {
 	MaxCacheWarmup time.Duration
 	RepeatCount    int
 	TLS            bool
+	// IsMachineDedicated lets the disk scenario occupy the memory that PostgreSQL would use as page cache.
+	IsMachineDedicated bool
+	// PostgresSettings are name=value pairs for every PostgreSQL.
+	PostgresSettings []string
 	// Flags are passed to the processes of every cluster.
 	Flags map[cluster.Role][]string
 	// Progress receives one line per trial.
@@ -64,11 +69,13 @@ var scenarios = []scenario{
 	{"overload", (*Suite).measureOverload},
 	{"hot-cache", (*Suite).measureHotCache},
 	{"reference", (*Suite).measureReferenceBinary},
-	{"uncached", (*Suite).measureUncachedPeak},
+	{"disk", (*Suite).measureDisk},
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
 	{"load", (*Suite).measureLoad},
 	{"schemas", (*Suite).measureSchemas},
+	{"disk-schemas", (*Suite).measureSchemasFromDisk},
+	{"disk-queries", (*Suite).measureShopQueriesFromDisk},
 	{"shop-queries", (*Suite).measureShopQueries},
 }
 

@@ -45,6 +45,8 @@ type Server struct {
 	directory string
 	ports     cluster.Ports
 	child     *cluster.Child
+	// launch starts the server with more settings than its options have.
+	launch func(ctx context.Context, extraSettings []string) error
 }
 
 var defaultSettings = []string{
@@ -113,21 +115,30 @@ func (s *Server) start(ctx context.Context, binaryDirectory string, options Opti
 	}
 	host, port, _ := net.SplitHostPort(address)
 	s.DSN = fmt.Sprintf("postgres://postgres:%s@%s/postgres?sslmode=disable", password, address)
-	arguments := slices.Concat(options.CommandPrefix, []string{filepath.Join(binaryDirectory, "postgres"), "-D", "data", "-h", host, "-p", port})
-	for _, setting := range slices.Concat(defaultSettings, options.Settings) {
-		arguments = append(arguments, "-c", setting)
+	s.launch = func(ctx context.Context, extraSettings []string) error {
+		arguments := slices.Concat(options.CommandPrefix, []string{filepath.Join(binaryDirectory, "postgres"), "-D", "data", "-h", host, "-p", port})
+		for _, setting := range slices.Concat(defaultSettings, options.Settings, extraSettings) {
+			arguments = append(arguments, "-c", setting)
+		}
+		logFile, err := os.Create(filepath.Join(s.directory, "postgres.log"))
+		if err != nil {
+			return err
+		}
+		defer logFile.Close()
+		command := newCommand(arguments...)
+		command.Stdout, command.Stderr = logFile, logFile
+		if s.child, err = cluster.StartChild(command, syscall.SIGQUIT); err != nil {
+			return err
+		}
+		return s.waitUntilReady(ctx, logFile.Name())
 	}
-	logFile, err := os.Create(filepath.Join(s.directory, "postgres.log"))
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	command := newCommand(arguments...)
-	command.Stdout, command.Stderr = logFile, logFile
-	if s.child, err = cluster.StartChild(command, syscall.SIGQUIT); err != nil {
-		return err
-	}
-	return s.waitUntilReady(ctx, logFile.Name())
+	return s.launch(ctx, nil)
+}
+
+// Restart shuts the server down cleanly, and starts it with the settings of its options and extraSettings.
+func (s *Server) Restart(ctx context.Context, extraSettings ...string) error {
+	s.child.Stop(syscall.SIGINT, time.Minute)
+	return s.launch(ctx, extraSettings)
 }
 
 func (s *Server) waitUntilReady(ctx context.Context, logPath string) error {
