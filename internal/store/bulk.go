@@ -1,19 +1,27 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/store/bulk"
 )
 
-const runDirectory = "runs"
+const (
+	runDirectory = "runs"
+	// Sorts take at most this part of the memory limit.
+	sortMemoryDivisor = 16
+)
 
 // serveBulkJobs registers the handlers of bulk jobs, and cleans up after them until stop is called.
 func (s *server) serveBulkJobs(ctx context.Context) (stop func()) {
 	service := bulk.NewService(bulk.Store{
 		RunDirectory: filepath.Join(s.config.DataDirectory, runDirectory),
-		Node:         s.node, Meta: s.meta, DB: s.db, Files: s.files, OpenSnapshot: s.openSnapshot,
+		Node:         s.node, Meta: s.meta, Files: s.files, OpenSnapshot: s.openSnapshot,
+		SortMemoryBytes: int(cmp.Or(s.config.MemoryLimitBytes, machine.GetMemoryBytes()) / sortMemoryDivisor),
+		Pause:           s.db.PauseBackgroundWork, CheckSpace: s.copier.CheckSpace,
 	})
 	ctx, stop = context.WithCancel(ctx)
 	s.tasks.Go(func() { service.RunCleanup(ctx) })

@@ -40,6 +40,9 @@ const (
 
 // Archive is a backup location.
 type Archive struct {
+	// Pause is called between the chunks of a checksum, so that more urgent work can run.
+	Pause func()
+
 	address string
 	files   objectstore.Location
 }
@@ -65,7 +68,7 @@ func Open(ctx context.Context, address string) (*Archive, error) {
 	if err != nil {
 		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, err.Error())
 	}
-	a := &Archive{address, files}
+	a := &Archive{func() {}, address, files}
 	marker, err := objectstore.Read(ctx, files, markerName, nil)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -88,7 +91,13 @@ func (a *Archive) convertError(err error, name string) error {
 }
 
 func (a *Archive) checkContent(name string, content, checksum []byte) error {
-	if actual := sha256.Sum256(content); !bytes.Equal(actual[:], checksum) {
+	const chunkBytes = 256 << 10
+	digest := sha256.New()
+	for chunk := range slices.Chunk(content, chunkBytes) {
+		a.Pause()
+		digest.Write(chunk)
+	}
+	if !bytes.Equal(digest.Sum(nil), checksum) {
 		return sqlerror.Newf(pgerrcode.DataCorrupted, "the backup file %s/%s is damaged: its checksum does not match", a.address, name)
 	}
 	return nil

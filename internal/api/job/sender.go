@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,20 +23,14 @@ const (
 	maxConcurrentStoreCount = 16
 )
 
-// senderMemory is the part of a Sender that is worth reusing.
-type senderMemory struct {
-	buffer sortedrun.Buffer
-	writer sortedrun.BlockWriter
-	// blockData holds the blocks that are being sent.
-	blockData []byte
-}
-
-var senderMemoryPool = sync.Pool{New: func() any { return new(senderMemory) }}
-
 // Sender is one upload: it sends entries, in any order, to the stores of their partitions. It sends
 // one batch while its caller fills the next.
 type Sender struct {
-	*senderMemory
+	buffer *sortedrun.Buffer
+	writer sortedrun.BlockWriter
+	// blockData holds the blocks that are being sent.
+	blockData []byte
+
 	ctx          context.Context
 	cancel       context.CancelFunc
 	node         *transport.Node
@@ -47,19 +40,19 @@ type Sender struct {
 	sending      errgroup.Group
 }
 
-// GetSenderMemoryBytes returns the memory with which a Sender's requests and blocks are large enough
-// to be efficient. It works with any amount.
-func (p *Plan) GetSenderMemoryBytes() int {
-	const bytesPerStore, minBytes, maxBytes = 4 << 20, 16 << 20, 384 << 20
-	return min(max(len(p.StoreAddresses)*bytesPerStore, minBytes), maxBytes)
+// GetBatchBytes returns the buffer size with which a Sender's requests and blocks are large enough to be
+// efficient. It works with any size.
+func (p *Plan) GetBatchBytes() int {
+	const bytesPerStore, maxBytes = 3 << 20, 256 << 20
+	return min(max(len(p.StoreAddresses), 1)*bytesPerStore, maxBytes)
 }
 
-// NewSender returns a sender that uses about memoryBytes. The caller must close it.
-func NewSender(ctx context.Context, node *transport.Node, plan *Plan, memoryBytes int) *Sender {
-	s := &Sender{senderMemory: senderMemoryPool.Get().(*senderMemory), node: node, plan: plan, part: &bulkpb.Part{UploadId: rand.Uint64()}}
+// NewSender returns a sender that collects its batches in buffer, and needs about a third as much memory
+// again for a compressed batch. The caller must close it.
+func NewSender(ctx context.Context, node *transport.Node, plan *Plan, buffer *sortedrun.Buffer) *Sender {
+	buffer.Clear()
+	s := &Sender{buffer: buffer, node: node, plan: plan, part: &bulkpb.Part{UploadId: rand.Uint64()}}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	// The rest is for the compressed batch.
-	s.buffer.Reset(memoryBytes * 2 / 3)
 	return s
 }
 
@@ -86,7 +79,6 @@ func (s *Sender) Finish() (*bulkpb.Part, error) {
 func (s *Sender) Close() {
 	s.cancel()
 	_ = s.sending.Wait()
-	senderMemoryPool.Put(s.senderMemory)
 }
 
 func (s *Sender) flush() error {
@@ -122,13 +114,15 @@ func (s *Sender) encodeBlocks() ([][]*bulkpb.Block, error) {
 	storeBlocks := make([][]*bulkpb.Block, len(s.plan.StoreAddresses))
 	s.blockData = s.blockData[:0]
 	for i, current := range intervals {
-		isPartitionEnd := i == len(intervals)-1 || intervals[i+1].partitionNumber != current.partitionNumber
-		for index := current.start; index < current.end; index++ {
-			s.writer.Add(s.buffer.Get(index))
-			if s.writer.IsFull() || isPartitionEnd && index == current.end-1 {
-				storeIndex := s.plan.Partitions[current.partitionNumber-1].StoreIndex
-				storeBlocks[storeIndex] = append(storeBlocks[storeIndex], s.finishBlock(current.partitionNumber))
+		blocks := &storeBlocks[s.plan.Partitions[current.partitionNumber-1].StoreIndex]
+		for entry := range s.buffer.All(current.start, current.end) {
+			if s.writer.IsFull() {
+				*blocks = append(*blocks, s.finishBlock(current.partitionNumber))
 			}
+			s.writer.Add(entry)
+		}
+		if i == len(intervals)-1 || intervals[i+1].partitionNumber != current.partitionNumber {
+			*blocks = append(*blocks, s.finishBlock(current.partitionNumber))
 		}
 	}
 	return storeBlocks, nil
@@ -143,13 +137,13 @@ type interval struct {
 // divideBuffer returns the intervals by partition, and within a partition in key order.
 func (s *Sender) divideBuffer() (intervals []interval, err error) {
 	for start := 0; start < s.buffer.Len(); {
-		key := s.buffer.Get(start).Key
+		key := s.buffer.GetKey(start)
 		current, found := s.plan.Ranges.Find(key)
 		if !found {
 			return nil, fmt.Errorf("key %x is in no index of job %d", key, s.plan.JobID)
 		}
 		// An exponential search suits both a few entries per range and millions.
-		isAfter := func(offset int) bool { return bytes.Compare(s.buffer.Get(start+offset).Key, current.End) >= 0 }
+		isAfter := func(offset int) bool { return bytes.Compare(s.buffer.GetKey(start+offset), current.End) >= 0 }
 		limit := 1
 		for start+limit < s.buffer.Len() && !isAfter(limit) {
 			limit *= 2

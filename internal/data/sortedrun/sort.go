@@ -1,6 +1,7 @@
 package sortedrun
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -22,7 +23,7 @@ const (
 // a key about twice, where a comparison sort would take a cache miss in each of 20 comparisons.
 func (b *Buffer) Sort() {
 	if len(b.items) > 1 {
-		b.scratch = slices.Grow(b.scratch[:0], cap(b.items))[:len(b.items)]
+		b.scratch = slices.Grow(b.scratch[:0], len(b.items))[:len(b.items)]
 		b.sortByKey(b.items, 0)
 	}
 }
@@ -30,16 +31,16 @@ func (b *Buffer) Sort() {
 // sortByKey sorts items whose keys are equal before depth.
 func (b *Buffer) sortByKey(items []item, depth int) {
 	common := b.getKey(items[0].offset)[depth:]
-	for i := len(items) - 1; i > 0 && len(common) > 0; i-- {
-		common = common[:countCommonBytes(common, b.getKey(items[i].offset)[depth:])]
+	// A guess from a few keys saves a pass over all of them. It is corrected if it was too long.
+	for _, index := range [...]int{len(items) / 3, len(items) / 2, len(items) - 1} {
+		common = common[:countCommonBytes(common, b.getKey(items[index].offset)[depth:])]
+	}
+	if commonLength := b.loadPrefixes(items, depth, common); commonLength < len(common) {
+		common = common[:commonLength]
+		b.loadPrefixes(items, depth, common)
 	}
 	depth += len(common)
-	for i := range items {
-		rest := b.getKey(items[i].offset)[depth:]
-		paddingMask := ^uint64(0) >> (8 * min(len(rest), prefixKeyBytes))
-		items[i].prefix = binary.BigEndian.Uint64(rest[:wordBytes])&^paddingMask | uint64(min(len(rest), wordBytes))
-	}
-	sortByPrefix(items, b.scratch)
+	b.sortByPrefix(items)
 	for len(items) > 1 {
 		count := countLeadingEquals(items, 0)
 		if count > 1 && byte(items[0].prefix) == wordBytes {
@@ -47,6 +48,24 @@ func (b *Buffer) sortByKey(items []item, depth int) {
 		}
 		items = items[count:]
 	}
+}
+
+// loadPrefixes sets each prefix to the bytes that follow common, which starts at depth. It returns the
+// length of the part of common that all keys have. Unless that is all of it, the prefixes are invalid.
+func (b *Buffer) loadPrefixes(items []item, depth int, common []byte) int {
+	for chunk := range b.iterateChunks(items) {
+		b.prefetch(chunk)
+		for i := range chunk {
+			rest := b.getKey(chunk[i].offset)[depth:]
+			if !bytes.HasPrefix(rest, common) {
+				common = common[:countCommonBytes(common, rest)]
+			}
+			rest = rest[len(common):]
+			paddingMask := ^uint64(0) >> (8 * min(len(rest), prefixKeyBytes))
+			chunk[i].prefix = binary.BigEndian.Uint64(rest[:wordBytes])&^paddingMask | uint64(min(len(rest), wordBytes))
+		}
+	}
+	return len(common)
 }
 
 // countLeadingEquals returns how many items at the start have the same prefix, without its lowest ignoredBits.
@@ -58,7 +77,8 @@ func countLeadingEquals(items []item, ignoredBits int) int {
 	return count
 }
 
-func sortByPrefix(items, scratch []item) {
+func (b *Buffer) sortByPrefix(items []item) {
+	b.recordWork(len(items))
 	if len(items) <= maxInsertionSortCount {
 		sortByInsertion(items)
 		return
@@ -74,17 +94,17 @@ func sortByPrefix(items, scratch []item) {
 	}
 	digitBits := min(bits.Len(uint(len(items))), maxDigitBits)
 	shift := max(bits.Len64(differingBits)-digitBits, 0)
-	sortByDigit(items, scratch, shift, digitBits)
+	b.sortByDigit(items, shift, digitBits)
 	for shift > 0 && len(items) > 1 {
 		count := countLeadingEquals(items, shift)
 		if count > 1 {
-			sortByPrefix(items[:count], scratch)
+			b.sortByPrefix(items[:count])
 		}
 		items = items[count:]
 	}
 }
 
-func sortByDigit(items, scratch []item, shift, digitBits int) {
+func (b *Buffer) sortByDigit(items []item, shift, digitBits int) {
 	var counters [1 << maxDigitBits]uint32
 	shift &= 63
 	mask := uint64(1<<digitBits-1) % uint64(len(counters))
@@ -96,12 +116,17 @@ func sortByDigit(items, scratch []item, shift, digitBits int) {
 		counters[digit] = start
 		start += count
 	}
-	for _, current := range items {
-		next := &counters[current.prefix>>shift&mask]
-		scratch[*next] = current
-		*next++
+	scratch := b.scratch
+	for chunk := range b.iterateChunks(items) {
+		for _, current := range chunk {
+			next := &counters[current.prefix>>shift&mask]
+			scratch[*next] = current
+			*next++
+		}
 	}
-	copy(items, scratch)
+	for chunk := range b.iterateChunks(items) {
+		scratch = scratch[copy(chunk, scratch):]
+	}
 }
 
 func sortByInsertion(items []item) {

@@ -30,19 +30,26 @@ func drawEntries(t *rapid.T) []Entry {
 
 func compareEntries(left, right Entry) int { return bytes.Compare(left.Key, right.Key) }
 
+func newBuffer(t require.TestingT, limitBytes int) *Buffer {
+	buffer, err := NewBuffer(limitBytes)
+	require.NoError(t, err)
+	return buffer
+}
+
 func TestSortedEntriesReadBackFromBlock(t *testing.T) {
-	var buffer Buffer
+	buffer := newBuffer(t, 1<<20)
+	defer buffer.Close()
 	var writer BlockWriter
 	var reader BlockReader
 	rapid.Check(t, func(t *rapid.T) {
 		entries := drawEntries(t)
-		buffer.Reset(1 << 20)
+		buffer.Clear()
 		for _, entry := range entries {
 			buffer.Add(entry.Key, entry.Value, entry.Line)
 		}
 		buffer.Sort()
-		for index := range buffer.Len() {
-			writer.Add(buffer.Get(index))
+		for entry := range buffer.All(0, buffer.Len()) {
+			writer.Add(entry)
 		}
 		block := writer.Finish(nil)
 		require.NoError(t, reader.Reset(block))
@@ -62,15 +69,15 @@ func TestSorterResultDoesNotDependOnMemoryLimit(t *testing.T) {
 	directory := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		entries := drawEntries(t)
-		var buffer Buffer
-		limitBytes := rapid.SampledFrom([]int{1, 4000, 400_000, 1 << 30}).Draw(t, "limit")
-		buffer.Reset(limitBytes)
-		sorter := NewSorter(&buffer, directory)
+		limitBytes := rapid.SampledFrom([]int{1, 4000, 400_000, 1 << 24}).Draw(t, "limit")
+		buffer := newBuffer(t, limitBytes)
+		defer buffer.Close()
+		sorter := NewSorter(buffer, directory)
 		defer sorter.Close()
 		for _, entry := range entries {
 			require.NoError(t, sorter.Add(entry.Key, entry.Value))
 		}
-		require.Less(t, cap(buffer.records), 2*limitBytes+8000)
+		require.Less(t, buffer.getSizeBytes(), limitBytes)
 		slices.SortFunc(entries, compareEntries)
 		require.NoError(t, sorter.Finish(func(key, value []byte) error {
 			require.True(t, bytes.Equal(key, entries[0].Key) && bytes.Equal(value, entries[0].Value))
@@ -86,11 +93,12 @@ func TestSorterResultDoesNotDependOnMemoryLimit(t *testing.T) {
 
 func BenchmarkSortIndexEntries(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var buffer Buffer
+	buffer := newBuffer(b, 64<<20)
+	defer buffer.Close()
 	var key []byte
 	entryCount := 0
 	for b.Loop() {
-		for buffer.Reset(64 << 20); !buffer.IsFull(); entryCount++ {
+		for buffer.Clear(); !buffer.IsFull(); entryCount++ {
 			key = binary.BigEndian.AppendUint64(key[:0], random.Uint64N(5000))
 			key = binary.BigEndian.AppendUint64(key, random.Uint64N(1<<45))
 			buffer.Add(key, nil, 0)

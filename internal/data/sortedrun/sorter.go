@@ -18,8 +18,9 @@ type Sorter struct {
 	runs      runHeap
 }
 
-// NewSorter returns a sorter that uses an empty buffer, and a file in directory. The caller must close it.
+// NewSorter returns a sorter that uses buffer, and a file in directory. The caller must close it.
 func NewSorter(buffer *Buffer, directory string) *Sorter {
+	buffer.Clear()
 	return &Sorter{buffer: buffer, directory: directory}
 }
 
@@ -47,9 +48,11 @@ func (s *Sorter) spill() error {
 	run := &spilledRun{file: s.file}
 	var writer BlockWriter
 	var block []byte
-	for index := range s.buffer.Len() {
-		writer.Add(s.buffer.Get(index))
-		if writer.IsFull() || index == s.buffer.Len()-1 {
+	remainingCount := s.buffer.Len()
+	for entry := range s.buffer.All(0, remainingCount) {
+		writer.Add(entry)
+		remainingCount--
+		if writer.IsFull() || remainingCount == 0 {
 			block = writer.Finish(block[:0])
 			if _, err := s.file.Write(block); err != nil {
 				return err
@@ -69,8 +72,7 @@ func (s *Sorter) Finish(visit func(key, value []byte) error) error {
 		return s.mergeRuns(visit)
 	}
 	s.buffer.Sort()
-	for index := range s.buffer.Len() {
-		entry := s.buffer.Get(index)
+	for entry := range s.buffer.All(0, s.buffer.Len()) {
 		if err := visit(entry.Key, entry.Value); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/jackc/pgerrcode"
 
@@ -14,13 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
-// pauseCheckEntryCount is the number of entries between two chances for queries to run.
-const pauseCheckEntryCount = 512
-
-var (
-	sortBufferPool  = sync.Pool{New: func() any { return new(sortedrun.Buffer) }}
-	errDuplicateKey = errors.New("duplicate key")
-)
+var errDuplicateKey = errors.New("duplicate key")
 
 // seal is a decoded bulkpb.Seal.
 type seal struct {
@@ -68,10 +61,14 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	if err != nil {
 		return nil, err
 	}
-	output := newExtentWriter(s.Files)
+	output := s.newExtentWriter(ctx)
 	defer output.close()
 	output.addSpans(request.Spans...)
-	err = build.writeSegments(ctx, runs.directory, output)
+	err = s.workers.run(ctx, func(buffer *sortedrun.Buffer) error {
+		sorter := sortedrun.NewSorter(buffer, runs.directory)
+		defer sorter.Close()
+		return build.writeSegments(sorter, output)
+	})
 	if errors.Is(err, errDuplicateKey) {
 		return build.reply, build.findOrigins()
 	}
@@ -84,29 +81,12 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	return build.reply, built.runs.remove()
 }
 
-func (b *partitionBuild) writeSegments(ctx context.Context, directory string, output *extentWriter) error {
-	if err := b.workers.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer b.workers.Release(1)
-	buffer := sortBufferPool.Get().(*sortedrun.Buffer)
-	defer sortBufferPool.Put(buffer)
-	buffer.Reset(job.SortMemoryBytes)
-	sorter := sortedrun.NewSorter(buffer, directory)
-	defer sorter.Close()
+func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentWriter) error {
 	if err := b.readEntries(func(_ uint64, entry *sortedrun.Entry) error { return sorter.Add(entry.Key, entry.Value) }); err != nil {
 		return err
 	}
-	pacer, entryCount := b.DB.NewTaskPacer(), 0
 	var previousKey []byte
 	err := sorter.Finish(func(key, value []byte) error {
-		entryCount++
-		if entryCount%pauseCheckEntryCount == 0 {
-			pacer.PauseIfDue()
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-		}
 		if bytes.Equal(key, previousKey) {
 			return b.recordDuplicate(key)
 		}
@@ -121,14 +101,13 @@ func (b *partitionBuild) writeSegments(ctx context.Context, directory string, ou
 
 // readEntries visits the entries of the finished uploads, and then fails if any is missing.
 func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedrun.Entry) error) error {
-	pacer := b.DB.NewTaskPacer()
 	var reader sortedrun.BlockReader
 	var entryCount uint64
 	err := b.runs.visitFrames(func(stored frame) error {
 		if !b.seal.isFinishedUpload[stored.uploadID] {
 			return nil
 		}
-		pacer.PauseIfDue()
+		b.Pause()
 		if err := reader.Reset(stored.block); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/base/sampling"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -81,7 +82,7 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 	}
 	var sample sampling.Sample[sampledEntry]
 	reply := &bulkpb.SampleReply{Sample: &bulkpb.Sample{}}
-	err = s.scanSource(ctx, request.Source, func(key, value []byte) error {
+	addEntry := func(key, value []byte) error {
 		reply.EntryCount++
 		level, isKept := sample.Draw()
 		if !isKept || request.Derivation == nil {
@@ -93,7 +94,8 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 			sample.Halve()
 		}
 		return err
-	})
+	}
+	err = s.workers.run(ctx, func(*sortedrun.Buffer) error { return s.scanSource(ctx, request.Source, addEntry) })
 	for sampled := range sample.All() {
 		reply.Sample.Keys = append(reply.Sample.Keys, sampled.key)
 		reply.Sample.Weights = append(reply.Sample.Weights, sampled.sizeBytes*reply.EntryCount/uint64(sample.Len()))
@@ -110,17 +112,21 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 	if err != nil {
 		return nil, err
 	}
-	sender := job.NewSender(ctx, s.Node, plan, min(plan.GetSenderMemoryBytes(), job.SortMemoryBytes))
-	defer sender.Close()
-	err = s.scanSource(ctx, request.Source, func(key, value []byte) error {
-		if err := derived.derive(key, value); err != nil {
-			return err
+	var part *bulkpb.Part
+	err = s.workers.run(ctx, func(buffer *sortedrun.Buffer) error {
+		sender := job.NewSender(ctx, s.Node, plan, buffer)
+		defer sender.Close()
+		err := s.scanSource(ctx, request.Source, func(key, value []byte) error {
+			if err := derived.derive(key, value); err != nil {
+				return err
+			}
+			sender.Add(derived.Key, derived.Value, 0)
+			return sender.FlushIfFull()
+		})
+		if err == nil {
+			part, err = sender.Finish()
 		}
-		sender.Add(derived.Key, derived.Value, 0)
-		return sender.FlushIfFull()
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return sender.Finish()
+	return part, err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -44,6 +43,7 @@ func (s *Service) exportSpans(ctx context.Context, request *bulkpb.ExportRequest
 		return nil, err
 	}
 	defer snapshot.Close()
+	archive.Pause = s.Pause
 	e := &export{archive: archive, snapshot: snapshot, reply: &bulkpb.ExportReply{}}
 	// With a fixed salt, a delta that has not changed gives the same file again.
 	e.deltaWriter = segment.NewWriter(&e.deltaContent, segment.WriterOptions{Salt: 1})
@@ -105,13 +105,13 @@ func (e *export) copyFile(ctx context.Context, file *files.File) error {
 	if isPresent, err := e.archive.HasSegment(ctx, file.Checksum[:], file.Size()); isPresent || err != nil {
 		return err
 	}
-	e.content = slices.Grow(e.content[:0], int(file.Size()))[:file.Size()]
-	_, err := file.Device.ReadAt(e.content, 0)
-	if err == nil && sha256.Sum256(e.content) != file.Checksum {
-		err = segment.ErrCorrupt
-	}
+	e.content = slices.Grow(e.content[:0], int(file.Size()))
+	err := file.ReadAndVerify(func(chunk []byte) error {
+		e.archive.Pause()
+		e.content = append(e.content, chunk...)
+		return ctx.Err()
+	})
 	if err != nil {
-		file.ReportDamage(err)
 		return fmt.Errorf("read segment file %v: %w", file.Checksum, err)
 	}
 	e.reply.WrittenBytes += uint64(len(e.content))

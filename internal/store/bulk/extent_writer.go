@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -18,7 +20,8 @@ const (
 
 // extentWriter turns the sorted entries of disjoint spans into segment files, and extents that cover the spans.
 type extentWriter struct {
-	directory *files.Directory
+	ctx   context.Context
+	store *Store
 	// spans are those that no extent covers yet. start is where the next extent begins, within the first.
 	spans []*storepb.Span
 	start []byte
@@ -33,8 +36,15 @@ type extentWriter struct {
 }
 
 // newExtentWriter returns a writer whose files exist until it is closed.
-func newExtentWriter(directory *files.Directory) *extentWriter {
-	return &extentWriter{directory: directory, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &directory.Models})}
+func (s *Store) newExtentWriter(ctx context.Context) *extentWriter {
+	return &extentWriter{ctx: ctx, store: s, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models})}
+}
+
+func (w *extentWriter) createFile() (*files.Writer, error) {
+	if err := cmp.Or(w.ctx.Err(), w.store.CheckSpace(maxFileBytes)); err != nil {
+		return nil, err
+	}
+	return w.store.Files.Create()
 }
 
 // addSpans precedes the entries of spans, which follow all earlier ones.
@@ -49,17 +59,20 @@ func (w *extentWriter) addSpans(spans ...*storepb.Span) {
 func (w *extentWriter) addFile(extent *storepb.Extent, content []byte) error {
 	w.extents = append(w.extents, extent)
 	checksum := segment.Checksum(extent.Checksum)
-	if file := w.directory.Acquire(checksum); file != nil {
+	if file := w.store.Files.Acquire(checksum); file != nil {
 		w.committed = append(w.committed, file)
 		return nil
 	}
-	output, err := w.directory.Create()
+	output, err := w.createFile()
 	if err != nil {
 		return err
 	}
 	defer output.Abort()
-	if _, err := output.Write(content); err != nil {
-		return err
+	for chunk := range slices.Chunk(content, minFileBytes) {
+		w.store.Pause()
+		if _, err := output.Write(chunk); err != nil {
+			return err
+		}
 	}
 	return w.commitFile(output, checksum)
 }
@@ -89,7 +102,7 @@ func (w *extentWriter) add(key, value []byte) (err error) {
 		}
 	}
 	if w.file == nil {
-		w.file, err = w.directory.Create()
+		w.file, err = w.createFile()
 		if err != nil {
 			return err
 		}

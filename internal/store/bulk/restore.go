@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 // backupFile is the last file that a restore has read for one purpose.
@@ -61,7 +62,8 @@ func (s *Service) restoreExtents(ctx context.Context, request *bulkpb.RestoreReq
 	if err != nil {
 		return nil, err
 	}
-	r := &restore{Service: s, archive: archive, indexID: request.IndexId, output: newExtentWriter(s.Files)}
+	archive.Pause = s.Pause
+	r := &restore{Service: s, archive: archive, indexID: request.IndexId, output: s.newExtentWriter(ctx)}
 	defer r.output.close()
 	if err := r.writeSegments(ctx, request.Extents); err != nil {
 		return nil, s.convertDiskError(err)
@@ -106,19 +108,20 @@ func (r *restore) rewriteExtent(ctx context.Context, extent *bulkpb.BackupExtent
 		return err
 	}
 	hasDelta, err := r.delta.seek(ctx, r.archive, extent.DeltaChecksum, extent)
-	if err == nil {
-		err = r.workers.Acquire(ctx, 1)
-	}
 	if err != nil {
 		return err
 	}
-	defer r.workers.Release(1)
 	r.output.addSpans(backup.MoveSpan(extent.Start, extent.End, r.indexID))
+	return r.workers.run(ctx, func(*sortedrun.Buffer) error { return r.mergeEntries(hasBase, hasDelta) })
+}
+
+func (r *restore) mergeEntries(hasBase, hasDelta bool) (err error) {
+	const pauseEntryCount = 1024
 	base, delta := &r.base.entries, &r.delta.entries
-	key, pacer := encoding.AppendIndexID(nil, r.indexID), r.DB.NewTaskPacer()
+	key := encoding.AppendIndexID(nil, r.indexID)
 	for count := 0; (hasBase || hasDelta) && err == nil; count++ {
-		if count%pauseCheckEntryCount == 0 {
-			pacer.PauseIfDue()
+		if count%pauseEntryCount == 0 {
+			r.Pause()
 		}
 		if !hasDelta || hasBase && bytes.Compare(base.Key(), delta.Key()) < 0 {
 			key = append(key[:encoding.IndexIDLength], base.Key()[encoding.IndexIDLength:]...)

@@ -21,18 +21,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
@@ -41,7 +38,6 @@ const (
 	cleanupInterval = time.Second
 	// maxOpenRunFileCount is the number of file descriptors that one job keeps open.
 	maxOpenRunFileCount = 1024
-	maxWorkerCount      = 4
 )
 
 // Store is what the service uses of its store.
@@ -50,16 +46,20 @@ type Store struct {
 	RunDirectory string
 	Node         *transport.Node
 	Meta         *metaclient.Client
-	DB           *disk.DB
 	Files        *files.Directory
 	OpenSnapshot func(context.Context, *storepb.SnapshotRef) (*mvcc.Snapshot, error)
+	// SortMemoryBytes bounds the memory of all sorts. It is free while no job runs.
+	SortMemoryBytes int
+	// Pause lets queries run if background work has used its share of the CPU.
+	Pause func()
+	// CheckSpace fails with syscall.ENOSPC unless byteCount more bytes leave the disk's reserve intact.
+	CheckSpace func(byteCount int64) error
 }
 
 // Service serves the methods of package bulkpb.
 type Service struct {
 	Store
-	// workers bounds the tasks that hold sort memory.
-	workers *semaphore.Weighted
+	workers *workerPool
 
 	mutex sync.Mutex
 	jobs  map[uint64]*jobRuns
@@ -84,27 +84,15 @@ type partition struct {
 
 // NewService returns a service whose handlers are registered.
 func NewService(store Store) *Service {
-	workerCount := min((machine.GetCoreCount()+1)/2, maxWorkerCount)
-	s := &Service{Store: store, workers: semaphore.NewWeighted(int64(workerCount)), jobs: map[uint64]*jobRuns{}}
+	s := &Service{Store: store, workers: newWorkerPool(store.SortMemoryBytes, store.Pause), jobs: map[uint64]*jobRuns{}}
 	transport.HandleProto(s.Node, bulkpb.MethodAppendRuns, s.appendRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodCountRuns, s.countRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodBuild, s.buildPartition)
-	transport.HandleProto(s.Node, bulkpb.MethodSample, runOnWorker(s, s.sampleEntries))
-	transport.HandleProto(s.Node, bulkpb.MethodDerive, runOnWorker(s, s.deriveEntries))
+	transport.HandleProto(s.Node, bulkpb.MethodSample, s.sampleEntries)
+	transport.HandleProto(s.Node, bulkpb.MethodDerive, s.deriveEntries)
 	transport.HandleProto(s.Node, bulkpb.MethodExport, s.exportSpans)
 	transport.HandleProto(s.Node, bulkpb.MethodRestore, s.restoreExtents)
 	return s
-}
-
-// runOnWorker returns a handler that waits for one of the service's workers.
-func runOnWorker[Request, Reply any](s *Service, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
-	return func(ctx context.Context, request Request) (reply Reply, err error) {
-		if err := s.workers.Acquire(ctx, 1); err != nil {
-			return reply, err
-		}
-		defer s.workers.Release(1)
-		return handle(ctx, request)
-	}
 }
 
 func (s *Service) getJobRuns(jobID uint64) *jobRuns {
@@ -128,6 +116,9 @@ func (j *jobRuns) getPartition(number uint32) *partition {
 
 func (s *Service) appendRuns(_ context.Context, request *bulkpb.AppendRunsRequest) (*bulkpb.AppendRunsReply, error) {
 	runs := s.getJobRuns(request.JobId)
+	if err := s.CheckSpace(0); err != nil {
+		return nil, s.convertDiskError(err)
+	}
 	var buffer []byte
 	for _, block := range request.Blocks {
 		if err := runs.getPartition(block.PartitionNumber).runs.appendBlock(request.UploadId, block, &buffer); err != nil {
@@ -172,6 +163,7 @@ func (s *Service) convertDiskError(err error) error {
 // RunCleanup deletes the runs of jobs that have ended, until ctx ends.
 func (s *Service) RunCleanup(ctx context.Context) {
 	for range wait.Tick(ctx, cleanupInterval) {
+		s.workers.releaseIdleMemory()
 		if err := s.removeEndedJobs(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot delete the sorted runs of ended jobs", "error", err)
 		}

@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 )
@@ -122,12 +123,17 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 	if err != nil {
 		return nil, err
 	}
-	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetSenderMemoryBytes())
+	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetBatchBytes()*4/3)
 	if err != nil {
 		return nil, err
 	}
 	defer i.manager.pool.Release(memoryBytes)
-	sender := job.NewSender(ctx, i.manager.client.Node, plan, memoryBytes)
+	buffer, err := sortedrun.NewBuffer(memoryBytes * 3 / 4)
+	if err != nil {
+		return nil, err
+	}
+	defer buffer.Close()
+	sender := job.NewSender(ctx, i.manager.client.Node, plan, buffer)
 	defer sender.Close()
 	var entry encoding.Entry
 	maximums := make([]int64, len(input.IdentityPositions))
