@@ -25,7 +25,7 @@ func (a *Aggregate) DependsOnOrder() bool { return a.GetPartialName() == "" }
 func (a *Aggregate) WithOrder(keys []OrderKey, isDistinct bool) (*Aggregate, error) {
 	var texts []string
 	for _, key := range keys {
-		if isDistinct && !slices.ContainsFunc(a.arguments, func(argument Expr) bool { return AreEqual(stripRelabel(argument), stripRelabel(key.Value)) }) {
+		if isDistinct && !slices.ContainsFunc(a.arguments, func(argument Expr) bool { return AreEqual(StripRelabel(argument), StripRelabel(key.Value)) }) {
 			return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 		texts = append(texts, key.String())

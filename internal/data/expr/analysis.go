@@ -23,3 +23,29 @@ func CanFail(root Expr) bool {
 		return false
 	})
 }
+
+// DependsOnContext reports whether root, which reads no column, can differ between two executions.
+func DependsOnContext(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		switch node := node.(type) {
+		case *Constant, *And, *Or, *Not, *NullTest, *Like:
+			return false
+		case *Comparison:
+			return node.Left.Type().IsDateTime() && node.Left.Type().Kind != node.Right.Type().Kind
+		case *Call:
+			return node.function.volatility != immutable
+		}
+		return true
+	})
+}
+
+// IsStrict reports whether node is NULL if one of its operands is.
+func IsStrict(node Expr) bool {
+	switch node := node.(type) {
+	case *Comparison, *Like, *Not:
+		return true
+	case *Call:
+		return !node.function.acceptsNull
+	}
+	return false
+}

@@ -78,7 +78,8 @@ func NewSubscript(array, index Expr) (Expr, error) {
 	return subscript.newCall(array, index), nil
 }
 
-func countElements(array types.Datum) (count int64) {
+// CountElements returns the length of an array, and 0 for NULL.
+func CountElements(array types.Datum) (count int64) {
 	for range array.Elements() {
 		count++
 	}
@@ -90,10 +91,10 @@ func getArrayFunctions(arrayType types.Type) registry {
 	result := registry{}
 	elementType := arrayType.Element()
 	result.add("cardinality", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
-		return types.NewInt(countElements(values[0])), nil
+		return types.NewInt(CountElements(values[0])), nil
 	}, arrayType)
 	result.add("array_length array_upper", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
-		if count := countElements(values[0]); count > 0 && values[1].Int() == 1 {
+		if count := CountElements(values[0]); count > 0 && values[1].Int() == 1 {
 			return types.NewInt(count), nil
 		}
 		return types.Null, nil

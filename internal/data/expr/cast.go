@@ -94,10 +94,10 @@ func (c cast) newCall(operand Expr, target types.Type) Expr {
 	return implementation.newCall(operand)
 }
 
-// stripRelabel removes casts that change neither a value nor its order, such as varchar to text.
-func stripRelabel(operand Expr) Expr {
+// StripRelabel removes casts that change neither a value nor its order, such as varchar to text.
+func StripRelabel(operand Expr) Expr {
 	if call, ok := operand.(*Call); ok && call.function.syntax == relabelSyntax && !call.Type().IsArray {
-		return stripRelabel(call.Arguments[0])
+		return StripRelabel(call.Arguments[0])
 	}
 	return operand
 }

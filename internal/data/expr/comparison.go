@@ -43,6 +43,9 @@ func (o CompareOperator) Negate() CompareOperator {
 	return [...]CompareOperator{NotEqual, Equal, GreaterOrEqual, Greater, LessOrEqual, Less}[o]
 }
 
+// AcceptsEqual reports whether the operator holds for equal operands.
+func (o CompareOperator) AcceptsEqual() bool { return o.accepts(0) }
+
 // accepts reports whether the operator holds for operands with the order -1, 0 or 1.
 func (o CompareOperator) accepts(order int) bool {
 	const less, equal, greater = 1, 2, 4
@@ -137,7 +140,7 @@ func NewComparison(operator CompareOperator, left, right Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Comparison{Operator: operator, Left: stripRelabel(left), Right: stripRelabel(right), ordering: order}, nil
+	return &Comparison{Operator: operator, Left: StripRelabel(left), Right: StripRelabel(right), ordering: order}, nil
 }
 
 func (c *Comparison) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
@@ -151,7 +154,7 @@ func (c *Comparison) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 func (c *Comparison) String() string   { return fmt.Sprintf("(%s %s %s)", c.Left, c.Operator, c.Right) }
 func (c *Comparison) Operands() []Expr { return []Expr{c.Left, c.Right} }
 func (c *Comparison) WithOperands(operands []Expr) Expr {
-	return &Comparison{Operator: c.Operator, Left: operands[0], Right: operands[1], ordering: c.ordering}
+	return &Comparison{Operator: c.Operator, Left: StripRelabel(operands[0]), Right: StripRelabel(operands[1]), ordering: c.ordering}
 }
 
 // NewBetween returns operand [NOT] BETWEEN [SYMMETRIC] low AND high, expanded into comparisons.

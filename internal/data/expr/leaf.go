@@ -41,6 +41,9 @@ func NewConstant(value types.Datum, dataType types.Type) *Constant {
 	return &Constant{Value: value, DataType: dataType}
 }
 
+// NewBoolean returns TRUE or FALSE.
+func NewBoolean(value bool) Expr { return NewConstant(types.NewBool(value), types.Bool) }
+
 // ParseNumberLiteral returns the integer, bigint or numeric constant that text denotes.
 func ParseNumberLiteral(text string) (*Constant, error) {
 	if value, err := types.ParseText(types.Int8, text, nil); err == nil {

@@ -43,7 +43,7 @@ func newLike(name string, operator likeOperator, operand, pattern Expr) (Expr, e
 	if err != nil {
 		return nil, err
 	}
-	like := &Like{Operand: stripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase}
+	like := &Like{Operand: StripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase}
 	return negateIf(operator.isNegated, like, nil)
 }
 
@@ -99,6 +99,11 @@ func CheckLikePattern(pattern string) error {
 		return errTrailingEscape
 	}
 	return nil
+}
+
+// HasLikePrefix reports whether AppendLikePrefix appends anything for a valid pattern.
+func HasLikePrefix(pattern string) bool {
+	return pattern != "" && pattern[0] != '%' && pattern[0] != '_'
 }
 
 // AppendLikePrefix appends the bytes with which every match of pattern starts.

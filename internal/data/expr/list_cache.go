@@ -85,7 +85,7 @@ func (l *sortedList) sortElements(ctx *Context) bool {
 	if err != nil || len(array.Bytes()) == 0 {
 		return false
 	}
-	l.elements = make([]types.Datum, 0, countElements(array))
+	l.elements = make([]types.Datum, 0, CountElements(array))
 	for element := range array.Elements() {
 		if element.IsNull() {
 			l.hasNull = true

@@ -44,7 +44,7 @@ func NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Quantified{Operator: compareOperator, IsAll: isAll, Left: stripRelabel(left), Array: array, ordering: order}, nil
+	return &Quantified{Operator: compareOperator, IsAll: isAll, Left: StripRelabel(left), Array: array, ordering: order}, nil
 }
 
 // NewIn returns left [NOT] IN (values): a Quantified, or comparisons if there is one value, values

@@ -79,6 +79,8 @@ func (q *Query) buildExpansion(s *stage) expansion {
 		return &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}
 	case *plan.Nested:
 		return q.buildNestedExpansion(s, step)
+	case *plan.Iterate:
+		return q.buildIterate(s, step)
 	case *plan.Alternatives:
 		return q.buildAlternatives(s)
 	}
@@ -95,7 +97,8 @@ func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	result := &sorter{
 		query: q, account: q.newAccount(s, memoryForRows), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
-		rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
+		keepsFirstRow: step.KeepsFirstRow,
+		rows:          rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {
 		result.keys = append(result.keys, sortKey{

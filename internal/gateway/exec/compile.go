@@ -87,6 +87,10 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			}
 		case *plan.Alternatives:
 			writtenSlots = c.compileBranches(s, step)
+		case *plan.Iterate:
+			c.writtenCount++
+			c.slotOrder[step.Previous], s.outputSlots = c.writtenCount, []int{step.Previous}
+			s.children = c.compileSteps(step.Steps, []int{c.writtenCount}, 0)
 		case *plan.HashJoin:
 			s.children = c.compileSteps(step.Build, []int{0}, 0)
 		case *plan.SharedScan:
@@ -138,6 +142,8 @@ func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
 				live = s.outputSlots
 			}
 			read = c.analyzeLiveness(s.children, live)
+		case *plan.Iterate:
+			read = slices.DeleteFunc(slices.Clone(c.analyzeLiveness(s.children, append([]int{step.Value}, s.outputSlots...))), isWritten)
 		case *plan.Alternatives:
 			for _, branch := range s.branches {
 				read = append(read, c.analyzeLiveness(branch, s.outputSlots)...)

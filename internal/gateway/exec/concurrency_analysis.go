@@ -60,6 +60,8 @@ func listPipelines(step plan.Step) [][]plan.Step {
 	switch step := step.(type) {
 	case *plan.Nested:
 		return [][]plan.Step{step.Steps}
+	case *plan.Iterate:
+		return [][]plan.Step{step.Steps}
 	case *plan.HashJoin:
 		return [][]plan.Step{step.Build}
 	case *plan.Alternatives:

@@ -83,9 +83,14 @@ type explainer struct {
 }
 
 func (e *explainer) explainStages(stages []*stage) []ExplainedStep {
-	steps := make([]ExplainedStep, len(stages))
-	for i, s := range stages {
-		step := &steps[i]
+	steps := []ExplainedStep{}
+	for _, s := range stages {
+		if e.countShownBranches(s) == 1 {
+			steps = append(steps, e.explainStages(s.branches[0])...)
+			continue
+		}
+		steps = append(steps, ExplainedStep{})
+		step := &steps[len(steps)-1]
 		step.Title, step.Details = e.describeStep(s.step)
 		if s.prefetchSource != nil {
 			step.Details = append(step.Details, "Starts With: "+s.prefetchSource.step.(*plan.Lookup).IndexName)
@@ -105,8 +110,21 @@ func (e *explainer) explainStages(stages []*stage) []ExplainedStep {
 	return steps
 }
 
+// countShownBranches leaves out the fallbacks, unless one has given the result.
+func (e *explainer) countShownBranches(s *stage) int {
+	step, hasBranches := s.step.(*plan.Alternatives)
+	if !hasBranches {
+		return 0
+	}
+	competitorCount := len(s.branches) - step.FallbackCount
+	if profile := e.profiles[s]; profile != nil && profile.winCounts[competitorCount] > 0 {
+		return len(s.branches)
+	}
+	return competitorCount
+}
+
 func (e *explainer) explainBranches(s *stage) (branches []ExplainedStep) {
-	for i, stages := range s.branches {
+	for i, stages := range s.branches[:e.countShownBranches(s)] {
 		branch := ExplainedStep{Title: fmt.Sprint("Plan ", i+1), Steps: e.explainStages(stages)}
 		if i >= len(s.branches)-s.step.(*plan.Alternatives).FallbackCount {
 			branch.Title += ", if memory is short"

@@ -36,6 +36,8 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 			details = []string{"Memoized"}
 		}
 		return nestedKindNames[step.Kind], details
+	case *plan.Iterate:
+		return "Skip Scan", nil
 	case *plan.Alternatives:
 		return "Alternatives", nil
 	case *plan.HashJoin:

@@ -33,10 +33,14 @@ type sorter struct {
 	isTruncated bool
 	// mayTruncate is plan.Sort.MayTruncate. isOverflowed reports that it has set rowLimit for this run.
 	mayTruncate, isOverflowed bool
+	keepsFirstRow             bool
 }
 
 func (s *sorter) open(output demand) demand {
 	s.rowLimit, s.isOverflowed = output.exactRows, false
+	if s.keepsFirstRow {
+		s.rowLimit = 1
+	}
 	if !s.isPresorted || output.groupRows == 0 {
 		return demand{}
 	}

@@ -76,6 +76,8 @@ type Sort struct {
 	// MayTruncate lets the sort drop its last rows when it holds a quarter of the query's budget, for
 	// a LIMIT that steps which may drop rows separate it from. Reading a dropped row is an error.
 	MayTruncate bool
+	// KeepsFirstRow lets the sort drop all rows of a run but the first, for DISTINCT ON.
+	KeepsFirstRow bool
 }
 
 // SortKey is one column of an ordering.

@@ -155,6 +155,10 @@ func (s *schemaSource) generateCondition(scope []column, depth int) string {
 		return s.generateColumnCondition(s.generateExpression(scope), nil)
 	case choice < 15:
 		return s.generateColumnCondition(c, scope)
+	case choice < 17:
+		return s.generateOptionalCondition(c)
+	case depth > 0 && choice < 18:
+		return s.generateGuardedCondition(scope)
 	}
 	return s.generateColumnCondition(c, nil)
 }

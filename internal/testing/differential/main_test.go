@@ -31,7 +31,7 @@ func TestAgainstPostgres(t *testing.T) {
 	postgresDSN := startReference(t)
 	both := servers{ordex: clustertest.Start(t, cluster.Options{GatewayCount: 2}), postgresDSN: postgresDSN}
 	for name, run := range map[string]func(*testing.T, servers){
-		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy,
+		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -130,6 +130,9 @@ func (s *schemaSource) generateQuery() (sql string, rules expectation) {
 		s.hasGrouping = true
 		items = append(items, fmt.Sprintf("(SELECT %s FROM %s WHERE %s)", s.generateAggregate(inner.columns).name, inner.text, s.generateIndexCondition(inner, from.columns)))
 	}
+	if s.decide(8) && !s.isLarge {
+		items = append(items, s.generateNestedSubquery(from.columns, outputs != from))
+	}
 	rules.mayPickEqualValue = s.hasGrouping
 	return "SELECT " + prefix + strings.Join(items, ", ") + " FROM " + from.text + where + grouping + order, rules
 }

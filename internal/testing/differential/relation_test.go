@@ -57,6 +57,8 @@ func (s *schemaSource) generateRelation(outer []column, depth int) *relation {
 		return s.generateConstantRelation()
 	case choice < 80:
 		return s.generateUnion()
+	case choice < 85:
+		return s.generateSharedRelation()
 	}
 	return s.generateSubquery(nil, depth)
 }

@@ -125,6 +125,8 @@ func (s *schemaSource) generateIndex(t *table) string {
 // generateSchemaChange returns a statement that changes t, or its rows by other means than DML.
 func (s *schemaSource) generateSchemaChange(t *table) string {
 	switch choice := s.random.IntN(10); {
+	case s.decide(40):
+		return s.generateStoredExpression(t)
 	case choice < 4:
 		added := column{name: fmt.Sprintf("c%d", len(t.columns)), dataType: pick(s.source, pick(s.source, s.tables...).columns...).dataType}
 		t.columns = append(t.columns, added)

@@ -71,3 +71,8 @@ var unitsByName = func() map[string]Unit {
 
 // ParseUnit returns the unit with name, in any case, or UnitNone.
 func ParseUnit(name string) Unit { return unitsByName[strings.ToLower(name)] }
+
+// GetMaxLength returns an upper bound of the microseconds in one unit of local time.
+func (u Unit) GetMaxLength() int64 {
+	return (31*units[u].months+units[u].days)*Day + units[u].microseconds
+}

@@ -10,12 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
-	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 )
-
-// maxSpecializationCount bounds the plans for different classes of the probes of one plan.
-const maxSpecializationCount = 32
 
 // Plan is a planned statement and its compiled form.
 type Plan[C comparable] struct {
@@ -32,13 +28,7 @@ type Plan[C comparable] struct {
 	// buildWithValues plans the statement again for one execution. It is nil without probes.
 	buildWithValues func(*expr.Context) (*Plan[C], error)
 	// specializations is replaced as a whole.
-	specializations atomic.Pointer[[]specialization[C]]
-}
-
-// specialization is the plan for the executions of some classes.
-type specialization[C comparable] struct {
-	classes [optimizer.MaxProbeCount]optimizer.ValueClass
-	plan    *Plan[C]
+	specializations atomic.Pointer[specializationSet[C]]
 }
 
 // BuildPlan plans a statement without caching it.
@@ -61,6 +51,7 @@ func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options pla
 		plan.references = nil
 	}
 	if len(plan.Probes) > 0 {
+		plan.specializations.Store(&specializationSet[C]{})
 		plan.buildWithValues = func(ctx *expr.Context) (*Plan[C], error) {
 			specialized, options := &Plan[C]{}, options
 			options.Values = ctx
@@ -86,43 +77,4 @@ func (p *Plan[C]) IsCurrent(schema *catalog.Catalog) bool {
 // useEstimates keeps the estimates of the plan refreshed, and reports whether they are the newest.
 func (p *Plan[C]) useEstimates() bool {
 	return !slices.ContainsFunc(p.references, func(reference statistics.Reference) bool { return !reference.Use() })
-}
-
-// Specialize returns the plan for the execution in ctx, whose parameters include the literals. It has the
-// same parameters and result columns as p.
-func (p *Plan[C]) Specialize(ctx *expr.Context) (*Plan[C], error) {
-	if p.buildWithValues == nil {
-		return p, nil
-	}
-	var added specialization[C]
-	for i := range p.Probes {
-		added.classes[i] = p.Probes[i].Classify(ctx)
-	}
-	previous := p.specializations.Load()
-	known := p.listSpecializations()
-	for i := range known {
-		if known[i].classes == added.classes {
-			return known[i].plan, nil
-		}
-	}
-	if len(known) >= maxSpecializationCount {
-		return p, nil
-	}
-	planCounter.Inc()
-	var err error
-	if added.plan, err = p.buildWithValues(ctx); err != nil {
-		return nil, err
-	}
-	// If another session came first, a later execution adds the plan.
-	if p.specializations.CompareAndSwap(previous, new(append(slices.Clip(known), added))) && p.owner != nil {
-		p.owner.updateCharge()
-	}
-	return added.plan, nil
-}
-
-func (p *Plan[C]) listSpecializations() []specialization[C] {
-	if specializations := p.specializations.Load(); specializations != nil {
-		return *specializations
-	}
-	return nil
 }

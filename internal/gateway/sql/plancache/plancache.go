@@ -197,7 +197,7 @@ func (t *template[C]) updateCharge() {
 	defer cache.mutex.Unlock()
 	planCount := 0
 	for _, plan := range t.listVariants() {
-		planCount += 1 + len(plan.listSpecializations())
+		planCount += 1 + plan.countSpecializations()
 	}
 	if t.entry.chargedBytes > 0 {
 		cache.charge(t.entry, (planCount-t.chargedPlanCount)*(t.entry.unitBytes/len(t.entry.templates)))

@@ -13,7 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
@@ -219,30 +218,4 @@ func BenchmarkUncachedText(b *testing.B) {
 			}
 		})
 	}
-}
-
-func TestValuesOfOneFrequencyShareAPlan(t *testing.T) {
-	f := newFixture(t, 1<<20)
-	orders, _ := f.schema.GetTable("orders")
-	orders.Statistics = &catalog.Statistics{RowCount: 1e6, Columns: make([]catalog.ColumnStatistics, len(orders.Columns))}
-	orders.Statistics.Columns[1] = catalog.ColumnStatistics{
-		DistinctCount: 1e5, CommonValues: []catalog.CommonValue{{Hash: catalog.HashValue(types.Int8, types.NewInt(1)), Fraction: 0.5}},
-	}
-	getPlan := func(customerID int) *Plan[*planner.Statement] {
-		statements, err := f.Parse(nil, fmt.Sprintf("SELECT * FROM orders WHERE customer_id = %d ORDER BY id LIMIT 5", customerID))
-		require.NoError(t, err)
-		plan, err := statements[0].GetPlan(f.schema, nil)
-		require.NoError(t, err)
-		ctx := &expr.Context{}
-		require.NoError(t, statements[0].AppendLiterals(plan, ctx))
-		plan, err = plan.Specialize(ctx)
-		require.NoError(t, err)
-		return plan
-	}
-	rare := getPlan(2)
-	usedBytes := f.usedBytes
-	require.Same(t, rare, getPlan(3))
-	require.Equal(t, "orders_by_customer", rare.Plan.Steps[0].(*plan.Lookup).IndexName)
-	require.Equal(t, "orders_pkey", getPlan(1).Plan.Steps[0].(*plan.Lookup).IndexName)
-	require.Greater(t, f.usedBytes, usedBytes)
 }

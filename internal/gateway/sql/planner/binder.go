@@ -115,14 +115,12 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	case *pg.A_Const_Fval:
 		return expr.ParseNumberLiteral(value.Fval.Fval)
 	case *pg.A_Const_Boolval:
-		return newBoolean(value.Boolval.Boolval), nil
+		return expr.NewBoolean(value.Boolval.Boolval), nil
 	case *pg.A_Const_Sval:
 		return expr.NewConstant(types.NewText(value.Sval.Sval), types.Unknown), nil
 	}
 	return nil, sqlerror.NewUnsupported("a bit string constant")
 }
-
-func newBoolean(value bool) expr.Expr { return expr.NewConstant(types.NewBool(value), types.Bool) }
 
 func (b *binder) bindParameter(node *pg.ParamRef) (expr.Expr, error) {
 	if b.catalog == nil || node.Number < 1 || node.Number > parser.MaxParameterCount {

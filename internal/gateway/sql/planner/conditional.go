@@ -18,10 +18,10 @@ func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, e
 	s.buildGuard = func() (expr.Expr, error) {
 		earlier, guard, err := listTests()
 		if guard == nil {
-			guard = newBoolean(true)
+			guard = expr.NewBoolean(true)
 		}
 		if len(earlier) > 0 && err == nil {
-			guard, err = expr.NewCase(nil, earlier, slices.Repeat([]expr.Expr{newBoolean(false)}, len(earlier)), guard)
+			guard, err = expr.NewCase(nil, earlier, slices.Repeat([]expr.Expr{expr.NewBoolean(false)}, len(earlier)), guard)
 		}
 		if err != nil || buildOuter == nil {
 			return guard, err

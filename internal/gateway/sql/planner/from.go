@@ -8,9 +8,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
-	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
 // bindFrom adds the items of a FROM list to s.
@@ -255,7 +255,7 @@ func takeUsingColumn(columns *[]target, name, side string) (expr.Expr, error) {
 }
 
 func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, error) {
-	item, functions := &source{isFunction: true}, &generator{ordinalitySlot: -1}
+	item, functions := &source{isFunction: true}, &setfunction.Group{}
 	for _, element := range node.Functions {
 		parts := element.GetList().Items
 		if len(node.Coldeflist) > 0 || parts[1].GetList() != nil {
@@ -277,16 +277,15 @@ func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, e
 		}
 	}
 	if node.Ordinality {
-		column := b.slots.Add("ordinality", types.Int8)
-		functions.ordinalitySlot = column.Slot
+		column := functions.AddOrdinality(&b.slots)
 		item.columns = append(item.columns, target{name: column.Name, value: column})
 	}
-	s.block.Relations = append(s.block.Relations, functions.newRelation())
+	s.block.Relations = append(s.block.Relations, functions.NewRelation())
 	return item, nil
 }
 
 // bindTableFunction adds a call in FROM to functions. A scalar function gives one row.
-func (b *binder) bindTableFunction(s *scope, node *pg.Node, functions *generator) ([]*expr.Column, error) {
+func (b *binder) bindTableFunction(s *scope, node *pg.Node, functions *setfunction.Group) ([]*expr.Column, error) {
 	if call := node.GetFuncCall(); call != nil && isSetFunction(call) {
 		return b.bindSetFunction(s, call, functions)
 	}
@@ -297,5 +296,5 @@ func (b *binder) bindTableFunction(s *scope, node *pg.Node, functions *generator
 	if err != nil {
 		return nil, err
 	}
-	return []*expr.Column{functions.add(&b.slots, scalarFunction{value})}, nil
+	return []*expr.Column{functions.Add(&b.slots, setfunction.NewScalar(value))}, nil
 }

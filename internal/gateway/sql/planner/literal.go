@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
 // LiteralParameter is a literal of the statement text that the plan reads as parameters.
@@ -211,11 +212,11 @@ func (b *binder) isWholeLiteral(index int, lists []*pg.Node) bool {
 
 // bindRowsLiteral binds the rows literal at index as one array for each of the first width target columns.
 func (i *insertBinder) bindRowsLiteral(index, width int) error {
-	rows, functions := LiteralParameter{LiteralIndex: index, parameterIndex: len(i.parameters.Types)}, &generator{ordinalitySlot: -1}
+	rows, functions := LiteralParameter{LiteralIndex: index, parameterIndex: len(i.parameters.Types)}, &setfunction.Group{}
 	for _, position := range i.positions[:width] {
 		column := &i.table.Columns[position]
 		rows.columns = append(rows.columns, i.newCellConverter(column))
-		values := functions.add(&i.slots, unnestFunction{i.addParameter(column.Type.Base().Array())})
+		values := functions.Add(&i.slots, setfunction.NewUnnest(i.addParameter(column.Type.Base().Array())))
 		isAccepted, err := i.acceptsValue(position)
 		if err != nil {
 			return err
@@ -225,6 +226,6 @@ func (i *insertBinder) bindRowsLiteral(index, width int) error {
 		}
 	}
 	i.literalParameters = append(i.literalParameters, rows)
-	i.scope.query.Relations = append(i.scope.query.Relations, functions.newRelation())
+	i.scope.query.Relations = append(i.scope.query.Relations, functions.NewRelation())
 	return nil
 }

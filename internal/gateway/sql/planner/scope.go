@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
 // Names of clauses, as PostgreSQL's messages have them, that the binder treats specially.
@@ -27,7 +28,7 @@ type level struct {
 	// allSources has every FROM item, also those that a clause cannot see.
 	allSources []*source
 	// setFunctions collects the set-returning functions of the select list.
-	setFunctions *generator
+	setFunctions *setfunction.Group
 	// keyColumns has the keys of ORDER BY, GROUP BY and DISTINCT ON that are not in the select list.
 	keyColumns []*expr.Column
 }

@@ -3,7 +3,14 @@ package planner
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
 // addSelectListFunctions joins the set-returning functions of a select list to query. As in PostgreSQL,
@@ -54,4 +61,62 @@ func postponeFunctions(inner logical.Query, functions *logical.Relation) *logica
 		return nil
 	}
 	return outer
+}
+
+func isSetFunction(node *pg.FuncCall) bool {
+	name, _ := getBuiltInName(node.Funcname)
+	return name == "unnest" || name == "generate_series"
+}
+
+// bindSetFunction adds a call to functions, and returns its columns: one, or one per array of unnest.
+func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunction.Group) ([]*expr.Column, error) {
+	name := getLastString(node.Funcname)
+	if err := checkPlainCall(node, name); err != nil {
+		return nil, err
+	}
+	arguments, err := b.bindExpressions(s, node.Args)
+	if err != nil {
+		return nil, err
+	}
+	if name != "unnest" {
+		function, err := setfunction.NewSeries(arguments)
+		if err != nil {
+			return nil, b.locateError(err, node.Location)
+		}
+		return []*expr.Column{functions.Add(&b.slots, function)}, nil
+	}
+	var columns []*expr.Column
+	for _, array := range arguments {
+		if array.Type() == types.Unknown {
+			return nil, addPosition(setfunction.NewCallError(pgerrcode.AmbiguousFunction, name, arguments, "is not unique"), node.Location)
+		}
+		if array.Type().IsArray {
+			column := functions.Add(&b.slots, setfunction.NewUnnest(array))
+			b.inheritCollation(column, array)
+			columns = append(columns, column)
+		}
+	}
+	if len(columns) == 0 || len(columns) < len(arguments) {
+		return nil, addPosition(setfunction.NewCallError(pgerrcode.UndefinedFunction, name, arguments, "does not exist"), node.Location)
+	}
+	return columns, nil
+}
+
+// bindSelectListSetFunction treats a set-returning function in the select list as a lateral FROM item.
+func (b *binder) bindSelectListSetFunction(s *scope, node *pg.FuncCall) (expr.Expr, error) {
+	if !s.allowsSetFunctions {
+		return nil, sqlerror.NewUnsupported("a set-returning function outside FROM and the top of the select list")
+	}
+	if s.setFunctions == nil {
+		s.setFunctions = &setfunction.Group{}
+	}
+	columns, err := b.bindSetFunction(s.withClause("arguments of a set-returning function"), node, s.setFunctions)
+	if err != nil {
+		return nil, err
+	}
+	if len(columns) > 1 {
+		return nil, sqlerror.New(pgerrcode.UndefinedFunction, "function unnest with several arguments exists only in FROM")
+	}
+	s.ownSlots.Add(columns[0].Slot)
+	return columns[0], nil
 }

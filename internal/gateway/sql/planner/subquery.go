@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -185,7 +187,7 @@ func (q *quantifiedBinder) addNullCase(match expr.Expr, right []expr.Expr, isNeg
 		return nil, err
 	}
 	null := expr.NewConstant(types.Null, types.Bool)
-	nullCase, err := expr.NewCase(nil, []expr.Expr{hasNull}, []expr.Expr{null}, newBoolean(isNegated))
+	nullCase, err := expr.NewCase(nil, []expr.Expr{hasNull}, []expr.Expr{null}, expr.NewBoolean(isNegated))
 	if err != nil {
 		return nil, err
 	}
@@ -195,46 +197,44 @@ func (q *quantifiedBinder) addNullCase(match expr.Expr, right []expr.Expr, isNeg
 	return expr.NewOr(match, nullCase)
 }
 
-// bindNullComparisonTest returns whether the comparison is NULL for some row. For a single field
-// that takes two tests that do not depend on the left side, so each can run once.
+// bindNullComparisonTest returns whether the comparison is NULL for some row. Either that row has a NULL,
+// which few rows do, or the left side has one. For a single field neither test reads the left side, so each runs once.
 func (q *quantifiedBinder) bindNullComparisonTest(right []expr.Expr) (expr.Expr, error) {
 	var terms []expr.Expr
-	if len(right) > 1 || !q.isNotNull(right[0]) {
-		query, right, operand, err := q.bindComparison()
-		if err != nil {
-			return nil, err
+	for side, fields := range [][]expr.Expr{right, q.left} {
+		if slices.ContainsFunc(fields, func(field expr.Expr) bool { return !q.isNotNull(field) }) {
+			term, err := q.bindNullSideTest(side == 1)
+			if err != nil {
+				return nil, err
+			}
+			terms = append(terms, term)
 		}
-		if len(right) == 1 {
-			operand = right[0]
-		}
-		isNull, err := expr.NewNullTest(operand, false)
-		if err != nil {
-			return nil, err
-		}
-		hasNull, err := q.addExistenceTest(q.scope, query, isNull, false)
-		if err != nil {
-			return nil, err
-		}
-		terms = append(terms, hasNull)
-	}
-	if len(right) == 1 && !q.isNotNull(q.left[0]) {
-		query, _, _, err := q.bindComparison()
-		if err != nil {
-			return nil, err
-		}
-		hasRow, err := q.addExistenceTest(q.scope, query, nil, false)
-		if err != nil {
-			return nil, err
-		}
-		isNull, err := expr.NewNullTest(q.left[0], false)
-		if err != nil {
-			return nil, err
-		}
-		term, err := expr.NewAnd(isNull, hasRow)
-		if err != nil {
-			return nil, err
-		}
-		terms = append(terms, term)
 	}
 	return expr.NewOr(terms...)
+}
+
+// bindNullSideTest returns whether the comparison is NULL for some row, with a NULL on the given side.
+func (q *quantifiedBinder) bindNullSideTest(isLeft bool) (expr.Expr, error) {
+	query, fields, comparison, err := q.bindComparison()
+	if err != nil {
+		return nil, err
+	}
+	if isLeft {
+		fields = q.left
+	}
+	hasNull, err := combineTerms(len(fields), false, func(i int) (expr.Expr, error) { return expr.NewNullTest(fields[i], false) })
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case len(fields) > 1:
+		return q.addExistenceTest(q.scope, query, &expr.And{Terms: []expr.Expr{hasNull, &expr.NullTest{Operand: comparison}}}, false)
+	case !isLeft:
+		return q.addExistenceTest(q.scope, query, hasNull, false)
+	}
+	hasRow, err := q.addExistenceTest(q.scope, query, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewAnd(hasNull, hasRow)
 }

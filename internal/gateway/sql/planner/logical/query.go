@@ -66,6 +66,8 @@ type Relation struct {
 	UnionOutputs []expr.Expr
 	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
 	IsDriver bool
+	// IsCosted makes a left join part of the join order even if it keeps the number of rows, so that its cost counts.
+	IsCosted bool
 }
 
 // Table is one use of a table. Its column at position i has slot FirstSlot+i.

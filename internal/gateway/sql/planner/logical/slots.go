@@ -42,6 +42,14 @@ func (s *Slots) Define(query *Query, name string, value expr.Expr) *expr.Column 
 	return column
 }
 
+// GetColumn returns value if it is a column, and otherwise defines a slot for it in query.
+func (s *Slots) GetColumn(query *Query, value expr.Expr) *expr.Column {
+	if column, ok := value.(*expr.Column); ok {
+		return column
+	}
+	return s.Define(query, value.String(), value)
+}
+
 // DefineMarker allocates a slot that is TRUE in every row of query.
 func (s *Slots) DefineMarker(query *Query, name string) *expr.Column {
 	column := s.Define(query, name, expr.NewConstant(types.NewBool(true), types.Bool))
@@ -99,6 +107,14 @@ func (s SlotSet) RemoveAll(other SlotSet) {
 	}
 }
 
+// KeepOnly removes the slots that other lacks.
+func (s *SlotSet) KeepOnly(other SlotSet) {
+	*s = (*s)[:min(len(*s), len(other))]
+	for i := range *s {
+		(*s)[i] &= other[i]
+	}
+}
+
 // Has reports whether slot is in the set.
 func (s SlotSet) Has(slot int) bool { return slot/64 < len(s) && s[slot/64]&(1<<(slot%64)) != 0 }
 
@@ -110,6 +126,13 @@ func (s SlotSet) Intersects(other SlotSet) bool {
 		}
 	}
 	return false
+}
+
+// ContainsAll reports whether every slot of other is in the set.
+func (s SlotSet) ContainsAll(other SlotSet) bool {
+	remaining := slices.Clone(other)
+	remaining.RemoveAll(s)
+	return remaining.IsEmpty()
 }
 
 // IsEmpty reports whether the set has no slot.

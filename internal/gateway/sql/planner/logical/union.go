@@ -33,7 +33,7 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 		}
 		selected := &Query{Relations: []*Relation{{Query: branch.Query}}, Conditions: []expr.Expr{isSelected}}
 		markers = append(markers, s.DefineMarker(selected, "in branch "+number.String()))
-		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, UnionOutputs: branch.Outputs})
+		union.Relations = append(union.Relations, &Relation{Join: plan.Left, Query: selected, UnionOutputs: branch.Outputs, IsCosted: true})
 	}
 	hasRow, err := expr.NewOr(markers...)
 	if err != nil {
@@ -71,15 +71,44 @@ func (q *Query) PushIntoBranches(condition expr.Expr) []*Relation {
 			}
 			return nil
 		})
-		if comparison, ok := translated.(*expr.Comparison); ok {
-			// The constructor removes a widening cast, which would hide the column from an index.
-			if rebuilt, err := expr.NewComparison(comparison.Operator, comparison.Left, comparison.Right); err == nil {
-				translated = rebuilt
-			}
-		}
 		branch, query := *relation, *relation.Query
 		query.Conditions = append(slices.Clone(query.Conditions), translated)
 		branch.Query, relations[i] = &query, &branch
 	}
 	return relations
+}
+
+// LimitBranches returns a copy of the union q whose branches give only their first count rows in order. It
+// returns nil if they are limited already, or if a key of order is not a column of q.
+func (q *Query) LimitBranches(slots *Slots, order []plan.SortKey, count expr.Expr) *Query {
+	union := *q
+	union.Relations = slices.Clone(q.Relations)
+	for i, relation := range union.Relations {
+		if relation.UnionOutputs == nil {
+			continue
+		}
+		branch, query := *relation, *relation.Query
+		if query.HasLimit() {
+			return nil
+		}
+		query.Definitions = slices.Clone(query.Definitions)
+		var columns []plan.Column
+		for _, output := range relation.UnionOutputs {
+			columns = append(columns, ConvertColumn(slots.GetColumn(&query, expr.StripRelabel(output))))
+		}
+		for _, key := range order {
+			index := slices.Index(q.UnionColumns, key.Slot)
+			if index < 0 {
+				return nil
+			}
+			key.Column = columns[index]
+			query.Order = append(query.Order, key)
+		}
+		if len(q.DistinctKeys) > 0 {
+			query.DistinctKeys = columns
+		}
+		query.Limit = count
+		branch.Query, union.Relations[i] = &query, &branch
+	}
+	return &union
 }

@@ -40,14 +40,15 @@ type tableFacts struct {
 	rowCount    float64
 }
 
-// listAccessChoices returns the ways to read the table of node under conditions.
-func (g *joinGraph) listAccessChoices(node *joinNode, conditions []expr.Expr) []*joinChoice {
-	facts := g.collectTableFacts(node, conditions)
-	var constrained, unconstrained []*joinChoice
+// listAccessChoices returns the ways to read a table.
+func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
+	node := facts.node
+	var constrained, unconstrained, skipping []*joinChoice
 	for _, index := range node.Table.Indexes {
 		if index.State != catalog.IndexPublic {
 			continue
 		}
+		skipping = append(skipping, g.listSkipChoices(facts, index)...)
 		for _, scan := range span.Derive(node.Table, index.Layout, facts.predicates) {
 			if choices := g.listScanChoices(facts, index, scan); scan.IsConstrained() {
 				constrained = append(constrained, choices...)
@@ -56,8 +57,8 @@ func (g *joinGraph) listAccessChoices(node *joinNode, conditions []expr.Expr) []
 			}
 		}
 	}
-	if len(constrained) == 0 {
-		return unconstrained
+	if len(constrained) == 0 || g.usage.keepsFullScans {
+		return slices.Concat(constrained, unconstrained, skipping)
 	}
 	// A needless scan costs the size of the table, so a condition that an index serves is only given up
 	// for an order, or if it gives none and is known to keep much of a large table.
@@ -72,10 +73,10 @@ func (g *joinGraph) listAccessChoices(node *joinNode, conditions []expr.Expr) []
 			constrained = append(constrained, choice)
 		}
 	}
-	return constrained
+	return append(constrained, skipping...)
 }
 
-func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *tableFacts {
+func (g *joinGraph) collectTableFacts(node *joinNode, conditions, implied []expr.Expr) *tableFacts {
 	facts := &tableFacts{node: node, predicates: g.analyzeConditions(node, conditions)}
 	var fixedNotNull logical.SlotSet
 	for i := range facts.predicates {
@@ -87,10 +88,13 @@ func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *t
 		}
 	}
 	facts.isSingleRow = node.Table.HasUniqueKey(fixedNotNull.Has, false)
-	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(conditions, node.outputs), getMinMatchCount(node.Table))
+	facts.predicates = append(facts.predicates, g.analyzeImplied(node, implied...)...)
+	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(conditions, node.outputs), g.getMinMatchCount())
+	outerSlots := logical.GetInputSlots(conditions...)
+	outerSlots.RemoveAll(node.outputs)
 	if facts.isSingleRow {
 		facts.rowCount = min(facts.rowCount, 1)
-	} else {
+	} else if outerSlots.IsEmpty() || !hasStatistics(node.Table) {
 		// Selectivities multiply as if columns were independent, which they rarely are.
 		facts.rowCount = max(facts.rowCount, 1)
 	}
@@ -99,14 +103,13 @@ func (g *joinGraph) collectTableFacts(node *joinNode, conditions []expr.Expr) *t
 
 // minMatchCount is the lowest guess of the rows that match one input row, and minMeasuredMatchCount
 // the lowest estimate from statistics.
-const minMatchCount, minMeasuredMatchCount = 0.05, 0.001
+const minMatchCount, minMeasuredMatchCount = 0.05, 1e-5
 
-// getMinMatchCount accepts a nil table.
-func getMinMatchCount(table *logical.Table) float64 {
-	if table != nil && hasStatistics(table) {
-		return minMeasuredMatchCount
+func (o *optimizer) getMinMatchCount() float64 {
+	if slices.ContainsFunc(o.tables, func(table *logical.Table) bool { return !hasStatistics(table) }) {
+		return minMatchCount
 	}
-	return minMatchCount
+	return minMeasuredMatchCount
 }
 
 // listScanChoices returns the directions and merges of scan that can matter to the query.
@@ -122,7 +125,7 @@ func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, sca
 	}
 	base.isKeyLookup = len(scan.Residual) == 0 && scan.IsConstrained() && !slices.ContainsFunc(facts.predicates, func(p span.Predicate) bool {
 		_, _, isEquality := p.GetFixedColumn()
-		return !isEquality || g.getExpressionDependencies(p.Condition) == facts.node.bit
+		return !p.IsImplied && (!isEquality || g.getExpressionDependencies(p.Condition) == facts.node.bit)
 	})
 	baseEstimate := g.estimateScan(facts, &base, scan)
 
@@ -191,16 +194,17 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 		entryCount += tableRowCount * g.estimateSelectivity(conditions, own)
 	}
 	entryCount = min(entryCount, tableRowCount)
-	result := estimate{cost: cost{once: stageCost, startup: spanCost}, rowCount: facts.rowCount}
+	result := estimate{cost: cost{once: stageCost, startup: spanCost + getDeviceCost(path.table, path.index)}, rowCount: min(facts.rowCount, max(entryCount, 1))}
 	if scan.IsPoints {
-		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), getPointCost(path.table)
+		entryCount, result.startup = min(entryCount, float64(scan.SpanCount)), getPointCost(path.table, path.index)
 	}
 	path.entryCount = entryCount
-	result.total = result.startup*float64(scan.SpanCount) + entryCount*(entryCost+byteCost*estimateEntryBytes(path.index.Layout))
+	result.total = result.startup*float64(scan.SpanCount) + entryCount*getEntryCost(path.table, path.index)
 	if !scan.IsConstrained() {
 		if !isKnownLarge(path.table) {
 			result.total *= fullScanRiskFactor
 		}
+		result.isFullScan = true
 		result.growthRisk = estimateMaxRowCount(path.table) / tableRowCount
 		result.isGuessed = len(scan.Residual) > 0 && !hasStatistics(path.table)
 	}
@@ -208,25 +212,14 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 	passedCount := min(max(entryCount*g.estimateSelectivity(path.indexConditions, own), facts.rowCount), entryCount)
 	if len(path.rowConditions) > 0 {
 		result.once += stageCost
-		result.total += passedCount * (transferCost + getPointCost(path.table))
+		result.total += passedCount * getFetchCost(path.table)
 	}
-	result.total += facts.rowCount * transferCost
+	result.total += result.rowCount * transferCost
 	return result
 }
 
 func isKnownLarge(table *logical.Table) bool {
 	return hasStatistics(table) && estimateRowCount(table) > maxSmallRowCount
-}
-
-// getPointCost returns the cost of reading one key of table. Those of a small table are found in caches.
-func getPointCost(table *logical.Table) float64 {
-	switch {
-	case !hasStatistics(table):
-		return pointCost
-	case isKnownLarge(table):
-		return largePointCost
-	}
-	return smallPointCost
 }
 
 func estimateEntryBytes(layout *encoding.IndexLayout) float64 {
@@ -278,5 +271,5 @@ func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 
 func (f *tableFacts) isNotNull(position int) bool {
 	return f.node.Table.Columns[position].NotNull ||
-		slices.ContainsFunc(f.predicates, func(p span.Predicate) bool { return p.RejectsNull(position) })
+		slices.ContainsFunc(f.predicates, func(p span.Predicate) bool { return !p.IsImplied && p.RejectsNull(position) })
 }

@@ -52,13 +52,17 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	var choices []*joinChoice
 	switch {
 	case node.Table != nil:
-		choices = g.listAccessChoices(node, conditions)
+		choices = g.listAccessChoices(g.collectTableFacts(node, conditions, g.listImpliedConditions(node, joined)))
 	case node.Query != nil:
-		choice, err := g.chooseSubqueryPlan(node, conditions, usage{executionCount: inputCount, isRepeated: isRepeated})
+		drivesPage := key.isFirst && g.isPage() && node.Join == plan.Inner
+		choice, err := g.chooseSubqueryPlan(node, conditions, usage{executionCount: inputCount, isRepeated: isRepeated, drivesPage: drivesPage, isInPage: g.isInPage()})
 		if err != nil {
 			return nil, err
 		}
 		choices = []*joinChoice{choice}
+		if ordered := g.chooseOrderedPlan(choice); ordered != nil {
+			choices = append(choices, ordered)
+		}
 	case node.Shared != nil:
 		choice, err := g.chooseSharedScan(node, conditions)
 		if err != nil {
@@ -77,6 +81,10 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 			// Running it for each input row would give each its own values, or only repeat its work.
 			choices = nil
 		}
+		if node.Table != nil && hasStatistics(node.Table) && !isKnownLarge(node.Table) {
+			// However few input rows are expected, a scan for each is not worth the risk.
+			choices = slices.DeleteFunc(choices, func(other *joinChoice) bool { return other.isFullScan && len(choice.hashKeys) > 0 })
+		}
 		choices = append(choices, choice)
 	}
 	if node.choices == nil {
@@ -89,6 +97,9 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) *joinChoice {
 	choice := &joinChoice{node: node, filters: conditions}
 	choice.rowCount = defaultGeneratedRowCount
+	if len(node.Arguments) > 0 && node.Arguments[0].Type().IsArray {
+		choice.rowCount = g.estimateLength(node.Arguments[0])
+	}
 	if node.Values != nil {
 		choice.rowCount = float64(len(node.Values.Rows))
 		choice.ordering.isUnique = len(node.Values.Rows) == 1
@@ -102,7 +113,7 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, usage usage) (*joinChoice, error) {
 	query, filters := node.Query, conditions
 	if node.UnionOutputs != nil {
-		usage = g.usage
+		usage.executionCount, usage.isRepeated = g.usage.executionCount, g.usage.isRepeated
 	}
 	if node.Join == plan.Inner {
 		query, filters = g.pushConditions(node, conditions)
@@ -112,17 +123,54 @@ func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, u
 	if err != nil {
 		return nil, err
 	}
+	return g.newSubqueryChoice(node, child, filters), nil
+}
+
+// chooseOrderedPlan returns a variant of the subquery of choice that gives its rows in the order of the
+// query, if an index has that order, and otherwise nil.
+func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
+	node, usage := choice.node, choice.child.graph.usage
+	query := *choice.child.original
+	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn || query.UnionColumns != nil {
+		return nil
+	}
+	for _, key := range g.query.Order {
+		if column := g.findEquivalent(key.Slot, node); column != nil {
+			key.Column = logical.ConvertColumn(column)
+		}
+		if node.outputs.Has(key.Slot) {
+			query.Order = append(query.Order, key)
+		} else if len(query.Order) > 0 {
+			break
+		}
+	}
+	if len(query.Order) == 0 {
+		return nil
+	}
+	usage.orderedDemand, usage.drivesPage = min(g.demand, defaultLimit), false
+	child, err := g.planQuery(&query, usage)
+	if err != nil || child.describeDriver().orderLevel < 2 {
+		return nil
+	}
+	return g.newSubqueryChoice(node, child, choice.filters)
+}
+
+func (g *joinGraph) newSubqueryChoice(node *joinNode, child *queryPlan, filters []expr.Expr) *joinChoice {
 	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.ordering, filters: filters}
 	switch node.Join {
+	case plan.Inner:
+		if child.graph.usage.isRepeated && !child.original.IsScalarAggregate() {
+			choice.rowCount = min(choice.rowCount, choice.matchCount)
+		}
 	case plan.Left:
 		choice.rowCount = max(choice.rowCount, 1)
 	case plan.Semi:
-		choice.rowCount, choice.ordering = min(choice.rowCount, defaultSelectivity), singleRow
+		choice.rowCount, choice.ordering = min(choice.matchCount, defaultSelectivity), singleRow
 	case plan.Anti:
 		choice.rowCount, choice.ordering = defaultSelectivity, singleRow
 	}
 	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(filters, node.outputs), min(choice.rowCount, 1)*minMatchCount)
-	return choice, nil
+	return choice
 }
 
 // pushConditions returns a copy of the subquery of node with those conditions that commute with its
@@ -172,7 +220,8 @@ func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
 	if node.Join != plan.Inner || !node.inputs.IsEmpty() {
 		return false
 	}
-	if node.Table == nil || estimateMaxRowCount(node.Table) <= maxOptionalHashRowCount {
+	// A page must not read a whole table on the word of statistics that may be out of date.
+	if node.Table == nil || hasStatistics(node.Table) && !g.avoidsBuffers && !g.isInPage() {
 		return true
 	}
 	return !slices.ContainsFunc(choices, func(choice *joinChoice) bool { return len(choice.path.spans.GetInputSlots()) > 0 })
@@ -201,13 +250,17 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 		return nil, err
 	}
 	choice.child = child
-	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), getMinMatchCount(node.Table))
+	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), g.getMinMatchCount())
 	choice.once = child.once + child.total + child.rowCount*hashInsertCost + getOverflowCost(child.rowCount*child.getGrowthRisk())
+	if len(choice.hashKeys) > 0 && node.Table == nil {
+		choice.once += g.getBufferCost()
+	}
 	choice.total = (1 + matchCount) * rowCost
-	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), getMinMatchCount(node.Table))
+	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), g.getMinMatchCount())
 	var unknown logical.SlotSet
 	node.CollectSlots(new(logical.SlotSet), &unknown)
-	if choice.ordering.isUnique = isDetermined(node.Relation, slices.Concat(keyConditions, build.Conditions), unknown); choice.ordering.isUnique {
+	choice.ordering.isUnique = isDetermined(node.Relation, slices.Concat(keyConditions, build.Conditions), unknown)
+	if choice.ordering.isUnique {
 		choice.rowCount = min(choice.rowCount, 1)
 	}
 	return choice, nil

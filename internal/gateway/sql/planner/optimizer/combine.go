@@ -15,7 +15,6 @@ import (
 // from the arguments that the stores aggregate.
 type combination struct {
 	*emitter
-	slots *logical.Slots
 	// aggregate is nil for a Distinct.
 	aggregate *plan.Aggregate
 	// keySlots has the slots that the grouping and the steps passed so far tell rows apart by.
@@ -29,14 +28,18 @@ var countRows, _ = expr.NewAggregate("count", nil)
 const minCombinedRowCount = 4
 
 // pushAggregations gives each grouping among steps, and among their inner steps, a Lookup that combines.
-func (e *emitter) pushAggregations(steps []plan.Step, slots *logical.Slots) {
+func (e *emitter) pushAggregations(steps []plan.Step) {
 	for index, step := range steps {
-		c := combination{emitter: e, slots: slots}
+		c := combination{emitter: e}
 		switch step := step.(type) {
 		case *plan.Nested:
-			e.pushAggregations(step.Steps, slots)
+			e.pushAggregations(step.Steps)
+		case *plan.Alternatives:
+			for _, branch := range step.Branches {
+				e.pushAggregations(branch)
+			}
 		case *plan.HashJoin:
-			e.pushAggregations(step.Build, slots)
+			e.pushAggregations(step.Build)
 		case *plan.Distinct:
 			c.keySlots.AddColumns(step.Keys)
 			c.searchSteps(steps[:index])
@@ -83,7 +86,7 @@ func (c *combination) searchSteps(steps []plan.Step) bool {
 
 // addInputs adds what step and its nested steps read to keySlots, and reports whether that determines their rows.
 func (c *combination) addInputs(step plan.Step) bool {
-	c.keySlots.Add(slices.Collect(getStepInputs(step).All())...)
+	c.keySlots.AddAll(getStepInputs(step))
 	if nested, ok := step.(*plan.Nested); ok && slices.ContainsFunc(nested.Steps, func(inner plan.Step) bool { return !c.addInputs(inner) }) {
 		return false
 	}
@@ -92,8 +95,11 @@ func (c *combination) addInputs(step plan.Step) bool {
 
 // isVolatileStep reports whether step itself may give different results for equal inputs.
 func isVolatileStep(step plan.Step) bool {
-	_, isGenerated := step.(*plan.Generate)
-	return isGenerated || logical.IsVolatile(plan.ListExpressions(step)...)
+	switch step.(type) {
+	case *plan.Generate, *plan.Alternatives:
+		return true
+	}
+	return logical.IsVolatile(plan.ListExpressions(step)...)
 }
 
 // combineEntries makes the stores combine the entries of lookup, if that is possible and can save anything.
@@ -107,7 +113,8 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 		for index, call := range c.aggregate.Calls {
 			column, isColumn := call.Function.Argument.(*expr.Column)
 			pushed := pushdown.Call{Function: call.Function}
-			if isColumn = isColumn && slices.Contains(lookup.Slots, column.Slot); isColumn {
+			isColumn = isColumn && slices.Contains(lookup.Slots, column.Slot)
+			if isColumn {
 				pushed.Column, _ = read.table.GetPosition(column.Slot)
 			}
 			switch {
@@ -132,7 +139,8 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 	if isNearlyUnique(read.table, aggregation.KeyColumns) {
 		return false
 	}
-	if read.aggregation = aggregation; len(aggregation.Calls) > 0 {
+	read.aggregation = aggregation
+	if len(aggregation.Calls) > 0 {
 		partial.Slot = c.slots.Add("partial result", types.Bytea).Slot
 		c.aggregate.Partial, lookup.Partial = partial, partial
 	}

@@ -1,12 +1,23 @@
 package optimizer
 
-import "math"
+import (
+	"math"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
 
 // Costs are in microseconds of CPU over the gateway and the stores.
 const (
 	// stageCost is that of the round trip of one Lookup, which all its keys share.
 	stageCost = 8
 	spanCost  = 3
+	// roundTripCost is that of a round trip which nothing else shares or overlaps.
+	roundTripCost = 60
+	// deviceReadCost is that of reading pageBytes from a disk, which happens for the part of an index beyond cachedBytes.
+	deviceReadCost = 10
+	pageBytes      = 4 << 10
+	cachedBytes    = 1 << 30
 	// pointCost is that of one key of a table without statistics. With them, a table of at most
 	// maxSmallRowCount rows has smallPointCost.
 	pointCost, smallPointCost, largePointCost = 1, 0.4, 1.1
@@ -25,9 +36,8 @@ const (
 	// overflowCost for each further row. Any streaming plan that is not quadratic is then cheaper.
 	maxBufferedRowCount = 50_000
 	overflowCost        = 20
-	// maxOptionalHashRowCount is the largest table that is hashed although an index serves the
-	// join. It leaves room for statistics that are out of date.
-	maxOptionalHashRowCount = 10_000
+	// avoidedBufferCost outweighs all other costs of a plan that must avoid buffers.
+	avoidedBufferCost = 1e13
 	// fullScanRiskFactor inflates the cost of reading a whole index, unless it is known to be
 	// large. Its size is the estimate that is most often too low and that does the most harm then.
 	fullScanRiskFactor = 3
@@ -52,6 +62,10 @@ type cost struct {
 type estimate struct {
 	cost
 	rowCount float64
+	// matchCount is the mean of rowCount, which is itself at least 1, so that no later step looks free.
+	matchCount float64
+	// isFullScan reports that an index is read without a condition, and hasRepeatedScan that this happens for each of many rows.
+	isFullScan, hasRepeatedScan bool
 	// isGuessed reports that rowCount rests on the selectivity of a filter over a whole table.
 	isGuessed bool
 	// growthRisk, unless 0, is the factor by which a table that is read whole may have outgrown its estimates.
@@ -68,9 +82,11 @@ func (e estimate) join(inner estimate) estimate {
 			startup: e.startup + inner.startup*min(e.rowCount, 1),
 			total:   e.total + e.rowCount*inner.total,
 		},
-		rowCount:   e.rowCount * inner.rowCount,
-		isGuessed:  e.isGuessed || inner.isGuessed,
-		growthRisk: max(e.growthRisk, inner.growthRisk),
+		rowCount:        e.rowCount * inner.rowCount,
+		isGuessed:       e.isGuessed || inner.isGuessed,
+		isFullScan:      e.isFullScan || inner.isFullScan,
+		hasRepeatedScan: e.hasRepeatedScan || inner.hasRepeatedScan,
+		growthRisk:      max(e.growthRisk, inner.growthRisk),
 	}
 }
 
@@ -111,4 +127,37 @@ func (e estimate) addSort(runLength, demand float64) estimate {
 
 func getOverflowCost(bufferedCount float64) float64 {
 	return max(bufferedCount-maxBufferedRowCount, 0) * overflowCost
+}
+
+// getBufferCost returns the extra cost of a sort, hash table or grouping whose size the query does not bound.
+func (o *optimizer) getBufferCost() float64 {
+	if o.avoidsBuffers {
+		return avoidedBufferCost
+	}
+	return 0
+}
+
+// getDeviceCost returns the mean cost of the device reads for one page of index.
+func getDeviceCost(table *logical.Table, index *catalog.Index) float64 {
+	return deviceReadCost * max(1-cachedBytes/(estimateRowCount(table)*estimateEntryBytes(index.Layout)), 0)
+}
+
+// getPointCost returns the cost of reading one key of index. Those of a small table are found in the gateway's cache.
+func getPointCost(table *logical.Table, index *catalog.Index) float64 {
+	switch {
+	case !hasStatistics(table):
+		return pointCost
+	case isKnownLarge(table):
+		return largePointCost + getDeviceCost(table, index)
+	}
+	return smallPointCost
+}
+
+// getEntryCost returns the cost of one entry in a span of index.
+func getEntryCost(table *logical.Table, index *catalog.Index) float64 {
+	return entryCost + estimateEntryBytes(index.Layout)*(byteCost+getDeviceCost(table, index)/pageBytes)
+}
+
+func getFetchCost(table *logical.Table) float64 {
+	return getPointCost(table, table.GetPrimaryIndex()) + transferCost
 }

@@ -11,6 +11,9 @@ import (
 
 // emitter holds what the pipelines of one statement share.
 type emitter struct {
+	*optimizer
+	// estimates has the number of rows after some steps.
+	estimates map[plan.Step]float64
 	// delayedSteps maps a slot to the delayed step that writes it.
 	delayedSteps map[int]*delayedStep
 	reads        map[*plan.Lookup]*tableRead
@@ -48,14 +51,46 @@ type pipeline struct {
 	root *pipeline
 	// initialCount is the number of leading steps of a root after which there is still exactly one row.
 	initialCount int
+	// valueArrays has the arrays of the skip scans that a root has. isRepeated marks a root that can run several times.
+	valueArrays logical.SlotSet
+	isRepeated  bool
+	// distinctTable, unless nil, contributes another row to each row that reaches the end of steps.
+	distinctTable *logical.Table
 	// rowCount estimates the rows that reach the end of steps, over all executions.
 	rowCount float64
 }
 
-func newEmitter() *emitter {
+func (o *optimizer) newEmitter() *emitter {
 	return &emitter{
-		delayedSteps: map[int]*delayedStep{}, reads: map[*plan.Lookup]*tableRead{}, optional: map[plan.Step]logical.SlotSet{},
-		sharedQueries: map[*logical.SharedQuery]*plan.SharedQuery{},
+		optimizer: o, estimates: map[plan.Step]float64{}, delayedSteps: map[int]*delayedStep{}, reads: map[*plan.Lookup]*tableRead{},
+		optional: map[plan.Step]logical.SlotSet{}, sharedQueries: map[*logical.SharedQuery]*plan.SharedQuery{},
+	}
+}
+
+// emitStatement returns the steps of best that compute output.
+func (e *emitter) emitStatement(best *queryPlan, output []int) ([]plan.Step, error) {
+	pipeline := e.newRootPipeline()
+	pipeline.emitQuery(best)
+	pipeline.require(output...)
+	var live logical.SlotSet
+	live.Add(output...)
+	steps, err := e.pruneSteps(pipeline.steps, &live)
+	if err != nil {
+		return nil, err
+	}
+	e.pushAggregations(steps)
+	return steps, e.compilePrograms()
+}
+
+func (e *emitter) newPlan(steps []plan.Step, output []int) *plan.Plan {
+	return &plan.Plan{SlotCount: len(e.slots.Names), Steps: steps, Output: output, SlotNames: e.slots.Names, Estimates: e.estimates}
+}
+
+// setRowCount records the estimate for the last step.
+func (p *pipeline) setRowCount(rowCount float64) {
+	p.rowCount = rowCount
+	if len(p.steps) > 0 {
+		p.estimates[p.steps[len(p.steps)-1]] = rowCount
 	}
 }
 
@@ -70,6 +105,8 @@ func (p *pipeline) require(slots ...int) {
 	for _, slot := range slots {
 		if step := p.delayedSteps[slot]; step != nil {
 			step.emitOnce()
+		} else if values := p.valuesOfArray[slot]; values != nil {
+			p.emitColumnValues(values)
 		}
 	}
 }
@@ -126,6 +163,14 @@ func (p *pipeline) finish() []plan.Step {
 
 // emitQuery appends the steps of query. The pipeline must have one row so far, or none.
 func (p *pipeline) emitQuery(best *queryPlan) {
+	if len(best.alternatives) > 0 {
+		p.emitAlternatives(best)
+	} else {
+		p.emitPlan(best)
+	}
+}
+
+func (p *pipeline) emitPlan(best *queryPlan) {
 	g, query := best.graph, best.graph.query
 	var joined relationSet
 	volatileSlots := p.delayComputedSlots(g, &joined)
@@ -140,10 +185,22 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 		if state.choice.rowCount > 1 && !best.isTopN() {
 			p.emitReadySteps()
 		}
+		rowCount := executionCount * min(state.rowCount, g.getDemand(state))
+		if path := state.choice.path; path != nil {
+			// A subquery in a condition on the table runs for each entry.
+			p.rowCount = rowCount * max(path.entryCount/state.choice.rowCount, 1)
+		}
+		if !state.choice.ordering.isSingleRow() && state.choice.path != nil {
+			p.distinctTable = state.choice.node.Table
+		}
 		p.emitJoin(state.choice, joined == 0)
 		joined = state.joined
-		p.rowCount = executionCount * min(state.rowCount, g.getDemand(state))
+		if !state.choice.ordering.isSingleRow() && state.choice.path == nil {
+			p.distinctTable = nil
+		}
+		p.rowCount = rowCount
 		p.addFilter(state.choice.filters)
+		p.setRowCount(rowCount)
 		if state.sort != nil {
 			p.add(state.sort)
 		}
@@ -161,7 +218,7 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 	if query.HasLimit() {
 		p.add(&plan.Limit{Count: query.Limit, Offset: query.Offset})
 	}
-	p.rowCount = executionCount * best.rowCount
+	p.setRowCount(executionCount * best.rowCount)
 	p.require(volatileSlots...)
 }
 
@@ -221,7 +278,7 @@ func (p *pipeline) delayComputedSlots(g *joinGraph, joined *relationSet) (volati
 // subquery runs once: at the start of the root pipeline or, if it can fail, for the first row that needs it.
 func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left
-	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true}
+	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true, isInPage: g.isInPage()}
 	if runsOnce {
 		nodeUsage = usage{executionCount: 1}
 	}
@@ -241,8 +298,16 @@ func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
 		return
 	}
-	p.optional[nested] = node.outputs
-	p.root.steps = slices.Insert(p.root.steps, p.root.initialCount, plan.Step(nested))
+	p.addInitial(nested, node.outputs)
+}
+
+// addInitial adds a step that reads no slot and gives one row to the start of the root pipeline.
+func (p *pipeline) addInitial(step plan.Step, outputs logical.SlotSet) {
+	if p.root.isRepeated {
+		step = &plan.HashJoin{Build: []plan.Step{step}}
+	}
+	p.optional[step] = outputs
+	p.root.steps = slices.Insert(p.root.steps, p.root.initialCount, step)
 	p.root.initialCount++
 }
 
@@ -254,8 +319,23 @@ func (p *pipeline) addOptional(step plan.Step, outputs logical.SlotSet) {
 func (p *pipeline) buildNested(choice *joinChoice) *plan.Nested {
 	inner := &pipeline{emitter: p.emitter, root: p.root, rowCount: p.rowCount}
 	inner.emitQuery(choice.child)
-	return &plan.Nested{Kind: choice.node.Join, Steps: inner.finish()}
+	return &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice)}
 }
+
+// gainsFromReuse reports whether the subquery of choice may read many rows for each that it returns, and
+// may run for the same values more than once.
+func (p *pipeline) gainsFromReuse(choice *joinChoice) bool {
+	child, query := choice.child, choice.child.graph.query
+	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
+	if table := p.distinctTable; table != nil && table.HasUniqueKey(func(position int) bool { return inputs.Has(table.FirstSlot + position) }, true) {
+		return false
+	}
+	isCostly := query.ContainsQuery(func(q *logical.Query) bool { return q.IsGrouped }) || child.isTopN() || child.total/max(child.rowCount, 1) > minReusedCost
+	return isCostly && p.rowCount > 1 && choice.node.UnionOutputs == nil && !query.IsVolatile()
+}
+
+// minReusedCost is the cost per result row from which the result of a subquery is kept for reuse.
+const minReusedCost = 4 * spanCost
 
 func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	node := choice.node
@@ -291,19 +371,18 @@ func (p *pipeline) emitHashJoin(choice *joinChoice) {
 	build := p.newRootPipeline()
 	build.emitQuery(choice.child)
 	join := &plan.HashJoin{}
-	slots := choice.child.graph.slots
 	for _, key := range choice.hashKeys {
-		join.BuildKeys = append(join.BuildKeys, build.addKeyColumn(key.build, slots))
-		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe, slots))
+		join.BuildKeys = append(join.BuildKeys, build.addKeyColumn(key.build))
+		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe))
 	}
 	join.Build = build.finish()
 	p.add(join)
 }
 
-func (p *pipeline) addKeyColumn(value expr.Expr, slots *logical.Slots) plan.Column {
+func (p *pipeline) addKeyColumn(value expr.Expr) plan.Column {
 	column, ok := value.(*expr.Column)
 	if !ok {
-		column = slots.Add(value.String(), value.Type())
+		column = p.slots.Add(value.String(), value.Type())
 		p.add(&plan.Project{Expressions: []expr.Expr{value}, Slots: []int{column.Slot}})
 	}
 	p.require(column.Slot)

@@ -1,7 +1,6 @@
 package optimizer
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
-	"ordex.invalid/ordex.git/internal/gateway/sql/planner/span"
 )
 
 // Assumptions where statistics are missing. They favor indexes, because a needless index lookup
@@ -31,7 +29,6 @@ const (
 
 	defaultNullFraction      = 0.02
 	defaultArrayLength       = 10
-	maxEstimatedElementCount = 16
 	defaultGeneratedRowCount = 20
 	defaultLimit             = 50
 
@@ -41,6 +38,9 @@ const (
 	// secondBoundSelectivity is that of a further bound on the same column.
 	secondBoundSelectivity = 0.05
 	prefixSelectivity      = 0.002
+	substringSelectivity   = 0.02
+	// sampleGrowthFactor is how much a table may have grown since an automatic sample.
+	sampleGrowthFactor = 2
 	// guardSelectivity is that of a condition on no column, such as $1 IS NULL in an optional filter.
 	guardSelectivity   = 1e-5
 	defaultSelectivity = 0.5
@@ -65,11 +65,10 @@ func findColumnStatistics(table *logical.Table, position int) *catalog.ColumnSta
 	return &table.Estimates.Columns[position]
 }
 
-// estimateMaxRowCount is the size that table may have by now. A plan that buffers rows fails if it
-// assumes too few, and an automatic sample may have been taken before a load.
+// estimateMaxRowCount is the size that table may have by now.
 func estimateMaxRowCount(table *logical.Table) float64 {
 	if hasStatistics(table) && table.Estimates.IsAutomatic {
-		return max(table.Estimates.RowCount, defaultRowCount)
+		return sampleGrowthFactor * estimateRowCount(table)
 	}
 	return estimateRowCount(table)
 }
@@ -110,185 +109,38 @@ func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) 
 	return max(count, 1)
 }
 
-// estimateSelectivity returns the fraction of the rows with the slots of own that pass conditions.
-func (o *optimizer) estimateSelectivity(conditions []expr.Expr, own logical.SlotSet) float64 {
-	// boundedColumn has a lower and an upper bound, and the guess for all its bounds.
-	type boundedColumn struct {
-		slot   int
-		bounds [2]expr.Expr
-		guess  float64
-	}
-	var columns []boundedColumn
-	selectivity := 1.0
-	for _, condition := range conditions {
-		slot, side, bound := matchBound(condition, own)
-		if bound == nil {
-			selectivity *= o.estimateCondition(condition, own)
-			continue
-		}
-		index := slices.IndexFunc(columns, func(column boundedColumn) bool { return column.slot == slot })
-		if index >= 0 {
-			columns[index].guess *= secondBoundSelectivity
-		} else {
-			index, columns = len(columns), append(columns, boundedColumn{slot: slot, guess: o.estimateCondition(condition, own)})
-		}
-		columns[index].bounds[side] = bound
-	}
-	for _, column := range columns {
-		fraction, ok := o.estimateRange(column.slot, column.bounds)
-		if !ok {
-			fraction = column.guess
-		}
-		selectivity *= fraction
-	}
-	return selectivity
-}
-
-// matchBound returns the column in own that condition bounds, side 0 for a lower and 1 for an upper
-// bound, and that bound. The bound is nil for any other condition.
-func matchBound(condition expr.Expr, own logical.SlotSet) (slot, side int, bound expr.Expr) {
-	comparison, ok := condition.(*expr.Comparison)
-	if !ok || comparison.Operator == expr.Equal || comparison.Operator == expr.NotEqual {
-		return 0, 0, nil
-	}
-	operator, bound := comparison.Operator, comparison.Right
-	if slot, ok = findOwnSlot(own, comparison.Left); !ok {
-		if slot, ok = findOwnSlot(own, comparison.Right); !ok {
-			return 0, 0, nil
-		}
-		operator, bound = operator.Commute(), comparison.Left
-	}
-	if operator == expr.Less || operator == expr.LessOrEqual {
-		side = 1
-	}
-	return slot, side, bound
-}
-
-// findOwnSlot returns the slot of the first operand that is a column in own.
-func findOwnSlot(own logical.SlotSet, operands ...expr.Expr) (int, bool) {
-	for _, operand := range operands {
-		if column, ok := operand.(*expr.Column); ok && own.Has(column.Slot) {
-			return column.Slot, true
-		}
-	}
-	return 0, false
-}
-
-func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) float64 {
-	if logical.GetInputSlots(condition).IsEmpty() {
-		return guardSelectivity
-	}
-	switch node := condition.(type) {
-	case *expr.And:
-		return o.estimateSelectivity(node.Terms, own)
-	case *expr.Or:
-		sum := 0.0
-		for _, term := range node.Terms {
-			sum += o.estimateCondition(term, own)
-		}
-		return min(sum, 1)
-	case *expr.Column:
-		return o.estimateBoolean(node, true, own)
-	case *expr.Not:
-		if column, ok := node.Operand.(*expr.Column); ok {
-			return o.estimateBoolean(column, false, own)
-		}
-		return max(1-o.estimateCondition(node.Operand, own), defaultSelectivity)
-	case *expr.Comparison:
-		return o.estimateComparison(node.Operator, node.Left, node.Right, own)
-	case *expr.RowComparison:
-		return o.estimateComparison(node.Operator, node.Left[0], node.Right[0], own)
-	case *expr.Quantified:
-		if node.Operator == expr.Equal && !node.IsAll {
-			return min(o.estimateList(node, own), 1)
-		}
-	case *expr.NullTest:
-		fraction := o.estimateNullFraction(node.Operand)
-		if node.IsNegated {
-			return max(1-fraction, defaultNullFraction)
-		}
-		return fraction
-	case *expr.Like:
-		return prefixSelectivity
-	}
-	return defaultSelectivity
-}
-
-// estimateList returns the sum of the selectivities of the elements in "= ANY".
-func (o *optimizer) estimateList(node *expr.Quantified, own logical.SlotSet) (sum float64) {
-	elements, isList := span.ListElements(node.Array)
-	if !isList || len(elements) > maxEstimatedElementCount {
-		return float64(cmp.Or(len(elements), defaultArrayLength)) * o.estimateComparison(expr.Equal, node.Left, node.Array, own)
-	}
-	for _, element := range elements {
-		sum += o.estimateComparison(expr.Equal, node.Left, element, own)
-	}
-	return sum
-}
-
-func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, right expr.Expr, own logical.SlotSet) float64 {
-	slot, isColumn := findOwnSlot(own, left, right)
-	switch {
-	case operator == expr.NotEqual:
-		return 1 - 1.0/defaultDistinctCount
-	case operator == expr.Equal && isColumn:
-		return o.estimateEquality(slot, left, right)
-	case operator == expr.Equal:
-		return 1.0 / defaultDistinctCount
-	}
-	if table, position := o.findColumn(slot); isColumn && table != nil && findLeadingIndex(table.Indexes, position) >= 0 {
-		return indexedRangeSelectivity
-	}
-	return rangeSelectivity
-}
-
-// estimateEquality returns the selectivity of an equality of operands, one of which is slot. A join
-// on a column with more values than slot finds no match for most of them.
-func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
-	ownCount := o.estimateDistinctCount(slot)
-	count := ownCount
-	for _, operand := range operands {
-		if fraction, ok := o.estimateValue(slot, operand); ok {
-			return fraction
-		}
-		if column, ok := operand.(*expr.Column); ok {
-			count = max(count, o.estimateDistinctCount(column.Slot))
-		}
-	}
-	if table, _ := o.findColumn(slot); table != nil {
-		count = min(count, max(ownCount, estimateRowCount(table)/minFanOut))
-	}
-	return 1 / count
-}
-
 // findLeadingIndex returns the first of indexes that starts with the column at position, or -1.
 func findLeadingIndex(indexes []*catalog.Index, position int) int {
 	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position })
 }
 
-func (o *optimizer) estimateNullFraction(operand expr.Expr) float64 {
-	if column, ok := operand.(*expr.Column); ok {
-		table, position := o.findColumn(column.Slot)
-		if statistics := findColumnStatistics(table, position); statistics != nil {
-			return max(statistics.NullFraction, 1/estimateRowCount(table))
-		}
-	}
-	return defaultNullFraction
-}
-
 // estimateDemand returns the number of rows that the LIMIT and OFFSET of query consume.
-func estimateDemand(query *logical.Query) float64 {
+func (o *optimizer) estimateDemand(query *logical.Query) float64 {
 	if query.Limit == nil {
 		return math.Inf(1)
 	}
-	return estimateCount(query.Limit) + estimateCount(query.Offset)
+	demand := 0.0
+	if count, ok := getConstantCount(query.Limit); ok {
+		demand = float64(max(count, 0))
+	} else if class := o.classify(probeCount, query.Limit); class == classNull {
+		return math.Inf(1)
+	} else {
+		demand = class.getCount(defaultLimit)
+	}
+	if query.Offset != nil {
+		demand += o.classify(probeCount, query.Offset).getCount(defaultLimit)
+	}
+	return demand
 }
 
-func estimateCount(count expr.Expr) float64 {
-	if value, ok := getConstantCount(count); ok || count == nil {
-		return float64(max(value, 0))
+func (o *optimizer) estimateLength(array expr.Expr) float64 {
+	if values := o.findArrayValues(array); values != nil {
+		return values.count
 	}
-	return defaultLimit
+	if constructor, ok := array.(*expr.ArrayConstructor); ok {
+		return classifyCount(int64(len(constructor.Elements))).getCount(0)
+	}
+	return max(o.classify(probeLength, array).getCount(defaultArrayLength), 1)
 }
 
 // estimateColumnBytes returns the typical stored size of a value.

@@ -32,8 +32,10 @@ type joinGraph struct {
 	usage usage
 	// needsDistinct reports that the query has DistinctKeys in which its rows may be equal.
 	needsDistinct bool
-	nodes         []*joinNode
-	all           relationSet
+	// demand is the number of rows that the LIMIT and OFFSET consume.
+	demand float64
+	nodes  []*joinNode
+	all    relationSet
 	// delayed lists the relations that keep the number of rows, so they are not part of the search.
 	delayed []*joinNode
 	// dependencies has the nodes that a slot depends on. A slot of an enclosing query is absent.
@@ -43,6 +45,8 @@ type joinGraph struct {
 	classOf      map[int]*equivalenceClass
 	// constantSlots has the slots that a condition limits to one value.
 	constantSlots logical.SlotSet
+	// valuesOfColumn has the skip scans, by the slots of their columns.
+	valuesOfColumn map[int]*columnValues
 }
 
 // joinNode is a relation of a joinGraph.
@@ -70,11 +74,14 @@ type equivalenceClass struct {
 }
 
 func (o *optimizer) newJoinGraph(query *logical.Query, usage usage) (*joinGraph, error) {
-	g := &joinGraph{optimizer: o, query: query, usage: usage, dependencies: map[int]relationSet{}, classOf: map[int]*equivalenceClass{}}
+	g := &joinGraph{
+		optimizer: o, query: query, usage: usage, demand: o.estimateDemand(query),
+		dependencies: map[int]relationSet{}, classOf: map[int]*equivalenceClass{}, valuesOfColumn: map[int]*columnValues{},
+	}
 	for _, relation := range query.Relations {
 		node := &joinNode{Relation: relation}
 		node.inputs, node.outputs = relation.GetSlots()
-		if relation.Join == plan.First || relation.Join == plan.Single || relation.Join == plan.Left && hasAtMostOneRow(relation.Query) {
+		if relation.Join == plan.First || relation.Join == plan.Single || relation.Join == plan.Left && !relation.IsCosted && hasAtMostOneRow(relation.Query) {
 			g.delayed = append(g.delayed, node)
 			continue
 		}
@@ -294,5 +301,25 @@ func (g *joinGraph) analyzeConditions(node *joinNode, conditions []expr.Expr) []
 	isKnown := func(expression expr.Expr) bool {
 		return g.getExpressionDependencies(expression)&(node.bit|afterJoins) == 0
 	}
-	return span.Analyzer{Table: node.Table, IsKnown: isKnown}.Analyze(conditions)
+	return span.Analyzer{Table: node.Table, IsKnown: isKnown, MayHavePrefix: g.mayHavePrefix, EstimateLength: g.estimateLength}.Analyze(conditions)
+}
+
+func (g *joinGraph) analyzeImplied(node *joinNode, conditions ...expr.Expr) []span.Predicate {
+	predicates := g.analyzeConditions(node, conditions)
+	for i := range predicates {
+		predicates[i].IsImplied = true
+	}
+	return predicates
+}
+
+// findEquivalent returns a column of node that the conditions make equal to slot, or nil.
+func (g *joinGraph) findEquivalent(slot int, node *joinNode) *expr.Column {
+	if class := g.classOf[slot]; class != nil {
+		for _, member := range class.members {
+			if node.outputs.Has(member.Slot) {
+				return member
+			}
+		}
+	}
+	return nil
 }

@@ -27,10 +27,11 @@ func (o *optimizer) normalize(query *logical.Query) {
 		}
 		o.normalize(relation.Query)
 	}
-	query.Conditions = factorDisjunctions(o.resolveOptionalFilters(query.Conditions))
+	o.foldValues(query)
+	query.Conditions = factorDisjunctions(query.Conditions)
 	for i := 0; i < len(query.Relations); i++ {
 		// A rewrite adds conditions, which may allow the rewrite of an earlier relation.
-		if rewriteRelation(query, i) {
+		if o.rewriteRelation(query, i) {
 			i = -1
 		}
 	}
@@ -56,7 +57,7 @@ func getConstantCount(count expr.Expr) (int64, bool) {
 }
 
 // rewriteRelation simplifies the join of the relation at index, and reports whether it did.
-func rewriteRelation(query *logical.Query, index int) bool {
+func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 	relation := query.Relations[index]
 	child := relation.Query
 	switch {
@@ -68,14 +69,21 @@ func rewriteRelation(query *logical.Query, index int) bool {
 		query.Conditions = slices.Concat(child.Conditions, query.Conditions)
 		query.Definitions = append(query.Definitions, child.Definitions...)
 		return true
+	case relation.Join == plan.Semi && canFlatten(query, child) && hasAtMostOneRow(child):
+		relation.Join = plan.Inner
+		return true
+	case relation.Join == plan.Single:
+		if inputs, outputs := relation.GetSlots(); !inputs.IsEmpty() && !child.IsGrouped && hasAtMostOneRow(child) && o.dropsNullRow(query, outputs) {
+			relation.Join = plan.Inner
+			return true
+		}
 	case relation.Join == plan.Left:
-		_, outputs := relation.GetSlots()
-		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return rejectsNullRow(c, outputs) }) {
+		if _, outputs := relation.GetSlots(); o.dropsNullRow(query, outputs) {
 			relation.Join = plan.Inner
 			return true
 		}
 		// When only rows without a match pass, the first match decides.
-		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return rejectsMatches(c, child) }) {
+		if slices.ContainsFunc(query.Conditions, func(c expr.Expr) bool { return o.rejectsMatches(c, child) }) {
 			relation.Join = plan.First
 		}
 	case relation.Join == plan.First:
@@ -122,52 +130,6 @@ func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
 			relation.Join = plan.Semi
 		}
 		return true
-	}
-	return false
-}
-
-// rejectsMatches reports whether condition is IS NULL on a column that no row of child has NULL in.
-func rejectsMatches(condition expr.Expr, child *logical.Query) bool {
-	test, ok := condition.(*expr.NullTest)
-	if !ok || test.IsNegated {
-		return false
-	}
-	column, ok := test.Operand.(*expr.Column)
-	return ok && slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
-		if relation.Table == nil {
-			return false
-		}
-		position, isOwn := relation.Table.GetPosition(column.Slot)
-		slots := logical.GetInputSlots(column)
-		return isOwn && (relation.Table.Columns[position].NotNull ||
-			slices.ContainsFunc(child.Conditions, func(c expr.Expr) bool { return rejectsNullRow(c, slots) }))
-	})
-}
-
-// rejectsNullRow reports whether condition cannot be true when all of slots are NULL.
-func rejectsNullRow(condition expr.Expr, slots logical.SlotSet) bool {
-	isNull := func(operand expr.Expr) bool {
-		column, ok := operand.(*expr.Column)
-		return ok && slots.Has(column.Slot)
-	}
-	rejects := func(term expr.Expr) bool { return rejectsNullRow(term, slots) }
-	switch node := condition.(type) {
-	case *expr.Column:
-		return isNull(node)
-	case *expr.Not:
-		return isNull(node.Operand)
-	case *expr.Comparison, *expr.Like:
-		return slices.ContainsFunc(node.Operands(), isNull)
-	case *expr.RowComparison:
-		return isNull(node.Left[0]) || isNull(node.Right[0])
-	case *expr.Quantified:
-		return !node.IsAll && isNull(node.Left)
-	case *expr.NullTest:
-		return node.IsNegated && isNull(node.Operand)
-	case *expr.And:
-		return slices.ContainsFunc(node.Terms, rejects)
-	case *expr.Or:
-		return !slices.ContainsFunc(node.Terms, func(term expr.Expr) bool { return !rejects(term) })
 	}
 	return false
 }

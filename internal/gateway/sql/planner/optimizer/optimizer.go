@@ -3,9 +3,10 @@
 //
 // It works in five passes:
 //
-//  1. normalize.go flattens subqueries and simplifies outer joins.
+//  1. normalize.go folds conditions on parameters, flattens subqueries and simplifies outer joins.
 //  2. search.go enumerates the join orders of each query, with the access paths of access.go and
 //     the orderings of ordering.go, and keeps the cheapest. rewrite.go offers equivalent queries.
+//     For a page, alternatives.go keeps the plans that are cheaper if the estimates are wrong.
 //  3. emit.go writes the steps. It delays each step that neither adds nor drops rows (a row fetch,
 //     a projection, a scalar subquery) until a slot of it is read, so limits and filters come first.
 //  4. prune.go removes the delayed steps that nothing reads, and decides which columns are decoded.
@@ -40,7 +41,12 @@ type optimizer struct {
 	effort        int
 	plans         map[planKey]*queryPlan
 	probes        []Probe
-	isSearching   bool
+	// classes has the outcome of each probe.
+	classes []ValueClass
+	// valuesOfArray has the skip scans, by the slots of their arrays.
+	valuesOfArray map[int]*columnValues
+	// avoidsBuffers is set while the plan is sought that runs if the cheapest exceeds the memory budget.
+	avoidsBuffers bool
 }
 
 // Options are what the optimizer may know beyond the query and the catalog.
@@ -48,8 +54,10 @@ type Options struct {
 	// GetStatistics, if set, replaces the Statistics of each table.
 	GetStatistics func(*catalog.Table) *catalog.Statistics
 	// Values, if set, is the context of one execution. The plan is then valid for the executions that
-	// have the same classes in the Probes of the plan without Values.
+	// have the same classes in its Probes.
 	Values *expr.Context
+	// ListsCandidates asks for Result.Candidates.
+	ListsCandidates bool
 }
 
 // Result is a plan with what its choice rested on.
@@ -58,6 +66,9 @@ type Result struct {
 	// DependsOnStatistics reports that the query has a choice of indexes or join orders that can matter.
 	DependsOnStatistics bool
 	Probes              []Probe
+	// Candidates has the cheapest plan for each relation and index that can drive the outermost query, however
+	// costly it looks. Tests compare Plan with them.
+	Candidates []*plan.Plan
 }
 
 type planKey struct {
@@ -67,39 +78,74 @@ type planKey struct {
 
 // Optimize returns the plan of query, which it modifies. The plan outputs the slots of output.
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
-	o := &optimizer{options: options, slots: slots, plans: map[planKey]*queryPlan{}}
-	o.normalize(query)
-	o.isSearching = true
+	o := &optimizer{options: options, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{}}
 	o.readSlots.Add(output...)
-	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
+	o.adoptQuery(query)
+	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)
 	best, err := o.planQuery(query, usage{executionCount: 1})
 	if err != nil {
 		return Result{}, err
 	}
-
-	emitter := newEmitter()
-	pipeline := emitter.newRootPipeline()
-	pipeline.emitQuery(best)
-	pipeline.require(output...)
-	var live logical.SlotSet
-	live.Add(output...)
-	steps, err := emitter.pruneSteps(pipeline.steps, &live)
+	emitter := o.newEmitter()
+	steps, err := emitter.emitStatement(best, output)
 	if err != nil {
 		return Result{}, err
 	}
-	emitter.pushAggregations(steps, slots)
-	if err := emitter.compilePrograms(); err != nil {
-		return Result{}, err
-	}
-	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && len(o.tables[0].Indexes) > 1
 	hasChoice = hasChoice && emitter.readsManyRows()
-	if !hasChoice {
-		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeNull })
+	if hasChoice && countBuffers(steps) > 0 && len(o.sharedQueries) == 0 && !query.IsVolatile() {
+		steps = addFallback(steps, o.planFallback(query, output, steps))
 	}
-	return Result{
-		Plan:                &plan.Plan{SlotCount: len(slots.Names), Steps: steps, Output: output, SlotNames: slots.Names},
-		DependsOnStatistics: hasChoice, Probes: o.probes,
-	}, nil
+	if !hasChoice {
+		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeTruth })
+	}
+	result := Result{Plan: emitter.newPlan(steps, output), DependsOnStatistics: hasChoice, Probes: o.probes}
+	if options.ListsCandidates {
+		result.Candidates, err = o.listCandidatePlans(query, output)
+	}
+	return result, err
+}
+
+// planFallback returns the steps of the plan with the fewest buffers, or steps if the query is too complex to plan again.
+func (o *optimizer) planFallback(query *logical.Query, output []int, steps []plan.Step) []plan.Step {
+	clear(o.plans)
+	o.avoidsBuffers = true
+	defer func() { o.avoidsBuffers = false }()
+	best, err := o.planQuery(query, usage{executionCount: 1})
+	if err != nil || best.hasRepeatedScan {
+		return steps
+	}
+	fallback, err := o.newEmitter().emitStatement(best, output)
+	if err != nil {
+		return steps
+	}
+	return fallback
+}
+
+func (o *optimizer) listCandidatePlans(query *logical.Query, output []int) (plans []*plan.Plan, err error) {
+	clear(o.plans)
+	candidates, err := o.listCandidates(query, usage{executionCount: 1, keepsFullScans: true})
+	if err != nil {
+		return nil, err
+	}
+	type driverKey struct {
+		driver        *joinChoice
+		hasMatchLimit bool
+	}
+	isListed := map[driverKey]bool{}
+	for _, candidate := range candidates {
+		key := driverKey{candidate.joins.driver, candidate.describeDriver().orderLevel == 1}
+		if isListed[key] {
+			continue
+		}
+		isListed[key] = true
+		emitter := o.newEmitter()
+		steps, err := emitter.emitStatement(candidate, output)
+		if err != nil {
+			return nil, err
+		}
+		plans = append(plans, emitter.newPlan(steps, output))
+	}
+	return plans, nil
 }
 
 func (o *optimizer) addTable(table *logical.Table) {

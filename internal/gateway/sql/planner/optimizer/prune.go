@@ -113,6 +113,10 @@ func (e *emitter) pruneSteps(steps []plan.Step, live *logical.SlotSet) ([]plan.S
 			step.Steps, err = e.pruneSteps(step.Steps, live)
 		case *plan.HashJoin:
 			step.Build, err = e.pruneSteps(step.Build, live)
+		case *plan.Iterate:
+			step.Steps, err = e.pruneSteps(step.Steps, live)
+		case *plan.Alternatives:
+			err = e.pruneBranches(step.Branches, live)
 		case *plan.Project:
 			if len(kept) > 0 && prependProject(step, kept[len(kept)-1]) {
 				continue
@@ -125,6 +129,16 @@ func (e *emitter) pruneSteps(steps []plan.Step, live *logical.SlotSet) ([]plan.S
 	}
 	slices.Reverse(kept)
 	return kept, nil
+}
+
+func (e *emitter) pruneBranches(branches [][]plan.Step, live *logical.SlotSet) (err error) {
+	outputs := slices.Clone(*live)
+	for i := 0; i < len(branches) && err == nil; i++ {
+		branchLive := slices.Clone(outputs)
+		branches[i], err = e.pruneSteps(branches[i], &branchLive)
+		live.AddAll(branchLive)
+	}
+	return err
 }
 
 func (e *emitter) isNeeded(step plan.Step, live logical.SlotSet) bool {

@@ -22,13 +22,25 @@ type usage struct {
 	needsOneRow    bool
 	// isRepeated is false only if the query is certain to run at most once.
 	isRepeated bool
+	// drivesPage reports that the rows are the start of a query that needs only its first rows.
+	drivesPage bool
+	// isInPage reports that the query runs for the rows of such a query.
+	isInPage bool
+	// orderedDemand, unless 0, is the number of rows that the enclosing query needs, in the order that it has given this one.
+	orderedDemand float64
+	// isSkipScan marks the query of a columnValues.
+	isSkipScan bool
+	// keepsFullScans keeps the choices that an index makes needless.
+	keepsFullScans bool
 }
 
 // joinState is a partial join order.
 type joinState struct {
 	previous *joinState
 	choice   *joinChoice
-	joined   relationSet
+	// driver is the first choice that can give several rows, or nil.
+	driver *joinChoice
+	joined relationSet
 	estimate
 	ordering ordering
 	score    orderScore
@@ -59,10 +71,17 @@ type queryPlan struct {
 	group    grouping
 	distinct grouping
 	sort     *plan.Sort
+	// original is the query before any rewrite.
+	original *logical.Query
+	// alternatives compete with the plan while it runs.
+	alternatives []*queryPlan
 }
 
 // getRank returns the cost of all executions of the plan.
-func (p *queryPlan) getRank() float64 { return p.once + p.graph.usage.executionCount*p.total }
+func (p *queryPlan) getRank() float64 {
+	usage := p.graph.usage
+	return p.once + usage.executionCount*p.limit(cmp.Or(usage.orderedDemand, math.Inf(1))).total
+}
 
 // planQuery returns the cheapest plan of query or of a query that is equivalent to it.
 func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, error) {
@@ -72,45 +91,55 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 	if o.effort > maxEffort {
 		return nil, sqlerror.New(pgerrcode.StatementTooComplex, "statement has too many nested subqueries and joins to plan")
 	}
-	best, err := o.searchJoins(query, usage)
+	candidates, err := o.listCandidates(query, usage)
 	if err != nil {
 		return nil, err
 	}
-	// Each accepted rewrite removes what it matched, so this ends.
-	for hasImproved := true; hasImproved && o.effort < thoroughEffort; {
-		hasImproved = false
-		for _, alternative := range best.graph.listAlternatives() {
-			candidate, err := o.searchJoins(alternative, usage)
-			if err == nil && candidate.getRank() < best.getRank() {
-				best, hasImproved = candidate, true
-			}
-		}
-	}
+	best := candidates[0].withAlternatives(chooseAlternatives(candidates[0], candidates))
+	best.original = query
 	o.plans[planKey{query, usage}] = best
 	return best, nil
 }
 
-func (o *optimizer) searchJoins(query *logical.Query, usage usage) (*queryPlan, error) {
+// listCandidates returns plans of query and of its rewrites, the cheapest first.
+func (o *optimizer) listCandidates(query *logical.Query, usage usage) ([]*queryPlan, error) {
+	candidates, err := o.searchJoins(query, usage)
+	if err != nil {
+		return nil, err
+	}
+	// No rewrite applies to its own result, so this ends.
+	for rewritten := (*queryPlan)(nil); ; {
+		slices.SortStableFunc(candidates, func(a, b *queryPlan) int { return cmp.Compare(a.getRank(), b.getRank()) })
+		if candidates[0] == rewritten || o.effort >= thoroughEffort {
+			return candidates, nil
+		}
+		rewritten = candidates[0]
+		for _, rewrite := range rewritten.listRewrites() {
+			if plans, err := o.searchJoins(rewrite, usage); err == nil {
+				candidates = append(candidates, plans...)
+			}
+		}
+	}
+}
+
+func (o *optimizer) searchJoins(query *logical.Query, usage usage) (plans []*queryPlan, err error) {
 	g, err := o.newJoinGraph(query, usage)
 	if err != nil {
 		return nil, err
 	}
-	states := []*joinState{{estimate: estimate{rowCount: 1}, ordering: singleRow}}
+	states := []*joinState{{estimate: estimate{rowCount: 1, matchCount: 1}, ordering: singleRow}}
 	for range g.nodes {
-		if states, err = g.extendStates(pruneStates(states, o.effort < thoroughEffort)); err != nil {
+		if states, err = g.extendStates(g.pruneStates(states)); err != nil {
 			return nil, err
 		}
 	}
-	var best *queryPlan
 	for _, state := range states {
-		if candidate := g.finishPlan(state); best == nil || candidate.getRank() < best.getRank() {
-			best = candidate
-		}
+		plans = append(plans, g.finishPlan(state))
 	}
-	if best == nil {
+	if plans == nil {
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "LATERAL references between the sides of an outer join form a cycle")
 	}
-	return best, nil
+	return plans, nil
 }
 
 // extendStates joins one more node to each state in every possible way.
@@ -148,12 +177,21 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState
 	next := &joinState{
 		previous: state,
 		choice:   choice,
+		driver:   state.driver,
 		joined:   state.joined | choice.node.bit,
 		estimate: state.join(choice.estimate),
 		ordering: state.ordering.extend(choice.ordering, choice.node.bit),
 	}
 	if choice.node.UnionOutputs != nil {
 		next.estimate = state.add(choice.estimate)
+	}
+	if next.driver == nil && !choice.ordering.isSingleRow() {
+		next.driver = choice
+	}
+	next.hasRepeatedScan = next.hasRepeatedScan || state.driver != nil && choice.isFullScan && choice.node.UnionOutputs == nil
+	next.matchCount = state.matchCount * choice.rowCount
+	if choice.node.UnionOutputs != nil {
+		next.matchCount = next.rowCount
 	}
 	next.rowCount = max(next.rowCount, 1)
 	if g.isFetchedBeforeLimit(choice) {
@@ -181,7 +219,7 @@ func (g *joinGraph) isFetchedBeforeLimit(choice *joinChoice) bool {
 
 func addFetchCost(e estimate, table *logical.Table) estimate {
 	e.once += stageCost
-	e.total += e.rowCount * (getPointCost(table) + transferCost)
+	e.total += e.rowCount * getFetchCost(table)
 	return e
 }
 
@@ -194,7 +232,7 @@ func (g *joinGraph) getDemand(state *joinState) float64 {
 	if g.usage.needsOneRow {
 		return 1
 	}
-	return estimateDemand(query)
+	return cmp.Or(g.usage.orderedDemand, g.demand)
 }
 
 func (g *joinGraph) scoreOrdering(provided ordering) orderScore {
@@ -214,22 +252,30 @@ func (g *joinGraph) scoreOrdering(provided ordering) orderScore {
 	return score
 }
 
-// pruneStates keeps the cheapest state for each set of nodes and score, and a limited number per score.
-func pruneStates(states []*joinState, isThorough bool) []*joinState {
+// pruneStates keeps the cheapest state for each set of nodes, score and driver, and a limited number per score and driver.
+func (g *joinGraph) pruneStates(states []*joinState) []*joinState {
 	width := 1
-	if isThorough {
+	if g.effort < thoroughEffort {
 		width = beamWidth
 	}
 	// Each row will cost at least a point lookup in the next relation.
 	getPriority := func(s *joinState) float64 { return s.rank * (1 + s.rowCount*pointCost/max(s.total, 1)) }
 	slices.SortStableFunc(states, func(a, b *joinState) int { return cmp.Compare(getPriority(a), getPriority(b)) })
-	kept := map[orderScore][]relationSet{}
+	type stateKind struct {
+		score  orderScore
+		driver *joinChoice
+	}
+	kept := map[stateKind][]relationSet{}
 	return slices.DeleteFunc(states, func(state *joinState) bool {
-		sets := kept[state.score]
+		kind := stateKind{score: state.score}
+		if g.tracksDrivers() {
+			kind.driver = state.driver
+		}
+		sets := kept[kind]
 		if len(sets) == width || slices.Contains(sets, state.joined) {
 			return true
 		}
-		kept[state.score] = append(sets, state.joined)
+		kept[kind] = append(sets, state.joined)
 		return false
 	})
 }
@@ -238,14 +284,14 @@ func pruneStates(states []*joinState, isThorough bool) []*joinState {
 func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 	query := g.query
 	p := &queryPlan{graph: g, joins: state, estimate: state.estimate, ordering: state.ordering}
-	demand := estimateDemand(query)
+	demand := g.demand
 	if query.IsGrouped {
 		p.group = p.addGrouping(query.GroupKeys, true)
 		p.rowCount = max(p.rowCount*math.Pow(defaultSelectivity, float64(len(query.Having))), 1)
 	}
 	sortsFirst := query.IsDistinctOn && g.needsDistinct
 	if sortsFirst {
-		p.addSort(math.Inf(1))
+		p.addDistinctOnSort()
 	}
 	if g.needsDistinct {
 		p.distinct = p.addGrouping(query.DistinctKeys, false)
@@ -281,6 +327,9 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	p.total += p.rowCount * rowCost
 	if !result.isStreaming() {
 		p.total += p.rowCount*rowCost + groupCount*hashInsertCost + getOverflowCost(groupCount/runCount)
+		if !result.hasRuns {
+			p.once += g.getBufferCost()
+		}
 	}
 	if isBlocking {
 		p.estimate = p.block(p.rowCount / runCount)
@@ -294,4 +343,18 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 
 func (p *queryPlan) addSort(demand float64) {
 	p.sort, p.estimate, p.ordering = p.graph.planSort(p.estimate, p.ordering, demand)
+}
+
+// addDistinctOnSort keeps only the first row of each run if the rows of a run agree in the distinct keys.
+func (p *queryPlan) addDistinctOnSort() {
+	query := p.graph.query
+	keys, presortedCount := p.graph.matchOrder(p.ordering, query.Order[:min(len(query.Order), len(query.DistinctKeys))])
+	if presortedCount < len(keys) || len(query.Order) < len(query.DistinctKeys) {
+		p.addSort(math.Inf(1))
+		return
+	}
+	p.addSort(1)
+	if p.sort != nil {
+		p.sort.KeepsFirstRow = true
+	}
 }

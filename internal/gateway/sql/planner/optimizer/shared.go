@@ -36,13 +36,14 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 	scan := choice.node.Shared
 	source := p.sharedQueries[scan.Source]
 	if source == nil {
-		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: choice.child.graph.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs}
+		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: p.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs}
 		p.sharedQueries[scan.Source] = source
 		inner := p.newRootPipeline()
 		inner.emitQuery(choice.child)
 		var live logical.SlotSet
 		live.Add(source.Outputs...)
 		source.Steps, p.err = p.pruneSteps(inner.finish(), &live)
+		p.pushAggregations(source.Steps)
 	}
 	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
 }

@@ -17,6 +17,9 @@ func (g *joinGraph) planSort(input estimate, provided ordering, demand float64) 
 		return nil, input, provided
 	}
 	runLength := input.rowCount / g.estimateGroupCount(listSlots(keys[:presortedCount]), input.rowCount)
+	if presortedCount == 0 && demand > maxEarlySortDemand {
+		input.once += g.getBufferCost()
+	}
 	sorted := newSortedOrdering(keys)
 	sorted.constant = provided.constant
 	return &plan.Sort{Keys: keys, PresortedCount: presortedCount}, input.addSort(runLength, demand), sorted
@@ -35,7 +38,7 @@ func (g *joinGraph) sortEarly(state *joinState) *joinState {
 	}
 	// The sort does not know how many rows the joins will need, but it can drop the last ones when it is full.
 	demand := math.Inf(1)
-	if estimateDemand(g.query) <= maxEarlySortDemand {
+	if g.demand <= maxEarlySortDemand {
 		demand = maxBufferedRowCount
 	} else if g.query.Limit != nil {
 		return nil
@@ -66,8 +69,8 @@ func (c *joinChoice) keepsMostRows() bool {
 // limitMatches returns choice with a limit on the matches of each row of state, or nil. That applies
 // to the last join, if its matches come in the query's order but the rows of state do not.
 func (g *joinGraph) limitMatches(state *joinState, choice *joinChoice) *joinChoice {
-	count, isKnown := g.getLimitWithOffset()
-	if !isKnown || !g.ordersJoinedRows() || choice.path == nil || state.joined|choice.node.bit != g.all || state.ordering.isSingleRow() {
+	count := g.getLimitWithOffset()
+	if count == nil || !g.ordersJoinedRows() || choice.path == nil || state.joined|choice.node.bit != g.all || state.ordering.isSingleRow() {
 		return nil
 	}
 	conditions := slices.Concat(choice.path.indexConditions, choice.path.rowConditions)
@@ -83,7 +86,7 @@ func (g *joinGraph) limitMatches(state *joinState, choice *joinChoice) *joinChoi
 	}
 	limited := *choice
 	limited.matchLimit = count
-	limited.estimate = choice.limit(estimateDemand(g.query))
+	limited.estimate = choice.limit(g.demand)
 	// Some input rows have far more matches than the average, so the limit pays even if it looks idle.
 	limited.total *= skewedLimitFactor
 	return &limited
@@ -92,13 +95,10 @@ func (g *joinGraph) limitMatches(state *joinState, choice *joinChoice) *joinChoi
 // skewedLimitFactor is the share of a join's cost that remains under a limit above its average fan-out.
 const skewedLimitFactor = 0.8
 
-// getLimitWithOffset returns the sum of LIMIT and OFFSET, if computing it cannot fail.
-func (g *joinGraph) getLimitWithOffset() (expr.Expr, bool) {
-	query := g.query
-	if query.Limit == nil || query.Offset == nil {
-		return query.Limit, query.Limit != nil && !logical.IsVolatile(query.Limit)
+// getLimitWithOffset returns the sum of LIMIT and OFFSET, or nil.
+func (g *joinGraph) getLimitWithOffset() expr.Expr {
+	if g.query.Limit == nil || logical.IsVolatile(g.query.Limit, g.query.Offset) {
+		return nil
 	}
-	count, isCountKnown := getConstantCount(query.Limit)
-	offset, isOffsetKnown := getConstantCount(query.Offset)
-	return newCount(count + offset), isCountKnown && isOffsetKnown && min(count, offset, count+offset) >= 0
+	return expr.NewLimitWithOffset(g.query.Limit, g.query.Offset)
 }

@@ -35,6 +35,8 @@ type term struct {
 	guards  []expr.Expr
 	levels  []level
 	isPoint bool
+	// optionalDepth, unless 0, is the first level at which the spans may end if arrays give too many combinations.
+	optionalDepth int
 
 	// The remaining fields restrict the key column after levels.
 	boundedColumn encoding.KeyColumn
@@ -99,12 +101,16 @@ func (b *Builder) ListMergeDepths() []int {
 }
 
 func (b *Builder) listMultiValueDepths() []int {
-	if len(b.terms) != 1 {
-		return nil
-	}
 	var depths []int
-	for i, level := range b.terms[0].levels {
-		if len(level.operands) != 1 || level.operands[0].isArray {
+	for i, first := range b.terms[0].levels {
+		isMultiValue := len(first.operands) != 1 || first.operands[0].isArray
+		for _, other := range b.terms[1:] {
+			if i == len(other.levels) {
+				return depths
+			}
+			isMultiValue = isMultiValue || &other.levels[i].operands[0] != &first.operands[0]
+		}
+		if isMultiValue {
 			depths = append(depths, i+1)
 		}
 	}
@@ -195,6 +201,9 @@ func (b *Builder) appendTermSpans(ctx *expr.Context, row []types.Datum, spans *p
 		if !isActive {
 			continue
 		}
+		if term.optionalDepth > 0 {
+			term = term.limitCombinations(ctx, row, max(term.optionalDepth, b.mergeDepth))
+		}
 		start := len(spans.Keys)
 		spans.Keys = encoding.AppendIndexID(spans.Keys, b.indexID)
 		expansion := expansion{term: term, mergeDepth: b.mergeDepth, ctx: ctx, row: row, spans: spans}
@@ -226,6 +235,27 @@ func (b *Builder) appendSingleSpan(ctx *expr.Context, row []types.Datum, spans *
 		spans.Keys = encoding.InsertBucket(keys, start, b.bucketCount)
 	}
 	return term.finishSpan(ctx, row, spans, start, 0)
+}
+
+// limitCombinations returns t, or its first levels, at least minDepth of them, if all give too many spans.
+func (t *term) limitCombinations(ctx *expr.Context, row []types.Datum, minDepth int) *term {
+	combinationCount := 1.0
+	for depth, level := range t.levels {
+		valueCount := int64(0)
+		for i := range level.operands {
+			// An error recurs when the spans are built.
+			if value, err := level.operands[i].evaluate(ctx, row); err == nil && level.operands[i].isArray {
+				valueCount += expr.CountElements(value)
+			} else {
+				valueCount++
+			}
+		}
+		combinationCount *= float64(valueCount)
+		if depth >= minDepth && valueCount > 1 && combinationCount > maxCombinationCount {
+			return &term{levels: t.levels[:depth]}
+		}
+	}
+	return t
 }
 
 func (t *term) evaluateGuards(ctx *expr.Context, row []types.Datum) (bool, error) {
@@ -351,3 +381,6 @@ func normalizeSpans(spans *plan.Spans, first int) {
 
 // Uses reports whether condition narrows the spans.
 func (b *Builder) Uses(condition expr.Expr) bool { return slices.Contains(b.conditions, condition) }
+
+// ListConditions returns the conditions that narrow the spans.
+func (b *Builder) ListConditions() []expr.Expr { return b.conditions }

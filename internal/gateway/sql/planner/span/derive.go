@@ -17,7 +17,9 @@ import (
 
 const (
 	// maxCombinationCount bounds the spans from lists on several columns, whose number multiplies.
-	maxCombinationCount = 1024
+	maxCombinationCount = 8192
+	// maxKeysetTermCount is the most branches of an OR whose spans are always preferred to a filter.
+	maxKeysetTermCount = 4
 	// maxDisjunctionCount bounds the OR conditions that Derive tries.
 	maxDisjunctionCount = 8
 )
@@ -47,7 +49,7 @@ func ListKeyColumns(layout *encoding.IndexLayout) []encoding.KeyColumn {
 }
 
 // Derive returns the ways to scan an index: with the plain conjuncts, and with each OR condition
-// all of whose branches narrow that scan further.
+// all of whose branches narrow that scan further. A short OR replaces the plain scan.
 func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Predicate) []*Scan {
 	deriver := deriver{table: table, layout: layout, columns: ListKeyColumns(layout)}
 	conjuncts := appendPointers(nil, predicates)
@@ -59,6 +61,9 @@ func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Pre
 		if matches := deriver.matchBranches(conjuncts, predicate); matches != nil {
 			scans = append(scans, deriver.buildScan(conjuncts, predicate, matches))
 		}
+	}
+	if slices.ContainsFunc(scans[1:], func(scan *Scan) bool { return len(scan.Terms) <= maxKeysetTermCount }) {
+		return scans[1:]
 	}
 	return scans
 }
@@ -85,7 +90,7 @@ type termMatch struct {
 
 func (m *termMatch) use(predicate *Predicate, isExact bool) {
 	m.used = append(m.used, predicate)
-	if isExact {
+	if isExact && m.term.optionalDepth == 0 {
 		m.exact = append(m.exact, predicate)
 	}
 }
@@ -115,18 +120,24 @@ func (d *deriver) matchBranches(conjuncts []*Predicate, or *Predicate) []termMat
 
 func (d *deriver) matchTerm(predicates []*Predicate) termMatch {
 	match := termMatch{spanCount: 1}
-	hasArray, isPoint := false, true
+	hasList, hasArray, isPoint := false, false, true
 	for _, column := range d.columns {
 		best := findShortestEquality(predicates, column.Column)
 		if best == nil {
 			break
 		}
-		count, isCertain := best.estimateValueCount()
-		if count > 1 && match.spanCount > 1 && (match.spanCount*count > maxCombinationCount || hasArray && !isCertain) {
+		count := best.estimateValueCount()
+		if count > 1 && match.spanCount > 1 && match.spanCount*count > maxCombinationCount {
 			break
 		}
 		match.spanCount *= count
-		hasArray = hasArray || !isCertain
+		if _, _, isFixed := best.GetFixedColumn(); !isFixed {
+			hasArray = hasArray || slices.ContainsFunc(best.operands, func(o operand) bool { return o.isArray })
+			if hasList && hasArray && match.term.optionalDepth == 0 {
+				match.term.optionalDepth = len(match.term.levels)
+			}
+			hasList = true
+		}
 		// In a unique index, the key of an entry with a NULL continues with the primary key.
 		isPoint = isPoint && best.RejectsNull(column.Column)
 		match.term.levels = append(match.term.levels, level{column: column, operands: best.operands})
@@ -147,7 +158,7 @@ func findShortestEquality(predicates []*Predicate, position int) *Predicate {
 		if predicate.kind != equality || predicate.columns[0] != position {
 			continue
 		}
-		if count, _ := predicate.estimateValueCount(); best == nil || count < bestCount {
+		if count := predicate.estimateValueCount(); best == nil || count < bestCount {
 			best, bestCount = predicate, count
 		}
 	}
@@ -215,7 +226,7 @@ func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []ter
 			match.spanCount = max(builder.bucketCount, 1)
 		}
 		scan.SpanCount += match.spanCount
-		scan.IsPoints = scan.IsPoints && match.term.isPoint
+		scan.IsPoints = scan.IsPoints && match.term.isPoint && (len(matches) == 1 || match.term.optionalDepth == 0)
 		conditions := make([]expr.Expr, len(match.used))
 		for i, predicate := range match.used {
 			conditions[i] = predicate.Condition
@@ -226,7 +237,7 @@ func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []ter
 		builder.terms[i].isPoint = scan.IsPoints
 	}
 	for _, predicate := range conjuncts {
-		if slices.ContainsFunc(matches, func(m termMatch) bool { return !slices.Contains(m.exact, predicate) }) {
+		if !predicate.IsImplied && slices.ContainsFunc(matches, func(m termMatch) bool { return !slices.Contains(m.exact, predicate) }) {
 			scan.Residual = append(scan.Residual, predicate.Condition)
 		}
 		if predicate == or || slices.ContainsFunc(matches, func(m termMatch) bool { return slices.Contains(m.used, predicate) }) {

@@ -1,6 +1,8 @@
 package span
 
 import (
+	"slices"
+
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
@@ -29,11 +31,15 @@ const (
 // Predicate is a condition, analyzed for use in the keys of one table.
 type Predicate struct {
 	Condition expr.Expr
+	// IsImplied marks a condition that follows from others. It may narrow a scan, but is never evaluated.
+	IsImplied bool
 	kind      predicateKind
 	// columns are table positions. Only a row comparison has more than one.
 	columns  []int
 	operator expr.CompareOperator
 	operands []operand
+	// extraValueCount estimates how many more values than operands an equality has.
+	extraValueCount int
 	// isTruncated marks a row comparison that has more fields than columns.
 	isTruncated bool
 	branches    [][]Predicate
@@ -44,6 +50,9 @@ type Analyzer struct {
 	Table *logical.Table
 	// IsKnown reports whether an expression can be evaluated before the table is read.
 	IsKnown func(expr.Expr) bool
+	// MayHavePrefix reports whether a LIKE pattern can narrow a scan.
+	MayHavePrefix  func(pattern expr.Expr) bool
+	EstimateLength func(array expr.Expr) float64
 }
 
 // Analyze returns a predicate for each of conditions.
@@ -84,9 +93,9 @@ func (a Analyzer) analyzeCondition(condition expr.Expr) Predicate {
 	}
 	switch node := condition.(type) {
 	case *expr.Column:
-		return a.analyzeComparison(expr.Equal, []expr.Expr{node}, []expr.Expr{newBoolean(true)})
+		return a.analyzeComparison(expr.Equal, []expr.Expr{node}, []expr.Expr{expr.NewBoolean(true)})
 	case *expr.Not:
-		return a.analyzeComparison(expr.Equal, []expr.Expr{node.Operand}, []expr.Expr{newBoolean(false)})
+		return a.analyzeComparison(expr.Equal, []expr.Expr{node.Operand}, []expr.Expr{expr.NewBoolean(false)})
 	case *expr.Comparison:
 		return a.analyzeComparison(node.Operator, []expr.Expr{node.Left}, []expr.Expr{node.Right})
 	case *expr.RowComparison:
@@ -98,20 +107,13 @@ func (a Analyzer) analyzeCondition(condition expr.Expr) Predicate {
 	case *expr.NullTest:
 		return a.analyzeNullTest(node)
 	case *expr.Like:
-		if position, ok := a.findColumn(node.Operand); ok && !node.IgnoreCase && a.IsKnown(node.Pattern) && mayHavePrefix(node.Pattern) {
+		if position, ok := a.findColumn(node.Operand); ok && !node.IgnoreCase && a.IsKnown(node.Pattern) && a.MayHavePrefix(node.Pattern) {
 			return Predicate{kind: likePrefix, columns: []int{position}, operands: []operand{newOperand(node.Pattern, nil)}}
 		}
 	case *expr.Or:
 		return a.analyzeDisjunction(node)
 	}
 	return Predicate{}
-}
-
-func newBoolean(value bool) expr.Expr { return expr.NewConstant(types.NewBool(value), types.Bool) }
-
-func mayHavePrefix(pattern expr.Expr) bool {
-	constant, ok := pattern.(*expr.Constant)
-	return !ok || len(expr.AppendLikePrefix(nil, constant.Value.Bytes())) > 0
 }
 
 func (a Analyzer) findColumn(expression expr.Expr) (position int, ok bool) {
@@ -167,11 +169,14 @@ func (a Analyzer) analyzeAny(node *expr.Quantified) Predicate {
 		return Predicate{}
 	}
 	result := Predicate{kind: equality, columns: []int{position}}
-	elements, isList := ListElements(node.Array)
-	if !isList {
+	var elements []expr.Expr
+	if constructor, ok := node.Array.(*expr.ArrayConstructor); ok && len(constructor.Elements) > 1 {
+		elements = constructor.Elements
+	} else {
 		array.isArray = true
 		result.operands = []operand{array}
 	}
+	result.extraValueCount = int(a.EstimateLength(node.Array)) - max(len(elements), 1)
 	for _, element := range elements {
 		value := newOperand(element, array.convert)
 		value.hasSkippedKeys = array.hasSkippedKeys
@@ -179,19 +184,6 @@ func (a Analyzer) analyzeAny(node *expr.Quantified) Predicate {
 	}
 	result.operands = addSkippedKeys(result.operands, node.Left.Type().Kind)
 	return result
-}
-
-// ListElements returns the elements of an array whose length is known and not zero.
-func ListElements(array expr.Expr) (elements []expr.Expr, ok bool) {
-	switch array := array.(type) {
-	case *expr.ArrayConstructor:
-		elements = array.Elements
-	case *expr.Constant:
-		for value := range array.Value.Elements() {
-			elements = append(elements, expr.NewConstant(value, array.Type().Element()))
-		}
-	}
-	return elements, len(elements) > 0
 }
 
 func (a Analyzer) analyzeNullTest(node *expr.NullTest) Predicate {
@@ -209,9 +201,9 @@ func (a Analyzer) analyzeNullTest(node *expr.NullTest) Predicate {
 
 // analyzeDisjunction merges equalities on one column into a single predicate.
 func (a Analyzer) analyzeDisjunction(node *expr.Or) Predicate {
-	branches := make([][]Predicate, len(node.Terms))
-	for i, term := range node.Terms {
-		branches[i] = a.Analyze(expr.SplitConjunction(term))
+	var branches [][]Predicate
+	for _, term := range node.Terms {
+		branches = appendBranches(branches, a.Analyze(expr.SplitConjunction(term)))
 	}
 	merged := Predicate{kind: equality, columns: branches[0][0].columns}
 	for _, branch := range branches {
@@ -219,22 +211,27 @@ func (a Analyzer) analyzeDisjunction(node *expr.Or) Predicate {
 			return Predicate{kind: disjunction, branches: branches}
 		}
 		merged.operands = append(merged.operands, branch[0].operands...)
+		merged.extraValueCount += branch[0].extraValueCount
 	}
 	return merged
 }
 
-// assumedArrayLength stands for the length of an array that is unknown until execution.
-const assumedArrayLength = 10
-
-// estimateValueCount returns the number of values of an equality, and whether that is certain.
-func (p *Predicate) estimateValueCount() (count int, isCertain bool) {
-	isCertain = true
-	for i := range p.operands {
-		if p.operands[i].isArray {
-			count, isCertain = count+assumedArrayLength, false
-		} else {
-			count++
-		}
+// appendBranches appends a conjunction, multiplied out over its first short OR: a AND (b OR c) gives two branches.
+func appendBranches(branches [][]Predicate, conjuncts []Predicate) [][]Predicate {
+	index := slices.IndexFunc(conjuncts, func(p Predicate) bool { return p.kind == disjunction && len(p.branches) <= maxKeysetTermCount })
+	if index < 0 {
+		return append(branches, conjuncts)
 	}
-	return count, isCertain
+	for _, inner := range conjuncts[index].branches {
+		branches = append(branches, slices.Concat(conjuncts[:index], inner, conjuncts[index+1:]))
+	}
+	return branches
+}
+
+// estimateValueCount returns the number of values of an equality.
+func (p *Predicate) estimateValueCount() int { return len(p.operands) + p.extraValueCount }
+
+// HasValuesFor reports whether the predicate limits the column at position to a list of values.
+func (p *Predicate) HasValuesFor(position int) bool {
+	return p.kind == equality && p.columns[0] == position
 }

@@ -39,7 +39,10 @@ func analyzeCondition(t testing.TB, descriptor *catalog.Table, text string) (exp
 	condition, err := planner.BindCheck(node, descriptor)
 	require.NoError(t, err, text)
 	table := &logical.Table{Table: descriptor}
-	analyzer := span.Analyzer{Table: table, IsKnown: func(value expr.Expr) bool { return !expr.HasColumn(value) }}
+	analyzer := span.Analyzer{
+		Table: table, IsKnown: func(value expr.Expr) bool { return !expr.HasColumn(value) },
+		MayHavePrefix: func(expr.Expr) bool { return true }, EstimateLength: func(expr.Expr) float64 { return 4 },
+	}
 	return condition, table, analyzer.Analyze(expr.SplitConjunction(condition))
 }
 

@@ -1,0 +1,260 @@
+package optimizer
+
+import (
+	"math"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// This file chooses the plans that compete while a page query runs (I25). Estimates cannot tell how many rows a
+// filter keeps, but a plan is only fast if the filters that its driver uses keep few, or if its driver gives
+// the order and all filters keep many. So the competitors are those whose drivers no other plan's dominates.
+
+const (
+	maxCompetitorCount = 4
+	// maxCompetingNodeCount is the largest join in which the search keeps a plan for each driver.
+	maxCompetingNodeCount = 8
+	// maxScanRatio is the largest size of a table, relative to that of the preferred driver, whose full scan competes.
+	maxScanRatio = 0.25
+	// maxScanCount is the most executions of a subquery in which a scan without a condition competes.
+	maxScanCount = 3
+)
+
+// isPage reports whether the query, or one that it drives, needs only its first rows.
+func (g *joinGraph) isPage() bool {
+	return g.query.Limit != nil || g.usage.needsOneRow || g.usage.drivesPage
+}
+
+// isInPage reports whether the work of the query should be in proportion to the rows of a page.
+func (g *joinGraph) isInPage() bool { return g.usage.isInPage || g.isPage() && !g.query.IsGrouped }
+
+func (g *joinGraph) tracksDrivers() bool { return g.isPage() && len(g.nodes) <= maxCompetingNodeCount }
+
+// driverFacts describes how a plan finds its rows.
+type driverFacts struct {
+	plan *queryPlan
+	// table is nil if the driver is a subquery.
+	table *logical.Table
+	// keySlots has the columns by which the driver's spans are narrowed, and filterSlots those by which its rows are.
+	keySlots, filterSlots logical.SlotSet
+	// orderLevel is 0 if the plan reads all matches before its first row, and grows with the part of the order that it gives.
+	orderLevel int
+}
+
+func (p *queryPlan) describeDriver() driverFacts {
+	g, driver := p.graph, p.joins.driver
+	facts := driverFacts{plan: p}
+	switch score := p.joins.score; {
+	case driver == nil:
+		return facts
+	case score.isUseful() && !score.isSortedEarly && !math.IsInf(g.getDemand(p.joins), 1):
+		facts.orderLevel = 2 + score.presortedCount
+	case p.joins.choice.matchLimit != nil:
+		facts.orderLevel = 1
+	}
+	node := driver.node
+	if driver.path == nil {
+		// No other plan has the slots of a subquery as the keys of a table.
+		facts.filterSlots = node.outputs
+		facts.keySlots = node.outputs
+		return facts
+	}
+	facts.table = node.Table
+	for _, condition := range driver.path.spans.ListConditions() {
+		if values := g.valuesOfColumn[node.Table.FirstSlot+driver.path.index.KeyColumns[0].Position]; values == nil || condition != values.condition || len(values.filters) > 0 {
+			facts.keySlots.AddExpression(condition)
+		}
+	}
+	facts.filterSlots = logical.GetInputSlots(slices.Concat(driver.path.indexConditions, driver.path.rowConditions)...)
+	facts.filterSlots.AddAll(facts.keySlots)
+	facts.keySlots.KeepOnly(node.outputs)
+	facts.filterSlots.KeepOnly(node.outputs)
+	if facts.filterSlots.IsEmpty() && g.isChildTable(node) {
+		facts.filterSlots = node.outputs
+	}
+	return facts
+}
+
+// isChildTable reports whether node is joined to the primary key of another table. Few rows of that table
+// may have a match, so the join itself is a filter.
+func (g *joinGraph) isChildTable(node *joinNode) bool {
+	return slices.ContainsFunc(g.nodes, func(parent *joinNode) bool {
+		return parent != node && parent.Table != nil && !slices.ContainsFunc(parent.Table.ListPrimaryKey(), func(key *expr.Column) bool {
+			return g.findEquivalent(key.Slot, node) == nil
+		})
+	})
+}
+
+// dominates reports whether f reads about as few rows as other, or fewer, whatever the tables hold.
+func (f driverFacts) dominates(other driverFacts) bool {
+	slots := other.filterSlots
+	if f.table == other.table {
+		slots = other.keySlots
+	}
+	for slot := range slots.All() {
+		if !f.keySlots.Has(slot) && (f.table == nil || other.table == nil || !f.hasEquivalentKey(slot)) {
+			return false
+		}
+	}
+	return f.orderLevel >= other.orderLevel
+}
+
+func (f driverFacts) hasEquivalentKey(slot int) bool {
+	column := f.plan.graph.findEquivalent(slot, f.plan.joins.driver.node)
+	return column != nil && f.keySlots.Has(column.Slot)
+}
+
+// findFullScan returns the largest table that the plan reads whole, or nil.
+func (p *queryPlan) findFullScan() (largest *logical.Table) {
+	for state := p.joins; state.choice != nil && len(p.alternatives) == 0; state = state.previous {
+		var table *logical.Table
+		switch choice := state.choice; {
+		case choice == state.driver && p.describeDriver().orderLevel > 1:
+		case choice.child != nil && choice.node.Shared == nil:
+			table = choice.child.findFullScan()
+		case choice.path != nil && choice.isFullScan:
+			table = choice.path.table
+		}
+		if table != nil && (largest == nil || estimateRowCount(table) > estimateRowCount(largest)) {
+			largest = table
+		}
+	}
+	return largest
+}
+
+// hasChoice reports whether matches holds for one of the joins of the plan.
+func (p *queryPlan) hasChoice(matches func(*joinChoice) bool) bool {
+	for state := p.joins; state.choice != nil; state = state.previous {
+		if matches(state.choice) {
+			return true
+		}
+	}
+	return false
+}
+
+func isCrossJoin(choice *joinChoice) bool {
+	return choice.isHashed && len(choice.hashKeys) == 0 && !choice.ordering.isSingleRow()
+}
+
+// canWin excludes the plans that are slow whatever the filters keep.
+func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
+	if table := p.findFullScan(); table != nil && hasStatistics(table) && estimateRowCount(table) > maxScannedCount {
+		return false
+	}
+	return !p.hasRepeatedScan && (!p.isFullScan || p.graph.usage.executionCount <= maxScanCount) && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
+}
+
+// chooseAlternatives returns the plans among candidates that compete with best.
+func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives []*queryPlan) {
+	g := best.graph
+	if !g.isPage() || best.joins.driver == nil || g.usage.isSkipScan || g.avoidsBuffers || g.query.IsVolatile() {
+		return nil
+	}
+	// All executions of such a query must give the same rows.
+	if inputs, _ := (&logical.Relation{Query: g.query}).GetSlots(); g.usage.isRepeated && inputs.IsEmpty() {
+		return nil
+	}
+	maxRowCount := 0.0
+	for _, candidate := range candidates {
+		for _, node := range candidate.graph.nodes {
+			if node.Table != nil {
+				maxRowCount = max(maxRowCount, estimateRowCount(node.Table))
+			}
+		}
+	}
+	chosen := []driverFacts{best.describeDriver()}
+	if chosen[0].table != nil && !chosen[0].keySlots.IsEmpty() {
+		maxRowCount = estimateRowCount(chosen[0].table)
+	}
+	for _, candidate := range candidates {
+		facts := candidate.describeDriver()
+		if !candidate.canWin(best, maxScanRatio*maxRowCount) || slices.ContainsFunc(chosen, func(other driverFacts) bool { return other.dominates(facts) }) {
+			continue
+		}
+		chosen = slices.Concat(chosen[:1], slices.DeleteFunc(chosen[1:], facts.dominates), []driverFacts{facts})
+	}
+	// A plan that stops at the LIMIT covers the case that no filter is selective, so the cheapest one stays.
+	if index := slices.IndexFunc(chosen, func(facts driverFacts) bool { return facts.orderLevel > 1 }); index >= maxCompetitorCount {
+		chosen[maxCompetitorCount-1] = chosen[index]
+	}
+	for _, facts := range chosen[1:min(len(chosen), maxCompetitorCount)] {
+		alternatives = append(alternatives, facts.plan)
+	}
+	return alternatives
+}
+
+// withAlternatives returns p with the ordering that all of alternatives have too.
+func (p *queryPlan) withAlternatives(alternatives []*queryPlan) *queryPlan {
+	result := *p
+	result.alternatives = alternatives
+	if len(alternatives) > 0 && !p.ordering.isSingleRow() && (p.sort != nil || !p.joins.score.canExtend) {
+		result.ordering = newSortedOrdering(p.graph.query.Order)
+	}
+	return &result
+}
+
+// emitAlternatives appends a step in which best competes with its alternatives.
+func (p *pipeline) emitAlternatives(best *queryPlan) {
+	step := &plan.Alternatives{}
+	for _, competitor := range append([]*queryPlan{best}, best.alternatives...) {
+		branch := p.newRootPipeline()
+		branch.rowCount, branch.isRepeated = p.rowCount, best.graph.usage.isRepeated
+		branch.emitPlan(competitor)
+		step.Branches = append(step.Branches, branch.finish())
+	}
+	p.steps = append(p.steps, step)
+	p.setRowCount(p.rowCount * best.rowCount)
+}
+
+// addFallback returns steps with fallback as the plan for when they run out of memory, if it needs fewer buffers.
+func addFallback(steps, fallback []plan.Step) []plan.Step {
+	if countBuffers(fallback) >= countBuffers(steps) {
+		return steps
+	}
+	if only, ok := steps[0].(*plan.Alternatives); ok && len(steps) == 1 {
+		only.Branches, only.FallbackCount = append(only.Branches, fallback), 1
+		return steps
+	}
+	return []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{steps, fallback}, FallbackCount: 1}}
+}
+
+// countBuffers returns the number of steps whose memory grows with the tables.
+func countBuffers(steps []plan.Step) (count int) {
+	for index, step := range steps {
+		isBuffer := false
+		switch step := step.(type) {
+		case *plan.Alternatives:
+			count += countBuffers(slices.MinFunc(step.Branches, func(a, b []plan.Step) int { return countBuffers(a) - countBuffers(b) }))
+		case *plan.Nested:
+			count += countBuffers(step.Steps)
+		case *plan.HashJoin:
+			isBuffer = len(step.BuildKeys) > 0
+			count += countBuffers(step.Build)
+		case *plan.Aggregate:
+			isBuffer = len(step.Keys) > step.PresortedCount
+		case *plan.Distinct:
+			isBuffer = len(step.Keys) > step.PresortedCount
+		case *plan.Sort:
+			isBuffer = step.PresortedCount == 0 && !startsWithSmallLimit(steps[index+1:])
+		}
+		if isBuffer {
+			count++
+		}
+	}
+	return count
+}
+
+func startsWithSmallLimit(steps []plan.Step) bool {
+	if len(steps) == 0 {
+		return false
+	}
+	limit, ok := steps[0].(*plan.Limit)
+	if !ok || limit.Offset != nil {
+		return false
+	}
+	count, isConstant := getConstantCount(limit.Count)
+	return isConstant && count <= maxEarlySortDemand
+}

@@ -1,0 +1,124 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/span"
+)
+
+const (
+	// A column with more values, or fewer rows for each, is not worth a round trip per value.
+	maxSkippedValueCount   = 2000
+	minRowsPerSkippedValue = 100
+	// skipPageRowCount is the number of entries that each round trip reads, in case values are more than estimated.
+	skipPageRowCount = 8
+)
+
+// columnValues computes, once for a statement, an array of the distinct values of the first column of an
+// index, by skipping from each to the next. As a list of values for that column, it lets the index serve
+// conditions and orders on its later columns.
+type columnValues struct {
+	array *expr.Column
+	// condition compares the column with array. It holds for every row that passes the conditions on that column alone.
+	condition expr.Expr
+	mayBeNull bool
+	// count, selectivity and cost are estimates.
+	count, selectivity, cost float64
+	// next reads the values after previous into value. filters are the conditions on value.
+	next            *queryPlan
+	previous, value *expr.Column
+	filters         []expr.Expr
+}
+
+// findColumnValues returns nil unless the column at position starts an index, and is known to have few values.
+func (g *joinGraph) findColumnValues(table *logical.Table, position int) *columnValues {
+	column := table.GetColumn(position)
+	if values, ok := g.valuesOfColumn[column.Slot]; ok {
+		return values
+	}
+	valueCount := g.estimateDistinctCount(column.Slot)
+	if !hasStatistics(table) || g.usage.isSkipScan || findLeadingIndex(table.Indexes, position) < 0 ||
+		valueCount > min(maxSkippedValueCount, estimateRowCount(table)/minRowsPerSkippedValue) {
+		return nil
+	}
+	slots := logical.GetInputSlots(column)
+	filters := slices.DeleteFunc(slices.Clone(g.query.Conditions), func(condition expr.Expr) bool {
+		return !slices.Equal(logical.GetInputSlots(condition), slots) || expr.CanFail(condition) || logical.IsVolatile(condition)
+	})
+	query, renaming := g.slots.Clone(&logical.Query{Relations: []*logical.Relation{{Table: table}}, Conditions: filters})
+	values := &columnValues{
+		array: g.slots.Add("values of "+column.Name, column.Type().Base().Array()), previous: g.slots.Add("previous "+column.Name, column.Type()),
+		value: renaming.Apply(column).(*expr.Column), filters: query.Conditions,
+		count: valueCount, selectivity: g.estimateSelectivity(filters, slots), cost: (valueCount + 1) * roundTripCost,
+		mayBeNull: !table.Columns[position].NotNull && !g.dropsNullRow(g.query, slots),
+	}
+	values.condition = requireBuilt(expr.NewQuantified("=", false, column, values.array))
+	if values.mayBeNull {
+		values.condition = requireBuilt(expr.NewOr(values.condition, requireBuilt(expr.NewNullTest(column, false))))
+	}
+	isFirst := joinConditions([]expr.Expr{requireBuilt(expr.NewNullTest(values.previous, false)), requireBuilt(expr.NewNullTest(values.value, true))})
+	query.Conditions = []expr.Expr{requireBuilt(expr.NewOr(isFirst, requireBuilt(expr.NewComparison(expr.Greater, values.value, values.previous))))}
+	query.Order, query.Limit = []plan.SortKey{{Column: logical.ConvertColumn(values.value)}}, newCount(skipPageRowCount)
+	g.addTable(query.Relations[0].Table)
+	var err error
+	if values.next, err = g.planQuery(query, usage{executionCount: 1, isSkipScan: true}); err != nil || values.next.sort != nil {
+		return nil
+	}
+	g.valuesOfColumn[column.Slot], g.valuesOfArray[values.array.Slot] = values, values
+	return values
+}
+
+// listSkipChoices returns the ways to read index with the values of its first column, if no condition lists them.
+func (g *joinGraph) listSkipChoices(facts *tableFacts, index *catalog.Index) (choices []*joinChoice) {
+	position := index.KeyColumns[0].Position
+	if facts.isSingleRow || len(span.ListKeyColumns(index.Layout)) < 2 ||
+		slices.ContainsFunc(facts.predicates, func(p span.Predicate) bool { return p.HasValuesFor(position) }) {
+		return nil
+	}
+	values := g.findColumnValues(facts.node.Table, position)
+	if values == nil {
+		return nil
+	}
+	// Without a condition on the first column, an index that starts with the second is better.
+	second := span.ListKeyColumns(index.Layout)[1].Column
+	if len(values.filters) == 0 && findLeadingIndex(facts.node.Table.Indexes, second) >= 0 {
+		return nil
+	}
+	for _, scan := range span.Derive(facts.node.Table, index.Layout, slices.Concat(facts.predicates, g.analyzeImplied(facts.node, values.condition))) {
+		for _, choice := range g.listScanChoices(facts, index, scan) {
+			choice.once += values.cost
+			if len(values.filters) > 0 || len(scan.Builder.ListConditions()) > 1 || choice.path.mergeDepth != noMerge {
+				choices = append(choices, choice)
+			}
+		}
+	}
+	return choices
+}
+
+// findArrayValues returns the columnValues that compute array, or nil.
+func (o *optimizer) findArrayValues(array expr.Expr) *columnValues {
+	if column, ok := array.(*expr.Column); ok {
+		return o.valuesOfArray[column.Slot]
+	}
+	return nil
+}
+
+func (p *pipeline) emitColumnValues(values *columnValues) {
+	if p.root.valueArrays.Has(values.array.Slot) {
+		return
+	}
+	p.root.valueArrays.Add(values.array.Slot)
+	next := p.newRootPipeline()
+	next.emitQuery(values.next)
+	inner := p.newRootPipeline()
+	inner.add(&plan.Iterate{Steps: next.finish(), Previous: values.previous.Slot, Value: values.value.Slot})
+	inner.add(&plan.Distinct{Keys: []plan.Column{logical.ConvertColumn(values.value)}, PresortedCount: 1})
+	inner.addFilter(values.filters)
+	collect, _ := expr.NewAggregate("array_agg", []expr.Expr{values.value}) // Every column type has an array type.
+	inner.add(&plan.Aggregate{Calls: []plan.AggregateCall{{Function: collect, Slot: values.array.Slot}}})
+	p.addInitial(&plan.Nested{Kind: plan.Single, Steps: inner.steps}, logical.GetInputSlots(values.array))
+}

@@ -1,0 +1,147 @@
+// Package setfunction implements the set-returning functions, as relations of a query.
+package setfunction
+
+import (
+	"slices"
+	"strings"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// valueIterator returns the next value of a set, or false after the last.
+type valueIterator func() (types.Datum, bool, error)
+
+// Function is a function that returns a set of values.
+type Function interface {
+	start(ctx *expr.Context, row []types.Datum) (valueIterator, error)
+	describe() (name string, arguments []expr.Expr, resultType types.Type)
+}
+
+// Group implements plan.Generator. It runs functions side by side until all have ended, and
+// pads the shorter ones with NULL.
+type Group struct {
+	functions []Function
+	slots     []int
+	// ordinality receives the row number, unless it is nil.
+	ordinality *expr.Column
+}
+
+// Add adds function, and returns the column of its values.
+func (g *Group) Add(slots *logical.Slots, function Function) *expr.Column {
+	name, _, resultType := function.describe()
+	column := slots.Add(name, resultType)
+	g.functions, g.slots = append(g.functions, function), append(g.slots, column.Slot)
+	return column
+}
+
+// AddOrdinality returns a column with the row number.
+func (g *Group) AddOrdinality(slots *logical.Slots) *expr.Column {
+	g.ordinality = slots.Add("ordinality", types.Int8)
+	return g.ordinality
+}
+
+// NewRelation returns the relation of the functions, after the last has been added.
+func (g *Group) NewRelation() *logical.Relation {
+	step := &plan.Generate{Generator: g, Slots: slices.Clone(g.slots)}
+	if g.ordinality != nil {
+		step.Slots = append(step.Slots, g.ordinality.Slot)
+	}
+	return &logical.Relation{Generate: step, Arguments: g.listArguments()}
+}
+
+func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error) {
+	iterators := make([]valueIterator, len(g.functions))
+	for i, function := range g.functions {
+		var err error
+		if iterators[i], err = function.start(ctx, row); err != nil {
+			return nil, err
+		}
+	}
+	rowNumber := int64(0)
+	return func(row []types.Datum) (hasRow bool, err error) {
+		for i, next := range iterators {
+			value, ok, err := next()
+			if err != nil {
+				return false, err
+			}
+			row[g.slots[i]], hasRow = value, hasRow || ok
+		}
+		rowNumber++
+		if g.ordinality != nil {
+			row[g.ordinality.Slot] = types.NewInt(rowNumber)
+		}
+		return hasRow, nil
+	}, nil
+}
+
+func (g *Group) listArguments() (all []expr.Expr) {
+	for _, function := range g.functions {
+		_, arguments, _ := function.describe()
+		all = append(all, arguments...)
+	}
+	return all
+}
+
+func (g *Group) GetInputSlots() []int {
+	return slices.Collect(logical.GetInputSlots(g.listArguments()...).All())
+}
+
+func (g *Group) String() string {
+	var calls []string
+	for _, function := range g.functions {
+		name, arguments, _ := function.describe()
+		texts := make([]string, len(arguments))
+		for i, argument := range arguments {
+			texts[i] = argument.String()
+		}
+		calls = append(calls, name+"("+strings.Join(texts, ", ")+")")
+	}
+	return strings.Join(calls, ", ")
+}
+
+func iterateValues(values []types.Datum) valueIterator {
+	return func() (types.Datum, bool, error) {
+		if len(values) == 0 {
+			return types.Null, false, nil
+		}
+		value := values[0]
+		values = values[1:]
+		return value, true, nil
+	}
+}
+
+// scalarFunction is an ordinary expression in FROM.
+type scalarFunction struct{ value expr.Expr }
+
+// NewScalar returns the set of one value.
+func NewScalar(value expr.Expr) Function { return scalarFunction{value} }
+
+func (f scalarFunction) describe() (string, []expr.Expr, types.Type) {
+	return "value", []expr.Expr{f.value}, f.value.Type()
+}
+
+func (f scalarFunction) start(ctx *expr.Context, row []types.Datum) (valueIterator, error) {
+	value, err := f.value.Eval(ctx, row)
+	return iterateValues([]types.Datum{value.Clone()}), err
+}
+
+type unnestFunction struct{ array expr.Expr }
+
+// NewUnnest returns the set of the elements of array.
+func NewUnnest(array expr.Expr) Function { return unnestFunction{array} }
+
+func (f unnestFunction) describe() (string, []expr.Expr, types.Type) {
+	return "unnest", []expr.Expr{f.array}, f.array.Type().Element().Base()
+}
+
+func (f unnestFunction) start(ctx *expr.Context, row []types.Datum) (valueIterator, error) {
+	array, err := f.array.Eval(ctx, row)
+	if err != nil || array.IsNull() {
+		return iterateValues(nil), err
+	}
+	// The input row may be reused while the iterator is alive.
+	return iterateValues(types.AppendElements(nil, array.Clone())), nil
+}
