@@ -31,9 +31,9 @@ func newBackupCommand() *cobra.Command {
 	return command
 }
 
-func restoreBackup(command *cobra.Command, options backup.Options, backupName, tableName string) error {
+func restoreBackup(command *cobra.Command, options backup.Options, selection backup.Selection) error {
 	startTime := time.Now()
-	result, err := backup.Restore(command.Context(), options, backupName, tableName)
+	result, err := backup.Restore(command.Context(), options, selection)
 	if err == nil {
 		command.Printf("Restored %d tables from %s: %s in %.1f s\n", result.TableCount, result.Name, humanize.IBytes(result.ByteCount), time.Since(startTime).Seconds())
 	}

@@ -45,17 +45,19 @@ func newRestoreCommand() *cobra.Command {
 	connectionCount := command.Flags().Int("connections", 8, "number of parallel connections for a dump")
 	options := backup.Options{OnProgress: newProgressCallback("Restoring", "steps")}
 	command.Flags().StringVar(&options.Location, "from", "", "directory or s3:// URL that 'ordex backup' wrote to")
-	backupName := command.Flags().String("backup", "", "with --from, the name of a backup in the location's manifests directory (default: the latest)")
-	tableName := command.Flags().String("table", "", "with --from, the only table to restore")
+	var selection backup.Selection
+	command.Flags().StringVar(&selection.BackupName, "backup", "", "with --from, the name of a backup in the location's manifests directory (default: the latest)")
+	command.Flags().StringVar(&selection.TableName, "table", "", "with --from, the only table to restore")
+	command.Flags().StringVar(&selection.NewTableName, "as", "", "with --table, a new name for the restored table")
 	command.MarkFlagsMutuallyExclusive("from", "file")
 	cobra.CheckErr(command.MarkFlagRequired("dsn"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Location != "" {
 			options.DSN = *dsn
-			return restoreBackup(command, options, *backupName, *tableName)
+			return restoreBackup(command, options, selection)
 		}
-		if command.Flags().Changed("from") || *backupName != "" || *tableName != "" {
-			return errors.New("--from, --backup and --table need a backup location")
+		if command.Flags().Changed("from") || selection != (backup.Selection{}) {
+			return errors.New("--backup, --table and --as need a location in --from")
 		}
 		file, sizeBytes := os.Stdin, int64(unknownTotal)
 		if *path != "" {

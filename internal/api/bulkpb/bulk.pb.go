@@ -853,7 +853,7 @@ func (x *Origin) GetLine() uint32 {
 
 type BuildReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// duplicate_key is the first key that has several entries, and origins has two of them.
+	// duplicate_key is a key that has several entries, and origins has two of them.
 	DuplicateKey  []byte    `protobuf:"bytes,1,opt,name=duplicate_key,json=duplicateKey,proto3" json:"duplicate_key,omitempty"`
 	Origins       []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -28,8 +28,6 @@ const (
 type Sender struct {
 	buffer *sortedrun.Buffer
 	writer sortedrun.BlockWriter
-	// blockData holds the blocks that are being sent.
-	blockData []byte
 
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -47,7 +45,7 @@ func (p *Plan) GetBatchBytes() int {
 	return min(max(len(p.StoreAddresses), 1)*bytesPerStore, maxBytes)
 }
 
-// NewSender returns a sender that collects its batches in buffer, and needs about a third as much memory
+// NewSender returns a sender that collects its batches in buffer, and needs about half as much memory
 // again for a compressed batch. The caller must close it.
 func NewSender(ctx context.Context, node *transport.Node, plan *Plan, buffer *sortedrun.Buffer) *Sender {
 	buffer.Clear()
@@ -112,7 +110,6 @@ func (s *Sender) encodeBlocks() ([][]*bulkpb.Block, error) {
 		return nil, err
 	}
 	storeBlocks := make([][]*bulkpb.Block, len(s.plan.StoreAddresses))
-	s.blockData = s.blockData[:0]
 	for i, current := range intervals {
 		blocks := &storeBlocks[s.plan.Partitions[current.partitionNumber-1].StoreIndex]
 		for entry := range s.buffer.All(current.start, current.end) {
@@ -161,9 +158,7 @@ func (s *Sender) divideBuffer() (intervals []interval, err error) {
 func (s *Sender) finishBlock(partitionNumber uint32) *bulkpb.Block {
 	s.lastSequence++
 	block := &bulkpb.Block{PartitionNumber: partitionNumber, Sequence: s.lastSequence, EntryCount: uint32(s.writer.Len())}
-	start := len(s.blockData)
-	s.blockData = s.writer.Finish(s.blockData)
-	block.Data = s.blockData[start:]
+	block.Data = s.writer.Finish()
 	return block
 }
 

@@ -4,45 +4,27 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"ordex.invalid/ordex.git/internal/base/varint"
 )
 
-// A block is one byte that names its compression, and then four sections, each after its length:
+// A block is its format version, and then four sections, each after its length, compressed together with S2:
 //
 //   - for each entry, the lengths of the key's shared prefix, of the rest of the key, and of the value
 //   - the rest of each key
 //   - the values
 //   - the difference of each entry's line from the previous one, or nothing if all lines are 0
 const (
-	compressionNone = 1
-	compressionZstd = 2
-
-	// minCompressedBytes is the size below which building Huffman tables costs more than it saves.
-	minCompressedBytes = 2 << 10
+	blockFormatVersion = 1
 	maxBlockBytes      = 256 << 10
-)
-
-// The constructors fail only for invalid options.
-var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(maxBlockBytes), zstd.WithAllLitEntropyCompression(true))
-		return encoder
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
-		return decoder
-	})
 )
 
 // BlockWriter encodes entries, which should be sorted. The zero value is an empty block.
 type BlockWriter struct {
 	lengths, keys, values, lines []byte
-	body, lastKey                []byte
+	body, compressed, lastKey    []byte
 	lastLine                     uint32
 	hasLines                     bool
 	entryCount                   int
@@ -69,8 +51,8 @@ func (w *BlockWriter) Len() int { return w.entryCount }
 // IsFull reports whether the block should be finished.
 func (w *BlockWriter) IsFull() bool { return len(w.lengths)+len(w.keys)+len(w.values) >= maxBlockBytes }
 
-// Finish appends the block to output, and starts an empty one.
-func (w *BlockWriter) Finish(output []byte) []byte {
+// Finish returns the block, and starts an empty one.
+func (w *BlockWriter) Finish() []byte {
 	if !w.hasLines {
 		w.lines = w.lines[:0]
 	}
@@ -78,11 +60,12 @@ func (w *BlockWriter) Finish(output []byte) []byte {
 	for _, section := range [...][]byte{w.lengths, w.keys, w.values, w.lines} {
 		body = varint.AppendBytes(body, section)
 	}
-	*w = BlockWriter{lengths: w.lengths[:0], keys: w.keys[:0], values: w.values[:0], lines: w.lines[:0], body: body, lastKey: w.lastKey[:0]}
-	if len(body) < minCompressedBytes {
-		return append(append(output, compressionNone), body...)
+	*w = BlockWriter{
+		lengths: w.lengths[:0], keys: w.keys[:0], values: w.values[:0], lines: w.lines[:0],
+		body: body, compressed: w.compressed, lastKey: w.lastKey[:0],
 	}
-	return getCompressor().EncodeAll(body, append(output, compressionZstd))
+	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], body)
+	return append([]byte{blockFormatVersion}, w.compressed...)
 }
 
 // BlockReader decodes blocks. The zero value has no entries.
@@ -93,17 +76,13 @@ type BlockReader struct {
 	body                         []byte
 }
 
-// Reset positions r before the first entry of block, which must not change while r reads it.
+// Reset positions r before the first entry of block.
 func (r *BlockReader) Reset(block []byte) (err error) {
-	if len(block) == 0 || block[0] != compressionNone && block[0] != compressionZstd {
+	if len(block) == 0 || block[0] != blockFormatVersion {
 		return fmt.Errorf("sorted run has a block with the unsupported header %x", block[:min(len(block), 1)])
 	}
-	body := block[1:]
-	if block[0] == compressionZstd {
-		r.body, err = getDecompressor().DecodeAll(body, r.body[:0])
-		body = r.body
-	}
-	sections := varint.NewReader(body)
+	r.body, err = s2.Decode(r.body[:cap(r.body)], block[1:])
+	sections := varint.NewReader(r.body)
 	for _, section := range [...]*varint.Reader{&r.lengths, &r.keys, &r.values, &r.lines} {
 		*section = varint.NewReader(sections.ReadBytes())
 	}

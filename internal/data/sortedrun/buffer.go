@@ -30,7 +30,7 @@ const (
 // Entry is an index entry.
 type Entry struct {
 	Key, Value []byte
-	// Line identifies the input row in the error about a duplicate key. It is 0 if the key cannot have one.
+	// Line identifies the input row in the error about a duplicate key. It is 0 if the key need not be checked.
 	Line uint32
 }
 

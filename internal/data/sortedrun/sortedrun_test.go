@@ -51,7 +51,7 @@ func TestSortedEntriesReadBackFromBlock(t *testing.T) {
 		for entry := range buffer.All(0, buffer.Len()) {
 			writer.Add(entry)
 		}
-		block := writer.Finish(nil)
+		block := writer.Finish()
 		require.NoError(t, reader.Reset(block))
 		slices.SortStableFunc(entries, compareEntries)
 		for index, expected := range entries {
@@ -75,12 +75,12 @@ func TestSorterResultDoesNotDependOnMemoryLimit(t *testing.T) {
 		sorter := NewSorter(buffer, directory)
 		defer sorter.Close()
 		for _, entry := range entries {
-			require.NoError(t, sorter.Add(entry.Key, entry.Value))
+			require.NoError(t, sorter.Add(&entry))
 		}
 		require.Less(t, buffer.getSizeBytes(), limitBytes)
 		slices.SortFunc(entries, compareEntries)
-		require.NoError(t, sorter.Finish(func(key, value []byte) error {
-			require.True(t, bytes.Equal(key, entries[0].Key) && bytes.Equal(value, entries[0].Value))
+		require.NoError(t, sorter.Finish(func(entry Entry) error {
+			require.True(t, bytes.Equal(entry.Key, entries[0].Key) && bytes.Equal(entry.Value, entries[0].Value))
 			entries = entries[1:]
 			return nil
 		}))

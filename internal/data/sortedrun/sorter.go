@@ -25,8 +25,8 @@ func NewSorter(buffer *Buffer, directory string) *Sorter {
 }
 
 // Add copies an entry.
-func (s *Sorter) Add(key, value []byte) error {
-	s.buffer.Add(key, value, 0)
+func (s *Sorter) Add(entry *Entry) error {
+	s.buffer.Add(entry.Key, entry.Value, entry.Line)
 	if s.buffer.IsFull() {
 		return s.spill()
 	}
@@ -47,13 +47,12 @@ func (s *Sorter) spill() error {
 	s.buffer.Sort()
 	run := &spilledRun{file: s.file}
 	var writer BlockWriter
-	var block []byte
 	remainingCount := s.buffer.Len()
 	for entry := range s.buffer.All(0, remainingCount) {
 		writer.Add(entry)
 		remainingCount--
 		if writer.IsFull() || remainingCount == 0 {
-			block = writer.Finish(block[:0])
+			block := writer.Finish()
 			if _, err := s.file.Write(block); err != nil {
 				return err
 			}
@@ -67,20 +66,20 @@ func (s *Sorter) spill() error {
 }
 
 // Finish calls visit for every entry, in key order.
-func (s *Sorter) Finish(visit func(key, value []byte) error) error {
+func (s *Sorter) Finish(visit func(Entry) error) error {
 	if s.file != nil {
 		return s.mergeRuns(visit)
 	}
 	s.buffer.Sort()
 	for entry := range s.buffer.All(0, s.buffer.Len()) {
-		if err := visit(entry.Key, entry.Value); err != nil {
+		if err := visit(entry); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Sorter) mergeRuns(visit func(key, value []byte) error) error {
+func (s *Sorter) mergeRuns(visit func(Entry) error) error {
 	if s.buffer.Len() > 0 {
 		if err := s.spill(); err != nil {
 			return err
@@ -93,7 +92,7 @@ func (s *Sorter) mergeRuns(visit func(key, value []byte) error) error {
 	}
 	for heap.Init(&s.runs); len(s.runs) > 0; {
 		least := s.runs[0]
-		if err := visit(least.reader.Key, least.reader.Value); err != nil {
+		if err := visit(least.reader.Entry); err != nil {
 			return err
 		}
 		hasEntry, err := least.advance()

@@ -82,16 +82,16 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 }
 
 func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentWriter) error {
-	if err := b.readEntries(func(_ uint64, entry *sortedrun.Entry) error { return sorter.Add(entry.Key, entry.Value) }); err != nil {
+	if err := b.readEntries(func(_ uint64, entry *sortedrun.Entry) error { return sorter.Add(entry) }); err != nil {
 		return err
 	}
 	var previousKey []byte
-	err := sorter.Finish(func(key, value []byte) error {
-		if bytes.Equal(key, previousKey) {
-			return b.recordDuplicate(key)
+	err := sorter.Finish(func(entry sortedrun.Entry) error {
+		if bytes.Equal(entry.Key, previousKey) {
+			return b.recordDuplicate(entry)
 		}
-		previousKey = append(previousKey[:0], key...)
-		return output.add(key, value)
+		previousKey = append(previousKey[:0], entry.Key...)
+		return output.add(entry.Key, entry.Value)
 	})
 	if err != nil {
 		return err
@@ -125,14 +125,15 @@ func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedru
 	return err
 }
 
-func (b *partitionBuild) recordDuplicate(key []byte) error {
-	if b.reply.DuplicateKey == nil {
-		b.reply.DuplicateKey = bytes.Clone(key)
+func (b *partitionBuild) recordDuplicate(entry sortedrun.Entry) error {
+	switch {
+	case b.request.AllowsDuplicates:
+		b.reply.DuplicateKey = append(b.reply.DuplicateKey[:0], entry.Key...)
+	case entry.Line != 0:
+		b.reply.DuplicateKey = bytes.Clone(entry.Key)
+		return errDuplicateKey
 	}
-	if b.request.AllowsDuplicates {
-		return nil
-	}
-	return errDuplicateKey
+	return nil
 }
 
 // findOrigins reads the runs again, so that a build without duplicates need not sort the origins.

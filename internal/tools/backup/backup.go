@@ -44,9 +44,14 @@ func Write(ctx context.Context, options Options) (Result, error) {
 	return runJob(ctx, options, "backup")
 }
 
-// Restore creates the tables of a backup. An empty backupName selects the latest, and an empty tableName all tables.
-func Restore(ctx context.Context, options Options, backupName, tableName string) (Result, error) {
-	return runJob(ctx, options, "restore", backupName, tableName)
+// Selection says what to restore. The zero value is all tables of the latest backup.
+type Selection struct {
+	BackupName, TableName, NewTableName string
+}
+
+// Restore creates the tables of a backup.
+func Restore(ctx context.Context, options Options, selection Selection) (Result, error) {
+	return runJob(ctx, options, "restore", selection.BackupName, selection.TableName, selection.NewTableName)
 }
 
 func runJob(ctx context.Context, options Options, kind string, arguments ...string) (result Result, err error) {

@@ -58,18 +58,17 @@ func TestBackupAndRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, second.ByteCount, first.ByteCount/5)
 
-	_, err = Restore(t.Context(), targetOptions, "", "")
+	_, err = Restore(t.Context(), targetOptions, Selection{})
 	require.NoError(t, err)
 	require.True(t, expected == target.MustRun(contentQuery), "the restored rows differ")
 	target.Expect("SELECT (SELECT count(*) FROM debits) = (SELECT sum(amount) FROM credits)", "t")
 	target.Expect("INSERT INTO debits DEFAULT VALUES; INSERT INTO credits VALUES (1)", "INSERT 0 1\nINSERT 0 1")
-	_, err = Restore(t.Context(), targetOptions, "", "")
+	_, err = Restore(t.Context(), targetOptions, Selection{})
 	require.Equal(t, "42P07", sqltest.GetCode(err))
 
-	source.MustRun("DROP TABLE orders")
-	_, err = Restore(t.Context(), sourceOptions, first.Name, "orders")
+	_, err = Restore(t.Context(), sourceOptions, Selection{first.Name, "orders", "old_orders"})
 	require.NoError(t, err)
-	require.True(t, expectedFirst == source.MustRun("SELECT * FROM orders ORDER BY id"), "the rows of the first backup differ")
+	require.True(t, expectedFirst == source.MustRun("SELECT * FROM old_orders ORDER BY id"), "the rows of the first backup differ")
 }
 
 func TestBadBackupIsRefusedByName(t *testing.T) {
@@ -92,16 +91,16 @@ func TestBadBackupIsRefusedByName(t *testing.T) {
 		require.NoError(t, err)
 		for _, damaged := range [][]byte{nil, content[:len(content)-1], slices.Concat(content[:40], []byte{^content[40]}, content[41:])} {
 			require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
-			_, err = Restore(t.Context(), options, "", "")
+			_, err = Restore(t.Context(), options, Selection{})
 			require.ErrorContains(t, err, paths[0]+" is damaged")
 		}
 		require.NoError(t, os.Remove(paths[0]))
-		_, err = Restore(t.Context(), options, "", "")
+		_, err = Restore(t.Context(), options, Selection{})
 		require.Equal(t, "58P01", sqltest.GetCode(err))
 		client.Expect("SELECT count(*) FROM ordex_tables", "0")
 		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 	}
-	_, err = Restore(t.Context(), options, "", "")
+	_, err = Restore(t.Context(), options, Selection{})
 	require.NoError(t, err)
 	client.Expect("SELECT sum(id) FROM numbers", "5050")
 }
@@ -130,7 +129,7 @@ func TestS3(t *testing.T) {
 		require.Equal(t, isIncremental, result.ByteCount == 0)
 	}
 	client.MustRun("DROP TABLE customers, products, orders, line_items, shop_settings, notes")
-	_, err = Restore(t.Context(), options, "", "")
+	_, err = Restore(t.Context(), options, Selection{})
 	require.NoError(t, err)
 	require.True(t, expected == client.MustRun(contentQuery), "the restored rows differ")
 	client.Expect("SELECT count(*), min(length(note)) FROM notes", "5000|999")

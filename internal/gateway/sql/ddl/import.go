@@ -65,7 +65,7 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	}
 	definition := &bulkpb.ImportDefinition{TableId: table.ID, TableDescriptor: descriptor, ShardCount: shardCount}
 	joined, err := m.jobs.BeginJob(ctx, &metapb.Job{
-		Kind: metapb.JobKind_JOB_KIND_IMPORT, Key: getImportKey(table), Description: table.Name, State: job.StateSampling,
+		Kind: metapb.JobKind_JOB_KIND_IMPORT, Key: getImportKey(table.ID), Description: table.Name, State: job.StateSampling,
 		IndexIds: indexIDs, TimeoutSeconds: uint32(importTimeout.Seconds()),
 	}, job.NewItem(job.ItemDefinition, 0, definition))
 	if err != nil {
@@ -81,7 +81,7 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	return joined.ID, checkSameImport(ctx, joined, job.ItemShard, uint64(shardIndex), shard)
 }
 
-func getImportKey(table *catalog.Table) string { return fmt.Sprintf("import/%d", table.ID) }
+func getImportKey(tableID uint32) string { return fmt.Sprintf("import/%d", tableID) }
 
 // encodeImportDescriptor returns the properties of table that must not change during an import.
 func encodeImportDescriptor(table *catalog.Table) ([]byte, error) {
@@ -108,7 +108,7 @@ func checkSameImport(ctx context.Context, joined bulk.Job, kind metapb.JobItemKi
 func (m *Manager) CancelImport(ctx context.Context, table *catalog.Table) (uint64, error) {
 	jobs, err := m.jobs.ListJobs(ctx)
 	for _, open := range jobs {
-		if open.IsOpen() && open.Key == getImportKey(table) {
+		if open.IsOpen() && open.Key == getImportKey(table.ID) {
 			return open.Id, m.jobs.GetJob(open.Id).Cancel(ctx)
 		}
 	}

@@ -123,12 +123,12 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 	if err != nil {
 		return nil, err
 	}
-	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetBatchBytes()*4/3)
+	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetBatchBytes()*3/2)
 	if err != nil {
 		return nil, err
 	}
 	defer i.manager.pool.Release(memoryBytes)
-	buffer, err := sortedrun.NewBuffer(memoryBytes * 3 / 4)
+	buffer, err := sortedrun.NewBuffer(memoryBytes * 2 / 3)
 	if err != nil {
 		return nil, err
 	}
@@ -142,9 +142,10 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 			if err := entry.Encode(index.Layout, index.Name, row); err != nil {
 				return source.AddContext(err)
 			}
+			// Other keys contain the primary key, whose own index reports their duplicates.
 			var line uint32
 			if entry.IsUnique {
-				line = uint32(source.GetLineNumber() - input.LineOffset)
+				line = max(uint32(source.GetLineNumber()-input.LineOffset), 1)
 			}
 			sender.Add(entry.Key, entry.Value, line)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -119,7 +120,7 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 		descriptor, _ = encodeImportDescriptor(current) // An error also means that the table has changed.
 	}
 	if !bytes.Equal(descriptor, i.definition.TableDescriptor) {
-		return nil, sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" was altered, truncated or dropped during the import`, i.Table.Name)
+		return nil, newImportTableChangedError(i.Table.Name)
 	}
 	if err := i.manager.checkEmpty(ctx, reader, current, keySpan{}); err != nil {
 		return nil, err
@@ -158,4 +159,25 @@ func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *cata
 		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `cannot import into table "%s" because it is not empty`, table.Name).
 			WithHint("Use COPY to add rows to it, or TRUNCATE it first.")
 	})
+}
+
+func newImportTableChangedError(tableName string) error {
+	return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" was altered, truncated or dropped during the import`, tableName)
+}
+
+// failImportsWithoutTable ends the imports among jobs whose table has been dropped, since nobody can cancel them.
+func (m *Manager) failImportsWithoutTable(ctx context.Context, jobs []*metapb.Job) error {
+	for _, open := range jobs {
+		if !open.IsOpen() || open.Kind != metapb.JobKind_JOB_KIND_IMPORT {
+			continue
+		}
+		view, err := m.client.RefreshView(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(view.Catalog.Tables, func(table *metapb.Table) bool { return getImportKey(table.Id) == open.Key }) {
+			_ = m.jobs.GetJob(open.Id).Fail(ctx, newImportTableChangedError(open.Description))
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -18,8 +19,8 @@ import (
 )
 
 // Restore creates the tables of a backup with their rows, all at once. An empty backupName selects the
-// latest backup, and an empty tableName all its tables.
-func (m *Manager) Restore(ctx context.Context, location, backupName, tableName string) (summary BackupSummary, err error) {
+// latest backup, and an empty tableName all its tables. newTableName, unless empty, renames the one table.
+func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, newTableName string) (summary BackupSummary, err error) {
 	archive, err := backup.Open(ctx, location)
 	if err != nil {
 		return summary, err
@@ -28,7 +29,7 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName s
 	if err != nil {
 		return summary, err
 	}
-	tables, err := m.selectRestoredTables(ctx, manifest, tableName)
+	tables, err := m.selectRestoredTables(ctx, manifest, tableName, newTableName)
 	summary = BackupSummary{Name: backupName, TableCount: len(tables)}
 	if err != nil || len(tables) == 0 {
 		return summary, err
@@ -61,7 +62,10 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName s
 }
 
 // selectRestoredTables fails early for a name that the commit would find taken.
-func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Manifest, tableName string) (tables []*catalog.Table, err error) {
+func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Manifest, tableName, newTableName string) (tables []*catalog.Table, err error) {
+	if newTableName != "" && (tableName == "" || len(newTableName) > maxNameBytes) {
+		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore, and has at most %d bytes", maxNameBytes)
+	}
 	var names []string
 	for _, descriptor := range manifest.TableDescriptors {
 		table, err := catalog.DecodeDescriptor(0, 0, descriptor)
@@ -70,6 +74,9 @@ func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Man
 		}
 		if tableName != "" && table.Name != tableName {
 			continue
+		}
+		if newTableName != "" {
+			renameRestoredTable(table, newTableName)
 		}
 		// Their timestamp belongs to another commit order. Gateways sample the table anew.
 		table.Statistics = nil
@@ -92,6 +99,17 @@ func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Man
 		}
 		return nil
 	})
+}
+
+// renameRestoredTable also renames the indexes, so that the table can exist beside the original.
+func renameRestoredTable(table *catalog.Table, name string) {
+	const maxSuffixBytes = maxNameBytes / 2
+	isTaken := func(candidate string) bool { return candidate == name || table.FindIndex(candidate) != nil }
+	for _, index := range table.Indexes {
+		suffix := strings.TrimPrefix(index.Name, table.Name+"_")
+		index.Name = chooseName([]string{name}, strings.ToValidUTF8(suffix[max(len(suffix)-maxSuffixBytes, 0):], ""), isTaken)
+	}
+	table.Name = name
 }
 
 // assignRestoredIDs gives tables IDs of this cluster, and maps their old index IDs to the new ones. An index

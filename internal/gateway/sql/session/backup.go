@@ -10,9 +10,10 @@ func (p *portal) backUp(arguments []types.Datum) ([][]string, error) {
 	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
 }
 
-// restore takes a location, and the names of a backup and of a table, which may be empty.
+// restore takes a location, and the names of a backup, of a table in it and of the new table, which may be empty.
 func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
-	summary, err := p.engine.services.Schemas.Restore(p.getContext(), string(arguments[0].Bytes()), string(arguments[1].Bytes()), string(arguments[2].Bytes()))
+	getText := func(index int) string { return string(arguments[index].Bytes()) }
+	summary, err := p.engine.services.Schemas.Restore(p.getContext(), getText(0), getText(1), getText(2), getText(3))
 	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
 }
 
