@@ -40,7 +40,9 @@ type Status struct {
 	Stores      []StoreStatus  `json:"stores"`
 	Groups      []GroupStatus  `json:"groups"`
 	Tables      []TableStatus  `json:"tables"`
-	BrokenLinks []BrokenLink   `json:"broken_links"`
+	// Jobs has the open bulk jobs, and the latest that have ended.
+	Jobs        []JobStatus  `json:"jobs"`
+	BrokenLinks []BrokenLink `json:"broken_links"`
 	// Warnings describes each condition that needs an operator's attention.
 	Warnings []string `json:"warnings"`
 }

@@ -50,6 +50,7 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 	for _, table := range s.Tables {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", table.Name, table.IndexCount, table.RangeCount, table.GroupCount)
 	}
+	s.writeJobs(w)
 	return w.Flush()
 }
 
