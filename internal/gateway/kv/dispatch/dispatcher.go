@@ -1,4 +1,11 @@
 // Package dispatch carries the read requests of all queries to the stores, and their replies back.
+//
+//	Submit ─► readQueue ─► connectionSchedule ─► StoreConnection ─► store
+//	              ▲ Pacer ◄─ writeLimiter ◄────────────┤ reply
+//	Inbox ◄────────────────────────────────────────────┴─ monitor: overdue, failed
+//
+// Pages and bulk reads have separate queues and connections. Only pages are paced, and hedged while their
+// store still answers. The package decides when a request may be repeated; package read repeats it.
 package dispatch
 
 import (
@@ -55,11 +62,18 @@ func (d *Dispatcher) addConnections() []connectionPair {
 	for _, store := range d.GetLatestTable().Stores[len(connections):] {
 		connections = append(connections, connectionPair{
 			page: &StoreConnection{dispatcher: d, store: store, peer: store.ReadPeer},
-			bulk: &StoreConnection{dispatcher: d, store: store, peer: store.BulkPeer},
+			bulk: &StoreConnection{dispatcher: d, store: store, peer: store.BulkPeer, isBulk: true},
 		})
 	}
 	d.connections.Store(&connections)
 	return connections
+}
+
+func (d *Dispatcher) getQueue(isBulk bool) *readQueue {
+	if isBulk {
+		return d.bulkRequests
+	}
+	return d.pageRequests
 }
 
 // SubmitPageRequests queues a copy of requests, which may be nil, and the deferred snapshot call.

@@ -48,7 +48,7 @@ type Inbox struct {
 	mutex sync.Mutex
 	// generation invalidates the handles of a batch that has finished or was released. Only the
 	// owner writes it.
-	generation uint32
+	generation atomic.Uint32
 	// awaitedCount is the number of replies until the owner is woken. Any other event wakes it at once.
 	awaitedCount int32
 	isReady      atomic.Bool
@@ -70,11 +70,16 @@ type ReplyHandle struct {
 
 // NewHandle returns the handle of a request in the current use of the inbox.
 func (x *Inbox) NewHandle(requestIndex int) ReplyHandle {
-	return ReplyHandle{x, x.generation, int32(requestIndex)}
+	return ReplyHandle{x, x.generation.Load(), int32(requestIndex)}
 }
 
 // IsReady reports whether the owner should call TakeEvents.
 func (x *Inbox) IsReady() bool { return x.isReady.Load() }
+
+// isAbandoned reports whether the batch has ended.
+func (t ReplyHandle) isAbandoned() bool {
+	return t.inbox != nil && t.inbox.generation.Load() != t.generation
+}
 
 // prefetch starts loading the inbox into the CPU cache, so that the misses of a burst overlap.
 func (t ReplyHandle) prefetch() {
@@ -90,14 +95,15 @@ func (t ReplyHandle) Deliver(kind EventKind, reply []byte) {
 		return
 	}
 	x.mutex.Lock()
-	if x.generation != t.generation {
+	if x.generation.Load() != t.generation {
 		x.mutex.Unlock()
 		return
 	}
 	x.reserve(eventHeaderBytes + len(reply))
 	data := binary.LittleEndian.AppendUint32(append(x.tail, byte(kind)), uint32(t.requestIndex))
 	x.tail = append(binary.LittleEndian.AppendUint32(data, uint32(len(reply))), reply...)
-	if x.awaitedCount--; kind != EventReply {
+	x.awaitedCount--
+	if kind != EventReply {
 		x.awaitedCount = 0
 	}
 	wake, isReady := x.wake, x.awaitedCount <= 0
@@ -150,7 +156,7 @@ func (x *Inbox) TakeEvents(runs [][]byte) [][]byte {
 func (x *Inbox) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.generation++
+	x.generation.Add(1)
 }
 
 // Reset prepares a closed inbox for the next use of its batch.
@@ -160,6 +166,8 @@ func (x *Inbox) Reset() {
 	}
 	clear(x.buffers)
 	clear(x.fullRuns)
-	x.buffers, x.fullRuns, x.tail, x.wake = x.buffers[:0], x.fullRuns[:0], nil, nil
+	x.buffers, x.fullRuns = x.buffers[:0], x.fullRuns[:0]
+	x.tail = nil
+	x.wake = nil
 	x.isReady.Store(false)
 }

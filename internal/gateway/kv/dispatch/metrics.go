@@ -6,6 +6,15 @@ import (
 )
 
 var (
+	pacingDelaySeconds = newHistogram("pacing_delay_seconds", "Time for which the last connection of a flush has held page requests.", 0.0005)
+	roundTripSeconds   = newHistogram("round_trip_seconds", "Time from a write of page requests to a burst of replies.", 0.0005)
+	writeTimeSeconds   = newHistogram("write_time_seconds", "The pacer's estimate, at each flush, of the duration of a socket write.", 0.000004)
+	congestedFlushes   = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_congested_flushes_total", Help: "Flushes of read requests whose size was limited by queueing in the network.",
+	})
+	readCancellations = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_read_cancellations_total", Help: "Read requests that were cancelled at a store because their query no longer needed them.",
+	})
 	readRequests = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_read_requests_total", Help: "Read requests sent to stores.",
 	})
@@ -22,3 +31,7 @@ var (
 		Name: "ordex_kv_hedge_delay_seconds", Help: "Current delay before a read is hedged.",
 	})
 )
+
+func newHistogram(name, help string, firstBound float64) prometheus.Histogram {
+	return promauto.NewHistogram(prometheus.HistogramOpts{Name: "ordex_kv_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBound, 1.5, 14)})
+}

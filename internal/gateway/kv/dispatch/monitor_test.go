@@ -9,30 +9,53 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
-func TestStragglerIsHedgedBeforeTheHedgeDelay(t *testing.T) {
-	const millisecond, hedgeDelay = time.Millisecond, time.Second
+const testHedgeDelay = 8 * time.Millisecond
+
+func TestOnlyASilentStoreIsExemptFromTheBudget(t *testing.T) {
+	const now, requestCount = time.Hour, 100
 	for name, test := range map[string]struct {
-		// answerCount of the flush group's 20 stores answer after answerLatency.
-		answerCount        int
-		answerLatency, age time.Duration
-		tokens             float64
-		isHedged           bool
+		isBulk      bool
+		silence     time.Duration
+		hedgedCount int
 	}{
-		"late among timely answers":  {15, 3 * millisecond, 9 * millisecond, stragglerHedgeCost, true},
-		"younger than --hedge-delay": {15, 3 * millisecond, 7 * millisecond, stragglerHedgeCost, false},
-		"all answers are slow":       {15, 20 * millisecond, 30 * millisecond, stragglerHedgeCost, false},
-		"no quorum":                  {14, 3 * millisecond, 30 * millisecond, stragglerHedgeCost, false},
-		"few tokens":                 {15, 3 * millisecond, 9 * millisecond, 1, false},
+		"pages of a slow store":   {false, 0, 3},
+		"pages of a silent store": {false, time.Second, requestCount},
+		"scans of a busy store":   {true, 100 * time.Millisecond, 0},
+		"scans of a silent store": {true, time.Second, requestCount},
 	} {
-		m := &monitor{dispatcher: &Dispatcher{Cluster: &route.Cluster{UnavailableTimeout: time.Minute}, minHedgeDelay: 8 * millisecond}, hedgeTokens: test.tokens}
-		c := newFlushGroup(20, NewPacer(readPacing, nil))
-		for range test.answerCount {
-			c.recordAnswer(c.sendTime + test.answerLatency)
+		d := &Dispatcher{Cluster: &route.Cluster{UnavailableTimeout: 15 * time.Second}, minHedgeDelay: testHedgeDelay, pageRequests: &readQueue{}}
+		d.RecordFirstAttempts(3*tokensPerRepetition, false)
+		s, inbox := &StoreConnection{store: &route.Store{}, isBulk: test.isBulk, progressTime: now - test.silence}, &Inbox{}
+		s.store.Health.Store(route.Slow)
+		for index := range requestCount {
+			s.pending.add(pendingRequest{handle: inbox.NewHandle(index), sendTime: now - time.Minute, isPending: true})
 		}
-		s, destination := &StoreConnection{store: &route.Store{}}, &Inbox{}
-		s.addPendingLocked(pendingRequest{handle: ReplyHandle{inbox: destination}, sendTime: c.sendTime, flushGroup: c, isPending: true})
-		require.True(t, m.checkPendingLocked(s, c.sendTime+test.age, hedgeDelay))
-		require.Equal(t, test.isHedged, destination.isReady.Load(), name)
-		require.Equal(t, route.Healthy, s.store.Health.Load(), name)
+		for range 2 {
+			require.True(t, newMonitor(d).checkPendingLocked(s, now))
+		}
+		require.Len(t, inbox.tail, test.hedgedCount*eventHeaderBytes, name)
+		require.Equal(t, requestCount, s.pending.getLength(), "age alone fails no request")
 	}
+}
+
+func TestReturningStoreGetsOnlyTheSharesThatItCanServe(t *testing.T) {
+	s, now := &StoreConnection{store: &route.Store{}}, time.Duration(0)
+	// runSeconds simulates a store that answers probes at once, and reads too while it has at most capacity shares.
+	runSeconds := func(capacity int32) (maxShareCount int32) {
+		for end := now + 2*time.Second; now < end; now += monitorInterval {
+			if s.updateHealthLocked(now, testHedgeDelay) {
+				s.recovery.probeLatency = time.Millisecond
+			}
+			if shareCount := s.store.GetShareCount(); s.store.Health.Load() == route.Healthy {
+				maxShareCount = max(maxShareCount, shareCount)
+				s.latency = time.Millisecond + 5*time.Millisecond*time.Duration(max(shareCount-capacity, 0))
+			}
+		}
+		return maxShareCount
+	}
+	s.avoidStoreLocked(route.Unreachable, now)
+	require.EqualValues(t, 1, runSeconds(0))
+	require.EqualValues(t, 4, runSeconds(3))
+	runSeconds(route.MaxShareCount)
+	require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
 }

@@ -10,23 +10,19 @@ import (
 
 const (
 	// minPacingInterval is the shortest interval that is worth a timer.
-	minPacingInterval = 300 * time.Microsecond
-	// minIntervalPerWrite caps a loaded pacer at 10,000 writes a second, up to maxWideInterval.
-	minIntervalPerWrite = 100 * time.Microsecond
-	maxWideInterval     = 10 * time.Millisecond
-	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep that cap.
+	minPacingInterval = 500 * time.Microsecond
+	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep the spacing.
 	quorumPercent = 85
-	// maxFlushGroupCount flushes may be crossing the network at once.
-	maxFlushGroupCount = 3
 	// concurrencyWindow is how long a peak of concurrency is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
+	// outcomeSmoothing is the inverse of the weight of the last flush.
+	outcomeSmoothing = 8
+	unlimitedBudget  = time.Hour
 )
 
-// PacingPolicy holds the constants of one pacer.
+// PacingPolicy holds the settings of one Pacer.
 type PacingPolicy struct {
-	// IntervalUnit times the concurrency times the writes of a flush is the interval.
-	IntervalUnit time.Duration
-	// MaxInterval is the latency that a stage may pay for merging. Only the write ceiling exceeds it.
+	// MaxInterval is the latency that a request may pay for sharing a flush.
 	MaxInterval time.Duration
 	// FixedInterval, unless 0, replaces the controller. A negative one disables pacing.
 	FixedInterval time.Duration
@@ -35,29 +31,30 @@ type PacingPolicy struct {
 	IsAligned bool
 }
 
-// PacedQueue is what a pacer flushes.
+// PacedQueue is what a Pacer flushes.
 type PacedQueue interface {
 	// TakeQueued runs under the pacer's mutex, and sets aside what the following flush sends.
 	TakeQueued()
-	// Flush runs without the mutex, on one goroutine at a time. If isLimited, it may leave a remainder.
-	Flush(isLimited bool) FlushOutcome
+	// Flush runs without the mutex, on one goroutine at a time. It may leave a remainder, to keep its Spacing within budget.
+	Flush(budget time.Duration) FlushOutcome
 }
 
+// FlushOutcome describes one flush.
 type FlushOutcome struct {
-	WriteCount int
+	// Cost is the CPU time of the writes, and Spacing the time that the network and the CPU budget need for them.
+	Cost, Spacing time.Duration
 	// hasRemainder asks for another flush.
 	hasRemainder bool
-	flushGroup   *flushGroup
 }
 
-// Pacer decides when a queue is flushed. A write costs about the same for one request as for a
-// hundred, mostly in waking the receiver, so under load requests are held back for an interval.
+// Pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
+// as for a hundred, mostly in waking the receiver, so under load requests are held back for an interval.
 //
-// Waiting pays only if other sessions will arrive, so the pacer tracks the recent peak of blocked
-// sessions. The interval is proportional to that peak, and ends early once nearly that many are queued.
-// A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load
-// raises the interval to its maximum. If the network cannot carry even that rate, the replies set the
-// pace: a flush waits for the one maxFlushGroupCount before it. See journal/pacing.md.
+// Waiting pays only if other sessions will arrive, so the pacer tracks the recent peak of blocked sessions.
+// The interval is what their separate flushes would cost, and ends early once nearly all of them are queued.
+// A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load raises
+// the interval to its maximum. A flush that has waited gets the time since the last one as its budget, which
+// holds the rate of writes to what the queue has measured to be sustainable. See journal/pacing.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
 type Pacer struct {
@@ -73,17 +70,16 @@ type Pacer struct {
 	round                    uint64
 	sessionCount             int
 	isFlushing, hasRemainder bool
-	// flushGroups holds those of the last flushes, indexed by round.
-	flushGroups [maxFlushGroupCount]*flushGroup
 	// timerTime is when the timer fires, or 0.
 	timerTime     monotonic.Instant
 	lastFlushTime monotonic.Instant
-	// writeCount is a moving average of the writes per flush.
-	writeCount    float64
+	// cost and spacing are moving averages over the flushes.
+	cost, spacing time.Duration
 	previousPeak  int32
 	windowEndTime monotonic.Instant
 }
 
+// NewPacer returns a pacer of queue.
 func NewPacer(policy PacingPolicy, queue PacedQueue) *Pacer {
 	p := &Pacer{policy: policy, queue: queue, round: 1, windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour}
 	p.timer = time.AfterFunc(time.Hour, func() {
@@ -123,22 +119,8 @@ func (p *Pacer) scheduleLocked(lastRound *uint64) {
 	p.flushIfDueLocked()
 }
 
-// reschedule brings the next flush forward if a flush group no longer holds it back.
-func (p *Pacer) reschedule() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.setTimerIfWaitingLocked()
-}
-
 // isWaiting reports whether a flush is needed and none is running.
 func (p *Pacer) isWaiting() bool { return !p.isFlushing && (p.sessionCount > 0 || p.hasRemainder) }
-
-func (p *Pacer) setTimerIfWaitingLocked() {
-	if p.isWaiting() {
-		now := monotonic.Now()
-		p.setTimer(now, p.getDelay(now))
-	}
-}
 
 func (p *Pacer) flushIfDueLocked() {
 	if !p.isWaiting() {
@@ -146,30 +128,37 @@ func (p *Pacer) flushIfDueLocked() {
 	}
 	now := monotonic.Now()
 	p.forgetOldPeak(now)
-	if delay := p.getDelay(now); delay > 0 {
-		p.setTimer(now, delay)
-		return
+	if p.getDelay(now) == 0 {
+		p.flushLocked(now)
+		now = monotonic.Now()
+	}
+	// What arrived meanwhile goes to the timer even if it is due, so that no session flushes twice in a row.
+	if p.isWaiting() {
+		p.setTimer(now, p.getDelay(now))
+	}
+}
+
+func (p *Pacer) flushLocked(now monotonic.Instant) {
+	budget := unlimitedBudget
+	if p.getInterval() > 0 && p.policy.FixedInterval == 0 {
+		budget = min(now-p.lastFlushTime, 2*p.policy.MaxInterval)
 	}
 	p.queue.TakeQueued()
-	round, isLimited := p.round, p.isLimiting(p.getInterval())
-	p.round, p.sessionCount, p.isFlushing = p.round+1, 0, true
+	p.round++
+	p.sessionCount = 0
+	p.lastFlushTime = now
 	if p.timerTime != 0 {
 		p.timerTime = 0
 		p.timer.Stop()
 	}
+	p.isFlushing = true
 	p.mutex.Unlock()
-	outcome := p.queue.Flush(isLimited)
+	outcome := p.queue.Flush(budget)
 	p.mutex.Lock()
-	p.isFlushing, p.lastFlushTime = false, now
-	p.hasRemainder, p.flushGroups[round%maxFlushGroupCount] = outcome.hasRemainder, outcome.flushGroup
-	p.writeCount += (float64(outcome.WriteCount) - p.writeCount) / 8
-	// What arrived meanwhile goes to the timer even if it is due, so that no session flushes twice in a row.
-	p.setTimerIfWaitingLocked()
-}
-
-// isLimiting reports whether the controller, having chosen interval, is holding the write rate down.
-func (p *Pacer) isLimiting(interval time.Duration) bool {
-	return interval > 0 && p.policy.FixedInterval == 0
+	p.isFlushing = false
+	p.hasRemainder = outcome.hasRemainder
+	p.cost += (outcome.Cost - p.cost) / outcomeSmoothing
+	p.spacing += (outcome.Spacing - p.spacing) / outcomeSmoothing
 }
 
 // setTimer makes the timer fire within delay. It rarely moves a timer that is set, since that may
@@ -181,30 +170,19 @@ func (p *Pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 	}
 }
 
-func (p *Pacer) getConcurrency() int { return int(max(p.previousPeak, p.peakBlockedCount.Load())) }
-
-// scaleByWrites returns unit times the writes of a typical flush.
-func (p *Pacer) scaleByWrites(unit time.Duration) time.Duration {
-	return time.Duration(p.writeCount * float64(unit))
-}
-
 // getInterval returns the time between two flushes, given the sessions that are queued.
 func (p *Pacer) getInterval() time.Duration {
-	if p.policy.FixedInterval != 0 {
-		return max(p.policy.FixedInterval, 0)
-	}
-	concurrency := p.getConcurrency()
-	interval := p.scaleByWrites(p.policy.IntervalUnit) * time.Duration(concurrency)
-	ceilingInterval := min(p.scaleByWrites(minIntervalPerWrite), maxWideInterval)
+	concurrency := int(max(p.previousPeak, p.peakBlockedCount.Load()))
+	interval := min(time.Duration(concurrency)*p.cost, p.policy.MaxInterval)
 	switch {
+	case p.policy.FixedInterval != 0:
+		return max(p.policy.FixedInterval, 0)
 	case p.sessionCount >= concurrency || interval < minPacingInterval:
 		return 0
-	case p.hasRemainder:
-		return min(interval, ceilingInterval, p.policy.MaxInterval)
 	case 100*p.sessionCount >= quorumPercent*concurrency:
-		return min(interval, ceilingInterval)
+		return min(interval, p.spacing)
 	default:
-		return min(interval, max(p.policy.MaxInterval, ceilingInterval))
+		return interval
 	}
 }
 
@@ -214,9 +192,6 @@ func (p *Pacer) getDelay(now monotonic.Instant) time.Duration {
 	dueTime := p.lastFlushTime + interval
 	if p.policy.IsAligned && interval == p.policy.MaxInterval {
 		dueTime -= time.Duration(monotonic.ToWallTime(dueTime).UnixNano()) % interval
-	}
-	if p.isLimiting(interval) {
-		return max(dueTime-now, p.flushGroups[p.round%maxFlushGroupCount].getHoldTime(now))
 	}
 	return max(dueTime-now, 0)
 }

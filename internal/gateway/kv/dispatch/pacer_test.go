@@ -11,7 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const simulatedRoundTrip = 500 * time.Microsecond
+const (
+	simulatedRoundTrip = 500 * time.Microsecond
+	simulatedWriteTime = 10 * time.Microsecond
+)
+
+var readPacing = PacingPolicy{MaxInterval: maxReadInterval}
 
 // simulatedQueue answers each request one round trip after its flush, in synctest's virtual time.
 type simulatedQueue struct {
@@ -29,12 +34,13 @@ func newSimulatedQueue(policy PacingPolicy, connectionCount int) *simulatedQueue
 
 func (q *simulatedQueue) TakeQueued() { q.queued, q.flushing = nil, q.queued }
 
-func (q *simulatedQueue) Flush(bool) FlushOutcome {
+func (q *simulatedQueue) Flush(time.Duration) FlushOutcome {
 	q.flushCount++
 	for _, done := range q.flushing {
 		time.AfterFunc(simulatedRoundTrip, func() { close(done) })
 	}
-	return FlushOutcome{WriteCount: q.connectionCount}
+	cost := time.Duration(q.connectionCount) * simulatedWriteTime
+	return FlushOutcome{Cost: cost, Spacing: writeTimeDivisor * cost}
 }
 
 // performRequest returns the time that one request spent in the queue.
@@ -67,7 +73,7 @@ func TestLoneClientNeverWaits(t *testing.T) {
 		for range 100 {
 			require.Zero(t, q.performRequest())
 		}
-		q.runOpenLoop(t, maxWideInterval)
+		q.runOpenLoop(t, maxReadInterval)
 		time.Sleep(3 * concurrencyWindow)
 		for range 100 {
 			require.Zero(t, q.performRequest(), "the load is forgotten")
@@ -100,15 +106,5 @@ func TestFixedIntervalOverridesController(t *testing.T) {
 		paced.runOpenLoop(t, 2*time.Millisecond)
 		require.InDelta(t, 500, paced.flushCount, 25)
 		newSimulatedQueue(PacingPolicy{FixedInterval: -1}, 100).runOpenLoop(t, 0)
-	})
-}
-
-func TestOpenLoopStaysUnderWriteCeiling(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := newSimulatedQueue(readPacing, 100)
-		q.runOpenLoop(t, maxWideInterval)
-		q.flushCount = 0
-		q.runOpenLoop(t, maxWideInterval)
-		require.Less(t, q.flushCount*q.connectionCount, 15000)
 	})
 }

@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
 // maxRetainedQueueBytes keeps the buffer of an unusual burst from staying allocated.
@@ -18,6 +20,7 @@ type queuedRequest struct {
 	handle     ReplyHandle
 	// start and end locate the request in RequestQueue.data.
 	start, end int
+	queueTime  monotonic.Instant
 	isNarrow   bool
 }
 
@@ -29,10 +32,12 @@ func (q *RequestQueue) Add(data []byte, destination *StoreConnection, t ReplyHan
 
 // appendBatch copies the requests of one attempt of a batch.
 func (q *RequestQueue) appendBatch(batch *RequestQueue) {
-	offset, isNarrow := len(q.data), len(batch.entries) <= maxNarrowRequestCount
+	offset, now := len(q.data), monotonic.Now()
 	q.data = append(q.data, batch.data...)
 	for _, entry := range batch.entries {
-		entry.start, entry.end, entry.isNarrow = entry.start+offset, entry.end+offset, isNarrow
+		entry.start, entry.end = entry.start+offset, entry.end+offset
+		entry.queueTime = now
+		entry.isNarrow = len(batch.entries) <= maxNarrowRequestCount
 		q.entries = append(q.entries, entry)
 	}
 }
@@ -48,10 +53,11 @@ func (q *RequestQueue) Reset() {
 	q.data, q.entries = q.data[:0], q.entries[:0]
 }
 
-// snapshotWriteCount is what a snapshot call costs the cluster, in writes: to the leader and a quorum.
-const snapshotWriteCount = 3
-
-var readPacing = PacingPolicy{IntervalUnit: 15 * time.Microsecond, MaxInterval: 4 * time.Millisecond}
+const (
+	// snapshotWriteCount is what a snapshot call costs the cluster, in writes: to the leader and a quorum.
+	snapshotWriteCount = 3
+	maxReadInterval    = 2 * time.Millisecond
+)
 
 // readQueue merges the read requests of concurrent queries into one write per connection, and their
 // snapshots into one call. A query takes one lock per batch, however many stores it reads. The queue
@@ -60,54 +66,61 @@ type readQueue struct {
 	dispatcher       *Dispatcher
 	pacer            *Pacer
 	queued, flushing RequestQueue
+	limiter          writeLimiter
+	budget           repetitionBudget
 	// The remaining fields belong to the flush.
 	schedule           connectionSchedule
-	dueConnections     []*StoreConnection
+	due                []*StoreConnection
 	hasSkippedSnapshot bool
 }
 
 func newReadQueue(dispatcher *Dispatcher, fixedInterval time.Duration) *readQueue {
-	d, policy := &readQueue{dispatcher: dispatcher}, readPacing
-	policy.FixedInterval = fixedInterval
-	d.pacer = NewPacer(policy, d)
-	return d
+	q := &readQueue{dispatcher: dispatcher}
+	q.pacer = NewPacer(PacingPolicy{MaxInterval: maxReadInterval, FixedInterval: fixedInterval}, q)
+	return q
 }
 
-// submit copies requests, which may be nil, into the queue. The page dispatcher also sends
-// the deferred snapshot call.
-func (d *readQueue) submit(lastRound *uint64, requests *RequestQueue) {
-	d.pacer.mutex.Lock()
-	defer d.pacer.mutex.Unlock()
+// submit copies requests, which may be nil, into the queue.
+func (q *readQueue) submit(lastRound *uint64, requests *RequestQueue) {
+	q.pacer.mutex.Lock()
+	defer q.pacer.mutex.Unlock()
 	if requests != nil {
-		d.queued.appendBatch(requests)
+		q.queued.appendBatch(requests)
 	}
-	d.pacer.scheduleLocked(lastRound)
+	q.pacer.scheduleLocked(lastRound)
 }
 
-func (d *readQueue) TakeQueued() { d.queued, d.flushing = d.flushing, d.queued }
+func (q *readQueue) TakeQueued() { q.queued, q.flushing = q.flushing, q.queued }
 
-func (d *readQueue) Flush(isLimited bool) FlushOutcome {
-	d.schedule.stage(&d.flushing)
-	readRequests.Add(float64(len(d.flushing.entries)))
-	d.flushing.Reset()
-	d.dueConnections = d.schedule.takeDueConnections(d.dueConnections[:0], isLimited)
-	outcome := FlushOutcome{WriteCount: len(d.dueConnections), hasRemainder: len(d.schedule.connections) > 0}
-	if d == d.dispatcher.pageRequests {
-		outcome.WriteCount += snapshotWriteCount
+func (q *readQueue) Flush(budget time.Duration) FlushOutcome {
+	q.schedule.stage(&q.flushing)
+	readRequests.Add(float64(len(q.flushing.entries)))
+	q.flushing.Reset()
+	q.due = q.schedule.takeDueConnections(q.due[:0], q.limiter.getWriteLimit(budget))
+	hasRemainder := len(q.schedule.connections) > 0
+	if q == q.dispatcher.pageRequests {
 		// During a rotation, a call with every second flush still returns before a wide batch does.
-		if d.hasSkippedSnapshot = outcome.hasRemainder && !d.hasSkippedSnapshot; !d.hasSkippedSnapshot {
-			d.dispatcher.Mirror.SendDeferred()
+		q.hasSkippedSnapshot = hasRemainder && !q.hasSkippedSnapshot
+		if !q.hasSkippedSnapshot {
+			q.dispatcher.Mirror.SendDeferred()
 		}
-		outcome.flushGroup = newFlushGroup(len(d.dueConnections), d.pacer)
+		q.publishMetrics()
 	}
-	if len(d.dueConnections) == 0 {
-		return outcome
+	for _, connection := range q.due {
+		q.limiter.recordWrite(connection.send(connection.staged.requests, connection.staged.handles))
+		connection.staged.reset()
 	}
-	for _, s := range d.dueConnections {
-		s.send(s.staged.requests, s.staged.handles, outcome.flushGroup)
-		s.staged.reset()
+	if len(q.due) > 0 {
+		readWrites.Add(float64(len(q.due)))
+		q.dispatcher.monitor.activate()
 	}
-	readWrites.Add(float64(len(d.dueConnections)))
-	d.dispatcher.monitor.activate()
-	return outcome
+	return q.limiter.describeFlush(len(q.due)+snapshotWriteCount, hasRemainder)
+}
+
+func (q *readQueue) publishMetrics() {
+	if len(q.due) > 0 {
+		// During a rotation, the last connection has waited longest.
+		pacingDelaySeconds.Observe((monotonic.Now() - q.due[len(q.due)-1].staged.queueTime).Seconds())
+		writeTimeSeconds.Observe(q.limiter.writeTime.get().Seconds())
+	}
 }

@@ -3,12 +3,11 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
 const (
-	// A limited flush writes to flushConnectionCount connections, or to 1/maxRotationFlushCount of them if that is more.
-	flushConnectionCount  = 32
-	maxRotationFlushCount = 4
 	// maxNarrowRequestCount is the most requests that a batch may have to go ahead of wider ones.
 	maxNarrowRequestCount = 3
 	// priorityFlushCount is how many flushes it goes ahead, which bounds the wait of the others.
@@ -25,6 +24,8 @@ type stagedRequests struct {
 	handles  []ReplyHandle
 	// deadline is the earliest of the requests' deadlines, as a flush number.
 	deadline uint64
+	// queueTime is when the oldest request was submitted.
+	queueTime monotonic.Instant
 }
 
 func (s *stagedRequests) reset() {
@@ -32,7 +33,7 @@ func (s *stagedRequests) reset() {
 		s.data = nil
 	}
 	clear(s.requests)
-	s.data, s.requests, s.handles = s.data[:0], s.requests[:0], s.handles[:0]
+	*s = stagedRequests{data: s.data[:0], requests: s.requests[:0], handles: s.handles[:0]}
 }
 
 // connectionSchedule chooses the connections of each flush.
@@ -55,7 +56,8 @@ func (s *connectionSchedule) stage(queue *RequestQueue) {
 			deadline = s.flushNumber
 		}
 		if len(staged.handles) == 0 {
-			s.connections, staged.deadline = append(s.connections, entry.connection), deadline
+			s.connections = append(s.connections, entry.connection)
+			staged.deadline, staged.queueTime = deadline, entry.queueTime
 		}
 		start := len(staged.data)
 		staged.data = append(staged.data, queue.data[entry.start:entry.end]...)
@@ -65,9 +67,9 @@ func (s *connectionSchedule) stage(queue *RequestQueue) {
 }
 
 // takeDueConnections appends the connections of one flush to due. The caller resets their staged requests.
-func (s *connectionSchedule) takeDueConnections(due []*StoreConnection, isLimited bool) []*StoreConnection {
+func (s *connectionSchedule) takeDueConnections(due []*StoreConnection, limit int) []*StoreConnection {
 	count := len(s.connections)
-	if limit := max(flushConnectionCount, count/maxRotationFlushCount); isLimited && count > limit {
+	if count > limit {
 		slices.SortStableFunc(s.connections, func(a, b *StoreConnection) int { return cmp.Compare(a.staged.deadline, b.staged.deadline) })
 		count = limit
 	}

@@ -12,26 +12,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // simulatedLink is a gateway's link to many stores in synctest's virtual time. It carries one write at
 // a time, and a reply follows one round trip later.
 type simulatedLink struct {
-	pacer            *Pacer
-	connections      []*StoreConnection
-	queued, flushing RequestQueue
-	schedule         connectionSchedule
-	timePerWrite     time.Duration
-	idleTime         monotonic.Instant
-	writeCount       int
+	pacer                   *Pacer
+	connections             []*StoreConnection
+	queued, flushing        RequestQueue
+	schedule                connectionSchedule
+	limiter                 writeLimiter
+	timePerWrite, roundTrip time.Duration
+	idleTime                monotonic.Instant
+	writeCount              int
 	// batches is indexed by the number that each request holds.
 	batches []*sync.WaitGroup
 }
 
 func newSimulatedLink(connectionCount int, timePerWrite time.Duration) *simulatedLink {
-	link := &simulatedLink{timePerWrite: timePerWrite, idleTime: monotonic.Now(), batches: make([]*sync.WaitGroup, 1<<16)}
+	link := &simulatedLink{timePerWrite: timePerWrite, roundTrip: simulatedRoundTrip, idleTime: monotonic.Now(), batches: make([]*sync.WaitGroup, 1<<16)}
 	for range connectionCount {
-		link.connections = append(link.connections, &StoreConnection{})
+		link.connections = append(link.connections, &StoreConnection{store: &route.Store{}})
 	}
 	link.pacer = NewPacer(readPacing, link)
 	return link
@@ -39,11 +41,10 @@ func newSimulatedLink(connectionCount int, timePerWrite time.Duration) *simulate
 
 func (s *simulatedLink) TakeQueued() { s.queued, s.flushing = s.flushing, s.queued }
 
-func (s *simulatedLink) Flush(isLimited bool) FlushOutcome {
+func (s *simulatedLink) Flush(budget time.Duration) FlushOutcome {
 	s.schedule.stage(&s.flushing)
 	s.flushing.Reset()
-	due := s.schedule.takeDueConnections(nil, isLimited)
-	c := newFlushGroup(len(due), s.pacer)
+	due := s.schedule.takeDueConnections(nil, s.limiter.getWriteLimit(budget))
 	for _, connection := range due {
 		var answered []*sync.WaitGroup
 		for _, request := range connection.staged.requests {
@@ -51,16 +52,23 @@ func (s *simulatedLink) Flush(isLimited bool) FlushOutcome {
 		}
 		connection.staged.reset()
 		s.idleTime, s.writeCount = max(s.idleTime, monotonic.Now())+s.timePerWrite, s.writeCount+1
-		time.AfterFunc(s.idleTime-monotonic.Now()+simulatedRoundTrip, func() {
-			if c != nil {
-				c.recordAnswer(monotonic.Now())
-			}
+		connection.mutex.Lock()
+		id := connection.pending.nextID
+		connection.pending.add(pendingRequest{sendTime: monotonic.Now(), isPending: true})
+		connection.mutex.Unlock()
+		s.limiter.recordWrite(sentWrite{connection, id}, simulatedWriteTime)
+		networkTime := s.idleTime - monotonic.Now() + s.roundTrip
+		time.AfterFunc(networkTime, func() {
+			connection.mutex.Lock()
+			defer connection.mutex.Unlock()
+			connection.pending.take(id)
+			connection.recordNetworkTimeLocked(networkTime)
 			for _, batch := range answered {
 				batch.Done()
 			}
 		})
 	}
-	return FlushOutcome{WriteCount: len(due), hasRemainder: len(s.schedule.connections) > 0, flushGroup: c}
+	return s.limiter.describeFlush(len(due), len(s.schedule.connections) > 0)
 }
 
 // performBatch sends one request to each of connectionIndexes, and returns the time until the last reply.
@@ -103,19 +111,25 @@ func (s *simulatedLink) runPages(t *testing.T, maxNarrowLatency, maxWideLatency 
 	pages.Wait()
 }
 
-func TestNarrowBatchesOvertakeTheRotation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		link := newSimulatedLink(100, 40*time.Microsecond)
-		link.runPages(t, 6*time.Millisecond, 20*time.Millisecond)
-		require.Less(t, link.writeCount, 11000)
-	})
-}
-
-func TestSlowLinkBuildsNoQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// The link carries 6,700 writes a second, so at the pacer's own ceiling its queue would grow to 500 ms.
-		newSimulatedLink(100, 150*time.Microsecond).runPages(t, 30*time.Millisecond, 50*time.Millisecond)
-	})
+func TestWriteRateFollowsTheLink(t *testing.T) {
+	const microsecond, millisecond = time.Microsecond, time.Millisecond
+	for name, test := range map[string]struct {
+		timePerWrite, roundTrip, maxNarrowLatency, maxWideLatency time.Duration
+	}{
+		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 7 * millisecond},
+		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 27 * millisecond},
+		"16,000 writes a second":        {60 * microsecond, millisecond, 7 * millisecond, 16 * millisecond},
+		"6,700 writes a second":         {150 * microsecond, millisecond, 25 * millisecond, 40 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := newSimulatedLink(100, test.timePerWrite)
+				link.roundTrip = test.roundTrip
+				link.runPages(t, test.maxNarrowLatency, test.maxWideLatency)
+				require.Less(t, time.Duration(link.writeCount)*simulatedWriteTime, 1100*millisecond/writeTimeDivisor)
+			})
+		})
+	}
 }
 
 func TestLoneWideBatchLeavesAtOnce(t *testing.T) {
@@ -128,6 +142,7 @@ func TestLoneWideBatchLeavesAtOnce(t *testing.T) {
 }
 
 func TestNarrowRequestsCannotStarveAConnection(t *testing.T) {
+	const flushConnectionCount = 32
 	var schedule connectionSchedule
 	waiting := &StoreConnection{}
 	schedule.stage(&RequestQueue{entries: []queuedRequest{{connection: waiting}}})
@@ -137,7 +152,7 @@ func TestNarrowRequestsCannotStarveAConnection(t *testing.T) {
 			narrow.entries = append(narrow.entries, queuedRequest{connection: &StoreConnection{}, isNarrow: true})
 		}
 		schedule.stage(&narrow)
-		due := schedule.takeDueConnections(nil, true)
+		due := schedule.takeDueConnections(nil, flushConnectionCount)
 		require.Len(t, due, flushConnectionCount)
 		require.Equal(t, flushNumber == priorityFlushCount, due[0] == waiting)
 	}

@@ -3,6 +3,7 @@ package read
 import (
 	"math/bits"
 	"sync"
+	"time"
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -20,6 +21,8 @@ const (
 	maxPooledKeyBytes = 256
 	// longScanKeyCount is the number of keys examined at one snapshot from which spans are bulk traffic.
 	longScanKeyCount = 4000
+	// longScanServiceTime is the work after which a store ends a page request.
+	longScanServiceTime = 10 * time.Millisecond
 )
 
 // Options apply to every item of a batch.
@@ -144,6 +147,10 @@ type batchFields struct {
 	// backoffCount and firstFailureTime describe the retries since an item was last settled.
 	backoffCount     int
 	firstFailureTime monotonic.Instant
+	// refusedCount requests were refused since the last retry, the last one by refusingGroupID.
+	refusedCount    int
+	refusingGroupID uint32
+	isOverloaded    bool
 }
 
 var batchPools [batchClassCount]sync.Pool
@@ -196,7 +203,8 @@ func (b *Batch) GetItem(index int) (start, end []byte) {
 func (b *Batch) Start(options Options) {
 	options.Program = append(b.options.Program[:0], options.Program...)
 	// A selective scan returns few bytes for much work. It would delay pages and look like a slow store.
-	options.Bulk = options.Bulk || b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
+	options.Bulk = options.Bulk || b.reader.hasHitWorkLimit && len(options.Program) > 0 ||
+		b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
 	b.options, b.state, b.unsettledCount = options, batchDeferred, len(b.items)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
 	b.findOwnWrites()

@@ -58,6 +58,9 @@ func TestReads(t *testing.T) {
 	t.Run("ByteCapHolds", f.testByteCapHolds)
 	t.Run("SilentStoreIsAvoidedAndRestored", f.testSilentStoreIsAvoidedAndRestored)
 	t.Run("NoReplicaIsAnError", f.testNoReplicaIsAnError)
+	t.Run("OverloadIsPushedBack", f.testOverloadIsPushedBack)
+	t.Run("BusyStoreIsNotAskedTwice", f.testBusyStoreIsNotAskedTwice)
+	t.Run("AbandonedRequestsAreCancelled", f.testAbandonedRequestsAreCancelled)
 	t.Run("LateRepliesAreDropped", f.testLateRepliesAreDropped)
 }
 
@@ -101,7 +104,7 @@ func (f readFixture) testResultsDoNotDependOnFaults(t *testing.T) {
 	faultSource := rand.New(rand.NewPCG(1, 1))
 	faults := []kvtest.Fault{
 		{Delay: time.Millisecond}, {Delay: 30 * time.Millisecond}, {IsBroken: true},
-		{Refusal: readwire.Unavailable}, {Refusal: readwire.StaleRoute}, 39: {},
+		{Refusal: readwire.Unavailable}, {Refusal: readwire.StaleRoute}, {Refusal: readwire.Overloaded}, 39: {},
 	}
 	proxy.InjectIntoReads(func(string) kvtest.Fault {
 		mutex.Lock()

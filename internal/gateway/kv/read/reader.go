@@ -37,6 +37,8 @@ type Reader struct {
 	// hasCompletion reports that a batch has completed since the last Wait.
 	hasCompletion    bool
 	examinedKeyCount int
+	// hasHitWorkLimit reports that a store has ended a request at this snapshot for its CPU time.
+	hasHitWorkLimit bool
 
 	// lastPageRound belongs to the pacer.
 	lastPageRound uint64
@@ -103,8 +105,9 @@ func (r *Reader) ReleaseSnapshot() {
 		r.pin.Release()
 		r.pin = nil
 	}
-	r.hasCompletion, r.isTentative, r.isInvalidated = false, false, false
-	r.examinedKeyCount = 0
+	r.hasCompletion = false
+	r.isTentative, r.isInvalidated = false, false
+	r.examinedKeyCount, r.hasHitWorkLimit = 0, false
 	if r.cacheHitCount+r.cacheMissCount > 0 {
 		cacheHits.Add(float64(r.cacheHitCount))
 		cacheMisses.Add(float64(r.cacheMissCount))

@@ -8,13 +8,9 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/readwire"
-	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
-
-// minBackoffCount keeps a batch whose client was stalled from timing out on its first retry.
-const minBackoffCount = 3
 
 // request is the part of a batch that one attempt sends to one store.
 type request struct {
@@ -23,7 +19,7 @@ type request struct {
 	memberCount             int32
 	store                   *route.Store
 	timestamp               uint64
-	isAnswered              bool
+	isAnswered, isRefused   bool
 }
 
 // member is one item within one request.
@@ -61,30 +57,6 @@ var requestBuilderPool = sync.Pool{New: newRequestBuilder}
 
 //nolint:forbidigo // sync.Pool's signature requires the empty interface.
 func newRequestBuilder() any { return &requestBuilder{} }
-
-// sendUnsent sends the unsent items. Those without an untried replica stay and wait for a backoff.
-func (b *Batch) sendUnsent(kind attemptKind) {
-	var failedGroupID uint32
-	b.unsent, failedGroupID = b.send(b.unsent, kind)
-	if len(b.unsent) > 0 && b.state == batchReading {
-		b.scheduleRetry(failedGroupID)
-	}
-}
-
-func (b *Batch) scheduleRetry(failedGroupID uint32) {
-	client, now := b.reader.client, monotonic.Now()
-	if b.backoffCount++; b.backoffCount == 1 {
-		b.firstFailureTime, b.backoff = now, route.NewBackoff()
-	} else if b.backoffCount > minBackoffCount && now-b.firstFailureTime > client.UnavailableTimeout {
-		b.finish(route.NewUnavailableError(failedGroupID, "replica"))
-		return
-	}
-	for _, index := range b.unsent {
-		b.items[index].tried = 0
-	}
-	b.retryTime = now + b.backoff.NextBackOff()
-	client.StartRefresh()
-}
 
 // send routes items with the latest view (I2) and submits one request per store. It returns the
 // items that have no untried replica, in the memory of itemIndexes, and the group of one of them.
@@ -130,6 +102,7 @@ func (b *Batch) countRequests(firstRequest int, kind attemptKind) {
 	b.stats.Requests += requestCount
 	switch kind {
 	case attemptFirst:
+		b.reader.client.dispatcher.RecordFirstAttempts(requestCount, b.options.Bulk)
 		b.stats.StoresTouched += requestCount
 		return
 	case attemptRetry:

@@ -25,8 +25,7 @@ func (b *Batch) advance() {
 		b.handleEvents()
 	}
 	if len(b.unsent) > 0 && b.state == batchReading && (b.retryTime == 0 || monotonic.Now() >= b.retryTime) {
-		b.retryTime = 0
-		b.sendUnsent(attemptRetry)
+		b.retryUnsent()
 	}
 	b.finishIfSettled()
 }
@@ -100,27 +99,6 @@ func (b *Batch) handleEvent(e *dispatch.Event) {
 	}
 }
 
-// retryItem records that one request failed to settle an item.
-func (b *Batch) retryItem(itemIndex int32) {
-	it := &b.items[itemIndex]
-	if it.inFlightCount--; it.inFlightCount == 0 && !it.isSettled {
-		b.unsent = append(b.unsent, itemIndex)
-	}
-}
-
-// hedge repeats the unsettled items of a request at replicas that they have not tried.
-func (b *Batch) hedge(requestIndex int32) {
-	current := &b.requests[requestIndex]
-	if current.isAnswered {
-		return
-	}
-	itemIndexes := make([]int32, 0, current.memberCount)
-	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
-		itemIndexes = append(itemIndexes, b.members[memberIndex].itemIndex)
-	}
-	b.send(itemIndexes, attemptHedge)
-}
-
 func (b *Batch) handleReply(current *request, reply []byte) error {
 	current.isAnswered = true
 	var reader readwire.ReplyReader
@@ -144,7 +122,9 @@ func (b *Batch) handleReply(current *request, reply []byte) error {
 			b.retryItem(m.itemIndex)
 		case readwire.Unavailable:
 			m.replica.Avoid()
-			b.retryItem(m.itemIndex)
+			b.recordRefusal(current, m, false)
+		case readwire.Overloaded:
+			b.recordRefusal(current, m, true)
 		case readwire.SnapshotTooOld:
 			if current.timestamp == b.timestamp {
 				return route.ErrSnapshotTooOld
@@ -154,10 +134,23 @@ func (b *Batch) handleReply(current *request, reply []byte) error {
 		case readwire.Failed:
 			return sqlerror.Newf(pgerrcode.InternalError, "group %d failed a read: %s", m.groupID, received.Data)
 		default:
+			if received.Code == readwire.Resume && readwire.GetServiceTime(reply) >= longScanServiceTime && b.hasHitWorkLimit(m, &received, reader.KeysRead) {
+				b.reader.hasHitWorkLimit = true
+			}
 			b.settleMember(m, &received)
 		}
 	}
 	return nil
+}
+
+// hasHitWorkLimit reports whether none of the batch's own limits explains a partial result.
+func (b *Batch) hasHitWorkLimit(m *member, received *readwire.Result, keysRead int) bool {
+	var entryCount int32
+	for rest := received.Data; len(rest) > 0; entryCount++ {
+		_, _, rest = readwire.NextEntry(rest)
+	}
+	rowLimit, keyLimit := b.items[m.itemIndex].rowLimit, b.options.SpanKeyLimit
+	return received.NeededBytes == 0 && (rowLimit == 0 || entryCount < rowLimit) && (keyLimit == 0 || keysRead < keyLimit)
 }
 
 func (b *Batch) settleMember(m *member, received *readwire.Result) {

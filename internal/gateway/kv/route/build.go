@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ordex.invalid/ordex.git/internal/api/metaclient"
-	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -36,10 +33,11 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		topology: topology, timestamp: view.Timestamp,
 		groups: make([]*Group, len(topology.Groups)), Stores: slices.Clip(previous.Stores),
 	}
-	ranks, links := make([]uint64, len(topology.Stores)), make([]*Store, len(topology.Stores))
+	order := newReplicaOrder(topology, c.Node.Config().Zone, c.ordinal)
+	links := make([]*Store, len(topology.Stores))
 	for id, store := range topology.Stores {
 		if store != nil {
-			ranks[id], links[id] = c.rankStore(store), c.getStore(table, store.Address)
+			links[id] = c.getStore(table, store.Address)
 		}
 	}
 	table.GroupsByStore = make([][]*metaclient.Group, len(table.Stores))
@@ -50,11 +48,12 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		storeIDs := slices.DeleteFunc(slices.Clone(group.StoreIds), func(storeID uint32) bool {
 			return int(storeID) >= len(links) || links[storeID] == nil
 		})
-		slices.SortFunc(storeIDs, func(a, b uint32) int { return cmp.Compare(ranks[a], ranks[b]) })
+		order.sortStores(storeIDs, group.Id)
 		route := &Group{Descriptor: group, Replicas: make([]Replica, min(len(storeIDs), maxReplicaCount))}
 		for i := range route.Replicas {
 			link := links[storeIDs[i]]
 			route.Replicas[i].storeID, route.Replicas[i].Store = storeIDs[i], link
+			route.Replicas[i].shareIndex = int32(len(table.GroupsByStore[link.Index]) % MaxShareCount)
 			table.GroupsByStore[link.Index] = append(table.GroupsByStore[link.Index], group)
 		}
 		leaderStoreID := previous.GetGroup(uint32(id)).leaderStoreID.Load()
@@ -65,25 +64,6 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		table.groups[id] = route
 	}
 	return table
-}
-
-// rankStore orders all stores the same way for every group, which keeps a gateway's reads on few
-// stores: live before dead, the gateway's zone first, then whole zones and stores in an order that
-// differs between gateways.
-func (c *Cluster) rankStore(store *metapb.Store) uint64 {
-	hash := func(text string) uint64 {
-		digest := xxhash.NewWithSeed(c.Mirror.GatewayID())
-		_, _ = digest.WriteString(text)
-		return digest.Sum64() >> 34
-	}
-	rank := hash(store.Zone)<<30 | hash(store.Address)
-	if store.Zone != c.Node.Config().Zone {
-		rank |= 1 << 62
-	}
-	if !store.Live {
-		rank |= 1 << 63
-	}
-	return rank
 }
 
 // getStore returns the link to address. It adds a new one to table.
@@ -99,6 +79,7 @@ func (c *Cluster) getStore(table *Table, address string) *Store {
 	if c.storesByAddress == nil {
 		c.storesByAddress = map[string]*Store{}
 	}
-	c.storesByAddress[address], table.Stores = link, append(table.Stores, link)
+	c.storesByAddress[address] = link
+	table.Stores = append(table.Stores, link)
 	return link
 }

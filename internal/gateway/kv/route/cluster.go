@@ -29,6 +29,8 @@ type Cluster struct {
 	// UnavailableTimeout is how long a request retries without progress before it fails.
 	UnavailableTimeout time.Duration
 
+	// ordinal numbers the gateways of a zone consecutively.
+	ordinal      uint64
 	table        atomic.Pointer[Table]
 	isRefreshing atomic.Bool
 	// mutex guards storesByAddress and the building of tables.
@@ -50,6 +52,14 @@ func Connect(ctx context.Context, node *transport.Node, observer metaclient.Obse
 	}
 	c := &Cluster{Node: node, Meta: meta, Mirror: mirror, UnavailableTimeout: unavailableTimeout}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ordinal = mirror.GatewayID()
+	if zone := node.Config().Zone; zone != "" {
+		c.ordinal, err = meta.ReserveCounter(ctx, "gateways of zone "+zone, 1, 1)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
 	return c, nil
 }
 

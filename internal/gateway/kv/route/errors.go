@@ -14,6 +14,11 @@ import (
 // ErrSnapshotTooOld has the SQLSTATE snapshot_too_old.
 var ErrSnapshotTooOld = sqlerror.New("72000", "snapshot too old")
 
+// NewOverloadedError reports that the replicas of a group answer, but have kept refusing a read.
+func NewOverloadedError(groupID uint32) *sqlerror.Error {
+	return sqlerror.Newf(pgerrcode.InsufficientResources, "the stores of group %d stayed overloaded for --unavailable-timeout", groupID).WithHint("Retry after a delay.")
+}
+
 // NewUnavailableError reports that no member of a group in the given role has answered.
 func NewUnavailableError(groupID uint32, role string) *sqlerror.Error {
 	return sqlerror.Newf(pgerrcode.SystemError, "no %s of group %d answered within --unavailable-timeout", role, groupID)

@@ -26,16 +26,28 @@ type Store struct {
 	// Index is dense, so that per-store scratch space can be a slice.
 	Index  int
 	Health atomic.Int32
+	// withheldShareCount is MaxShareCount minus the shares that the store serves.
+	withheldShareCount atomic.Int32
 	// ReadPeer carries page reads.
 	ReadPeer *transport.Peer
 	// WritePeer carries prepares and resolutions, and BulkPeer the large ones and bulk reads.
 	WritePeer, BulkPeer *transport.Peer
 }
 
+// MaxShareCount is the number of shares into which the replicas of a store are divided.
+const MaxShareCount = 8
+
+// GetShareCount returns the number of shares for which the store is a first choice.
+func (s *Store) GetShareCount() int32 { return MaxShareCount - s.withheldShareCount.Load() }
+
+// SetShareCount makes the replicas of all but count shares second choices.
+func (s *Store) SetShareCount(count int32) { s.withheldShareCount.Store(MaxShareCount - count) }
+
 // Replica is one copy of a group.
 type Replica struct {
-	Store   *Store
-	storeID uint32
+	Store      *Store
+	storeID    uint32
+	shareIndex int32
 	// avoidUntil is the instant until which the replica is a second choice, or 0.
 	avoidUntil atomic.Int64
 }
@@ -46,6 +58,9 @@ func (r *Replica) Avoid() { r.avoidUntil.Store(int64(monotonic.Now() + replicaAv
 // getPenalty returns 0 for a replica with no known problem, and more for a worse one.
 func (r *Replica) getPenalty() int {
 	penalty := 2 * int(r.Store.Health.Load())
+	if r.shareIndex >= r.Store.GetShareCount() {
+		penalty++
+	}
 	if until := r.avoidUntil.Load(); until != 0 {
 		if monotonic.Now() < monotonic.Instant(until) {
 			return penalty + 3

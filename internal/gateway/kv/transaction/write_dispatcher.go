@@ -10,9 +10,12 @@ import (
 // commitWriteCount is what a batch of commits costs the cluster, in writes: to the leader and a quorum.
 const commitWriteCount = 3
 
+// raftRoundCost is the CPU time that a write causes on the stores.
+const raftRoundCost = 150 * time.Microsecond
+
 // writePacing has longer intervals than readPacing, because each write starts a Raft round with
 // several fsyncs.
-var writePacing = dispatch.PacingPolicy{IntervalUnit: 150 * time.Microsecond, MaxInterval: 10 * time.Millisecond, IsAligned: true}
+var writePacing = dispatch.PacingPolicy{MaxInterval: 10 * time.Millisecond, IsAligned: true}
 
 // writeDispatcher releases the prepares, resolutions and commits of concurrent transactions together:
 // one write per leader store, and one batch for meta.
@@ -45,12 +48,12 @@ func (d *writeDispatcher) submit(conns ...*transport.Conn) {
 
 func (d *writeDispatcher) TakeQueued() { d.queued, d.flushing = d.flushing, d.queued }
 
-func (d *writeDispatcher) Flush(bool) dispatch.FlushOutcome {
+func (d *writeDispatcher) Flush(time.Duration) dispatch.FlushOutcome {
 	for conn := range d.flushing {
 		conn.Flush()
 	}
 	d.client.Meta.SendCommits()
-	writeCount := len(d.flushing) + commitWriteCount
+	cost := time.Duration(len(d.flushing)+commitWriteCount) * raftRoundCost
 	clear(d.flushing)
-	return dispatch.FlushOutcome{WriteCount: writeCount}
+	return dispatch.FlushOutcome{Cost: cost, Spacing: cost}
 }

@@ -1,0 +1,94 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+const (
+	// Writes may take 1/writeTimeDivisor of a core. Their replies and the stores cost several times more.
+	writeTimeDivisor = 4
+	// maxQueuedWrites of a gateway's writes may wait in the network at once. A flush may always make minWriteLimit.
+	maxQueuedWrites, minWriteLimit = 48, 8
+	// medianStepDivisor sets the relative step of a runningMedian.
+	medianStepDivisor = 32
+)
+
+// runningMedian follows the median of a series by one small step per sample, so outliers barely move it.
+// Concurrent samples may overwrite each other.
+type runningMedian struct{ nanoseconds atomic.Int64 }
+
+func (m *runningMedian) get() time.Duration { return time.Duration(m.nanoseconds.Load()) }
+
+func (m *runningMedian) addSample(sample time.Duration) {
+	current := m.get()
+	step := current/medianStepDivisor + 250*time.Nanosecond
+	m.nanoseconds.Store(int64(min(max(sample, current-step), current+step)))
+}
+
+// writeLimiter sizes the flushes of a loaded gateway, by what a write costs on this machine and this network.
+//
+// The CPU allows a rate. The network allows a window: a write counts as queued from the time at which its
+// reply would have come over an empty path until it does come. So distance lowers nothing, and on a link
+// that cannot carry the rate, the replies set the pace.
+type writeLimiter struct {
+	// writeTime is the duration of the system call, and serviceTime the part of a round trip that stores report as theirs.
+	writeTime, serviceTime runningMedian
+	// unanswered belongs to the flush.
+	unanswered []sentWrite
+}
+
+type sentWrite struct {
+	connection *StoreConnection
+	firstID    uint64
+}
+
+// getSpacing returns the least mean time between two writes.
+func (l *writeLimiter) getSpacing() time.Duration {
+	return max(writeTimeDivisor*l.writeTime.get(), time.Microsecond)
+}
+
+func (l *writeLimiter) recordWrite(write sentWrite, duration time.Duration) {
+	l.unanswered = append(l.unanswered, write)
+	l.writeTime.addSample(duration)
+}
+
+// countQueuedWrites also forgets the writes that were answered, or whose store is to blame.
+func (l *writeLimiter) countQueuedWrites() (count int) {
+	maxSendTime := monotonic.Now() - l.serviceTime.get()
+	l.unanswered = slices.DeleteFunc(l.unanswered, func(write sentWrite) bool {
+		s := write.connection
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if write.firstID < max(s.pending.firstID, s.answeredIDLimit) || write.firstID == s.pending.nextID || s.store.Health.Load() != route.Healthy {
+			return true
+		}
+		if s.minNetworkTime > 0 && s.pending.get(write.firstID).sendTime+s.minNetworkTime < maxSendTime {
+			count++
+		}
+		return false
+	})
+	return count
+}
+
+// getWriteLimit returns the number of writes for a flush with budget, the argument of PacedQueue.Flush.
+func (l *writeLimiter) getWriteLimit(budget time.Duration) int {
+	networkLimit, cpuLimit := maxQueuedWrites-l.countQueuedWrites(), int(budget/l.getSpacing())
+	if budget == unlimitedBudget {
+		return math.MaxInt
+	}
+	if networkLimit < min(cpuLimit, maxQueuedWrites/2) {
+		congestedFlushes.Inc()
+	}
+	return max(min(networkLimit, cpuLimit), minWriteLimit)
+}
+
+func (l *writeLimiter) describeFlush(writeCount int, hasRemainder bool) FlushOutcome {
+	count := time.Duration(writeCount)
+	return FlushOutcome{Cost: count * l.writeTime.get(), Spacing: count * l.getSpacing(), hasRemainder: hasRemainder}
+}

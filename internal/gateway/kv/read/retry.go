@@ -1,0 +1,91 @@
+package read
+
+import (
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+const (
+	// minBackoffCount keeps a batch whose client was stalled from timing out on its first retry.
+	minBackoffCount = 3
+	// minPushbackDelay is the least wait of a refused request that the budget does not cover.
+	minPushbackDelay = 10 * time.Millisecond
+)
+
+// sendUnsent sends the unsent items. Those without an untried replica stay and wait for a backoff.
+func (b *Batch) sendUnsent(kind attemptKind) {
+	var failedGroupID uint32
+	b.unsent, failedGroupID = b.send(b.unsent, kind)
+	if len(b.unsent) > 0 && b.state == batchReading {
+		b.scheduleRetry(failedGroupID)
+	}
+}
+
+func (b *Batch) scheduleRetry(failedGroupID uint32) {
+	client, now := b.reader.client, monotonic.Now()
+	b.backoffCount++
+	if b.backoffCount == 1 {
+		b.firstFailureTime, b.backoff = now, route.NewBackoff()
+	} else if b.backoffCount > minBackoffCount && now-b.firstFailureTime > client.UnavailableTimeout {
+		err := route.NewUnavailableError(failedGroupID, "replica")
+		if b.isOverloaded {
+			err = route.NewOverloadedError(failedGroupID)
+		}
+		b.finish(err)
+		return
+	}
+	for _, index := range b.unsent {
+		b.items[index].tried = 0
+	}
+	b.retryTime = now + b.backoff.NextBackOff()
+	client.StartRefresh()
+}
+
+// retryUnsent repeats the failed items, at once unless a store has refused them and the budget is empty (I18).
+func (b *Batch) retryUnsent() {
+	isDelayed := b.retryTime != 0
+	for ; b.refusedCount > 0 && !isDelayed; b.refusedCount-- {
+		if !b.reader.client.dispatcher.TryChargeRetry(b.options.Bulk) {
+			b.scheduleRetry(b.refusingGroupID)
+			b.retryTime += minPushbackDelay
+			return
+		}
+	}
+	b.refusedCount = 0
+	b.retryTime = 0
+	b.sendUnsent(attemptRetry)
+}
+
+// recordRefusal is retryItem for a store that has answered.
+func (b *Batch) recordRefusal(current *request, m *member, isOverloaded bool) {
+	if !current.isRefused {
+		current.isRefused = true
+		b.refusedCount++
+	}
+	b.refusingGroupID = m.groupID
+	b.isOverloaded = b.isOverloaded || isOverloaded
+	b.retryItem(m.itemIndex)
+}
+
+// retryItem records that one request failed to settle an item.
+func (b *Batch) retryItem(itemIndex int32) {
+	it := &b.items[itemIndex]
+	if it.inFlightCount--; it.inFlightCount == 0 && !it.isSettled {
+		b.unsent = append(b.unsent, itemIndex)
+	}
+}
+
+// hedge repeats the unsettled items of a request at replicas that they have not tried.
+func (b *Batch) hedge(requestIndex int32) {
+	current := &b.requests[requestIndex]
+	if current.isAnswered {
+		return
+	}
+	itemIndexes := make([]int32, 0, current.memberCount)
+	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+		itemIndexes = append(itemIndexes, b.members[memberIndex].itemIndex)
+	}
+	b.send(itemIndexes, attemptHedge)
+}
