@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newLocalCommand(),
 		newAdminCommand(),
 		newWorkloadCommand(),
+		newFleetCommand(),
 		newVersionCommand(),
 	)
 	return root
