@@ -78,9 +78,8 @@ func (l *leader) registerStore(ctx context.Context, request *metapb.RegisterStor
 		if store.DiskId != request.DiskId || store.Address == request.Address {
 			continue
 		}
-		first := []replication.Node{{ID: store.Id, Address: store.Address}}
-		if len(replication.NewCoordinator(l.node).Inspect(ctx, 0, replication.Position{}, first)) > 0 {
-			return nil, fmt.Errorf("store %d is already running at %s, so this data directory is a copy of its own", store.Id, store.Address)
+		if replication.NewCoordinator(l.node).IsRunning(ctx, replication.Node{ID: store.Id, Address: store.Address}) {
+			return nil, fmt.Errorf("store %d is already running at %s, with a copy of this data directory", store.Id, store.Address)
 		}
 	}
 	reply := &metapb.RegisterStoreReply{}
@@ -96,7 +95,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 	if store.DiskId != request.DiskId {
 		return nil, fmt.Errorf("store %d is registered with disk ID %x, not %x", store.Id, store.DiskId, request.DiskId)
 	}
-	if store.Address != request.Address {
+	if store.Address != request.Address || store.Replaced {
 		return &metapb.HeartbeatReply{IsSuperseded: true}, nil
 	}
 	l.stores.record(request, time.Now())

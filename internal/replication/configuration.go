@@ -29,6 +29,7 @@ type peerHealth struct {
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
 	hasSlowDisk    atomic.Bool
+	diskLevel      atomic.Uint32
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is

@@ -77,6 +77,11 @@ func (c *Coordinator) Inspect(ctx context.Context, groupID uint32, required Posi
 	return responses
 }
 
+// IsRunning reports whether a process with the ID of node answers at its address.
+func (c *Coordinator) IsRunning(ctx context.Context, node Node) bool {
+	return len(c.Inspect(ctx, metaGroupID, Position{}, []Node{node})) > 0
+}
+
 // Fence makes nodes leave the epochs below epoch, and returns the state of those that did.
 func (c *Coordinator) Fence(ctx context.Context, groupID, epoch uint32, required Position, nodes []Node) []Response {
 	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{

@@ -22,19 +22,24 @@ type diskSpeed struct {
 	// wasLastSyncSlow makes the process a poor successor. Any goroutine may read it.
 	wasLastSyncSlow atomic.Bool
 	// failingCount counts consecutive fsyncs above failingSyncDuration.
-	failingCount int
+	failingCount atomic.Int64
 }
 
 func (d *diskSpeed) recordSync(duration time.Duration) {
 	d.wasLastSyncSlow.Store(duration > slowSyncDuration)
-	if d.failingCount++; duration <= failingSyncDuration {
-		d.failingCount = 0
+	if duration > failingSyncDuration {
+		d.failingCount.Add(1)
+	} else {
+		d.failingCount.Store(0)
 	}
 }
 
+// HasSlowDisk reports whether the last several fsyncs were all very slow.
+func (h *Host) HasSlowDisk() bool { return h.diskSpeed.failingCount.Load() >= failingSyncCount }
+
 func (m *member) resignIfDiskIsSlow() {
 	l := m.leading
-	if m.host.diskSpeed.failingCount < failingSyncCount || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
+	if !m.host.HasSlowDisk() || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
 		l.slowDiskTickCount = 0
 	} else if l.slowDiskTickCount++; l.slowDiskTickCount >= slowDiskTicks {
 		m.resign(m.canLeadWell)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -36,7 +37,8 @@ type idleness struct {
 }
 
 func (i *idleness) countTicks(last, applied Position) int {
-	if i.tickCount++; last != i.last || last != applied {
+	i.tickCount++
+	if last != i.last || last != applied {
 		*i = idleness{last: last}
 	}
 	return i.tickCount
@@ -55,20 +57,14 @@ func (h *Host) isStalled() bool {
 }
 
 func (h *Host) runTicker() {
-	ticker := time.NewTicker(h.tickInterval)
-	defer ticker.Stop()
 	batches := map[link][]byte{}
-	for {
-		select {
-		case <-ticker.C:
-		case <-h.ctx.Done():
-			return
-		}
+	for range wait.Tick(h.ctx, h.tickInterval) {
 		h.tick.Add(1)
 		if !h.isStalled() {
 			h.sendHeartbeats(batches)
 		}
 		h.inbox.wakeLoop()
+		h.updateDiskLevel()
 	}
 }
 

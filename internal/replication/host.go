@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	// Self is this process and its advertised address.
 	Self     Node
 	Settings Settings
+	// GetDiskUsage, unless nil, makes the Host keep the reserve of its disk. It must not block.
+	GetDiskUsage func() diskspace.Usage
 	// Files is nil if no command or snapshot names a file.
 	Files FileStore
 }
@@ -87,6 +90,10 @@ type Host struct {
 	// loopTick is the last tick that the loop has processed.
 	loopTick        atomic.Int64
 	diskSpeed       diskSpeed
+	getDiskUsage    func() diskspace.Usage
+	diskLevel       atomic.Uint32
+	diskWarnings    rate.Sometimes
+	latency         latencyTracker
 	isDraining      atomic.Bool
 	reportNeeded    chan struct{}
 	snapshotLimiter *rate.Limiter
@@ -119,6 +126,9 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	h := &Host{
 		self: config.Self, fileStore: config.Files, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		snapshotLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
+		getDiskUsage:    config.GetDiskUsage,
+		diskWarnings:    rate.Sometimes{Interval: time.Minute},
+		latency:         latencyTracker{startTime: time.Now()},
 		reportNeeded:    make(chan struct{}, 1),
 		inbox:           inbox{wakeUp: make(chan struct{}, 1)},
 		loop:            loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
@@ -134,9 +144,11 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 }
 
 func (h *Host) start() {
+	h.updateDiskLevel()
 	h.network.serve(h)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runTicker)
+	h.goroutines.Go(h.runPinger)
 }
 
 func (h *Host) getReplicas() map[uint32]*Replica { return *h.replicas.Load() }

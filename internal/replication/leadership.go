@@ -85,7 +85,7 @@ func (m *member) handleLeaderTick() {
 	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
 	m.handleRoundTick()
 	for _, follower := range m.configuration.peers {
-		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil
+		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil && !m.withholdsEntries(follower)
 		if follower.hasLog.Swap(hasLog) != hasLog {
 			signal(m.host.reportNeeded)
 		}
@@ -106,6 +106,9 @@ func (m *member) handleLeaderTick() {
 		m.resign(m.canServe)
 	}
 	m.resignIfDiskIsSlow()
+	m.resign(func(follower *peer) bool {
+		return m.hasMoreSpace(follower) || m.host.latency.isMuchFaster(follower.node.ID) && m.canLeadWell(follower)
+	})
 	m.transferToPreferredLeader()
 }
 
@@ -125,7 +128,7 @@ func (m *member) isCaughtUp(follower *peer) bool {
 // canSucceed is stricter than isCaughtUp, because a transfer to a dead follower
 // blocks proposals until it times out.
 func (m *member) canSucceed(follower *peer) bool {
-	const maxSilenceTicks = 2
+	maxSilenceTicks := 2 + int64(m.host.GetLatency()/m.host.tickInterval)
 	return !follower.isLearner && m.host.tick.Load()-follower.contactTick.Load() <= maxSilenceTicks && m.isCaughtUp(follower)
 }
 
@@ -140,7 +143,8 @@ func (m *member) canServe(follower *peer) bool {
 }
 
 func (m *member) canLeadWell(follower *peer) bool {
-	return m.canServe(follower) && !follower.hasSlowDisk.Load()
+	return m.canServe(follower) && !follower.hasSlowDisk.Load() && follower.diskLevel.Load() <= m.host.getDiskLevel() &&
+		!m.host.latency.wasRecentlySlow(follower.node.ID)
 }
 
 func (m *member) transferLeadership(successor *peer) {

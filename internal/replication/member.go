@@ -328,7 +328,8 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		destination = m.replyLinks[message.GetTo()]
 	default:
 		isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0
-		if recipient != nil && (!isEmptyAppend || m.sendsEmptyAppends) {
+		isWithheld := recipient != nil && message.GetType() == raftpb.MsgApp && m.withholdsEntries(recipient)
+		if recipient != nil && !isWithheld && (!isEmptyAppend || m.sendsEmptyAppends) {
 			destination = recipient.raftLink
 		}
 		if destination != nil && m.canDefer(recipient, message) {

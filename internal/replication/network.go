@@ -16,6 +16,8 @@ const (
 	methodHeartbeatAcks
 	methodJoin
 	methodAdmission
+	methodPing
+	methodPingAnswer
 	methodControl
 	methodSnapshot
 )
@@ -35,6 +37,7 @@ type network interface {
 	serve(host *Host)
 	// setClusterID makes the process refuse nodes of other clusters.
 	setClusterID(clusterID transport.ClusterID)
+	suggestRelay(address, relayAddress string)
 	getLink(address string, class transport.Class) link
 	callControl(ctx context.Context, address string, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error)
 	// sendSnapshot returns the result of the remote Host's receiveSnapshot.
@@ -44,7 +47,7 @@ type network interface {
 type transportNetwork struct{ node *transport.Node }
 
 func (n transportNetwork) serve(host *Host) {
-	for method := methodRaft; method <= methodAdmission; method++ {
+	for method := methodRaft; method <= methodPingAnswer; method++ {
 		n.node.HandleMessages(method, func(conn *transport.Conn) transport.MessageHandler {
 			return &receiver{host: host, method: method, source: conn}
 		})
@@ -57,6 +60,10 @@ func (n transportNetwork) serve(host *Host) {
 }
 
 func (n transportNetwork) setClusterID(clusterID transport.ClusterID) { n.node.SetClusterID(clusterID) }
+
+func (n transportNetwork) suggestRelay(address, relayAddress string) {
+	n.node.SuggestRelay(address, relayAddress)
+}
 
 func (n transportNetwork) getLink(address string, class transport.Class) link {
 	return n.node.GetPeer(address, class)

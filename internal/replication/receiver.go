@@ -42,6 +42,11 @@ func (r *receiver) HandleMessage(payload []byte) error {
 		}
 		r.offerToMember(admission.GetGroupId(), func(m *member) { m.handleAdmission(admission) })
 		return nil
+	case methodPing:
+		_ = r.source.Append(methodPingAnswer, r.host.latency.answerPing(payload)) // Pings are repeated.
+		return nil
+	case methodPingAnswer:
+		return r.host.latency.recordAnswer(payload)
 	default:
 		return r.handleHeartbeats(payload)
 	}
@@ -90,6 +95,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load()
+		beat.diskLevel = r.host.getDiskLevel()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.nodeID = current.leader.ID
@@ -109,6 +115,7 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	}
 	r.nodeID = follower.node.ID
 	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
+	follower.diskLevel.Store(ack.diskLevel)
 	follower.hasSlowDisk.Store(ack.hasSlowDisk)
 	if follower.isDisconnected.Swap(false) {
 		signal(r.host.reportNeeded)

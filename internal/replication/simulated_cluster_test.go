@@ -155,7 +155,9 @@ func (c *cluster) startStore(m *machine, p *process) {
 		m.disk.storeID = c.lastStoreID
 	}
 	store := placement.Store{ID: m.disk.storeID, Address: m.address, Zone: m.zone}
-	host, err := c.network.NewEndpoint(p.ctx, m.address).OpenStoreHost(store.ID, m.disk.getFileSystem(),
+	endpoint := c.network.NewEndpoint(p.ctx, m.address)
+	endpoint.GetDiskUsage = m.disk.getUsage
+	host, err := endpoint.OpenStoreHost(store.ID, m.disk.getFileSystem(),
 		func(groupID uint32) (replication.StateMachine, error) { return p.disk.getMachine(groupID), nil })
 	require.NoError(c.t, err)
 	p.host = host

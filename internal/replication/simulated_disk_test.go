@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -115,6 +116,8 @@ type disk struct {
 	syncDelay atomic.Int64
 	syncCount atomic.Int64
 	isFull    atomic.Bool
+	// usedPercent is only reported. The reserve is 5%.
+	usedPercent atomic.Uint64
 
 	mutex    sync.Mutex
 	machines map[uint32]*listMachine
@@ -160,4 +163,9 @@ func (d *disk) copyAfterPowerLoss(random *rand.Rand) *disk {
 	}
 	copied.files = d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 	return copied
+}
+
+func (d *disk) getUsage() diskspace.Usage {
+	const bytesPerPercent = 100 << 20
+	return diskspace.Usage{CapacityBytes: 100 * bytesPerPercent, AvailableBytes: (100 - d.usedPercent.Load()) * bytesPerPercent}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -80,6 +81,8 @@ func (n *SimulatedNetwork) Travel(ctx context.Context, from, to string) bool {
 
 // Endpoint is one run of a process at an address.
 type Endpoint struct {
+	GetDiskUsage func() diskspace.Usage
+
 	network *SimulatedNetwork
 	address string
 	// ctx ends when the process dies.
@@ -104,6 +107,7 @@ func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS, tickInterval time.Dur
 
 func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32) (StateMachine, error)) (*Host, error) {
 	config, env := e.newConfig(id, fileSystem, storeTickInterval)
+	config.GetDiskUsage = e.GetDiskUsage
 	return openStoreHost(config, env, open)
 }
 
@@ -121,6 +125,8 @@ func (e *Endpoint) serve(host *Host) {
 }
 
 func (*Endpoint) setClusterID(transport.ClusterID) {}
+
+func (*Endpoint) suggestRelay(string, string) {}
 
 func (e *Endpoint) dial(address string) *Endpoint {
 	e.network.mutex.Lock()

@@ -130,7 +130,7 @@ func (m *member) openSnapshot() (Snapshot, Position, error) {
 
 // receiveSnapshot returns nil once the replica durably holds the snapshot's position.
 func (h *Host) receiveSnapshot(stream io.Reader) error {
-	reader := bufio.NewReader(stream)
+	reader := bufio.NewReader(spaceCheckingReader{stream, h})
 	header := &replicationpb.SnapshotHeader{}
 	if err := protodelim.UnmarshalFrom(reader, header); err != nil {
 		return fmt.Errorf("read the snapshot header: %w", err)

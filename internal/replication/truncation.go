@@ -17,7 +17,11 @@ const (
 // deletes the oldest log segment (I7).
 func (h *Host) startTruncation() {
 	segmentCount := h.logs.GetSegmentCount()
-	if h.isTruncating || segmentCount <= retainedSegmentCount {
+	minCount, maxCount := retainedSegmentCount, maxSegmentCount
+	if h.getDiskLevel() != diskHasSpace {
+		minCount, maxCount = 1, 2
+	}
+	if h.isTruncating || segmentCount <= minCount {
 		return
 	}
 	targets := map[*Replica]Position{}
@@ -27,7 +31,7 @@ func (h *Host) startTruncation() {
 		if firstIndex, _ := m.log.FirstIndex(); lastIndex < firstIndex {
 			continue
 		}
-		if segmentCount < maxSegmentCount && m.hasFollowerBelow(lastIndex) {
+		if segmentCount <= maxCount && m.hasFollowerBelow(lastIndex) {
 			return
 		}
 		index := min(lastIndex, m.committed.Index, m.GetAppliedPosition().Index)
@@ -41,7 +45,7 @@ func (h *Host) startTruncation() {
 
 func (m *member) hasFollowerBelow(index uint64) bool {
 	return m.leading != nil && slices.ContainsFunc(m.configuration.peers, func(follower *peer) bool {
-		return m.host.isResponsive(follower) && m.getMatchIndex(follower) < index
+		return m.host.isResponsive(follower) && !m.withholdsEntries(follower) && m.getMatchIndex(follower) < index
 	})
 }
 

@@ -18,6 +18,9 @@ import (
 const slowReplicaTimeout = 3 * time.Second
 
 func (s *server) handleAttach(ctx context.Context, request *storepb.AttachRequest) (*storepb.Outcome, error) {
+	if replica := s.host.GetReplica(request.GroupId); replica != nil && replica.LacksSpace() {
+		return nil, newDiskFullError(request.GroupId)
+	}
 	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: request.SourceAddresses}
 	request.SourceAddresses = nil
 	return s.proposeWithFiles(ctx, request.GroupId, mvcc.CommandAttach, request, fetch), nil

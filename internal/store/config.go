@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	minDiskBytes           = 32 << 20
 	minCacheBytes          = 1 << 20
 	defaultRowCachePercent = 15
 	maxRowCachePercent     = 95
@@ -23,6 +24,8 @@ type Config struct {
 	transport.Config
 	// DataDirectory holds the store's identity, log and data. It is created if it does not exist.
 	DataDirectory string
+	// MaxDiskBytes, unless 0, makes the store treat its disk as no larger.
+	MaxDiskBytes int64
 	// MemoryLimitBytes bounds the process. 0 selects most of the machine's memory.
 	MemoryLimitBytes int64
 	// CacheBytes is the memory for caches. 0 selects all that MemoryLimitBytes leaves.
@@ -43,6 +46,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.Config.RegisterFlags(flags)
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "directory for the store's data (required)")
 	flags.IntVar(&c.RowCachePercent, "row-cache-percent", defaultRowCachePercent, "share of the cached segment data that is held as rows instead of pages; 0 disables the row cache")
+	node.RegisterSizeFlag(flags, &c.MaxDiskBytes, "max-disk-size", minDiskBytes, "`size` that the data directory may reach (default: the whole disk)")
 	c.Replication.RegisterFlags(flags)
 	c.Merger.RegisterFlags(flags)
 	node.RegisterSizeFlag(flags, &c.MemoryLimitBytes, "memory-limit", minMemoryLimitBytes,

@@ -20,6 +20,7 @@ const (
 	// waited for unlistedFlushDelay.
 	unlistedFlushBytes  = 128 << 20
 	unlistedFlushDelay  = 10 * time.Second
+	fullDiskFlushDelay  = 2 * time.Second
 	fileRemovalInterval = 500 * time.Millisecond
 )
 
@@ -28,7 +29,7 @@ func (s *server) newCopier() *files.Copier {
 	return &files.Copier{
 		Directory: s.files, Node: s.node, Pause: s.db.PauseBackgroundWork,
 		WaitForReplicaCopy: func(ctx context.Context, byteCount int) error { return s.host.WaitForCopyRate(ctx, byteCount) },
-		CheckSpace:         func(int64) error { return nil },
+		CheckSpace:         s.checkSpace,
 	}
 }
 
@@ -38,6 +39,9 @@ func (s *server) runFileRemoval(ctx context.Context) {
 	for now := range wait.Tick(ctx, fileRemovalInterval) {
 		var err error
 		switch unlistedBytes := s.engine.GetUnlistedBytes(); {
+		case s.space.Get().IsAtReserve() && now.Sub(releasedAt) >= fullDiskFlushDelay:
+			// The flush also starts the compactions that free dropped indexes.
+			releasedAt, err = now, s.engine.ReleaseUnlisted()
 		case unlistedBytes == 0:
 			releasedAt = now
 		case unlistedBytes >= unlistedFlushBytes || now.Sub(releasedAt) >= unlistedFlushDelay:

@@ -2,12 +2,9 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -40,12 +37,11 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 	sizes := map[uint32]groupSize{}
 	for {
 		reply, err := s.sendHeartbeat(ctx, sizes)
-		switch {
-		case err != nil:
+		if err != nil {
 			slog.Debug("heartbeat failed", "error", err)
-		case reply.Membership == metapb.Membership_MEMBERSHIP_REMOVED:
-			return fmt.Errorf("store %d was removed from the cluster; empty %s to join as a new store", s.identity.StoreID, s.config.DataDirectory)
-		default:
+		} else if err := s.checkMembership(ctx, reply); err != nil {
+			return err
+		} else {
 			s.host.FollowInstructions(reply.Instructions)
 			select {
 			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
@@ -65,23 +61,21 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 }
 
 func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) (*metapb.HeartbeatReply, error) {
+	usage := s.space.Get()
 	request := &metapb.HeartbeatRequest{
-		StoreId:  s.identity.StoreID,
-		DiskId:   s.identity.DiskID,
-		Load:     s.engine.TakeLoadReport(),
-		Replicas: s.host.BuildReport(),
-	}
-	var statistics unix.Statfs_t
-	if unix.Statfs(s.config.DataDirectory, &statistics) == nil {
-		request.DiskCapacityBytes = statistics.Blocks * uint64(statistics.Bsize)
-		request.DiskAvailableBytes = statistics.Bavail * uint64(statistics.Bsize)
+		StoreId:            s.identity.StoreID,
+		DiskId:             s.identity.DiskID,
+		Load:               s.engine.TakeLoadReport(),
+		Replicas:           s.host.BuildReport(),
+		DiskCapacityBytes:  usage.CapacityBytes,
+		DiskAvailableBytes: usage.AvailableBytes,
+		LatencyNanoseconds: int64(s.host.GetLatency()),
+		HasSlowDisk:        s.host.HasSlowDisk(),
 	}
 	for _, group := range s.listLedGroups() {
 		size := sizes[group.ID()]
 		if time.Since(size.measuredAt) >= sizeRefreshInterval {
-			// An error stops the store through db.Failed.
-			size.bytes, _ = s.db.EstimateGroupBytes(group.ID())
-			size.measuredAt = time.Now()
+			size = groupSize{s.estimateGroupBytes(group), time.Now()}
 			sizes[group.ID()] = size
 		}
 		if report := buildGroupReport(group); report != nil {

@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
@@ -47,6 +48,7 @@ type server struct {
 	engine   *mvcc.Engine
 	statuses *statusFetcher
 	host     *replication.Host
+	space    *diskspace.Monitor
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
 }
@@ -70,7 +72,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.memory.limitHeap(ctx)
-	go func() { result <- errors.Join(s.serve(ctx), s.db.Close()) }()
+	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes))
+	go s.space.Run(ctx)
+	go func() { result <- s.closeDatabase(s.serve(ctx)) }()
 	select {
 	case err := <-result:
 		return err
@@ -120,11 +124,12 @@ func (s *server) serve(ctx context.Context) (err error) {
 	}
 	s.copier, s.statuses = s.newCopier(), &statusFetcher{meta: s.meta, engine: s.engine}
 	s.host, err = replication.OpenStoreHost(replication.Config{
-		Directory: filepath.Join(s.config.DataDirectory, logDirectory),
-		Transport: s.node,
-		Files:     logFiles{s},
-		Settings:  s.config.Replication,
-		Self:      replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
+		Directory:    filepath.Join(s.config.DataDirectory, logDirectory),
+		Transport:    s.node,
+		Files:        logFiles{s},
+		GetDiskUsage: s.space.Get,
+		Settings:     s.config.Replication,
+		Self:         replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
 	if err != nil {
 		return err

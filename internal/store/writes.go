@@ -74,6 +74,10 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		respond(replication.Position{}, nil, replication.ErrStopped)
 		return
 	}
+	if replica.LacksSpace() && addsData(kind, request) {
+		responder.Fail(newDiskFullError(groupID))
+		return
+	}
 	group, loggedKind := s.engine.GetGroup(groupID), kind
 	if kind == mvcc.CommandResolve {
 		loggedKind = group.GetResolveKind()

@@ -803,7 +803,7 @@ type HeartbeatReply struct {
 	GcWatermark  uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
 	Membership   Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`
 	Instructions *replicationpb.StoreInstructions `protobuf:"bytes,4,opt,name=instructions,proto3" json:"instructions,omitempty"`
-	// The store's ID is registered at another address. The rest of the reply is empty.
+	// The store's ID is registered at another address, or its address for another ID. The rest of the reply is empty.
 	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// unpublished_index_ids lists the indexes whose bulk job had not ended at gc_watermark.
 	UnpublishedIndexIds []uint32 `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`

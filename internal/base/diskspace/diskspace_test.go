@@ -22,6 +22,7 @@ func TestCapacityExcludesOtherUsersOfTheDisk(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "data"), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "data", "file"), make([]byte, 5000), 0o600))
-	usage := NewMonitor(directory).Get()
+	usage := NewMonitor(directory, 0).Get()
 	assert.EqualValues(t, 5000, usage.CapacityBytes-usage.AvailableBytes)
+	assert.Equal(t, Usage{CapacityBytes: 8000, AvailableBytes: 3000}, NewMonitor(directory, 8000).Get())
 }

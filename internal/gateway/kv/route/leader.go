@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
@@ -96,6 +97,9 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 		if l.attempt != nil && !outcome.GetIsUnlogged() && !errors.Is(err, transport.ErrUnavailable) {
 			l.HasUnansweredAttempt = true
 		}
+		if refusal, isRefused := errors.AsType[*sqlerror.Error](err); isRefused {
+			return nil, refusal
+		}
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
@@ -182,6 +186,9 @@ func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed *Repli
 		leaderStoreID := outcome.LeaderStoreId
 		if outcome.Code == storepb.Code_CODE_OK {
 			leaderStoreID = other.storeID
+		}
+		if err == nil && leaderStoreID == presumed.storeID {
+			c.Node.SuggestRelay(presumed.Store.WritePeer.Address(), other.Store.WritePeer.Address())
 		}
 		if err == nil && leaderStoreID != presumed.storeID && route.findReplica(leaderStoreID) >= 0 {
 			route.replaceLeader(presumed.storeID, leaderStoreID)

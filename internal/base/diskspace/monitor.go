@@ -1,0 +1,86 @@
+package diskspace
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	// maxUsageAge and maxCapacityAge bound the age of a reading of the file system, and of a walk of the directory.
+	maxUsageAge    = 100 * time.Millisecond
+	maxCapacityAge = 10 * time.Second
+	// walkPauseFactor keeps the frequent walks under a limit to 1% of a core.
+	walkPauseFactor = 100
+)
+
+// Monitor measures the Usage of a directory.
+type Monitor struct {
+	directory  string
+	limitBytes uint64
+	// ownBytes is the size of the directory's files at the last walk.
+	ownBytes atomic.Uint64
+	latest   atomic.Pointer[reading]
+}
+
+type reading struct {
+	usage   Usage
+	takenAt time.Time
+}
+
+// NewMonitor returns a monitor of directory, whose capacity is at most limitBytes unless that is 0.
+func NewMonitor(directory string, limitBytes uint64) *Monitor {
+	m := &Monitor{directory: directory, limitBytes: cmp.Or(limitBytes, math.MaxUint64)}
+	m.ownBytes.Store(SumFileBytes(directory))
+	m.latest.Store(&reading{})
+	return m
+}
+
+// Run keeps the capacity current until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for pause := maxUsageAge; wait.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		m.ownBytes.Store(SumFileBytes(m.directory))
+		pause = maxCapacityAge
+		if m.limitBytes != math.MaxUint64 {
+			pause = min(max(maxUsageAge, walkPauseFactor*time.Since(start)), time.Second)
+		}
+	}
+}
+
+// Get returns the current usage. It is safe for concurrent use, and rarely makes a system call.
+func (m *Monitor) Get() Usage {
+	if latest := m.latest.Load(); time.Since(latest.takenAt) < maxUsageAge {
+		return latest.usage
+	}
+	var usage Usage
+	if disk, err := vfs.Default.GetDiskUsage(m.directory); err == nil {
+		ownBytes := min(m.ownBytes.Load(), m.limitBytes)
+		usage.AvailableBytes = min(disk.AvailBytes, m.limitBytes-ownBytes)
+		usage.CapacityBytes = ownBytes + usage.AvailableBytes
+	}
+	m.latest.Store(&reading{usage, time.Now()})
+	return usage
+}
+
+// SumFileBytes returns the size of the files under directory. It skips those that disappear meanwhile.
+func SumFileBytes(directory string) (totalBytes uint64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			totalBytes += SumFileBytes(path)
+		} else if err == nil {
+			totalBytes += uint64(info.Size())
+		}
+	}
+	return totalBytes
+}

@@ -1,0 +1,90 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func (c *cluster) waitUntilLeads(store *machine, isLeading bool) time.Duration {
+	return c.waitUntil(func() error {
+		if leader := findLeader(c.listStores(), 1); leader == nil || (leader.address == store.address) != isLeading {
+			return errNoLeader
+		}
+		return nil
+	})
+}
+
+func TestSlowStoreGivesUpLeadershipUntilItRecovers(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.startClients(1)
+		time.Sleep(10 * time.Second)
+		slow := c.findLeaderMachine(1)
+		c.network.Delay(slow.address, 400*time.Millisecond)
+		assert.Less(t, c.waitUntilLeads(slow, false), 5*time.Second)
+		time.Sleep(time.Second)
+		terms := c.listTerms()
+		time.Sleep(30 * time.Second)
+		assert.Equal(t, terms, c.listTerms())
+		c.network.Heal()
+		c.waitUntilLeads(slow, true)
+	})
+}
+
+func TestEquallySlowStoresKeepTheirLeaders(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		for _, store := range c.listStores() {
+			c.network.Delay(store.address, 50*time.Millisecond)
+		}
+		time.Sleep(30 * time.Second)
+		terms := c.listTerms()
+		time.Sleep(time.Minute)
+		assert.Equal(t, terms, c.listTerms())
+	})
+}
+
+func TestGroupLacksSpaceOnlyWithoutAQuorumOfFreeDisks(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		first := c.findLeaderMachine(1)
+		first.disk.usedPercent.Store(96)
+		c.waitUntilLeads(first, false)
+		time.Sleep(2 * time.Second)
+		second := c.findLeaderMachine(1)
+		assert.False(t, getReplica(second, 1).LacksSpace())
+		second.disk.usedPercent.Store(96)
+		c.waitUntilLeads(second, false)
+		time.Sleep(2 * time.Second)
+		assert.True(t, getReplica(c.findLeaderMachine(1), 1).LacksSpace())
+	})
+}
+
+func TestExhaustedFollowerGetsEntriesOnlyIfAQuorumNeedsIt(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		followers := c.listFollowers(1)
+		followers[0].disk.usedPercent.Store(99)
+		time.Sleep(2 * time.Second)
+		before := getReplica(followers[0], 1).GetAppliedPosition()
+		c.writeValues(1, 3)
+		time.Sleep(2 * time.Second)
+		assert.Equal(t, before, getReplica(followers[0], 1).GetAppliedPosition())
+		c.crash(followers[1])
+		c.writeValues(1, 1)
+		c.start(followers[1])
+		followers[0].disk.usedPercent.Store(0)
+	})
+}
+
+func TestSnapshotThatDoesNotFitIsRefused(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		follower := c.listFollowers(1)[0]
+		c.crash(follower)
+		c.writeValues(1, 500)
+		time.Sleep(5 * time.Second)
+		follower.disk.usedPercent.Store(96)
+		c.start(follower)
+		time.Sleep(10 * time.Second)
+		assert.Zero(t, c.counters.restoreCount.Load())
+		follower.disk.usedPercent.Store(0)
+	})
+}

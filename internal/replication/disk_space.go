@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+)
+
+// diskLevel says how full a disk is. Higher is fuller.
+type diskLevel = uint32
+
+const (
+	diskHasSpace diskLevel = iota
+	// A replica with diskAtReserve takes no snapshot, keeps a short log, and leads only if no other can.
+	diskAtReserve
+	// A replica with diskExhausted gets entries only if its group has no quorum without it.
+	diskExhausted
+)
+
+var errAtReserve = errors.New("the disk is at its reserve")
+
+func (h *Host) getDiskLevel() diskLevel { return h.diskLevel.Load() }
+
+func (h *Host) updateDiskLevel() {
+	if h.getDiskUsage == nil {
+		return
+	}
+	usage, level := h.getDiskUsage(), diskHasSpace
+	if usage.IsExhausted() {
+		level = diskExhausted
+	} else if usage.IsAtReserve() {
+		level = diskAtReserve
+	}
+	if previous := h.diskLevel.Swap(level); level > previous {
+		h.diskWarnings.Do(func() {
+			slog.Warn(errAtReserve.Error(), "available_bytes", usage.AvailableBytes, "reserve_bytes", usage.GetReserveBytes())
+		})
+	}
+}
+
+// LacksSpace reports, on a leader, whether every quorum of the group includes a disk at its reserve. Commands
+// that add data must then be refused.
+func (r *Replica) LacksSpace() bool {
+	current := r.getStatus()
+	voterCount, fullCount, silentCount := 1, 0, 0
+	if r.host.getDiskLevel() != diskHasSpace {
+		fullCount++
+	}
+	for _, voter := range current.configuration.peers {
+		if voter.isLearner {
+			continue
+		}
+		voterCount++
+		if !r.host.isResponsive(voter) {
+			silentCount++
+		} else if voter.diskLevel.Load() != diskHasSpace {
+			fullCount++
+		}
+	}
+	return current.isRaftLeader() && fullCount > 0 && 2*(fullCount+silentCount) >= voterCount
+}
+
+// withholdsEntries reports whether the leader lets follower fall behind, rather than fill its disk and stop its process.
+func (m *member) withholdsEntries(follower *peer) bool {
+	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
+		return other.diskLevel.Load() != diskExhausted && m.host.isResponsive(other)
+	})
+}
+
+func (m *member) hasMoreSpace(follower *peer) bool {
+	return follower.diskLevel.Load() < m.host.getDiskLevel() && m.canServe(follower)
+}
+
+// spaceCheckingReader fails a snapshot stream that does not fit (I24).
+type spaceCheckingReader struct {
+	io.Reader
+	host *Host
+}
+
+func (r spaceCheckingReader) Read(buffer []byte) (int, error) {
+	if r.host.getDiskLevel() != diskHasSpace {
+		return 0, errAtReserve
+	}
+	return r.Reader.Read(buffer)
+}
