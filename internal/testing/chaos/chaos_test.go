@@ -32,3 +32,19 @@ func TestShortCampaign(t *testing.T) {
 	require.Equal(t, 3, result.RunCount)
 	require.Positive(t, result.MoveCount)
 }
+
+func TestServiceContinuesWithAHealthyMajority(t *testing.T) {
+	t.Parallel()
+	for _, kind := range outageKinds {
+		t.Run(kind.name, func(t *testing.T) {
+			t.Parallel()
+			result, err := Run(t.Context(), RunOptions{
+				Seed: 1, Duration: time.Millisecond, Directory: t.TempDir(), Binary: clustertest.BuildBinary(t), StoreCount: 3, Faults: []string{kind.name},
+			})
+			require.NoError(t, err)
+			t.Log(result)
+			require.Empty(t, result.Violations)
+			require.Equal(t, kind.name, result.OutageFault)
+		})
+	}
+}

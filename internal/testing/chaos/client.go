@@ -22,7 +22,7 @@ import (
 var documentedSQLStates = []string{
 	pgerrcode.SerializationFailure, pgerrcode.StatementCompletionUnknown, pgerrcode.DeadlockDetected,
 	pgerrcode.InsufficientResources, pgerrcode.OutOfMemory, pgerrcode.QueryCanceled, pgerrcode.AdminShutdown,
-	pgerrcode.CannotConnectNow, pgerrcode.SystemError, "72000",
+	pgerrcode.CannotConnectNow, pgerrcode.SystemError, pgerrcode.DiskFull, "72000",
 }
 
 // action is one kind of request. Its function fills the event and returns the request's error.

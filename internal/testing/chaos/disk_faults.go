@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 )
 
 // rollBackDisk copies the faulty disk now, and restores this copy or an earlier one when it ends.
@@ -30,6 +32,8 @@ func (t *testbed) rollBackDisk(random *rand.Rand) (fault, error) {
 
 // copyFaultyDisk makes a crash-consistent copy, as a snapshot of the volume would be.
 func (t *testbed) copyFaultyDisk() error {
+	t.copyMutex.Lock()
+	defer t.copyMutex.Unlock()
 	t.faultyDisk.Pause()
 	defer t.faultyDisk.Resume()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
@@ -73,4 +77,29 @@ func (t *testbed) corruptDisk(random *rand.Rand) (fault, error) {
 		err = os.WriteFile(path, content, 0o600)
 	}
 	return result, err
+}
+
+// storeDiskBytes is the --max-disk-size of every store.
+const storeDiskBytes = 2 << 30
+
+// fillDisks leaves some stores with a part of their reserve. It spares the faulty disk, whose copies would not be sparse.
+func (t *testbed) fillDisks(random *rand.Rand) (fault, error) {
+	var names, paths []string
+	var err error
+	for _, store := range t.cluster.Stores {
+		freeBytes := random.Uint64N(diskspace.Usage{CapacityBytes: storeDiskBytes}.GetReserveBytes())
+		if random.IntN(3) == 0 || store == t.faultyDisk {
+			continue
+		}
+		path := filepath.Join(store.DataDirectory, "filler")
+		names, paths = append(names, store.Name), append(paths, path)
+		err = errors.Join(err, os.MkdirAll(store.DataDirectory, 0o700), os.WriteFile(path, nil, 0o600))
+		err = errors.Join(err, os.Truncate(path, int64(storeDiskBytes-freeBytes-diskspace.SumFileBytes(store.DataDirectory))))
+	}
+	return fault{fmt.Sprint(names), func() (err error) {
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		return err
+	}}, err
 }

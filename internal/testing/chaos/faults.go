@@ -35,6 +35,14 @@ var faultKinds = []faultKind{
 	{"one_way", 3, (*testbed).partitionOneWay},
 	{"delay", 3, (*testbed).delayTraffic},
 	{"reset", 2, (*testbed).resetConnections},
+	{"cut_meta_leader", 1, (*testbed).cutMetaLeader},
+	{"cut_store", 1, (*testbed).cutStore},
+	{"cut_zones", 1, (*testbed).cutZones},
+	{"throttle", 1, (*testbed).throttleProcess},
+	{"fill_disks", 1, (*testbed).fillDisks},
+	{"copied_directory", 1, (*testbed).startCopy},
+	{"foreign_directory", 1, (*testbed).startOnForeignDirectory},
+	{"empty_directories", 1, (*testbed).startStoresOnEmptyDirectories},
 	{"rollback", 2, (*testbed).rollBackDisk},
 	{"empty_disk", 1, (*testbed).emptyDisk},
 	{"corrupt_disk", 1, (*testbed).corruptDisk},
@@ -56,8 +64,15 @@ func (t *testbed) drawProcess(random *rand.Rand) *cluster.Process {
 	return candidates[index%len(candidates)]
 }
 
+func (t *testbed) drawStore(random *rand.Rand) *cluster.Process {
+	return t.cluster.Stores[random.IntN(len(t.cluster.Stores))]
+}
+
 func (t *testbed) drawZone(random *rand.Rand) []*cluster.Process {
-	zone := t.cluster.Stores[random.IntN(len(t.cluster.Stores))].Zone
+	return t.listZone(t.drawStore(random).Zone)
+}
+
+func (t *testbed) listZone(zone string) []*cluster.Process {
 	return slices.DeleteFunc(t.cluster.GetProcesses(), func(process *cluster.Process) bool { return process.Zone != zone })
 }
 
@@ -157,7 +172,10 @@ func (t *testbed) addRules(detail string, rules ...network.Rule) (fault, error) 
 }
 
 func (t *testbed) partitionTwoWays(random *rand.Rand) (fault, error) {
-	first, second := t.drawSides(random)
+	return t.cutLinks(t.drawSides(random))
+}
+
+func (t *testbed) cutLinks(first, second []string) (fault, error) {
 	return t.addRules(fmt.Sprintf("between %v and %v", first, second),
 		network.Rule{From: first, To: second, IsBlocked: true}, network.Rule{From: second, To: first, IsBlocked: true})
 }

@@ -18,10 +18,13 @@ type Result struct {
 	Seed      uint64 `json:"seed"`
 	Directory string `json:"directory"`
 	// StartTime is the zero of the times in the history.
-	StartTime       time.Time           `json:"start_time"`
-	LoadSeconds     float64             `json:"load_seconds"`
-	RecoverySeconds float64             `json:"recovery_seconds"`
-	Violations      []history.Violation `json:"violations"`
+	StartTime       time.Time `json:"start_time"`
+	LoadSeconds     float64   `json:"load_seconds"`
+	RecoverySeconds float64   `json:"recovery_seconds"`
+	// OutageSeconds is the longest time without a successful write while only OutageFault was injected.
+	OutageSeconds float64             `json:"outage_seconds"`
+	OutageFault   string              `json:"outage_fault"`
+	Violations    []history.Violation `json:"violations"`
 	Totals
 }
 
@@ -92,6 +95,9 @@ func (r *Result) String() string {
 	verdict := "ok"
 	if len(r.Violations) > 0 {
 		verdict = fmt.Sprintf("%d VIOLATIONS, see %s (time 0 is %s)", len(r.Violations), r.Directory, r.StartTime.Format("15:04:05.000"))
+	}
+	if r.OutageFault != "" {
+		verdict = fmt.Sprintf("%s alone cost %.2f s: %s", r.OutageFault, r.OutageSeconds, verdict)
 	}
 	fmt.Fprintf(&text, "seed %d: %.0f s of load, %d pages, %d transactions, recovered in %.1f s: %s", r.Seed, r.LoadSeconds,
 		r.Actions[pageAction.name][history.Succeeded], r.Actions[advanceAction.name][history.Succeeded], r.RecoverySeconds, verdict)

@@ -24,6 +24,8 @@ type RunOptions struct {
 	Duration time.Duration
 	// RecoveryTimeout is the time that the cluster has to recover afterwards, 2 minutes by default.
 	RecoveryTimeout time.Duration
+	// MaxOutage, unless 0, limits the interruption that one fault may cause while every majority is healthy.
+	MaxOutage time.Duration
 	// Directory receives history.jsonl, and the data and logs of a local cluster.
 	Directory string
 	// DSNs, if set, name the gateways of an external cluster, into which the run injects no faults.
@@ -146,5 +148,8 @@ func (r *run) execute(ctx context.Context) error {
 		r.result.MoveCount, err = r.testbed.demandRecovery(recoveryContext)
 	}
 	r.result.RecoverySeconds = time.Since(start).Seconds() - r.result.LoadSeconds
+	if err == nil && r.testbed != nil {
+		err = r.checkOutage(ctx, newRandom(r.options.Seed, "outage"))
+	}
 	return cmp.Or(context.Cause(ctx), err)
 }

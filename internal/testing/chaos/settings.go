@@ -23,6 +23,7 @@ var flagChoices = map[cluster.Role][][]string{
 		{"", "--log-segment-size=4KiB", "--log-segment-size=32KiB"},
 	},
 	cluster.RoleStore: {
+		{fmt.Sprintf("--max-disk-size=%d", storeDiskBytes)},
 		{"--drop-unsynced-writes"},
 		{"--cache-size=1MiB", "--cache-size=4MiB", "--cache-size=64MiB"},
 		{"", "--log-segment-size=16KiB", "--log-segment-size=256KiB"},

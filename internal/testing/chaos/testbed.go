@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,10 @@ type testbed struct {
 	// mutex serializes the starts and ends of faults.
 	mutex      sync.Mutex
 	diskCopies []string
+	// copyMutex is held while the faulty disk's process must stay paused.
+	copyMutex      sync.Mutex
+	hasStartedCopy bool
+	foreignCluster *cluster.Cluster
 	// isDiskCorrupt stays set, since a rollback can bring the damage back.
 	isDiskCorrupt bool
 	// decommissionedStores may have been removed from the cluster, which makes them exit.
@@ -127,12 +132,15 @@ func (t *testbed) runExclusively(step func() error) error {
 }
 
 // handleExit restarts a process on an empty directory, as an operator would, if it reported a disk
-// that the run corrupted or a removal that the run asked for. Any other exit is a violation.
+// that the run corrupted or a removal that the run asked for, and on its own if a copy displaced it.
+// Any other exit is a violation.
 func (t *testbed) handleExit(process *cluster.Process) error {
 	err := process.GetCrashError()
 	switch {
 	case err == nil:
 		return nil
+	case t.hasStartedCopy && process == t.faultyDisk && strings.HasSuffix(err.Error(), "with a copy of this data directory"):
+		return process.Start()
 	case slices.Contains(t.decommissionedStores, process) && process.WasRemoved(),
 		t.isDiskCorrupt && process == t.faultyDisk && process.GetExitCode() == 1:
 		return errors.Join(os.RemoveAll(process.DataDirectory), process.Start())

@@ -57,6 +57,13 @@ func (n *Network) AddProcess(name, address string) (proxyAddress string, err err
 	return listener.Addr().String(), nil
 }
 
+// RemoveProcess makes the proxies refuse new connections to address.
+func (n *Network) RemoveProcess(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.namesByAddress, address)
+}
+
 // AddRule applies a rule until the returned function is called.
 func (n *Network) AddRule(rule Rule) (remove func()) {
 	n.mutex.Lock()

@@ -1,0 +1,3 @@
+// Package operations tests what an operator meets, on clusters of real processes: full disks, lost stores,
+// wrong data directories and decommissioning. It consists of tests only.
+package operations
