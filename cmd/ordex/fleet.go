@@ -125,6 +125,7 @@ func (f *fleetFlags) newRunStep() *cobra.Command {
 	registerLoadFlags(flags, load)
 	_ = command.MarkFlagRequired("start-at")
 	flags.Float64Var(&load.Rate, "rate", 60_000, "reads per second of all drivers together")
+	flags.Float64Var(&load.WriteRate, "write-rate", 0, "write transactions per second of all drivers together (default: from the mix)")
 	flags.IntVar(&load.ConnectionCount, "connections", 0, "read connections of each driver (default: from the rate)")
 	flags.StringSliceVar(&schedule.Kinds, "fault", nil, "faults to inject in turn, whose cycles replace --duration: "+strings.Join(fleet.ListFaultKinds(), ", "))
 	flags.IntVar(&schedule.RepeatCount, "repeat", 1, "number of times that each fault is injected")

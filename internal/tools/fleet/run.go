@@ -77,6 +77,8 @@ func (h *Host) driveLoad(ctx context.Context, driver process, options workload.R
 	options.DSNs, options.PeerDSNs = dsns[:len(own)], dsns[len(own):]
 	options.Shard = workload.Shard{Index: driver.roleIndex, Count: len(h.Inventory.listProcesses(roleDriver))}
 	options.Rate /= float64(options.Shard.Count)
+	options.WriteRate /= float64(options.Shard.Count)
+	options.WriteConnectionCount = int(options.WriteRate / 2)
 	// The connections suffice until the mean latency is twice the limit of joins.
 	options.ConnectionCount = cmp.Or(options.ConnectionCount, max(16, int(2*options.Rate*options.JoinLimit.Seconds())))
 	// The names sort in chronological order.

@@ -30,6 +30,8 @@ type RunOptions struct {
 	// Rate is this driver's reads per second in an open loop, and writes come on top.
 	// Zero runs a closed loop.
 	Rate float64
+	// WriteRate, unless 0, replaces the writes per second that Mix gives an open loop.
+	WriteRate float64
 	// ConnectionCount is 64 by default. An open loop opens WriteConnectionCount more for writes
 	// (by default a quarter as many), so that blocked writes do not delay reads.
 	ConnectionCount, WriteConnectionCount int
@@ -62,7 +64,7 @@ func (o *RunOptions) normalize() error {
 	if len(o.DSNs) == 0 {
 		return errNoDSN
 	}
-	if o.Rate < 0 || min(o.ConnectionCount, o.WriteConnectionCount) < 0 || min(o.Warmup, o.Duration, o.PageLimit, o.JoinLimit, o.Timeout, o.MaxQueueDelay) < 0 {
+	if min(o.Rate, o.WriteRate) < 0 || min(o.ConnectionCount, o.WriteConnectionCount) < 0 || min(o.Warmup, o.Duration, o.PageLimit, o.JoinLimit, o.Timeout, o.MaxQueueDelay) < 0 {
 		return errors.New("the rate, connection counts, durations and limits must not be negative")
 	}
 	if o.Balance && len(o.DSNs)+len(o.PeerDSNs) < 2 {
@@ -173,8 +175,8 @@ func (d *driver) createWorkers() []*worker {
 	switch {
 	case options.Rate > 0:
 		addWorkers(options.ConnectionCount, newSchedule(options.Rate, newRandom()), 0, readStatements)
-		if writesPerRead > 0 {
-			addWorkers(options.WriteConnectionCount, newSchedule(options.Rate*writesPerRead, newRandom()), 1, writeStatements)
+		if writeRate := cmp.Or(options.WriteRate, options.Rate*writesPerRead); writeRate > 0 {
+			addWorkers(options.WriteConnectionCount, newSchedule(writeRate, newRandom()), 1, writeStatements)
 		}
 	case writesPerRead > 0:
 		addWorkers(options.ConnectionCount, nil, writesPerRead/(1+writesPerRead), slices.Concat(readStatements, writeStatements))
