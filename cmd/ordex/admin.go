@@ -32,6 +32,7 @@ func newAdminCommand() *cobra.Command {
 		newScatterCommand(target),
 		newDecommissionCommand(target),
 		newCheckCommand(target),
+		newEraseCommand(target),
 		newUpgradeCommand(target),
 	)
 	return command
@@ -147,29 +148,6 @@ func newDecommissionCommand(target *adminTarget) *cobra.Command {
 	command.Flags().StringSliceVar(&names, "store", nil, "ID or address of a store; repeatable")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the decommissioning has begun")
 	command.Flags().BoolVar(&isCancellation, "cancel", false, "let stores that are not yet removed hold replicas again")
-	return command
-}
-
-func newCheckCommand(target *adminTarget) *cobra.Command {
-	var tableName string
-	command := target.newCommand("check", "Verify replicas against each other, and indexes against rows", func(command *cobra.Command, client *admin.Client, _ []string) error {
-		replicas, err := client.CheckReplicas(command.Context(), tableName, newStageProgress())
-		if err != nil {
-			return err
-		}
-		indexes, err := client.CheckIndexes(command.Context(), tableName, newStageProgress())
-		problems := slices.Concat(replicas.Problems, indexes.Problems)
-		for _, problem := range problems {
-			fmt.Fprintln(command.OutOrStdout(), problem)
-		}
-		if err == nil && len(problems) > 0 {
-			err = fmt.Errorf("the check found %d problems", len(problems))
-		} else if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "No problem in %d keys: the replicas agree, and the indexes match the rows.\n", replicas.KeyCount)
-		}
-		return err
-	})
-	command.Flags().StringVar(&tableName, "table", "", "check only this table")
 	return command
 }
 

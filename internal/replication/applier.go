@@ -74,7 +74,7 @@ func (a *applier) stop() {
 // applied any. The caller holds mutex.
 func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized bool) bool {
 	r := a.replica
-	if a.isStopped.Load() || r.host.ctx.Err() != nil {
+	if a.isStopped.Load() || r.host.ctx.Err() != nil || a.isHalted() {
 		return false
 	}
 	applied := r.GetAppliedPosition()
@@ -92,7 +92,7 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 	}
 	a.claimed = r.proposals.claim(a.entries, a.claimed)
 	if err = a.stateMachine.Apply(a.entries); err != nil {
-		r.host.stopOnError(fmt.Errorf("apply the entries of group %d after %v: %w", r.groupID, applied, err))
+		r.host.stopUnlessHalted(fmt.Errorf("apply the entries of group %d after %v: %w", r.groupID, applied, err))
 		failProposals(a.claimed, ErrStopped)
 	} else {
 		a.applied.Store(new(a.entries[len(a.entries)-1].Position))
@@ -114,7 +114,7 @@ func (a *applier) applyAll(committed Position) {
 	for a.applyBatch(committed, maxApplyBytes, true) {
 		a.notifyReaders()
 	}
-	if applied := a.replica.GetAppliedPosition(); applied.Index < committed.Index && !a.isStopped.Load() {
+	if applied := a.replica.GetAppliedPosition(); applied.Index < committed.Index && !a.isStopped.Load() && !a.isHalted() {
 		a.replica.host.stopOnError(fmt.Errorf("the log of group %d does not continue its applied position %v", a.replica.groupID, applied))
 	}
 }
@@ -193,6 +193,9 @@ func (r *Replica) WaitApplied(ctx context.Context, committed Position) error {
 		}
 		if r.applier.isStopped.Load() {
 			return ErrStopped
+		}
+		if r.applier.isHalted() {
+			return ErrHalted
 		}
 		select {
 		case <-progress:

@@ -94,7 +94,7 @@ func (m *member) form(membership *replicationpb.Membership) error {
 func (m *member) describeState(required Position) *replicationpb.ReplicaState {
 	return &replicationpb.ReplicaState{
 		Report: m.buildReport(), PromisedEpoch: m.log.GetPromisedEpoch(), Last: getLastPosition(m.log).encode(),
-		HoldsRequired: m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required),
+		HoldsRequired: !m.applier.isHalted() && (m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required)),
 		MetaRecord:    m.metaRecord, LastChange: m.findLastChange(),
 	}
 }

@@ -30,6 +30,7 @@ func (m *member) handleTick() {
 	// A reader that lost the race for the applier's mutex may have missed its notification.
 	m.applier.notifyReaders()
 	m.reviewLoggedFiles()
+	m.handleDamage()
 	if m.leading != nil {
 		m.handleLeaderTick()
 		return
@@ -61,7 +62,7 @@ func (m *member) getCampaignRank() (rank int64) {
 // canCampaign requires an entry of the current epoch. A log without one may lack
 // entries that the epoch took from its source (I11).
 func (m *member) canCampaign() bool {
-	return m.configuration.isVoter && !m.isRestoring && !m.host.isDraining.Load() &&
+	return m.configuration.isVoter && !m.isRestoring && !m.applier.isHalted() && !m.host.isDraining.Load() &&
 		getLastPosition(m.log).Epoch() == m.configuration.getEpoch()
 }
 

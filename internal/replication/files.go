@@ -167,7 +167,7 @@ func (m *member) reviewLoggedFiles() {
 		}
 		return false
 	})
-	if obsolete.Index != 0 && !m.files.isTruncating {
+	if obsolete.Index != 0 && !m.files.isTruncating && !m.isRestoring {
 		m.files.isTruncating = true
 		replicaID := m.replicaID
 		m.host.goroutines.Go(func() { m.truncateThrough(obsolete, replicaID) })
@@ -176,14 +176,14 @@ func (m *member) reviewLoggedFiles() {
 
 // truncateThrough does nothing to a later incarnation, whose state may have been wiped (I7).
 func (r *Replica) truncateThrough(position Position, replicaID uint64) {
-	if err := r.applier.stateMachine.MakeDurable(position); err != nil {
-		r.host.stopOnError(fmt.Errorf("make group %d durable up to %v: %w", r.groupID, position, err))
-		return
+	err := r.applier.stateMachine.MakeDurable(position)
+	if err != nil {
+		r.host.stopUnlessHalted(fmt.Errorf("make group %d durable up to %v: %w", r.groupID, position, err))
 	}
 	r.host.inbox.addTask(func() {
 		m := &r.member
 		m.files.isTruncating = false
-		if m.replicaID == replicaID && m.committed.Index >= position.Index && m.log.Holds(position.Term, position.Index) {
+		if err == nil && m.replicaID == replicaID && m.committed.Index >= position.Index && m.log.Holds(position.Term, position.Index) {
 			m.log.DropThrough(position.Index)
 		}
 	})

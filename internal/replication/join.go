@@ -63,6 +63,10 @@ func (m *member) broadcastJoin() {
 }
 
 func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
+	if request.GetIsDamaged() {
+		m.startSnapshot(m.configuration.getPeer(request.GetMember().GetReplicaId()))
+		return
+	}
 	// A new replica knows only the nodes of its assignment.
 	if leader := m.configuration.getPeer(m.leaderID); leader != nil && !isNamed(m.assignment.Load(), leader.node.ID) {
 		sendProto(leader.controlLink, methodJoin, request)

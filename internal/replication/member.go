@@ -63,6 +63,7 @@ type member struct {
 	metaRecord *replicationpb.MetaRecord
 
 	files    fileEntries
+	repair   repairSchedule
 	election election
 	leading  *leadership
 }
@@ -96,6 +97,9 @@ func (m *member) restart() {
 // position. The caller holds the applier's mutex.
 func (m *member) resumeFromApplied(admittedEpoch uint32) {
 	applied := m.GetAppliedPosition()
+	if m.applier.isHalted() {
+		applied = getBasePosition(m.log)
+	}
 	if !m.log.Holds(applied.Term, applied.Index) {
 		m.log.Reset(applied.Term, applied.Index)
 	}
@@ -200,7 +204,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
-		if m.isRestoring || !m.admitAppend(message) {
+		if m.isRestoring || m.applier.isHalted() || !m.admitAppend(message) {
 			return
 		}
 		m.recordAppend(message)

@@ -94,7 +94,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	}
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
-		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load()
+		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load()
 		beat.diskLevel = r.host.getDiskLevel()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {

@@ -24,6 +24,7 @@ type Replica struct {
 	// are reflected in status.
 	processedIndex atomic.Uint64
 
+	isDamaged atomic.Bool
 	idleness  idleness
 	proposals proposalQueue
 	applier   applier

@@ -165,7 +165,7 @@ func (m *member) beginRestore(header *replicationpb.SnapshotHeader) (isNeeded bo
 		return false, fmt.Errorf("the snapshot of term %#x is not for this replica, whose term is %#x", header.GetTerm(), term)
 	case m.isRestoring:
 		return false, errRestoring
-	case m.log.Holds(position.Term, position.Index) || m.committed.Covers(position):
+	case (m.log.Holds(position.Term, position.Index) || m.committed.Covers(position)) && !m.canRepairFrom(position):
 		return false, nil
 	case m.host.incomingSnapshotCount >= maxConcurrentSnapshots:
 		return false, errTooManyStreams
@@ -197,6 +197,7 @@ func (m *member) finishRestore(header *replicationpb.SnapshotHeader, restoreErr 
 		}
 		return
 	}
+	m.SetDamaged(false)
 	membership := m.configuration.membership
 	if header.GetMembership().GetIndex() > membership.GetIndex() {
 		membership = header.GetMembership()

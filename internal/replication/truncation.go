@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -21,7 +22,7 @@ func (h *Host) startTruncation() {
 	if h.getDiskLevel() != diskHasSpace {
 		minCount, maxCount = 1, 2
 	}
-	if h.isTruncating || segmentCount <= minCount {
+	if h.isTruncating || segmentCount <= minCount && !h.logs.HasExpiredSegment() {
 		return
 	}
 	targets := map[*Replica]Position{}
@@ -31,8 +32,12 @@ func (h *Host) startTruncation() {
 		if firstIndex, _ := m.log.FirstIndex(); lastIndex < firstIndex {
 			continue
 		}
-		if segmentCount <= maxCount && m.hasFollowerBelow(lastIndex) {
+		isBeingReplaced := m.isRestoring || m.applier.isHalted()
+		if segmentCount <= maxCount && (isBeingReplaced || m.hasFollowerBelow(lastIndex)) {
 			return
+		}
+		if isBeingReplaced {
+			continue
 		}
 		index := min(lastIndex, m.committed.Index, m.GetAppliedPosition().Index)
 		if term, err := m.log.Term(index); err == nil {
@@ -52,7 +57,9 @@ func (m *member) hasFollowerBelow(index uint64) bool {
 func (h *Host) finishTruncation(targets map[*Replica]Position) {
 	durableIndexes := map[uint32]uint64{}
 	for replica, position := range targets {
-		if err := replica.applier.stateMachine.MakeDurable(position); err != nil {
+		if err := replica.applier.stateMachine.MakeDurable(position); errors.Is(err, ErrHalted) {
+			continue
+		} else if err != nil {
 			h.stopOnError(fmt.Errorf("make group %d durable up to %v: %w", replica.groupID, position, err))
 			return
 		}

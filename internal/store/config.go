@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -34,6 +35,8 @@ type Config struct {
 	RowCachePercent int
 	Replication     replication.Settings
 	Merger          merger.Settings
+	// ScrubInterval is the time in which the store reads all of its files once.
+	ScrubInterval time.Duration
 	// Ready, if set, is called once the store has registered with meta and accepts requests.
 	Ready func()
 }
@@ -49,6 +52,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	node.RegisterSizeFlag(flags, &c.MaxDiskBytes, "max-disk-size", minDiskBytes, "`size` that the data directory may reach (default: the whole disk)")
 	c.Replication.RegisterFlags(flags)
 	c.Merger.RegisterFlags(flags)
+	flags.DurationVar(&c.ScrubInterval, "scrub-interval", defaultScrubInterval, "time in which the store reads all of its files once, to find damage")
 	node.RegisterSizeFlag(flags, &c.MemoryLimitBytes, "memory-limit", minMemoryLimitBytes,
 		fmt.Sprintf("memory of the process, as a `size` such as 4GiB (default: %d%% of the machine's)", defaultLimitPercent))
 	node.RegisterSizeFlag(flags, &c.CacheBytes, "cache-size", minCacheBytes, "memory for caches, as a `size` (default: what --memory-limit leaves)")

@@ -22,6 +22,12 @@ func (s *server) checkSpace(byteCount int64) error {
 	return nil
 }
 
+// canMerge lets merges use most of the reserve, since they are what frees deleted rows. The rest is for the log.
+func (s *server) canMerge(byteCount int64) bool {
+	usage := s.space.Get()
+	return usage.CapacityBytes == 0 || usage.AvailableBytes >= min(uint64(byteCount), usage.GetReserveBytes()/4)+usage.GetReserveBytes()/8
+}
+
 func newDiskFullError(groupID uint32) error {
 	return sqlerror.Newf(pgerrcode.DiskFull, "the disks of group %d are full", groupID).
 		WithHint("Delete rows, drop tables or add stores. 'ordex admin status' names the stores.")
@@ -43,7 +49,7 @@ func addsData(kind mvcc.CommandKind, request []byte) bool {
 
 // estimateGroupBytes returns what a copy of group takes on disk.
 func (s *server) estimateGroupBytes(group *mvcc.Group) uint64 {
-	sizeBytes, _ := s.db.EstimateGroupBytes(group.ID()) // An error stops the store through db.Failed.
+	sizeBytes := s.db.EstimateGroupBytes(group.ID())
 	view := group.AcquireView()
 	defer view.Release()
 	for _, extent := range view.Extents() {

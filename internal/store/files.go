@@ -37,6 +37,9 @@ func (s *server) newCopier() *files.Copier {
 func (s *server) runFileRemoval(ctx context.Context) {
 	releasedAt := time.Now()
 	for now := range wait.Tick(ctx, fileRemovalInterval) {
+		if s.engine.HasHaltedGroup() {
+			continue
+		}
 		var err error
 		switch unlistedBytes := s.engine.GetUnlistedBytes(); {
 		case s.space.Get().IsAtReserve() && now.Sub(releasedAt) >= fullDiskFlushDelay:

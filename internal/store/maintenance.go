@@ -24,8 +24,10 @@ const (
 // runMaintenance starts the store's background work. It sweeps intents in the groups that the store leads,
 // and logs their GC watermarks, once for each watermark that it receives.
 func (s *server) runMaintenance(ctx context.Context, watermarks <-chan *storepb.CollectGarbageRequest) {
-	s.tasks.Go(func() { merger.Run(ctx, s.engine, s.config.Merger) })
+	s.tasks.Go(func() { merger.Run(ctx, s.engine, s.config.Merger, s.canMerge) })
 	s.tasks.Go(func() { s.runFileRemoval(ctx) })
+	s.tasks.Go(func() { s.runScrubs(ctx) })
+	s.tasks.Go(func() { s.runRepairs(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -53,7 +53,8 @@ func (s *server) closeDatabase(cause error) error {
 	if !errors.Is(cause, errRemoved) {
 		return errors.Join(cause, s.db.Close())
 	}
-	groupIDs, err := s.db.ListGroups()
+	err := s.db.Flush()
+	groupIDs := s.db.ListGroups()
 	err = errors.Join(err, s.db.Close())
 	if err == nil && len(groupIDs) == 0 {
 		directory := s.config.DataDirectory

@@ -17,7 +17,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -89,7 +88,9 @@ func (s *server) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.caches.Close()) }()
-	if err := s.checkIdentity(); err != nil {
+	// The identity is checked before anything changes the stored data.
+	s.identity, err = loadIdentity(s.config.DataDirectory, len(s.db.ListGroups()) > 0)
+	if err != nil {
 		return err
 	}
 	s.files, err = files.Open(nil, filepath.Join(s.config.DataDirectory, databaseDirectory, segmentDirectory))
@@ -135,7 +136,6 @@ func (s *server) serve(ctx context.Context) (err error) {
 		return err
 	}
 	readService.Register(s.node)
-	transport.HandleProto(s.node, storepb.MethodChecksum, s.handleChecksum)
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
 	s.copier.RegisterHandlers()
@@ -152,15 +152,6 @@ func (s *server) serve(ctx context.Context) (err error) {
 	defer cancel()
 	s.host.Drain(drainContext)
 	return errors.Join(err, s.host.Close())
-}
-
-// checkIdentity precedes every change to the stored data.
-func (s *server) checkIdentity() error {
-	groupIDs, err := s.db.ListGroups()
-	if err == nil {
-		s.identity, err = loadIdentity(s.config.DataDirectory, len(groupIDs) > 0)
-	}
-	return err
 }
 
 // register tells meta the store's address. It waits for meta.

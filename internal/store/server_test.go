@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/readwire"
@@ -174,12 +175,11 @@ func TestIntentsThatNoGatewayResolves(t *testing.T) {
 	for storeIndex := range c.stores {
 		require.Equal(t, "first", string(c.readWhenAvailable(storeIndex, c.buildRead(result.Timestamp, prepared, storeIndex == 0)).Data))
 		require.Equal(t, readwire.Absent, c.readWhenAvailable(storeIndex, c.buildRead(first.Snapshot, prepared, false)).Code)
-		reply := &storepb.ChecksumReply{}
-		require.NoError(t, c.call(storeIndex, storepb.MethodChecksum, &storepb.ChecksumRequest{
-			GroupId: c.groupID, Timestamp: result.Timestamp, RouteVersion: result.Timestamp, RequiredIndex: prepared.Index, Spans: testSpans,
-		}, reply))
-		require.EqualValues(t, 1, reply.KeyCount)
-		checksums = append(checksums, reply.Checksum)
+		reply := &bulkpb.DigestReply{}
+		reference := &storepb.SnapshotRef{GroupId: c.groupID, Timestamp: result.Timestamp, RouteVersion: result.Timestamp, RequiredIndex: prepared.Index}
+		require.NoError(t, c.call(storeIndex, bulkpb.MethodDigest, &bulkpb.DigestRequest{Source: &bulkpb.Source{Snapshot: reference, Spans: testSpans}}, reply))
+		require.EqualValues(t, 1, reply.Stored.EntryCount)
+		checksums = append(checksums, reply.Stored.HashSum)
 	}
 	require.Equal(t, []uint64{checksums[0], checksums[0], checksums[0]}, checksums)
 

@@ -33,7 +33,8 @@ func (s *server) registerTransferHandlers() {
 	transport.HandleProto(s.node, storepb.MethodImport, s.handleImport)
 	transport.HandleProto(s.node, storepb.MethodAttach, s.handleAttach)
 	transport.HandleProto(s.node, storepb.MethodMeasure, s.handleMeasure)
-	transport.HandleProto(s.node, storepb.MethodChecksum, s.handleChecksum)
+	transport.HandleProto(s.node, storepb.MethodScrub, s.handleScrub)
+	transport.HandleProto(s.node, storepb.MethodErase, s.handleErase)
 }
 
 func (s *server) handleImport(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {

@@ -399,11 +399,13 @@ func (x *MetaRecord) GetCommittedChange() *VoterChange {
 
 // JoinRequest asks the leader for admission.
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Member        *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	MinEpoch      uint32                 `protobuf:"varint,4,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	GroupId  uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Member   *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Applied  *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	MinEpoch uint32                 `protobuf:"varint,4,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// is_damaged makes the message a member's request for a snapshot instead.
+	IsDamaged     bool `protobuf:"varint,10,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *JoinRequest) GetMinEpoch() uint32 {
 		return x.MinEpoch
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
 }
 
 // Admission tells a replica that it is a member.
@@ -851,12 +860,15 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12I\n" +
-	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xb2\x01\n" +
+	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xd1\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
 	"\aapplied\x18\x03 \x01(\v2\x1e.ordex.replication.LogPositionR\aapplied\x12\x1b\n" +
-	"\tmin_epoch\x18\x04 \x01(\rR\bminEpoch\"\xe1\x01\n" +
+	"\tmin_epoch\x18\x04 \x01(\rR\bminEpoch\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\n" +
+	" \x01(\bR\tisDamaged\"\xe1\x01\n" +
 	"\tAdmission\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

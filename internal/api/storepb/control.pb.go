@@ -655,144 +655,6 @@ func (x *LoadSample) GetWrittenBytes() uint64 {
 	return 0
 }
 
-// ChecksumRequest asks one replica for a digest of the entries that a snapshot sees in spans.
-// The replicas of a group give equal replies.
-type ChecksumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	RouteVersion  uint64                 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
-	RequiredTerm  uint64                 `protobuf:"varint,4,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
-	RequiredIndex uint64                 `protobuf:"varint,5,opt,name=required_index,json=requiredIndex,proto3" json:"required_index,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,6,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChecksumRequest) Reset() {
-	*x = ChecksumRequest{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChecksumRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChecksumRequest) ProtoMessage() {}
-
-func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
-func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ChecksumRequest) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetRouteVersion() uint64 {
-	if x != nil {
-		return x.RouteVersion
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetRequiredTerm() uint64 {
-	if x != nil {
-		return x.RequiredTerm
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetRequiredIndex() uint64 {
-	if x != nil {
-		return x.RequiredIndex
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetSpans() []*Span {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-type ChecksumReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checksum      uint64                 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	KeyCount      uint64                 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChecksumReply) Reset() {
-	*x = ChecksumReply{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChecksumReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChecksumReply) ProtoMessage() {}
-
-func (x *ChecksumReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChecksumReply.ProtoReflect.Descriptor instead.
-func (*ChecksumReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ChecksumReply) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *ChecksumReply) GetKeyCount() uint64 {
-	if x != nil {
-		return x.KeyCount
-	}
-	return 0
-}
-
 var File_internal_api_storepb_control_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_control_proto_rawDesc = "" +
@@ -842,17 +704,7 @@ const file_internal_api_storepb_control_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tread_keys\x18\x03 \x01(\x04R\breadKeys\x12!\n" +
 	"\fwritten_keys\x18\x04 \x01(\x04R\vwrittenKeys\x12#\n" +
-	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\"\xe4\x01\n" +
-	"\x0fChecksumRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12#\n" +
-	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x12#\n" +
-	"\rrequired_term\x18\x04 \x01(\x04R\frequiredTerm\x12%\n" +
-	"\x0erequired_index\x18\x05 \x01(\x04R\rrequiredIndex\x12'\n" +
-	"\x05spans\x18\x06 \x03(\v2\x11.ordex.store.SpanR\x05spans\"H\n" +
-	"\rChecksumReply\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x1b\n" +
-	"\tkey_count\x18\x02 \x01(\x04R\bkeyCountB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytesB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_control_proto_rawDescOnce sync.Once
@@ -866,7 +718,7 @@ func file_internal_api_storepb_control_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_control_proto_rawDescData
 }
 
-var file_internal_api_storepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_api_storepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_storepb_control_proto_goTypes = []any{
 	(*Span)(nil),              // 0: ordex.store.Span
 	(*Move)(nil),              // 1: ordex.store.Move
@@ -878,25 +730,22 @@ var file_internal_api_storepb_control_proto_goTypes = []any{
 	(*SpanSize)(nil),          // 7: ordex.store.SpanSize
 	(*LoadReport)(nil),        // 8: ordex.store.LoadReport
 	(*LoadSample)(nil),        // 9: ordex.store.LoadSample
-	(*ChecksumRequest)(nil),   // 10: ordex.store.ChecksumRequest
-	(*ChecksumReply)(nil),     // 11: ordex.store.ChecksumReply
-	(*Outcome)(nil),           // 12: ordex.store.Outcome
+	(*Outcome)(nil),           // 10: ordex.store.Outcome
 }
 var file_internal_api_storepb_control_proto_depIdxs = []int32{
 	0,  // 0: ordex.store.Move.spans:type_name -> ordex.store.Span
 	1,  // 1: ordex.store.TransferRequest.move:type_name -> ordex.store.Move
-	12, // 2: ordex.store.TransferReply.source:type_name -> ordex.store.Outcome
-	12, // 3: ordex.store.TransferReply.destination:type_name -> ordex.store.Outcome
+	10, // 2: ordex.store.TransferReply.source:type_name -> ordex.store.Outcome
+	10, // 3: ordex.store.TransferReply.destination:type_name -> ordex.store.Outcome
 	1,  // 4: ordex.store.FinishMoveRequest.move:type_name -> ordex.store.Move
 	0,  // 5: ordex.store.MeasureRequest.spans:type_name -> ordex.store.Span
 	7,  // 6: ordex.store.MeasureReply.sizes:type_name -> ordex.store.SpanSize
 	9,  // 7: ordex.store.LoadReport.samples:type_name -> ordex.store.LoadSample
-	0,  // 8: ordex.store.ChecksumRequest.spans:type_name -> ordex.store.Span
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_control_proto_init() }
@@ -911,7 +760,7 @@ func file_internal_api_storepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_control_proto_rawDesc), len(file_internal_api_storepb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,8 @@ const (
 	MethodAttach     transport.Method = 135 // AttachRequest to a leader; Outcome
 	MethodReadFiles  transport.Method = 136 // a stream of ReadFileRequest
 	MethodFetchFiles transport.Method = 137 // a stream of one FetchFilesRequest; empty chunks until it is done
+	MethodScrub      transport.Method = 138 // ScrubRequest; ScrubReply
+	MethodErase      transport.Method = 139 // EraseRequest; EraseReply
 )
 
 // ListChecksums returns the distinct files that extents name.

@@ -403,6 +403,170 @@ func (x *SnapshotRef) GetRequiredIndex() uint64 {
 	return 0
 }
 
+// ScrubRequest makes a store read all of its data files from the device.
+type ScrubRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubRequest) Reset() {
+	*x = ScrubRequest{}
+	mi := &file_internal_api_storepb_files_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubRequest) ProtoMessage() {}
+
+func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_files_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
+func (*ScrubRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{6}
+}
+
+type ScrubReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// problems has one line for each damaged file.
+	Problems      []string `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubReply) Reset() {
+	*x = ScrubReply{}
+	mi := &file_internal_api_storepb_files_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubReply) ProtoMessage() {}
+
+func (x *ScrubReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_files_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubReply.ProtoReflect.Descriptor instead.
+func (*ScrubReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ScrubReply) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+// EraseRequest makes a store rewrite or delete every file that holds a row which no longer existed at a timestamp.
+type EraseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// groups has all groups of the cluster, with one timestamp.
+	Groups        []*SnapshotRef `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_internal_api_storepb_files_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_files_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EraseRequest) GetGroups() []*SnapshotRef {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type EraseReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseReply) Reset() {
+	*x = EraseReply{}
+	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseReply) ProtoMessage() {}
+
+func (x *EraseReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseReply.ProtoReflect.Descriptor instead.
+func (*EraseReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{9}
+}
+
 var File_internal_api_storepb_files_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_files_proto_rawDesc = "" +
@@ -432,7 +596,15 @@ const file_internal_api_storepb_files_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x12#\n" +
 	"\rrequired_term\x18\x04 \x01(\x04R\frequiredTerm\x12%\n" +
-	"\x0erequired_index\x18\x05 \x01(\x04R\rrequiredIndexB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"\x0erequired_index\x18\x05 \x01(\x04R\rrequiredIndex\"\x0e\n" +
+	"\fScrubRequest\"(\n" +
+	"\n" +
+	"ScrubReply\x12\x1a\n" +
+	"\bproblems\x18\x01 \x03(\tR\bproblems\"@\n" +
+	"\fEraseRequest\x120\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.ordex.store.SnapshotRefR\x06groups\"\f\n" +
+	"\n" +
+	"EraseReplyB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_files_proto_rawDescOnce sync.Once
@@ -446,7 +618,7 @@ func file_internal_api_storepb_files_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_files_proto_rawDescData
 }
 
-var file_internal_api_storepb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_api_storepb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_storepb_files_proto_goTypes = []any{
 	(*Extent)(nil),            // 0: ordex.store.Extent
 	(*AttachRequest)(nil),     // 1: ordex.store.AttachRequest
@@ -454,14 +626,19 @@ var file_internal_api_storepb_files_proto_goTypes = []any{
 	(*ReadFileRequest)(nil),   // 3: ordex.store.ReadFileRequest
 	(*ReadFileReply)(nil),     // 4: ordex.store.ReadFileReply
 	(*SnapshotRef)(nil),       // 5: ordex.store.SnapshotRef
+	(*ScrubRequest)(nil),      // 6: ordex.store.ScrubRequest
+	(*ScrubReply)(nil),        // 7: ordex.store.ScrubReply
+	(*EraseRequest)(nil),      // 8: ordex.store.EraseRequest
+	(*EraseReply)(nil),        // 9: ordex.store.EraseReply
 }
 var file_internal_api_storepb_files_proto_depIdxs = []int32{
 	0, // 0: ordex.store.AttachRequest.extents:type_name -> ordex.store.Extent
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: ordex.store.EraseRequest.groups:type_name -> ordex.store.SnapshotRef
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_files_proto_init() }
@@ -475,7 +652,7 @@ func file_internal_api_storepb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_files_proto_rawDesc), len(file_internal_api_storepb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,6 @@ const (
 	MethodTransfer   transport.Method = 85 // TransferRequest to the source's leader; TransferReply
 	MethodFinishMove transport.Method = 86 // FinishMoveRequest to a leader; Outcome
 	MethodMeasure    transport.Method = 87 // MeasureRequest to any replica; MeasureReply
-	MethodChecksum   transport.Method = 88 // ChecksumRequest to any replica; ChecksumReply
 )
 
 // MethodImport goes from the source of a move to the destination's leader: ImportRequest; Outcome.

@@ -42,6 +42,8 @@ type Store struct {
 	logs         map[uint32]*Log
 	// frame is the header space and the records of the next frame.
 	frame []byte
+	// The segments up to lastExpiredNumber are deleted however few remain.
+	lastExpiredNumber uint32
 
 	// segmentsMutex lets readers of entries run beside the writer.
 	segmentsMutex sync.RWMutex

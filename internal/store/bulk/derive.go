@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
@@ -12,44 +13,64 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
+// rowDecoder decodes, from the entries of a primary index, the columns that some other indexes have.
+type rowDecoder struct {
+	layouts []*encoding.IndexLayout
+	// row is the result of the last call of decode.
+	row     []types.Datum
+	decoder *encoding.Decoder
+	scratch []byte
+}
+
+func newRowDecoder(primary *bulkpb.Layout, indexes ...*bulkpb.Layout) (*rowDecoder, error) {
+	d := &rowDecoder{}
+	var slots []encoding.ColumnSlot
+	slotCount := 0
+	for _, index := range indexes {
+		layout, err := index.Decode()
+		if err != nil {
+			return nil, err
+		}
+		d.layouts = append(d.layouts, layout)
+		for _, column := range index.ListColumns() {
+			if slot := (encoding.ColumnSlot{Column: int(column.Position), Slot: int(column.Position)}); !slices.Contains(slots, slot) {
+				slots = append(slots, slot)
+				slotCount = max(slotCount, slot.Slot+1)
+			}
+		}
+	}
+	primaryLayout, err := primary.Decode()
+	if err != nil {
+		return nil, err
+	}
+	d.row = make([]types.Datum, slotCount)
+	d.decoder, err = encoding.NewDecoder(primaryLayout, slots)
+	return d, err
+}
+
+func (d *rowDecoder) decode(key, value []byte) error {
+	d.scratch = d.scratch[:0]
+	return d.decoder.Decode(key, value, d.row, &d.scratch)
+}
+
 // deriver turns the entries of a primary index into those of another index.
 type deriver struct {
 	// Entry is the result of the last call of derive.
 	encoding.Entry
-	decoder   *encoding.Decoder
-	layout    *encoding.IndexLayout
+	rows      *rowDecoder
 	indexName string
-	row       []types.Datum
-	scratch   []byte
 }
 
 func newDeriver(derivation *bulkpb.Derivation) (*deriver, error) {
-	primary, err := derivation.GetPrimary().Decode()
-	if err != nil {
-		return nil, err
-	}
-	d := &deriver{indexName: derivation.GetIndexName()}
-	d.layout, err = derivation.GetIndex().Decode()
-	if err != nil {
-		return nil, err
-	}
-	var slots []encoding.ColumnSlot
-	slotCount := 0
-	for _, column := range derivation.GetIndex().ListColumns() {
-		slots = append(slots, encoding.ColumnSlot{Column: int(column.Position), Slot: int(column.Position)})
-		slotCount = max(slotCount, int(column.Position)+1)
-	}
-	d.row = make([]types.Datum, slotCount)
-	d.decoder, err = encoding.NewDecoder(primary, slots)
-	return d, err
+	rows, err := newRowDecoder(derivation.GetPrimary(), derivation.GetIndex())
+	return &deriver{rows: rows, indexName: derivation.GetIndexName()}, err
 }
 
 func (d *deriver) derive(key, value []byte) error {
-	d.scratch = d.scratch[:0]
-	if err := d.decoder.Decode(key, value, d.row, &d.scratch); err != nil {
+	if err := d.rows.decode(key, value); err != nil {
 		return err
 	}
-	return d.Encode(d.layout, d.indexName, d.row)
+	return d.Encode(d.rows.layouts[0], d.indexName, d.rows.row)
 }
 
 // scanSource visits the entries of source on this store's replica.

@@ -40,7 +40,7 @@ const (
 // Cursor reads one immutable view of the database. The zero value is closed. It is not safe for
 // concurrent use, and its visit callbacks must not move it.
 //
-// An I/O error fails the DB and makes reads return nothing, so check Err before using results.
+// An I/O error or a damaged file makes reads return nothing, so check Err before using results.
 type Cursor struct {
 	db        *DB
 	iterator  *pebble.Iterator
@@ -94,7 +94,7 @@ func (c *Cursor) Err() error { return c.err }
 
 func (c *Cursor) setError(err error) {
 	if err != nil && c.err == nil {
-		c.err = c.db.Fail(err)
+		c.err = c.db.checkRead(err)
 	}
 }
 

@@ -9,7 +9,7 @@
 // a scan under one first column. Versions of a key sort newest first.
 //
 // There is no write-ahead log, because the Raft log is one: a crash loses a suffix of the batches.
-// Any I/O error or corruption fails the whole DB, and the process must then stop.
+// A damaged table fails only the reads that meet it. Any other I/O error fails the whole DB, and the process must then stop.
 package disk
 
 import (
@@ -60,6 +60,9 @@ type DB struct {
 	options         *pebble.Options
 	pacer           pacer
 	scheduler       scheduler
+	directory       string
+	testFS          vfs.FS
+	damaged         damagedTables
 	ingestDirectory string
 	ingestFileCount atomic.Uint64
 
@@ -71,6 +74,8 @@ type DB struct {
 // Open opens or creates the database in config.Directory.
 func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
+	db.directory, db.testFS = config.Directory, config.FS
+	db.damaged.errors = map[string]error{}
 	db.pacer.shared = db.NewTaskPacer()
 	db.options = db.buildOptions(config)
 	err := machine.Acquire(func() (err error) {
@@ -105,21 +110,23 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A stall would stop the applying of all groups. WaitForCapacity slows bulk writers instead.
-		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              8 * memtableBytes,
-		FlushDelayDeleteRange:      rangeDeletionFlushDelay,
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         8 * memtableBytes,
+		FlushDelayDeleteRange: rangeDeletionFlushDelay,
+		// Purge relies on manifests being replaced as soon as that pays.
+		MaxManifestFileSize:        1,
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 		Logger:                     logger{},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = db.Fail(err)
+					_ = db.checkRead(err)
 				}
 			},
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.pacer.urgentCount.Add(1) },
 			WriteStallEnd:   func() { db.pacer.urgentCount.Add(-1) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = db.Fail(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.damaged.add(info.Path, info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
@@ -131,12 +138,9 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
-	// Value blocks are a precondition of the columnar format, but none is written: keys that share a
-	// Pebble prefix are different rows, so their values belong beside them.
+	// Value blocks are a precondition of the columnar format, but none is written.
 	options.Experimental.EnableValueBlocks = func() bool { return true }
-	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
-	}
+	options.Experimental.SpanPolicyFunc = getSpanPolicy
 	// An ingest that is queued as a memtable is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	db.scheduler.pacer, options.Experimental.CompactionScheduler = &db.pacer, &db.scheduler
@@ -160,7 +164,7 @@ func (db *DB) Fail(err error) error {
 		case errors.Is(err, syscall.ENOSPC):
 			err = fmt.Errorf("the disk is full; free space and restart the store: %w", err)
 		case pebble.IsCorruptionError(err):
-			err = fmt.Errorf("the data directory is corrupt; empty it and restart the store to copy from other replicas: %w", err)
+			err = fmt.Errorf("the data directory is corrupt; keep it, and start the store on a new one to copy from the other replicas: %w", err)
 		default:
 			err = fmt.Errorf("storage failure: %w", err)
 		}
@@ -224,11 +228,11 @@ func (db *DB) WaitForCapacity(ctx context.Context) error {
 
 func (db *DB) countSublevels() int32 { return db.pebble.Metrics().Levels[0].Sublevels }
 
-// EstimateGroupBytes returns the approximate size of a group's files. It omits the memtable.
-func (db *DB) EstimateGroupBytes(groupID uint32) (uint64, error) {
+// EstimateGroupBytes returns the approximate size of a group's files, or 0 if one is damaged. It omits the memtable.
+func (db *DB) EstimateGroupBytes(groupID uint32) uint64 {
 	span := getGroupSpan(groupID)
-	size, err := db.pebble.EstimateDiskUsage(span.Start, span.End)
-	return size, db.check(err)
+	size, _ := db.pebble.EstimateDiskUsage(span.Start, span.End)
+	return size
 }
 
 // GetMetrics returns Pebble's metrics.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -214,12 +215,15 @@ func TestFullDiskFailsTheDB(t *testing.T) {
 	require.NoError(t, db.pebble.Close())
 }
 
-func TestCorruptBlockFailsTheDB(t *testing.T) {
+func TestCorruptBlockDamagesOnlyItsGroup(t *testing.T) {
 	fs := vfs.NewMem()
 	db := openTestDB(t, fs)
+	otherSpace := Space{GroupID: testSpace.GroupID + 1, Kind: testSpace.Kind}
 	putRecord(t, db, testSpace, "name", "value")
+	putRecord(t, db, otherSpace, "name", "value")
 	require.NoError(t, db.Close())
 	names, err := fs.List("data")
+	slices.Sort(names)
 	require.NoError(t, err)
 	file, err := fs.OpenReadWrite("data/"+names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })], vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
@@ -229,6 +233,7 @@ func TestCorruptBlockFailsTheDB(t *testing.T) {
 
 	db = openTestDB(t, fs)
 	require.Empty(t, listRecords(db, testSpace))
-	require.ErrorContains(t, db.Err(), "the data directory is corrupt")
-	require.NoError(t, db.pebble.Close())
+	require.Len(t, listRecords(db, otherSpace), 1)
+	require.Equal(t, []uint32{testSpace.GroupID}, slices.Collect(maps.Keys(db.ListDamage())))
+	require.NoError(t, db.Close())
 }

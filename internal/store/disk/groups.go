@@ -1,18 +1,54 @@
 package disk
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
 
-// ListGroups returns the ascending IDs of the groups that have any stored state.
-func (db *DB) ListGroups() ([]uint32, error) {
-	iterator, err := db.pebble.NewIter(nil)
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// getGroupID returns the group of a Pebble key.
+func getGroupID(key []byte) uint32 { return binary.BigEndian.Uint32(key) }
+
+// getSpanPolicy ends each table with its group, so that a damaged table costs one replica, and can be
+// dropped without being read. Keys that share a Pebble prefix are different rows, so their values stay beside them.
+func getSpanPolicy(firstKey []byte) (pebble.SpanPolicy, []byte, error) {
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, getGroupSpan(getGroupID(firstKey) + 1).Start, nil
+}
+
+// table is a live part of one of Pebble's files.
+type table struct {
+	fileName                  string
+	firstGroupID, lastGroupID uint32
+}
+
+func (db *DB) listTables() (tables []table) {
+	levels, _ := db.pebble.SSTables() // It reads nothing without options.
+	for _, info := range slices.Concat(levels...) {
+		tables = append(tables, table{info.BackingSSTNum.String() + ".sst", getGroupID(info.Smallest.UserKey), getGroupID(info.Largest.UserKey)})
+	}
+	return tables
+}
+
+// ListGroups returns the ascending IDs of the groups that have flushed state, damaged or not.
+func (db *DB) ListGroups() []uint32 {
+	isStored := map[uint32]bool{}
+	for _, stored := range db.listTables() {
+		for groupID := stored.firstGroupID; groupID <= stored.lastGroupID; groupID++ {
+			if !isStored[groupID] && db.hasGroup(groupID) {
+				isStored[groupID] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isStored))
+}
+
+func (db *DB) hasGroup(groupID uint32) bool {
+	snapshot, err := db.OpenSnapshot(groupID)
 	if err != nil {
-		return nil, err
+		return true
 	}
-	var groupIDs []uint32
-	for isValid := iterator.First(); isValid; {
-		groupID := binary.BigEndian.Uint32(iterator.Key())
-		groupIDs = append(groupIDs, groupID)
-		isValid = iterator.SeekGE(getGroupSpan(groupID).End)
-	}
-	return groupIDs, db.check(iterator.Close())
+	hasKey := snapshot.iterator.First()
+	return snapshot.Close() != nil || hasKey
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -93,11 +94,25 @@ type pacedFS struct {
 }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble syncs its directory only after it has created both a manifest and the marker that names it.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
 	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 type pacedFile struct {

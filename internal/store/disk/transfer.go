@@ -10,7 +10,6 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -48,7 +47,7 @@ func (s *Snapshot) Write(writer io.Writer) error {
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return s.db.Fail(err)
+			return s.db.checkRead(err)
 		}
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(iterator.Key()))), iterator.Key()...)
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
@@ -60,7 +59,7 @@ func (s *Snapshot) Write(writer io.Writer) error {
 		}
 	}
 	if err := iterator.Error(); err != nil {
-		return s.db.Fail(err)
+		return s.db.checkRead(err)
 	}
 	_, err := writer.Write(buffer)
 	return err
@@ -140,7 +139,7 @@ func (r *Replacement) add(key, value []byte) error {
 		path := filepath.Join(r.db.ingestDirectory, fmt.Sprintf("%d-%d.sst", r.groupID, r.db.ingestFileCount.Add(1)))
 		file, err := r.db.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return r.db.Fail(err)
+			return err
 		}
 		r.paths = append(r.paths, path)
 		options := r.db.options.MakeWriterOptions(lastLevel, r.db.pebble.TableFormat())
@@ -162,17 +161,16 @@ func (r *Replacement) finishFile() error {
 	if writer == nil {
 		return nil
 	}
-	err := writer.Close()
-	if errors.Is(err, syscall.ENOSPC) {
-		return r.db.Fail(err)
-	}
-	return err
+	return writer.Close()
 }
 
 // Install atomically and durably replaces all spaces of the group.
 func (r *Replacement) Install() error {
-	if len(r.paths) == 0 {
-		return r.db.DeleteGroup(r.groupID)
+	// An ingestion reads the tables that it replaces. A crash after the deletion leaves the group empty.
+	if len(r.paths) == 0 || r.db.ListDamage()[r.groupID] != nil {
+		if err := r.db.DeleteGroup(r.groupID); err != nil || len(r.paths) == 0 {
+			return err
+		}
 	}
 	_, err := r.db.pebble.IngestAndExcise(context.Background(), r.paths, nil, nil, getGroupSpan(r.groupID))
 	return r.db.check(err)

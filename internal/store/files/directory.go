@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,10 +37,10 @@ type Directory struct {
 	Models segment.Models
 
 	fileSystem vfs.FS
-	// isDirect is set if the files can be read from the operating system, past its cache.
-	isDirect bool
-	path     string
-	handle   vfs.File
+	// testFS is nil if fileSystem is that of the operating system.
+	testFS vfs.FS
+	path   string
+	handle vfs.File
 
 	// renameMutex orders the renames and removals of files. It precedes mutex.
 	renameMutex sync.Mutex
@@ -49,7 +51,7 @@ type Directory struct {
 
 // Open opens or creates the directory at path, and every file in it. fileSystem is nil except in tests.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
-	d := &Directory{fileSystem: cmp.Or(fileSystem, vfs.Default), isDirect: fileSystem == nil, path: path, names: map[segment.Checksum]*name{}}
+	d := &Directory{fileSystem: cmp.Or(fileSystem, vfs.Default), testFS: fileSystem, path: path, names: map[segment.Checksum]*name{}}
 	if err := d.openHandle(); err != nil {
 		return nil, fmt.Errorf("open segment directory %s: %w", path, err)
 	}
@@ -123,7 +125,7 @@ func (d *Directory) readIndex(file *File) error {
 		return err
 	}
 	file.size = info.Size()
-	opened, err := d.openDevice(path)
+	opened, err := device.OpenIn(d.testFS, path)
 	if err != nil {
 		return err
 	}
@@ -133,17 +135,6 @@ func (d *Directory) readIndex(file *File) error {
 	}
 	file.Index, file.Device = index, opened
 	return nil
-}
-
-func (d *Directory) openDevice(path string) (*device.File, error) {
-	if d.isDirect {
-		return device.OpenFile(path)
-	}
-	file, err := d.fileSystem.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	return device.WrapFile(file), nil
 }
 
 // add makes file the current one of its name, and acquires it.
@@ -206,6 +197,26 @@ func (d *Directory) StartGrace(files ...*File) {
 			file.name.retainUntil = time.Now().Add(GracePeriod)
 		}
 	}
+}
+
+// EndGrace ends the grace period of files, and returns how many of them are present.
+func (d *Directory) EndGrace(checksums []segment.Checksum) (presentCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, checksum := range checksums {
+		if found := d.names[checksum]; found != nil {
+			found.retainUntil = time.Time{}
+			presentCount++
+		}
+	}
+	return presentCount
+}
+
+// ListChecksums returns the names of all files.
+func (d *Directory) ListChecksums() []segment.Checksum {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.names))
 }
 
 // RemoveUnreferenced deletes the files without a reference whose grace period has ended at now.

@@ -62,7 +62,7 @@ func ReleaseAll(files []*File) {
 
 // ReportDamage records that a read of the file failed with err. Its other pages stay readable.
 func (f *File) ReportDamage(err error) {
-	if f.damage.CompareAndSwap(nil, &err) {
+	if f.damage.CompareAndSwap(nil, new(fmt.Errorf("file %v%s is damaged: %w", f.Checksum, segmentSuffix, err))) {
 		slog.Error("a segment file is damaged", "file", f.Checksum.String(), "error", err)
 	}
 }

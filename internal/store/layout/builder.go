@@ -80,14 +80,23 @@ func (b *FileBuilder) findBound(list *List, key []byte, fileBytes int64) []byte 
 		return bound
 	}
 	if size/2 >= fileBytes {
-		return key
+		return b.shortenBound(key)
 	}
 	bound = key[:encoding.GetPrefixLength(key)]
 	rest := extent.Clip(key, nil)
 	if restBytes := rest.EstimateSettled().Size; bytes.Compare(bound, b.lastKey) <= 0 || extent.MayHoldKey(key) && restBytes < fileBytes/SmallFileShare {
 		return nil
 	}
-	return bound
+	return b.shortenBound(bound)
+}
+
+// shortenBound returns the shortest prefix of bound above lastKey. A bound outlives its row, so it should not repeat a value.
+func (b *FileBuilder) shortenBound(bound []byte) []byte {
+	length := encoding.IndexIDLength
+	for bytes.HasPrefix(b.lastKey, bound[:length]) {
+		length++
+	}
+	return bound[:length]
 }
 
 // Commit returns a reference to the durable file, or nil if it has no entry.

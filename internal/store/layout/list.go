@@ -32,6 +32,23 @@ func (e *Extent) MayHoldKey(key []byte) bool {
 	return e.File != nil && (e.File.Err() != nil || e.File.Index.MayContain(key))
 }
 
+func (e *Extent) mayHoldEntries() bool {
+	if e.File == nil || e.File.Err() != nil {
+		return e.File != nil
+	}
+	first, limit := e.File.Index.FindPages(e.Start, e.End)
+	return first < limit
+}
+
+// IsClipped reports whether the file, which must be open, has keys outside the interval.
+func (e *Extent) IsClipped() bool {
+	if e.File == nil || e.File.Index.PageCount() == 0 {
+		return false
+	}
+	properties := e.File.Index.Properties()
+	return !e.Contains(properties.FirstKey) || !e.Contains(properties.LastKey)
+}
+
 // Clip returns the part of e in [start, end), which it must overlap.
 func (e Extent) Clip(start, end []byte) Extent {
 	if bytes.Compare(start, e.Start) > 0 {
@@ -109,16 +126,9 @@ func (l *List) FindSpan(start, end []byte) []Extent {
 // ListSettled returns the parts of [start, end) in which a file may have entries.
 func (l *List) ListSettled(start, end []byte) (settled []Extent) {
 	for _, extent := range l.FindSpan(start, end) {
-		if extent.File == nil {
-			continue
+		if clipped := extent.Clip(start, end); clipped.mayHoldEntries() {
+			settled = append(settled, clipped)
 		}
-		extent = extent.Clip(start, end)
-		if extent.File.Err() == nil {
-			if first, limit := extent.File.Index.FindPages(extent.Start, extent.End); first == limit {
-				continue
-			}
-		}
-		settled = append(settled, extent)
 	}
 	return settled
 }
@@ -165,7 +175,11 @@ func (l *List) Replace(replacement Extent, keepsSummaries bool) Edit {
 		if !keepsSummaries {
 			extent.Delta = deriveSummary(extent)
 		}
-		return extent.Clip(start, end)
+		extent = extent.Clip(start, end)
+		if !extent.mayHoldEntries() {
+			extent.File = nil
+		}
+		return extent
 	}
 	var added []Extent
 	if bytes.Compare(removed[0].Start, replacement.Start) < 0 {

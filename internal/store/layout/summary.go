@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
@@ -28,9 +27,6 @@ type Summary struct {
 
 	mutex      sync.Mutex
 	statistics Statistics
-	// observedCount is the version count that Observe first saw at observedAt.
-	observedCount int64
-	observedAt    time.Time
 }
 
 // Statistics count the versions of a Summary.
@@ -133,12 +129,9 @@ func (s *Summary) addToFilter(key []byte) {
 	level.keyCount++
 }
 
-// Observe returns the statistics, and for how long earlier calls have found them unchanged.
-func (s *Summary) Observe(now time.Time) (Statistics, time.Duration) {
+// GetStatistics returns the totals of the versions that were added.
+func (s *Summary) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.observedAt.IsZero() || s.observedCount != s.statistics.VersionCount {
-		s.observedAt, s.observedCount = now, s.statistics.VersionCount
-	}
-	return s.statistics, now.Sub(s.observedAt)
+	return s.statistics
 }

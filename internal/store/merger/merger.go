@@ -27,12 +27,12 @@ var (
 	deltaBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "ordex_store_delta_bytes", Help: "Keys and values that have not settled into segment files."})
 )
 
-// Run surveys and merges the groups of engine until ctx ends.
-func Run(ctx context.Context, engine *mvcc.Engine, settings Settings) {
-	for ctx.Err() == nil {
-		p := buildPlan(engine, settings.withDefaults(), time.Now())
+// Run surveys and merges the groups of engine until ctx ends. hasSpace reports whether a file of that size may be written.
+func Run(ctx context.Context, engine *mvcc.Engine, settings Settings, hasSpace func(byteCount int64) bool) {
+	for planner := newPlanner(engine, settings); ctx.Err() == nil; {
+		p := planner.buildPlan(time.Now())
 		deltaBytes.Set(float64(p.deltaBytes))
-		hasWorked, err := p.execute(ctx, time.Now().Add(planInterval))
+		hasWorked, err := p.execute(ctx, time.Now().Add(planInterval), hasSpace)
 		switch {
 		case err != nil && ctx.Err() == nil && !errors.Is(err, mvcc.ErrMergeCancelled):
 			slog.Warn("merging recent rows into a segment file failed", "error", err)
@@ -44,7 +44,7 @@ func Run(ctx context.Context, engine *mvcc.Engine, settings Settings) {
 }
 
 // execute runs the surveys of the plan, since reads wait for their filters, and then its best merges until deadline.
-func (p *plan) execute(ctx context.Context, deadline time.Time) (hasWorked bool, err error) {
+func (p *plan) execute(ctx context.Context, deadline time.Time, hasSpace func(byteCount int64) bool) (hasWorked bool, err error) {
 	var merges []*candidate
 	for index := range p.candidates {
 		if c := &p.candidates[index]; p.needsSurvey(c) {
@@ -56,9 +56,9 @@ func (p *plan) execute(ctx context.Context, deadline time.Time) (hasWorked bool,
 			merges = append(merges, c)
 		}
 	}
-	slices.SortFunc(merges, func(a, b *candidate) int { return cmp.Compare(b.getGain(), a.getGain()) })
+	slices.SortStableFunc(merges, func(a, b *candidate) int { return cmp.Compare(b.getGain(), a.getGain()) })
 	for _, c := range merges {
-		if !c.isCurrent() {
+		if !c.isCurrent() || !hasSpace(2*p.FileBytes) {
 			continue
 		}
 		if _, err := c.group.Merge(ctx, c.extent.Start, c.mergeEnd, p.FileBytes); err != nil {

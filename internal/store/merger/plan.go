@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/segment"
@@ -45,30 +44,18 @@ type plan struct {
 	deltaBytes int64
 	// usedBytes has, for each file, the size of its parts in all lists.
 	usedBytes map[*files.File]int64
+	// isMostlyUnused has the files of which under half has been listed for IdleDelay.
+	isMostlyUnused map[*files.File]bool
 }
 
-func buildPlan(engine *mvcc.Engine, settings Settings, now time.Time) *plan {
-	p := &plan{Settings: settings, usedBytes: map[*files.File]int64{}}
-	for _, group := range engine.ListGroups() {
-		p.addGroup(group, now)
-	}
-	var settledBytes int64
-	for _, usedBytes := range p.usedBytes {
-		settledBytes += usedBytes
-	}
-	p.FileBytes = max(p.FileBytes, settledBytes/maxFileCount)
-	return p
-}
-
-func (p *plan) addGroup(group *mvcc.Group, now time.Time) {
+func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64) {
 	view := group.AcquireView()
 	defer view.Release()
 	horizon := group.GetMergeHorizon()
 	var mergeEnd []byte
 	for _, extent := range slices.Backward(view.Extents()) {
 		c := candidate{group: group, extent: extent, mergeEnd: mergeEnd, settled: extent.EstimateSettled()}
-		var idleDuration time.Duration
-		c.delta, idleDuration = extent.Delta.Observe(now)
+		c.delta = extent.Delta.GetStatistics()
 		p.deltaBytes += c.delta.Bytes
 		p.usedBytes[extent.File] += c.settled.Size
 		isDamaged := extent.File != nil && extent.File.GetDamage() != nil
@@ -76,7 +63,7 @@ func (p *plan) addGroup(group *mvcc.Group, now time.Time) {
 			mergeEnd = extent.Start
 		}
 		if !isDamaged && !isInside(extent, view.FindUnmergeable(extent.Start, extent.End)) {
-			c.mergeableShare, c.isIdle = c.delta.EstimateShareThrough(horizon), idleDuration >= p.IdleDelay
+			c.mergeableShare, c.isIdle = c.delta.EstimateShareThrough(horizon), c.delta.NewestTimestamp <= idleTimestamp
 		}
 		if !extent.Delta.IsEmpty() || extent.File != nil && c.settled.Size < extent.File.Size()/2 {
 			p.candidates = append(p.candidates, c)
@@ -101,7 +88,7 @@ func (p *plan) needsSurvey(c *candidate) bool {
 }
 
 func (p *plan) needsMerge(c *candidate) bool {
-	return c.getGain() >= p.getMinGain(c) || c.isIdle && p.isMostlyUnused(c.extent.File)
+	return c.getGain() >= p.getMinGain(c) || c.isIdle && p.isMostlyUnused[c.extent.File]
 }
 
 func (p *plan) getMinGain(c *candidate) float64 {
@@ -117,8 +104,4 @@ func (p *plan) getMinGain(c *candidate) float64 {
 		return busyGain
 	}
 	return math.Inf(1)
-}
-
-func (p *plan) isMostlyUnused(file *files.File) bool {
-	return file != nil && p.usedBytes[file] < file.Index.PageOffset(file.Index.PageCount())/2
 }

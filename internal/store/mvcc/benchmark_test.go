@@ -110,8 +110,7 @@ func BenchmarkBulkLoad(b *testing.B) {
 			s.load(commits)
 			return 2 * benchmarkRowCount
 		})
-		size, err := s.db.EstimateGroupBytes(benchmarkGroupID)
-		require.NoError(b, err)
+		size := s.db.EstimateGroupBytes(benchmarkGroupID)
 		b.ReportMetric(float64(size)/benchmarkRowCount, "disk-B/row")
 	}
 }

@@ -144,7 +144,10 @@ func (c *command) editState() *storepb.GroupState {
 func (c *command) commit() error {
 	group, engine := c.group, c.group.engine
 	// A cursor that failed has returned wrong answers.
-	if err := errors.Join(engine.db.Err(), c.intents.Err(), c.settled.Err()); err != nil {
+	if err := errors.Join(c.cursor.Err(), c.settled.Err()); err != nil {
+		return group.halt(err)
+	}
+	if err := errors.Join(engine.db.Err(), c.intents.Err()); err != nil {
 		return err
 	}
 	c.publishView()

@@ -35,12 +35,10 @@ type Engine struct {
 func OpenEngine(db *disk.DB, directory *files.Directory) (*Engine, error) {
 	engine := &Engine{db: db, files: directory, limits: intents.DefaultLimits, installLimits: defaultInstallLimits}
 	engine.groups.Store(new([]*Group))
-	groupIDs, err := db.ListGroups()
-	for index := 0; index < len(groupIDs) && err == nil; index++ {
-		_, err = engine.OpenGroup(groupIDs[index])
-	}
-	if err != nil {
-		return nil, err
+	for _, groupID := range db.ListGroups() {
+		if _, err := engine.OpenGroup(groupID); err != nil {
+			return nil, err
+		}
 	}
 	return engine, nil
 }
@@ -58,7 +56,7 @@ func (e *Engine) OpenGroup(id uint32) (*Group, error) {
 		return group, nil
 	}
 	group := newGroup(e, id)
-	if err := group.load(); err != nil {
+	if err := group.load(); err != nil && !group.IsHalted() {
 		return nil, err
 	}
 	e.mutex.Lock()

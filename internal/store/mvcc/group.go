@@ -18,8 +18,9 @@ const routeVersionCleared = math.MaxUint64
 
 // Group is the state of one replica. It implements replication.StateMachine.
 type Group struct {
-	view    atomic.Pointer[View]
-	applied atomic.Pointer[replication.Position]
+	view      atomic.Pointer[View]
+	applied   atomic.Pointer[replication.Position]
+	haltError atomic.Pointer[error]
 	// newestTimestamp is the highest timestamp of any stored version.
 	newestTimestamp atomic.Uint64
 	// changedAt is engine.changeCount at the last publication of new stored data.
@@ -41,6 +42,8 @@ type Group struct {
 	// state and list are those of view. They are replaced, never modified.
 	state *storepb.GroupState
 	list  *layout.List
+	// haltedView keeps the files of the stored list while the group is halted.
+	haltedView *View
 	// merge is the running merge, or nil.
 	merge *merge
 	// Whatever the entries above settledIndex did to a key is still in the delta.
@@ -51,8 +54,6 @@ type Group struct {
 
 func newGroup(engine *Engine, id uint32) *Group {
 	group := &Group{id: id, engine: engine}
-	group.command = command{group: group, batch: engine.db.NewBatch()}
-	group.command.intents = intents.NewCommand(&group.intents, id, &engine.limits, group.command.batch, committedVersions{&group.command})
 	group.clear()
 	return group
 }
@@ -84,8 +85,8 @@ func (g *Group) MakeDurable(position replication.Position) error {
 	cursor.Open(g.engine.db, disk.DurableView)
 	durable, err := g.readCheckpoint(&cursor)
 	cursor.Close()
-	if err != nil || durable.applied.Covers(position) {
-		return err
+	if err == nil && durable.applied.Covers(position) {
+		return nil
 	}
 	if err := g.updateCheckpoint(); err != nil {
 		return err
@@ -97,8 +98,8 @@ func (g *Group) MakeDurable(position replication.Position) error {
 func (g *Group) updateCheckpoint() error {
 	g.applyMutex.Lock()
 	defer g.applyMutex.Unlock()
-	if g.checkpointed == g.GetAppliedPosition() {
-		return nil
+	if err := g.checkHalted(); err != nil || g.checkpointed == g.GetAppliedPosition() {
+		return err
 	}
 	return g.command.commitBatch(g.GetAppliedPosition())
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -44,6 +46,8 @@ type testStore struct {
 	caches reads.Caches
 	engine *Engine
 	reader *reads.Reader
+	// onFileOperation, unless it holds nil, precedes each file operation, and can fail it.
+	onFileOperation *atomic.Pointer[func(errorfs.Op) error]
 }
 
 func newTestStore(t testing.TB, limits intents.Limits) *testStore {
@@ -55,11 +59,19 @@ func newTestStore(t testing.TB, limits intents.Limits) *testStore {
 
 func (s *testStore) open() {
 	var err error
-	s.db, err = disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: s.fs})
+	hook := new(atomic.Pointer[func(errorfs.Op) error])
+	s.onFileOperation = hook
+	fileSystem := errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if call := hook.Load(); call != nil {
+			return (*call)(operation)
+		}
+		return nil
+	}))
+	s.db, err = disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: fileSystem})
 	require.NoError(s.t, err)
 	s.caches, err = reads.OpenCaches(1, 1)
 	require.NoError(s.t, err)
-	s.files, err = files.Open(s.fs, "data/segments")
+	s.files, err = files.Open(fileSystem, "data/segments")
 	require.NoError(s.t, err)
 	s.engine, err = OpenEngine(s.db, s.files)
 	require.NoError(s.t, err)

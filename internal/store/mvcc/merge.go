@@ -103,6 +103,9 @@ func (m *merge) begin(delta *disk.Cursor) (*View, error) {
 	g := m.group
 	g.applyMutex.Lock()
 	defer g.applyMutex.Unlock()
+	if g.IsHalted() {
+		return nil, ErrMergeCancelled
+	}
 	if span := g.view.Load().FindUnmergeable(m.start, m.end); span != nil && bytes.Compare(m.start, span.Start) < 0 {
 		m.end = span.Start
 	} else if span != nil {

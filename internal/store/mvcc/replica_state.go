@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
@@ -112,6 +113,11 @@ func (g *Group) replaceState(replace func() error) error {
 		return err
 	}
 	defer previous.Release()
+	if g.haltedView != nil {
+		defer g.haltedView.Release()
+		defer g.haltError.Store(nil)
+		g.haltedView = nil
+	}
 	if err := g.load(); err != nil {
 		return g.engine.db.Fail(err)
 	}
@@ -121,6 +127,8 @@ func (g *Group) replaceState(replace func() error) error {
 // clear empties the state in memory and refuses all reads until load.
 func (g *Group) clear() {
 	g.cancelMerge(layout.Extent{})
+	g.command = command{group: g, batch: g.engine.db.NewBatch()}
+	g.command.intents = intents.NewCommand(&g.intents, g.id, &g.engine.limits, g.command.batch, committedVersions{&g.command})
 	g.replaceView(&storepb.GroupState{MinRouteVersion: routeVersionCleared}, layout.NewList(nil))
 	g.setCheckpoint(checkpoint{})
 	g.markChanged()
@@ -146,6 +154,9 @@ func (g *Group) load() error {
 		g.setCheckpoint(stored)
 		g.markChanged()
 		err = g.loadView(&cursor)
+	}
+	if cursor.Err() != nil {
+		return g.halt(cursor.Err())
 	}
 	if err != nil {
 		return fmt.Errorf("load group %d: %w", g.id, err)

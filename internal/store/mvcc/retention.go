@@ -3,6 +3,7 @@ package mvcc
 import (
 	"sync"
 
+	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
 )
 
@@ -44,4 +45,15 @@ func (e *Engine) ReleaseUnlisted() error {
 	}
 	files.ReleaseAll(unlisted)
 	return nil
+}
+
+// ListFiles returns the set of files in the current lists of all groups.
+func (e *Engine) ListFiles() map[segment.Checksum]bool {
+	listed := map[segment.Checksum]bool{}
+	for _, group := range e.ListGroups() {
+		for _, file := range group.view.Load().ListFiles() {
+			listed[file.Checksum] = true
+		}
+	}
+	return listed
 }

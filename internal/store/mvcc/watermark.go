@@ -9,6 +9,9 @@ import (
 // GetGCWatermark returns the timestamp below which the group refuses snapshots.
 func (g *Group) GetGCWatermark() uint64 { return g.view.Load().GCWatermark }
 
+// GetNewestTimestamp returns the highest timestamp of any version that the group has stored.
+func (g *Group) GetNewestTimestamp() uint64 { return g.newestTimestamp.Load() }
+
 // NeedsWatermark reports whether logging request would let a replica merge more. An idle group logs nothing.
 func (g *Group) NeedsWatermark(request *storepb.CollectGarbageRequest) bool {
 	state := g.view.Load().state

@@ -46,6 +46,7 @@ var faultKinds = []faultKind{
 	{"rollback", 2, (*testbed).rollBackDisk},
 	{"empty_disk", 1, (*testbed).emptyDisk},
 	{"corrupt_disk", 1, (*testbed).corruptDisk},
+	{"flip_bit", 3, (*testbed).flipBit},
 }
 
 // drawProcess favors stores and meta's leader.

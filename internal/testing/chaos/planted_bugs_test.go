@@ -34,7 +34,30 @@ type plantedBug struct {
 	promise history.Promise
 }
 
+// frequentMerges are the store flags of the bugs that need files.
+var frequentMerges = []string{"--settle-delay=1ms", "--delta-size=4KiB"}
+
 var plantedBugs = []plantedBug{
+	{
+		name: "insert_ignores_files", path: "internal/store/mvcc/lookup.go", // I19
+		old: "	if c.insertCheck == nil {", new: "	if c.insertCheck = new(storepb.InsertCheck); false {",
+		storeFlags: frequentMerges, promise: history.Snapshot,
+	},
+	{
+		name: "filter_forgets_survivors", path: "internal/store/mvcc/merge_install.go", // I20
+		old: "version)\n			result.Delta.Add(version)", new: "version)",
+		storeFlags: frequentMerges, promise: history.Snapshot,
+	},
+	{
+		name: "release_files_before_flush", path: "internal/store/mvcc/retention.go", // I21
+		old: "u.files = append(u.files, unlisted...)", new: "files.ReleaseAll(unlisted)",
+		faults: []string{"kill_all"}, storeFlags: frequentMerges, promise: history.Durability,
+	},
+	{
+		name: "append_without_files", path: "internal/replication/files.go", // I22
+		old: "if !isComplete {", new: "if false && !isComplete {",
+		storeFlags: frequentMerges, promise: history.Durability,
+	},
 	{
 		name: "ignore_required_index", path: "internal/store/mvcc/read_view.go",
 		old: "case !v.group.GetAppliedPosition().Covers(", new: "case false && !v.group.GetAppliedPosition().Covers(",

@@ -55,15 +55,19 @@ func checkFullyReplicated(status *admin.Status) error {
 }
 
 func (t *testbed) checkConsistency(ctx context.Context) error {
-	var replicas, indexes admin.CheckReport
-	err := waitUntil(ctx, history.Progress, func() error {
-		var replicasErr, indexesErr error
-		replicas, replicasErr = t.admin.CheckReplicas(ctx, "", nil)
-		indexes, indexesErr = t.admin.CheckIndexes(ctx, "", nil)
-		return errors.Join(replicasErr, indexesErr)
+	var report admin.CheckReport
+	err := waitUntil(ctx, history.Progress, func() (err error) {
+		report, err = t.admin.Check(ctx, "", nil)
+		isDamage := func(problem string) bool {
+			return strings.Contains(problem, "damaged") || strings.Contains(problem, "unchecked")
+		}
+		if (t.isDiskCorrupt || t.hasFlippedBit) && len(report.Problems) > 0 && len(slices.DeleteFunc(slices.Clone(report.Problems), isDamage)) == 0 {
+			return errors.New("the damage is not yet repaired")
+		}
+		return err
 	})
-	if problems := slices.Concat(replicas.Problems, indexes.Problems); len(problems) > 0 {
-		return history.Violation{Promise: history.Durability, Description: "admin check: " + strings.Join(problems, "; ")}
+	if len(report.Problems) > 0 {
+		return history.Violation{Promise: history.Durability, Description: "admin check: " + strings.Join(report.Problems, "; ")}
 	}
 	return err
 }

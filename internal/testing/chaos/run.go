@@ -147,6 +147,9 @@ func (r *run) execute(ctx context.Context) error {
 	if err == nil && r.testbed != nil {
 		r.result.MoveCount, err = r.testbed.demandRecovery(recoveryContext)
 	}
+	if r.testbed != nil {
+		err = cmp.Or(r.testbed.checkDamageReports(), err)
+	}
 	r.result.RecoverySeconds = time.Since(start).Seconds() - r.result.LoadSeconds
 	if err == nil && r.testbed != nil {
 		err = r.checkOutage(ctx, newRandom(r.options.Seed, "outage"))

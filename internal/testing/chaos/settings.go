@@ -30,6 +30,10 @@ var flagChoices = map[cluster.Role][][]string{
 		{"--row-cache-percent=0", "--row-cache-percent=25", "--row-cache-percent=80", "--row-cache-percent=80"},
 		// On one core a store pauses between the steps of its background work, which widens races with it.
 		{"", "", "--gomaxprocs=1"},
+		{"--settle-delay=1ms", "--settle-delay=1ms", "--settle-delay=2s"},
+		{"", "--segment-size=16KiB", "--segment-size=128KiB"},
+		{"", "--delta-size=4KiB"},
+		{"", "--scrub-interval=2s"},
 	},
 	cluster.RoleGateway: {
 		{fmt.Sprintf("--memory-limit=%d", gatewayMemoryLimitBytes)},

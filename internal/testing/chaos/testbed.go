@@ -41,6 +41,8 @@ type testbed struct {
 	foreignCluster *cluster.Cluster
 	// isDiskCorrupt stays set, since a rollback can bring the damage back.
 	isDiskCorrupt bool
+	// hasFlippedBit permits damage that a check finds and the store then repairs, but no exit.
+	hasFlippedBit bool
 	// decommissionedStores may have been removed from the cluster, which makes them exit.
 	decommissionedStores []*cluster.Process
 }

@@ -2,113 +2,66 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/feed"
-	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
-// CheckReport is the result of a check. It runs beside other traffic, at one snapshot.
-type CheckReport struct {
-	// KeyCount is the number of keys that were compared.
-	KeyCount uint64
-	// Problems has one line per inconsistency, or per part that could not be checked.
-	Problems []string
-}
+// checkedGroupsPerStore keeps every store busy although a request waits for the slowest of its replicas.
+const checkedGroupsPerStore = 2
 
-// selectTables returns the named table, or all tables if name is empty.
-func selectTables(view *feed.View, name string) ([]*metapb.Table, error) {
-	if name == "" {
-		return view.Catalog.Tables, nil
-	}
-	table, err := findTable(view, name)
-	return []*metapb.Table{table}, err
-}
-
-// CheckReplicas compares the replicas of each range of a table, or of all tables if tableName is empty.
-func (c *Client) CheckReplicas(ctx context.Context, tableName string, progress Progress) (CheckReport, error) {
-	view, err := c.getView(ctx)
-	if err != nil || len(view.Topology.Groups) == 0 {
-		return CheckReport{}, err
-	}
-	mirror, err := c.meta.OpenMirror(ctx, nil)
-	if err != nil {
-		return CheckReport{}, err
-	}
-	defer mirror.Close()
-	snapshot := mirror.RequestSnapshot()
-	defer snapshot.Release()
-	if view, err = snapshot.Wait(ctx); err != nil {
-		return CheckReport{}, err
-	}
-	tables, err := selectTables(view, tableName)
-	if err != nil {
-		return CheckReport{}, err
-	}
-	var spans []*storepb.Span
-	for _, table := range tables {
-		for _, index := range table.Indexes {
-			for current := range view.Ranges.GetIndex(index.Id).All() {
-				spans = append(spans, &storepb.Span{Start: current.Start, End: current.End})
-			}
+// compareAllSpans reports whether it has compared all spans. A move makes their old owner refuse, so
+// those that fail are routed again.
+func (c *checker) compareAllSpans(ctx context.Context, spans []*storepb.Span) bool {
+	err := repeatCall(ctx, func() error {
+		view, err := c.client.getView(ctx)
+		if err == nil {
+			spans, err = c.compareSpans(ctx, view, spans)
 		}
-	}
-	checker := &replicaChecker{client: c, timestamp: view.Timestamp, progress: progress, totalCount: len(spans)}
-	// A move during the check makes its old owner refuse, so failed spans are routed again.
-	var lastProblems []string
-	err = repeatCall(ctx, func() error {
-		view, err := c.getView(ctx)
-		if err != nil {
-			return err
-		}
-		if spans, lastProblems = checker.checkSpans(ctx, view, spans); len(spans) > 0 {
-			return fmt.Errorf("%d spans are unchecked", len(spans))
-		}
-		return nil
+		return err
 	})
-	checker.report.Problems = append(checker.report.Problems, lastProblems...)
-	slices.Sort(checker.report.Problems)
-	if len(lastProblems) > 0 {
-		err = context.Cause(ctx)
+	if err != nil {
+		c.report.Problems = append(c.report.Problems, strings.Split(err.Error(), "\n")...)
 	}
-	return checker.report, err
+	return err == nil
 }
 
-type replicaChecker struct {
-	client     *Client
-	timestamp  uint64
-	progress   Progress
-	totalCount int
-
-	mutex     sync.Mutex
-	doneCount int
-	report    CheckReport
-}
-
-// checkSpans compares spans at their owners in view, and returns those that failed, with the causes.
-func (r *replicaChecker) checkSpans(ctx context.Context, view *feed.View, spans []*storepb.Span) (failed []*storepb.Span, causes []string) {
-	byGroup := map[uint32][]*storepb.Span{}
+// compareSpans compares spans at their owners in view, and returns those that failed.
+func (c *checker) compareSpans(ctx context.Context, view *feed.View, spans []*storepb.Span) (failed []*storepb.Span, causes error) {
+	// Each request has spans of one index.
+	requests := map[uint32][][]*storepb.Span{}
+	c.totalCount = c.doneCount
 	for _, span := range spans {
+		parts := map[uint32][]*storepb.Span{}
 		for part := range view.Ranges.Clip(span.Start, span.End) {
-			byGroup[part.GroupID] = append(byGroup[part.GroupID], &storepb.Span{Start: part.Start, End: part.End})
+			parts[part.GroupID] = append(parts[part.GroupID], &storepb.Span{Start: part.Start, End: part.End})
+			c.totalCount++
+		}
+		for groupID, owned := range parts {
+			requests[groupID] = slices.AppendSeq(requests[groupID], slices.Chunk(owned, maxSpansPerRequest))
 		}
 	}
 	var calls errgroup.Group
-	calls.SetLimit(maxParallelCalls)
-	for groupID, owned := range byGroup {
+	calls.SetLimit(max(maxParallelCalls, checkedGroupsPerStore*len(view.Topology.Stores)))
+	for groupID, chunks := range requests {
 		calls.Go(func() error {
-			for offset := 0; offset < len(owned); offset += maxSpansPerRequest {
-				if err := r.compareReplicas(ctx, view, groupID, owned[offset:min(len(owned), offset+maxSpansPerRequest)]); err != nil {
-					r.mutex.Lock()
-					defer r.mutex.Unlock()
-					failed, causes = append(failed, owned[offset:]...), append(causes, fmt.Sprintf("group %d is unchecked: %v", groupID, err))
+			for index, chunk := range chunks {
+				if err := c.compareReplicas(ctx, view, groupID, chunk); err != nil {
+					c.mutex.Lock()
+					defer c.mutex.Unlock()
+					failed = append(failed, slices.Concat(chunks[index:]...)...)
+					causes = errors.Join(causes, fmt.Errorf("group %d is unchecked: %w", groupID, err))
 					break
 				}
 			}
@@ -119,16 +72,29 @@ func (r *replicaChecker) checkSpans(ctx context.Context, view *feed.View, spans 
 	return failed, causes
 }
 
-func (r *replicaChecker) compareReplicas(ctx context.Context, view *feed.View, groupID uint32, spans []*storepb.Span) error {
-	group := view.Topology.GetGroup(groupID)
-	request := &storepb.ChecksumRequest{GroupId: groupID, Timestamp: r.timestamp, RouteVersion: view.Timestamp, Spans: spans}
-	request.RequiredTerm, request.RequiredIndex = group.GetRequired()
-	replies := make([]storepb.ChecksumReply, len(group.StoreIds))
+func buildSnapshotRef(view *feed.View, groupID uint32, timestamp uint64) *storepb.SnapshotRef {
+	reference := &storepb.SnapshotRef{GroupId: groupID, Timestamp: timestamp, RouteVersion: view.Timestamp}
+	reference.RequiredTerm, reference.RequiredIndex = view.Topology.GetGroup(groupID).GetRequired()
+	return reference
+}
+
+// compareReplicas adds up the digests of one replica, drawn at random, which also derives the entries of rows.
+func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID uint32, spans []*storepb.Span) error {
+	storeIDs, indexID := view.Topology.GetGroup(groupID).StoreIds, encoding.GetIndexID(spans[0].Start)
+	source := &bulkpb.Source{Snapshot: buildSnapshotRef(view, groupID, c.timestamp), Spans: spans}
+	replies, chosen := make([]bulkpb.DigestReply, len(storeIDs)), rand.IntN(len(storeIDs))
 	var calls errgroup.Group
-	for i, storeID := range group.StoreIds {
+	for i, storeID := range storeIDs {
+		request := &bulkpb.DigestRequest{Source: source}
+		if table := c.tables[indexID]; table != nil && i == chosen {
+			request.Primary = bulkpb.EncodeLayout(table.GetPrimaryIndex().Layout)
+			for _, index := range table.Indexes[1:] {
+				request.Indexes = append(request.Indexes, bulkpb.EncodeLayout(index.Layout))
+			}
+		}
 		calls.Go(func() error {
-			peer := r.client.node.GetPeer(view.Topology.GetStore(storeID).Address, transport.ClassBulk)
-			if err := peer.CallProto(ctx, storepb.MethodChecksum, request, &replies[i]); err != nil {
+			peer := c.client.node.GetPeer(view.Topology.GetStore(storeID).Address, transport.ClassBulk)
+			if err := peer.CallProto(ctx, bulkpb.MethodDigest, request, &replies[i]); err != nil {
 				return fmt.Errorf("store %d: %w", storeID, err)
 			}
 			return nil
@@ -137,19 +103,27 @@ func (r *replicaChecker) compareReplicas(ctx context.Context, view *feed.View, g
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	isEqual := true
-	descriptions := make([]string, len(replies))
+	isEqual, descriptions := true, make([]string, len(replies))
 	for i := range replies {
-		isEqual = isEqual && replies[i].Checksum == replies[0].Checksum && replies[i].KeyCount == replies[0].KeyCount
-		descriptions[i] = fmt.Sprintf("store %d has %d keys with checksum %016x", group.StoreIds[i], replies[i].KeyCount, replies[i].Checksum)
+		stored := replies[i].Stored
+		isEqual = isEqual && proto.Equal(stored, replies[0].Stored)
+		descriptions[i] = fmt.Sprintf("store %d has %d keys with checksum %016x", storeIDs[i], stored.GetEntryCount(), stored.GetHashSum())
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if !isEqual {
-		r.report.Problems = append(r.report.Problems, fmt.Sprintf("the replicas of group %d differ: %s", groupID, strings.Join(descriptions, ", ")))
+		c.addProblem("the replicas of group %d differ: %s", groupID, strings.Join(descriptions, ", "))
 	}
-	r.report.KeyCount += replies[0].KeyCount
-	r.doneCount += len(spans)
-	r.progress.report("comparing replicas", min(r.doneCount, r.totalCount), r.totalCount)
+	c.addDigests(indexID, &replies[chosen], len(spans))
 	return nil
+}
+
+func (c *checker) addDigests(indexID uint32, reply *bulkpb.DigestReply, spanCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stored[indexID].Add(reply.Stored)
+	for i, digest := range reply.Derived {
+		c.derived[c.tables[indexID].Indexes[1+i].ID].Add(digest)
+	}
+	c.report.KeyCount += reply.Stored.GetEntryCount()
+	c.doneCount += spanCount
+	c.progress.report("comparing ranges", c.doneCount, c.totalCount)
 }

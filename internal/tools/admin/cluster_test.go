@@ -31,10 +31,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, metaFlags ...string) *fixture {
+	return newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 4, Flags: map[cluster.Role][]string{cluster.RoleMeta: metaFlags}})
+}
+
+func newFixtureWith(t *testing.T, options cluster.Options) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, cluster: clustertest.Start(t, cluster.Options{
-		MetaCount: 1, StoreCount: 4, Flags: map[cluster.Role][]string{cluster.RoleMeta: metaFlags},
-	})}
+	f := &fixture{t: t, cluster: clustertest.Start(t, options)}
 	var err error
 	f.Client, err = admin.Open(f.cluster.ClientConfig)
 	require.NoError(t, err)
@@ -64,12 +66,9 @@ func (f *fixture) waitUntil(condition func(*admin.Status) bool) {
 }
 
 func (f *fixture) requireIntact() {
-	replicas, err := f.CheckReplicas(f.t.Context(), "", nil)
+	report, err := f.Check(f.t.Context(), "", nil)
 	require.NoError(f.t, err)
-	indexes, err := f.CheckIndexes(f.t.Context(), "items", nil)
-	require.NoError(f.t, err)
-	require.Equal(f.t, admin.CheckReport{KeyCount: 2 * rowCount}, replicas)
-	require.Equal(f.t, admin.CheckReport{KeyCount: 2 * rowCount}, indexes)
+	require.Equal(f.t, admin.CheckReport{KeyCount: 2 * rowCount}, report)
 }
 
 func TestSplitScatterMergeAndDecommission(t *testing.T) {
@@ -136,7 +135,7 @@ func TestCheckFindsAMissingIndexEntry(t *testing.T) {
 	transaction.Delete(key)
 	require.NoError(t, transaction.Commit(ctx))
 
-	report, err := f.CheckIndexes(ctx, "", nil)
+	report, err := f.Check(ctx, "items", nil)
 	require.NoError(t, err)
 	require.Len(t, report.Problems, 2)
 	require.Contains(t, report.Problems[0], "3999 entries for 4000 rows")

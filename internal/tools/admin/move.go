@@ -144,31 +144,51 @@ func (w *moveWave) add(view *feed.View, target rangemap.Range) (isPending bool) 
 
 // runMoves begins moves and waits until each has been switched or cancelled, and has ended.
 func (c *Client) runMoves(ctx context.Context, moves []*storepb.Move, reportEnded func(spanCount int)) error {
-	var moveIDs, activeIDs []uint64
+	var moveIDs []uint64
 	err := callMeta(ctx, func(ctx context.Context) (err error) {
 		moveIDs, err = c.meta.BeginMoves(ctx, moves)
 		return err
 	})
-	for isActive := true; isActive && err == nil; {
-		if err = wait.Sleep(ctx, pollInterval); err != nil {
-			break
-		}
-		err = callMeta(ctx, func(ctx context.Context) (err error) {
-			activeIDs, err = c.meta.ListMoves(ctx)
-			return err
-		})
+	if err != nil {
+		return err
+	}
+	return c.waitForMoves(ctx, moveIDs, func(isActive func(moveID uint64) bool) {
 		endedCount := 0
-		isActive = false
 		for i, moveID := range moveIDs {
-			if _, found := slices.BinarySearch(activeIDs, moveID); found {
-				isActive = true
-			} else if moveID != 0 {
+			if moveID != 0 && !isActive(moveID) {
 				endedCount += len(moves[i].Spans)
 			}
 		}
 		reportEnded(endedCount)
+	})
+}
+
+// listMoves returns the ascending IDs of the moves that have not ended.
+func (c *Client) listMoves(ctx context.Context) (activeIDs []uint64, err error) {
+	err = callMeta(ctx, func(ctx context.Context) (err error) {
+		activeIDs, err = c.meta.ListMoves(ctx)
+		return err
+	})
+	return activeIDs, err
+}
+
+// waitForMoves returns once all of moveIDs have ended. It calls observe after each poll.
+func (c *Client) waitForMoves(ctx context.Context, moveIDs []uint64, observe func(isActive func(moveID uint64) bool)) error {
+	for range wait.Tick(ctx, pollInterval) {
+		activeIDs, err := c.listMoves(ctx)
+		if err != nil {
+			return err
+		}
+		isActive := func(moveID uint64) bool {
+			_, found := slices.BinarySearch(activeIDs, moveID)
+			return found
+		}
+		observe(isActive)
+		if !slices.ContainsFunc(moveIDs, isActive) {
+			return nil
+		}
 	}
-	return err
+	return context.Cause(ctx)
 }
 
 // Merge merges neighboring ranges until each index of a table has at most count.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
@@ -75,8 +76,8 @@ func TestDifferingReplicaIsReported(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, node.Listen())
 		t.Cleanup(node.Close)
-		transport.HandleProto(node, storepb.MethodChecksum, func(context.Context, *storepb.ChecksumRequest) (*storepb.ChecksumReply, error) {
-			return &storepb.ChecksumReply{Checksum: checksum, KeyCount: 5}, nil
+		transport.HandleProto(node, bulkpb.MethodDigest, func(context.Context, *bulkpb.DigestRequest) (*bulkpb.DigestReply, error) {
+			return &bulkpb.DigestReply{Stored: &bulkpb.Digest{HashSum: checksum, EntryCount: 5}}, nil
 		})
 		node.Serve()
 		addresses, client.node = append(addresses, node.Address()), node
@@ -86,8 +87,8 @@ func TestDifferingReplicaIsReported(t *testing.T) {
 	d.Run(metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: []*replicationpb.GroupRecord{
 		{Id: 1, Version: 2, StoreIds: []uint32{1, 2}}, {Id: 2, Version: 2, StoreIds: []uint32{2, 3}},
 	}}, nil)
-	view, checker := d.GetView(), &replicaChecker{client: client}
-	unchecked, _ := checker.checkSpans(t.Context(), &view, []*storepb.Span{{Start: statetest.NewKey(1, 0), End: statetest.NewKey(2, 0)}})
+	view, checker := d.GetView(), newChecker(client, nil)
+	unchecked, _ := checker.compareSpans(t.Context(), &view, []*storepb.Span{checker.addIndex(1)})
 	require.Empty(t, unchecked)
 	require.Len(t, checker.report.Problems, 1)
 	require.Contains(t, checker.report.Problems[0], "the replicas of group 2 differ")

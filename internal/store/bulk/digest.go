@@ -1,0 +1,39 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/sortedrun"
+)
+
+// digestEntries digests what a query would read, so it does not depend on where a replica keeps it (I19).
+func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestRequest) (*bulkpb.DigestReply, error) {
+	rows, err := newRowDecoder(request.Primary, request.Indexes...)
+	if err != nil {
+		return nil, err
+	}
+	reply := &bulkpb.DigestReply{Stored: &bulkpb.Digest{}}
+	for range rows.layouts {
+		reply.Derived = append(reply.Derived, &bulkpb.Digest{})
+	}
+	var derivedKey, derivedValue []byte
+	addEntry := func(key, value []byte) error {
+		reply.Stored.AddEntry(key, value)
+		if len(rows.layouts) == 0 {
+			return nil
+		}
+		if err := rows.decode(key, value); err != nil {
+			return fmt.Errorf("row %s: %w", encoding.FormatKey(key), err)
+		}
+		for index, layout := range rows.layouts {
+			derivedKey, _ = layout.AppendKey(derivedKey[:0], rows.row)
+			derivedValue = layout.AppendValue(derivedValue[:0], rows.row)
+			reply.Derived[index].AddEntry(derivedKey, derivedValue)
+		}
+		return nil
+	}
+	return reply, s.workers.run(ctx, func(*sortedrun.Buffer) error { return s.scanSource(ctx, request.Source, addEntry) })
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/merger"
+)
+
+const erasePollInterval = 100 * time.Millisecond
+
+// handleErase removes the rows that were deleted or replaced at or before a timestamp from all of the store's files.
+func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest) (*storepb.EraseReply, error) {
+	for _, reference := range request.Groups {
+		err := s.waitApplied(ctx, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex})
+		if err == nil {
+			err = merger.Erase(ctx, s.engine, s.engine.GetGroup(reference.GroupId), s.config.Merger, reference.Timestamp)
+		}
+		if err != nil && !errors.Is(err, replication.ErrStopped) {
+			return nil, fmt.Errorf("erase in group %d: %w", reference.GroupId, err)
+		}
+	}
+	unlisted := s.listUnlistedFiles()
+	err := errors.Join(s.host.PurgeLog(ctx), s.engine.ReleaseUnlisted(), s.db.Purge(ctx))
+	for err == nil && s.files.EndGrace(unlisted) > 0 {
+		err = errors.Join(s.files.RemoveUnreferenced(time.Now()), wait.Sleep(ctx, erasePollInterval))
+	}
+	// This call waits for a removal that another goroutine has begun.
+	return &storepb.EraseReply{}, errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
+}
+
+func (s *server) listUnlistedFiles() []segment.Checksum {
+	present := s.files.ListChecksums()
+	listed := s.engine.ListFiles()
+	return slices.DeleteFunc(present, func(checksum segment.Checksum) bool { return listed[checksum] })
+}
