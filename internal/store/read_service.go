@@ -12,6 +12,7 @@ import (
 
 func (s *server) newReadService() (*reads.Service, error) {
 	return reads.NewService(reads.Config{
+		IsSimulated: s.config.Network != nil,
 		Storage:     reads.Storage{Source: s.engine, DB: s.db, Caches: s.caches},
 		Waiter:      readWaiter{s},
 		BufferBytes: s.memory.getReadBufferBytes(),

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"time"
@@ -11,6 +12,12 @@ import (
 )
 
 const defaultPeerTimeout = 3 * time.Second
+
+// Network replaces TCP in a simulation. The writes of its connections must not block.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
 
 // Config holds the network settings that every role shares. The zero value is a plaintext node
 // that only dials.
@@ -33,6 +40,8 @@ type Config struct {
 	PeerTimeout time.Duration
 	// Versions defaults to version.Supported. Tests of upgrades set it.
 	Versions version.Range
+	// Network is nil outside simulations.
+	Network Network
 }
 
 // RegisterFlags registers the flags of a server. The current field values are the defaults.

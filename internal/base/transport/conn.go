@@ -225,7 +225,7 @@ func (c *Conn) run(l *link) {
 	c.checkCluster()
 	c.Flush()
 	r := &receiver{conn: c}
-	c.cancel(r.run())
+	c.cancel(l.socket.watchInput(r.readAvailable))
 	l.socket.Close()
 	c.failCalls(fmt.Errorf("%w: %s: %s", ErrConnectionLost, l.socket.RemoteAddr(), context.Cause(c.ctx).Error()))
 	r.closeHandlers()
@@ -250,7 +250,8 @@ func (c *Conn) checkLiveness() {
 		c.silentTicks = 0
 		return
 	}
-	if c.silentTicks++; c.silentTicks > silentTickLimit {
+	c.silentTicks++
+	if c.silentTicks > silentTickLimit {
 		silentPeers.Inc()
 		c.cancel(errPeerSilent)
 	} else if c.appendFrame(kindPing, nil) == nil {

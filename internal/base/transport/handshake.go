@@ -87,9 +87,12 @@ func (n *Node) dialThrough(ctx context.Context, address, relayAddress string, cl
 	return n.performHandshake(ctx, connection, tls.Client, hello{class: class, method: method, clusterID: n.ClusterID()})
 }
 
-func (n *Node) dialTCP(ctx context.Context, address, relayAddress string) (*net.TCPConn, error) {
+func (n *Node) dialTCP(ctx context.Context, address, relayAddress string) (net.Conn, error) {
 	if relayAddress != "" {
 		return n.openRelay(ctx, address, relayAddress)
+	}
+	if n.config.Network != nil {
+		return n.config.Network.Dial(ctx, address)
 	}
 	direct := &directDialer{}
 	var dialer proxy.ContextDialer = direct
@@ -107,18 +110,18 @@ func (n *Node) dialTCP(ctx context.Context, address, relayAddress string) (*net.
 // directDialer keeps the TCP connection that it dials, which a SOCKS5 dialer would hide.
 type directDialer struct {
 	net.Dialer
-	connection *net.TCPConn
+	connection net.Conn
 }
 
 func (d *directDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := d.Dialer.DialContext(ctx, network, address)
-	d.connection, _ = connection.(*net.TCPConn)
+	d.connection = connection
 	return connection, err
 }
 
 // performHandshake exchanges hellos on either side. It closes connection on failure.
 func (n *Node) performHandshake(
-	ctx context.Context, connection *net.TCPConn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
+	ctx context.Context, connection net.Conn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
 ) (*link, error) {
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
 	l, err := n.exchangeHellos(connection, wrapTLS, local)
@@ -133,7 +136,7 @@ func (n *Node) performHandshake(
 }
 
 func (n *Node) exchangeHellos(
-	connection *net.TCPConn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
+	connection net.Conn, wrapTLS func(net.Conn, *tls.Config) *tls.Conn, local hello,
 ) (*link, error) {
 	s, err := newSocket(connection)
 	if err != nil {

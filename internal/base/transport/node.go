@@ -19,6 +19,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ type Node struct {
 	clusterID      atomic.Uint64
 	clusterVersion atomic.Uint32
 	handlers       [256]atomic.Pointer[handler]
-	listener       *net.TCPListener
+	listener       net.Listener
 	address        string
 
 	ctx        context.Context
@@ -81,7 +82,11 @@ func (n *Node) Listen() error {
 	if err := n.config.CheckListenAddress(n.config.ListenAddress); err != nil {
 		return err
 	}
-	listener, err := machine.Listen(n.config.ListenAddress)
+	listen := machine.Listen
+	if n.config.Network != nil {
+		listen = n.config.Network.Listen
+	}
+	listener, err := listen(n.config.ListenAddress)
 	if err != nil {
 		return err
 	}
@@ -95,7 +100,7 @@ func (n *Node) Listen() error {
 		host, _, _ := net.SplitHostPort(n.config.ListenAddress)
 		n.address = net.JoinHostPort(host, fmt.Sprint(bound.Port))
 	}
-	n.listener = listener.(*net.TCPListener)
+	n.listener = listener
 	return nil
 }
 
@@ -103,7 +108,7 @@ func (n *Node) Listen() error {
 func (n *Node) Serve() {
 	n.goroutines.Go(func() {
 		for n.ctx.Err() == nil {
-			connection, err := n.listener.AcceptTCP()
+			connection, err := n.listener.Accept()
 			if err == nil {
 				n.goroutines.Go(func() { n.serveConnection(connection) })
 			} else if n.ctx.Err() == nil {
@@ -114,7 +119,7 @@ func (n *Node) Serve() {
 	})
 }
 
-func (n *Node) serveConnection(connection *net.TCPConn) {
+func (n *Node) serveConnection(connection net.Conn) {
 	ctx, cancel := context.WithTimeout(n.ctx, n.config.getPeerTimeout())
 	l, err := n.performHandshake(ctx, connection, tls.Server, hello{clusterID: n.ClusterID()})
 	cancel()
@@ -213,14 +218,7 @@ func (n *Node) trackConnection(c *Conn) func() {
 }
 
 func (n *Node) monitorConnections() {
-	ticker := time.NewTicker(n.config.getPeerTimeout() / silentTickLimit)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range wait.Tick(n.ctx, n.config.getPeerTimeout()/silentTickLimit) {
 		for _, c := range n.listConnections() {
 			c.checkLiveness()
 		}

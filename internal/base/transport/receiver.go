@@ -59,23 +59,9 @@ type boundHandler struct {
 	isInBurst bool
 }
 
-// run reads until an error. It stays inside one RawConn.Read, because entering that function
-// discards a pending readiness notification, which would force a read that returns EAGAIN per burst.
-func (r *receiver) run() error {
-	var readError error
-	s := r.conn.link.socket
-	err := s.raw.Read(func(descriptor uintptr) bool {
-		s.descriptor = descriptor
-		readError = r.readAvailable()
-		return readError != nil
-	})
-	return errors.Join(readError, err)
-}
-
 // readAvailable handles everything that the socket has received.
 func (r *receiver) readAvailable() error {
 	c := r.conn
-	c.link.socket.isDrained = false
 	for c.ctx.Err() == nil {
 		readError := r.fillInput()
 		if err := r.handleInput(); err != nil {

@@ -159,7 +159,7 @@ func (n *Node) ListUnreachable() []string {
 }
 
 // openRelay returns a connection whose bytes the node at relayAddress exchanges with address.
-func (n *Node) openRelay(ctx context.Context, address, relayAddress string) (*net.TCPConn, error) {
+func (n *Node) openRelay(ctx context.Context, address, relayAddress string) (net.Conn, error) {
 	l, err := n.dialThrough(ctx, relayAddress, "", classStream, methodRelay)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", relayAddress, err)
@@ -173,7 +173,7 @@ func (n *Node) openRelay(ctx context.Context, address, relayAddress string) (*ne
 		stream.Close()
 		return nil, fmt.Errorf("relay %s: %w", relayAddress, err)
 	}
-	return l.socket.TCPConn, nil
+	return l.socket.Conn, nil
 }
 
 // serveRelay connects only to an address at which this node already has a peer of its cluster.
@@ -192,7 +192,7 @@ func (n *Node) serveRelay(ctx context.Context, stream *Stream) error {
 	if err != nil {
 		return err
 	}
-	source := stream.link.socket.TCPConn
+	source := stream.link.socket.Conn
 	closeBoth := func() {
 		source.Close()
 		target.Close()
@@ -203,7 +203,7 @@ func (n *Node) serveRelay(ctx context.Context, stream *Stream) error {
 		return err
 	}
 	var copies sync.WaitGroup
-	for to, from := range map[*net.TCPConn]*net.TCPConn{source: target, target: source} {
+	for to, from := range map[net.Conn]net.Conn{source: target, target: source} {
 		copies.Go(func() {
 			defer closeBoth()
 			_, _ = io.Copy(to, from)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -19,14 +18,15 @@ const drainChunkBytes = 256 << 10
 // isNonBlocking is set, Read fails with EAGAIN, a temporary error that crypto/tls resumes from, and Write
 // only collects bytes for writeAvailable.
 type socket struct {
-	*net.TCPConn
+	net.Conn
+	// raw is nil on a Config.Network.
 	raw           syscall.RawConn
 	isNonBlocking bool
 
 	// These fields belong to the reader.
-	descriptor                 uintptr
-	isDrained, hasArrivalTimes bool
-	arrivedAt                  time.Time
+	reader rawsocket.Reader
+	// received is the input that Read has not yet returned, without raw.
+	received []byte
 
 	// outputMutex guards output, because crypto/tls may write an alert while it reads.
 	outputMutex sync.Mutex
@@ -39,9 +39,11 @@ type socket struct {
 	writeOnce  func(descriptor uintptr) bool
 }
 
-func newSocket(connection *net.TCPConn) (*socket, error) {
-	raw, err := connection.SyscallConn()
-	s := &socket{TCPConn: connection, raw: raw}
+func newSocket(connection net.Conn) (s *socket, err error) {
+	s = &socket{Conn: connection}
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		s.raw, err = tcp.SyscallConn()
+	}
 	s.writeOnce = func(descriptor uintptr) bool {
 		var count int
 		count, s.writeError = rawsocket.Write(descriptor, s.unsent)
@@ -51,43 +53,52 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 	return s, err
 }
 
-func (s *socket) Read(data []byte) (count int, err error) {
-	if !s.isNonBlocking {
-		return s.TCPConn.Read(data)
+// watchInput calls readAvailable whenever input may have arrived, until an error.
+func (s *socket) watchInput(readAvailable func() error) (err error) {
+	if s.raw == nil {
+		for buffer := make([]byte, readBufferBytes); err == nil; {
+			count, readError := s.Conn.Read(buffer)
+			s.received = buffer[:count]
+			err = errors.Join(readAvailable(), readError)
+		}
+		return err
 	}
-	if s.isDrained {
-		return 0, syscall.EAGAIN
-	}
-	if s.hasArrivalTimes {
-		count, s.arrivedAt, err = rawsocket.ReadWithArrivalTime(s.descriptor, data)
-	} else {
-		count, err = rawsocket.Read(s.descriptor, data)
-	}
-	// A short read has emptied the kernel's buffer, which saves the call that would return EAGAIN.
-	s.isDrained = count < len(data)
-	if count == 0 && err == nil {
-		return 0, io.EOF
-	}
-	return count, err
+	var readError error
+	err = s.raw.Read(func(descriptor uintptr) bool {
+		s.reader.Descriptor = descriptor
+		s.reader.MarkReadable()
+		readError = readAvailable()
+		return readError != nil
+	})
+	return errors.Join(readError, err)
 }
 
-// GetArrivalTime returns when the current burst reached the kernel, or the present if that is unknown,
-// as it is at the first call. Only a MessageHandler may call it.
-func (c *Conn) GetArrivalTime() time.Time {
-	s := c.link.socket
-	if !s.hasArrivalTimes {
-		s.hasArrivalTimes = true
-		_ = rawsocket.EnableArrivalTimes(s.descriptor) // After a failure, arrivedAt stays zero.
+func (s *socket) Read(data []byte) (int, error) {
+	switch {
+	case !s.isNonBlocking:
+		return s.Conn.Read(data)
+	case s.raw != nil:
+		return s.reader.Read(data)
+	case len(s.received) == 0:
+		return 0, syscall.EAGAIN
 	}
-	if s.arrivedAt.IsZero() {
+	count := copy(data, s.received)
+	s.received = s.received[count:]
+	return count, nil
+}
+
+// GetArrivalTime returns when the current burst reached the kernel, or the present if that is unknown.
+// Only a MessageHandler may call it.
+func (c *Conn) GetArrivalTime() time.Time {
+	if c.link.socket.raw == nil {
 		return time.Now()
 	}
-	return s.arrivedAt
+	return c.link.socket.reader.GetArrivalTime()
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isNonBlocking {
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
@@ -107,6 +118,10 @@ func (s *socket) takeOutput() *bytepool.Buffer {
 
 // writeAvailable writes what the kernel accepts without blocking, and returns the rest.
 func (s *socket) writeAvailable(data []byte) ([]byte, error) {
+	if s.raw == nil {
+		_, err := s.Conn.Write(data)
+		return nil, err
+	}
 	s.unsent = data
 	err := s.raw.Write(s.writeOnce)
 	if err == nil && !errors.Is(s.writeError, syscall.EAGAIN) {
@@ -122,7 +137,7 @@ func (s *socket) writeBlocking(data []byte, timeout time.Duration, reportProgres
 		if err := s.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
-		count, err := s.TCPConn.Write(data[:min(len(data), drainChunkBytes)])
+		count, err := s.Conn.Write(data[:min(len(data), drainChunkBytes)])
 		if err != nil {
 			return err
 		}

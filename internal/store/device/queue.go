@@ -102,6 +102,9 @@ func NewQueue(report func(completed []*Batch)) *Queue {
 	return q
 }
 
+// NewBlockingQueue is NewQueue without AIO, whose wait for completions would stop a simulated clock.
+func NewBlockingQueue(report func(completed []*Batch)) *Queue { return &Queue{report: report} }
+
 // Close waits until all batches are reported. Submit must not be called afterwards.
 func (q *Queue) Close() error {
 	q.unreported.Wait()

@@ -35,6 +35,8 @@ type Config struct {
 	BufferBytes int64
 	// CoreCount is the number of goroutines that can run at once.
 	CoreCount int
+	// IsSimulated selects device.NewBlockingQueue.
+	IsSimulated bool
 }
 
 // Service answers the read requests of all connections.
@@ -72,7 +74,11 @@ func NewService(config Config) (*Service, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.executors.New = func() any { return newExecutor(&s.config.Storage) }
 	s.rounds.New = func() any { return &round{service: s} }
-	s.queue = device.NewQueue(s.resumeAfterReads)
+	newQueue := device.NewQueue
+	if config.IsSimulated {
+		newQueue = device.NewBlockingQueue
+	}
+	s.queue = newQueue(s.resumeAfterReads)
 	return s, nil
 }
 

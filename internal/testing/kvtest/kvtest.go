@@ -4,6 +4,7 @@ package kvtest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -146,4 +147,24 @@ func RequireValues(t testing.TB, reader *kv.Reader, expected []string, keys ...[
 func RequireCode(t testing.TB, code string, err error) {
 	t.Helper()
 	require.True(t, sqlerror.HasCode(err, code), "expected SQLSTATE %s, got %v", code, err)
+}
+
+// ReadTentatively reads keys at a new snapshot in stages of stageSize, as a session would.
+func ReadTentatively(ctx context.Context, reader *kv.Reader, keys [][]byte, stageSize int) (values []string, err error) {
+	if err := reader.BeginTentative(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		values = nil
+		for i := 0; i < len(keys) && err == nil; i += stageSize {
+			var stage []string
+			stage, err = ReadValues(ctx, reader, keys[i:i+stageSize]...)
+			values = append(values, stage...)
+		}
+		confirmError := reader.Confirm(ctx)
+		if !errors.Is(confirmError, kv.ErrTentativeReadsInvalid) {
+			return values, errors.Join(err, confirmError)
+		}
+		err = nil
+	}
 }

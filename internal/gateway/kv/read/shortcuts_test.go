@@ -117,27 +117,6 @@ func (f shortcutFixture) testTentativeReadsAreChecked(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// readTentatively reads each key in a stage of its own, as a session would.
-func readTentatively(ctx context.Context, reader *kv.Reader, keys [][]byte) (values []string, err error) {
-	if err := reader.BeginTentative(ctx); err != nil {
-		return nil, err
-	}
-	defer reader.End()
-	for {
-		values = nil
-		for i := 0; i < len(keys) && err == nil; i++ {
-			var stage []string
-			stage, err = kvtest.ReadValues(ctx, reader, keys[i])
-			values = append(values, stage...)
-		}
-		confirmError := reader.Confirm(ctx)
-		if !errors.Is(confirmError, kv.ErrTentativeReadsInvalid) {
-			return values, errors.Join(err, confirmError)
-		}
-		err = nil
-	}
-}
-
 func (f shortcutFixture) testReadsSeeAcknowledgedWrites(t *testing.T) {
 	const writeCount = 100
 	index, client := kvtest.CreateIndex(t, f.client, 2), kvtest.OpenClient(t, f.cluster, nil, kv.Config{})
@@ -150,7 +129,8 @@ func (f shortcutFixture) testReadsSeeAcknowledgedWrites(t *testing.T) {
 	for range 4 {
 		sessions.Go(func() {
 			for reader, minimum := client.NewReader(), int64(0); minimum < writeCount; minimum = acknowledged.Load() {
-				values, err := readTentatively(t.Context(), reader, keys)
+				values, err := kvtest.ReadTentatively(t.Context(), reader, keys, 1)
+				reader.End()
 				if !assert.NoError(t, err) {
 					return
 				}
