@@ -56,6 +56,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		for _, index := range table.Indexes {
 			measured := l.balancer.CountRanges(index.Id)
 			rangeCount := view.Ranges.GetIndex(index.Id).Len()
+			tableStatus.LogicalBytes += measured.LogicalBytes
 			tableStatus.NonEmptyRangeCount += uint64(min(measured.NonEmptyCount, rangeCount))
 			tableStatus.UnmeasuredRangeCount += uint64(max(rangeCount-measured.KnownCount, 0))
 			for current := range view.Ranges.GetIndex(index.Id).All() {

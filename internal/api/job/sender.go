@@ -41,8 +41,8 @@ type Sender struct {
 // GetBatchBytes returns the buffer size with which a Sender's requests and blocks are large enough to be
 // efficient. It works with any size.
 func (p *Plan) GetBatchBytes() int {
-	const bytesPerStore, maxBytes = 3 << 20, 256 << 20
-	return min(max(len(p.StoreAddresses), 1)*bytesPerStore, maxBytes)
+	const bytesPerStore, bytesPerPartition, maxBytes = 3 << 20, 64 << 10, 256 << 20
+	return min(max(len(p.StoreAddresses)*bytesPerStore, len(p.Partitions)*bytesPerPartition), maxBytes)
 }
 
 // NewSender returns a sender that collects its batches in buffer, and needs about half as much memory

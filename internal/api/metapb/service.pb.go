@@ -1521,6 +1521,7 @@ type TableStatus struct {
 	// Ranges that the leader has measured and found to hold data, and those that it has not measured yet.
 	NonEmptyRangeCount   uint64 `protobuf:"varint,5,opt,name=non_empty_range_count,json=nonEmptyRangeCount,proto3" json:"non_empty_range_count,omitempty"`
 	UnmeasuredRangeCount uint64 `protobuf:"varint,6,opt,name=unmeasured_range_count,json=unmeasuredRangeCount,proto3" json:"unmeasured_range_count,omitempty"`
+	LogicalBytes         uint64 `protobuf:"varint,7,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1593,6 +1594,13 @@ func (x *TableStatus) GetNonEmptyRangeCount() uint64 {
 func (x *TableStatus) GetUnmeasuredRangeCount() uint64 {
 	if x != nil {
 		return x.UnmeasuredRangeCount
+	}
+	return 0
+}
+
+func (x *TableStatus) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
 	}
 	return 0
 }
@@ -1720,7 +1728,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vrange_count\x18\x06 \x01(\x04R\n" +
-	"rangeCount\"\xed\x01\n" +
+	"rangeCount\"\x92\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vindex_count\x18\x02 \x01(\x04R\n" +
@@ -1730,7 +1738,8 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\x04R\n" +
 	"groupCount\x121\n" +
 	"\x15non_empty_range_count\x18\x05 \x01(\x04R\x12nonEmptyRangeCount\x124\n" +
-	"\x16unmeasured_range_count\x18\x06 \x01(\x04R\x14unmeasuredRangeCountB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\x16unmeasured_range_count\x18\x06 \x01(\x04R\x14unmeasuredRangeCount\x12#\n" +
+	"\rlogical_bytes\x18\a \x01(\x04R\flogicalBytesB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_service_proto_rawDescOnce sync.Once

@@ -24,11 +24,16 @@ func (c *Client) CountEntries(ctx context.Context, indexID uint32, timestamp uin
 	return entryCount, err
 }
 
-func (c *Client) sampleIndex(ctx context.Context, indexID uint32, timestamp uint64, derivation *bulkpb.Derivation) (entryCount uint64, samples []*bulkpb.Sample, err error) {
-	keysPerRange := maxSampleKeysPerRange
+// countRanges returns 1 for an index that was dropped.
+func (c *Client) countRanges(indexID uint32) int {
 	if ranges := c.cluster.Mirror.GetLatestView().Ranges.GetIndex(indexID); ranges != nil {
-		keysPerRange = min(max(targetSampleKeyCount/ranges.Len(), minSampleKeysPerRange), maxSampleKeysPerRange)
+		return ranges.Len()
 	}
+	return 1
+}
+
+func (c *Client) sampleIndex(ctx context.Context, indexID uint32, timestamp uint64, derivation *bulkpb.Derivation) (entryCount uint64, samples []*bulkpb.Sample, err error) {
+	keysPerRange := min(max(targetSampleKeyCount/c.countRanges(indexID), minSampleKeysPerRange), maxSampleKeysPerRange)
 	var mutex sync.Mutex
 	err = scan{Client: c, timestamp: timestamp, runTask: func(ctx context.Context, address string, source *bulkpb.Source) error {
 		request := &bulkpb.SampleRequest{Source: source, Derivation: derivation, MaxKeyCount: uint32(keysPerRange * len(source.Spans))}
@@ -46,8 +51,12 @@ func (c *Client) sampleIndex(ctx context.Context, indexID uint32, timestamp uint
 }
 
 // PlanIndex is Plan for an index whose entries derive from the rows of a table.
-func (j Job) PlanIndex(ctx context.Context, derivation *bulkpb.Derivation, requiredSplitKeys [][]byte) error {
-	_, samples, err := j.sampleIndex(ctx, derivation.Primary.IndexId, 0, derivation)
+func (j Job) PlanIndex(ctx context.Context, derivation *bulkpb.Derivation, requiredSplitKeys [][]byte) (err error) {
+	var samples []*bulkpb.Sample
+	// The index of a table with one range needs no more.
+	if j.countRanges(derivation.Primary.IndexId) > 1 {
+		_, samples, err = j.sampleIndex(ctx, derivation.Primary.IndexId, 0, derivation)
+	}
 	if err != nil {
 		return err
 	}

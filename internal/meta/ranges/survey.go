@@ -52,11 +52,16 @@ func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, groupIDs []u
 }
 
 // RangeCounts describes the ranges of an index whose sizes are known.
-type RangeCounts struct{ KnownCount, NonEmptyCount int }
+type RangeCounts struct {
+	KnownCount, NonEmptyCount int
+	// LogicalBytes is extrapolated to all ranges.
+	LogicalBytes uint64
+}
 
 func (b *Balancer) publishRangeCounts(indexes []*indexStatistics) {
 	rangeCounts := map[uint32]RangeCounts{}
 	for _, x := range indexes {
+		x.counts.LogicalBytes = uint64(x.totalBytes)
 		rangeCounts[x.id] = x.counts
 	}
 	b.mutex.Lock()

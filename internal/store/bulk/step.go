@@ -59,6 +59,8 @@ func (s step) finish(ctx context.Context, extents []*storepb.Extent, sizeBytes i
 			if err != nil || reply.Applied {
 				return err
 			}
+		case sqlerror.HasCode(err, pgerrcode.DiskFull):
+			return err
 		case deadline.IsZero():
 			deadline = time.Now().Add(job.UnavailableTimeout)
 		case time.Now().After(deadline):
@@ -84,6 +86,8 @@ func (s step) attach(ctx context.Context, request *storepb.AttachRequest) (*meta
 		outcome := &storepb.Outcome{}
 		err := s.node.GetPeer(store.Address, transport.ClassBulk).CallProto(ctx, storepb.MethodAttach, request, outcome)
 		switch {
+		case sqlerror.HasCode(err, pgerrcode.DiskFull):
+			return nil, err
 		case err != nil:
 			refusals = append(refusals, fmt.Sprintf("%s: %v", store.Address, err))
 		case outcome.Code != storepb.Code_CODE_OK:

@@ -101,6 +101,8 @@ type TableStatus struct {
 	IndexCount uint64 `json:"index_count"`
 	RangeCount uint64 `json:"range_count"`
 	GroupCount uint64 `json:"group_count"`
+	// LogicalBytes estimates the keys and values of all indexes, before compression and replication.
+	LogicalBytes uint64 `json:"logical_bytes"`
 }
 
 // GetStatus returns the meta leader's view of the cluster.
@@ -112,7 +114,13 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return newStatus(report), nil
+	jobs, err := c.listJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := newStatus(report)
+	status.Jobs = jobs
+	return status, nil
 }
 
 func newStatus(report *metapb.ClusterStatus) *Status {
@@ -134,7 +142,7 @@ func newStatus(report *metapb.ClusterStatus) *Status {
 		status.addGroup(group)
 	}
 	for _, table := range report.Tables {
-		status.Tables = append(status.Tables, TableStatus{table.Name, table.IndexCount, table.RangeCount, table.GroupCount})
+		status.Tables = append(status.Tables, TableStatus{table.Name, table.IndexCount, table.RangeCount, table.GroupCount, table.LogicalBytes})
 		status.NonEmptyRangeCount += table.NonEmptyRangeCount
 		status.UnmeasuredRangeCount += table.UnmeasuredRangeCount
 	}

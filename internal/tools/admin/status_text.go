@@ -45,10 +45,10 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 			group.RangeCount, humanize.IBytes(group.DataBytes), group.describeState())
 	}
 	if len(s.Tables) > 0 {
-		fmt.Fprint(w, "\nTABLE\tINDEXES\tRANGES\tGROUPS\n")
+		fmt.Fprint(w, "\nTABLE\tINDEXES\tRANGES\tGROUPS\tLOGICAL SIZE\n")
 	}
 	for _, table := range s.Tables {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", table.Name, table.IndexCount, table.RangeCount, table.GroupCount)
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", table.Name, table.IndexCount, table.RangeCount, table.GroupCount, humanize.IBytes(table.LogicalBytes))
 	}
 	s.writeJobs(w)
 	return w.Flush()

@@ -22,15 +22,15 @@ func TestSchemaChanges(t *testing.T) {
 	c := sqltest.StartCluster(t)
 	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, c.DSNs[0]) })
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
-		"unenforced constraints are refused":              testRefusals,
-		"a change and a writer cannot both commit":        testChangeRacesWithWriter,
-		"pre-split tables":                                testSplitOptions,
-		"a backfill reports a duplicate in another range": testDistantDuplicate,
-		"hash buckets":                                    testHashBuckets,
-		"uncommitted changes are invisible":               testIsolation,
-		"an older writer cannot miss a new index":         testOlderWriter,
-		"an index is complete despite writes":             testIndexUnderWrites,
-		"a unique index has no duplicates in races":       testUniqueIndexUnderWrites,
+		"unenforced constraints are refused":           testRefusals,
+		"a change and a writer cannot both commit":     testChangeRacesWithWriter,
+		"pre-split tables":                             testSplitOptions,
+		"a build reports a duplicate in another range": testDistantDuplicate,
+		"hash buckets":                                 testHashBuckets,
+		"uncommitted changes are invisible":            testIsolation,
+		"an older writer cannot miss a new index":      testOlderWriter,
+		"an index is complete despite writes":          testIndexUnderWrites,
+		"a unique index has no duplicates in races":    testUniqueIndexUnderWrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])) })
 	}
@@ -41,12 +41,10 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
 	survivor, victim, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
 	survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
-	// This build waits until the row's intent is resolved, which needs a quorum.
-	survivor.MustRun("CREATE INDEX ON kept (id)")
 	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
 
-	// One store can serve the build's reads, but not its attachments, so the build stops after it has added the index.
-	for _, store := range c.Stores[1:] {
+	// With the stores paused, the build stops after it has added the index.
+	for _, store := range c.Stores {
 		store.Pause()
 	}
 	builder.Exec(context.Background(), "CREATE UNIQUE INDEX kept_by_a ON kept (a)")

@@ -29,6 +29,8 @@ type indexBuild struct {
 }
 
 func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index, splitKeys [][]byte) error {
+	// A build can outlast the time for which a snapshot should be pinned.
+	s.host.UnpinSnapshot()
 	table = table.Clone()
 	table.Indexes = append(table.Indexes, index)
 	table.BuildLayouts()

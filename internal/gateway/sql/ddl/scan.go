@@ -11,7 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
 
-// scanBudgetBytes is the memory budget of the scan of a backfill or a validation.
+// scanBudgetBytes is the memory budget of the scan of a schema change.
 const scanBudgetBytes = 4 * mutation.MaxRowBytes
 
 // keySpan is the keys from start up to end. A nil bound is that of the index. It is a plan.SpanBuilder.

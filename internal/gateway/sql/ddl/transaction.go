@@ -30,6 +30,8 @@ type Host interface {
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.
 	GetWrites() *kv.Transaction
+	// UnpinSnapshot ends all reads and writes. The current statement must be the only one of the transaction.
+	UnpinSnapshot()
 	SendNotice(notice *sqlerror.Error)
 }
 

@@ -12,6 +12,14 @@ import (
 // SendNotice implements ddl.Host.
 func (t *Transaction) SendNotice(notice *sqlerror.Error) { t.sendNotice("NOTICE", notice) }
 
+// UnpinSnapshot implements ddl.Host.
+func (t *Transaction) UnpinSnapshot() {
+	changes := t.schemaChanges
+	t.schemaChanges = nil
+	t.ReleaseSnapshot()
+	t.schemaChanges = changes
+}
+
 // BeginSchemaChange must precede ChangeSchema. command names the statement in errors.
 func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) error {
 	if err := t.CheckWritable(command); err != nil {
