@@ -39,7 +39,7 @@ var (
 	claimAction        = action{name: "claim", run: (*client).claimName, timeout: shortTimeout, expectedSQLStates: []string{pgerrcode.UniqueViolation}}
 	addColumnAction    = action{name: "add_column", run: (*client).addColumn, timeout: longTimeout}
 	replaceBatchAction = action{name: "replace_batch", run: (*client).replaceBatch, timeout: longTimeout}
-	// A DROP INDEX of an earlier, abandoned attempt may remove the index during its backfill.
+	// A DROP INDEX of an earlier, abandoned attempt may remove the index during its build.
 	indexAction = action{name: "rebuild_index", run: (*client).rebuildIndex, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.UndefinedObject}}
 )
 
@@ -62,22 +62,26 @@ var clientKinds = []clientKind{
 	{"publisher", []action{advanceFeedsAction}, 10 * time.Millisecond, 0},
 	{"exporter", []action{exportAction}, time.Second, 0},
 	{"loader", []action{replaceBatchAction}, 4 * time.Second, 0},
+	{"importer", []action{importAction}, 2 * time.Second, 0},
+	{"archiver", []action{backupAction}, 4 * time.Second, 0},
 	{"migrator", []action{indexAction, indexAction, addColumnAction}, 8 * time.Second, 0},
 }
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction}
+	finalWrites = []action{advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction}
 	finalReads  = []action{pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
 )
 
 // load holds what the clients of a run share.
 type load struct {
-	dsns       []string
-	seed       uint64
-	history    *history.History
-	isOrdex    bool
-	claimCount atomic.Int64
+	dsns    []string
+	seed    uint64
+	history *history.History
+	isOrdex bool
+	// backupDirectory is empty for an external cluster.
+	backupDirectory string
+	claimCount      atomic.Int64
 	// committedBatch is at most one behind the version of the bulk stream.
 	committedBatch atomic.Int64
 }

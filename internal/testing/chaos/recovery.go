@@ -33,6 +33,9 @@ func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err err
 		return checkFullyReplicated(status)
 	})
 	if err == nil {
+		err = waitUntil(ctx, history.Progress, func() error { return t.checkJobsEnded(ctx) })
+	}
+	if err == nil {
 		err = waitUntil(ctx, history.Memory, func() error { return t.checkMemoryReleased(ctx) })
 	}
 	if err == nil {

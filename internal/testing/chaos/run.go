@@ -111,6 +111,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.load.dsns = r.testbed.cluster.DSNs
+	r.load.backupDirectory = filepath.Join(r.testbed.cluster.DataDirectory, "backups")
 	if err = r.load.prepare(ctx); err == nil && r.options.hasFault("rollback") {
 		err = r.testbed.copyFaultyDisk()
 	}
