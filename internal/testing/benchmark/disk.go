@@ -41,7 +41,9 @@ func (s *Suite) measureDisk(ctx context.Context) error {
 	parameters := shop.Parameters{OrderCount: s.DiskOrderCount}
 	storeLimitBytes := max(s.DiskOrderCount*ordexBytesPerOrder/dataToMemoryRatio, minStoreLimitBytes)
 	postgresBytes := diskStoreCount * storeLimitBytes
-	postgres, err := s.startShop(ctx, parameters, func() (*Server, error) { return s.StartPostgres(ctx, postgresBytes/4, "max_wal_size=1GB") })
+	postgres, err := s.startShop(ctx, parameters, func() (*Server, error) {
+		return s.StartPostgres(ctx, postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
+	})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,7 +24,9 @@ const (
 	maxParameterSetCount = 5000
 	// diskSchemaCacheBytes is about a fifth of one Ordex replica of a schema.
 	diskSchemaCacheBytes = 4 << 20
-	schemaCacheBytes     = 2 << 30
+	// maxSamplingTime gives a slow query fewer parameter sets.
+	maxSamplingTime  = 5 * time.Second
+	schemaCacheBytes = 2 << 30
 	// A query with few parameter sets scans a whole table.
 	maxScanParameterSetCount = 5
 	scanConnectionCount      = 2
@@ -112,7 +115,11 @@ func newCheckedQuery(ctx context.Context, subject, reference *Server, text, para
 				return Query{}, sample.Err
 			}
 		}
-		for _, parameters := range sample.Rows {
+		deadline := time.Now().Add(maxSamplingTime)
+		for index, parameters := range sample.Rows {
+			if index > 0 && time.Now().After(deadline) {
+				break
+			}
 			digest, err := computeDigest(connection.ExecParams(ctx, text, parameters, nil, nil, []int16{1}))
 			if err != nil {
 				return Query{}, err

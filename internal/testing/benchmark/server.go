@@ -115,7 +115,7 @@ func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64, settings ..
 func (s *Suite) getPostgresCacheBytes() int64 { return 256<<20 + 1500*s.OrderCount }
 
 func (s *Suite) loadShop(ctx context.Context, server *Server, parameters shop.Parameters) (workload.LoadResult, error) {
-	result, err := workload.Load(ctx, workload.LoadOptions{DSNs: server.DSNs, Parameters: parameters})
+	result, err := workload.Load(ctx, workload.LoadOptions{DSNs: server.DSNs, Parameters: parameters, DeferIndexes: server.postgres != nil})
 	if err != nil {
 		return result, fmt.Errorf("load the shop into %s: %w", server.Name, err)
 	}
