@@ -868,9 +868,11 @@ func (x *Resolution) GetCommitTimestamp() uint64 {
 // ResolveRequest turns intents into versions, or removes them. It is idempotent and needs no keys.
 // Unless the group has large prepares, the leader replies before it logs the request, and may lose it.
 type ResolveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Resolutions   []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Resolutions []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// in_steps also bounds the work on intents in memory. It is false only in the logs of the first release.
+	InSteps       bool `protobuf:"varint,3,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +919,13 @@ func (x *ResolveRequest) GetResolutions() []*Resolution {
 		return x.Resolutions
 	}
 	return nil
+}
+
+func (x *ResolveRequest) GetInSteps() bool {
+	if x != nil {
+		return x.InSteps
+	}
+	return false
 }
 
 // BackfillRequest writes versions at a fixed timestamp, beneath any newer version or intent.
@@ -1060,10 +1069,11 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"f\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x81\x01\n" +
 	"\x0eResolveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x129\n" +
-	"\vresolutions\x18\x02 \x03(\v2\x17.ordex.store.ResolutionR\vresolutions\"\x87\x01\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x17.ordex.store.ResolutionR\vresolutions\x12\x19\n" +
+	"\bin_steps\x18\x03 \x01(\bR\ainSteps\"\x87\x01\n" +
 	"\x0fBackfillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12\x1c\n" +

@@ -11,7 +11,7 @@ import (
 const (
 	// MaxKeyBytes is the length of the longest key.
 	MaxKeyBytes = 16 << 10
-	// MaxWritesBytes is the size of the largest writes field. About 1 MiB is the efficient size.
+	// MaxWritesBytes is the size of the largest writes field.
 	MaxWritesBytes = 32 << 20
 )
 

@@ -57,7 +57,7 @@ type removal struct {
 
 // NewCommand makes table that of a group, and returns its only command.
 func NewCommand(table *Table, groupID uint32, limits *Limits, batch *disk.Batch, versions Versions) *Command {
-	table.groupID = groupID
+	table.groupID, table.limits = groupID, limits
 	return &Command{table: table, limits: limits, batch: batch, versions: versions}
 }
 

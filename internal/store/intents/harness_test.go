@@ -40,8 +40,8 @@ func newTestGroup(t *testing.T, limits Limits) *testGroup {
 func (g *testGroup) loadTable() {
 	defer g.cursor.Close()
 	g.table = &Table{}
-	g.table.Reset()
 	g.command = NewCommand(g.table, 1, &g.limits, g.batch, g)
+	g.table.Reset()
 	require.NoError(g.t, g.table.Load(g.GetCursor(), g.newestTimestamp))
 }
 
@@ -105,7 +105,7 @@ func (g *testGroup) applyUndo(request *storepb.UndoRequest) (entryCount int) {
 
 // applyResolveStep reports whether one entry completed the resolution.
 func (g *testGroup) applyResolveStep(id, timestamp uint64, mayUseKeyOrder bool) (isDone bool) {
-	request := &storepb.ResolveRequest{Resolutions: []*storepb.Resolution{{TransactionId: id, CommitTimestamp: timestamp}}}
+	request := &storepb.ResolveRequest{Resolutions: []*storepb.Resolution{{TransactionId: id, CommitTimestamp: timestamp}}, InSteps: true}
 	g.applyEntry(func() { isDone = len(g.command.Resolve(request, mayUseKeyOrder)) == 0 })
 	return isDone
 }

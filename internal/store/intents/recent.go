@@ -5,16 +5,20 @@ import "ordex.invalid/ordex.git/internal/api/storepb"
 // generationWords is the size of the filter of one generation.
 const generationWords = 128 << 10
 
+// slotCount gives 3% false positives if 60 keys of the group were written since a snapshot.
+const slotCount = 2048
+
 // recentWrites proves, for most keys, that they have no version newer than a snapshot and no intent in a
 // run. That spares a prepare the search of the disk and of every run. It only ever saves work, so
 // replicas may differ in it.
 //
-// Small transactions rarely overlap a resolution in their group, so the newest timestamp is enough.
-// The transactions of a parallel load always do, so large ones add their keys to filters.
+// Small transactions record their timestamps in a table by key hash. Large ones would saturate that,
+// and add their keys to filters.
 type recentWrites struct {
 	// newest is the highest timestamp of any version.
 	newest uint64
-	// The filters hold the key of every version above floor.
+	// slots or the filters cover every version above floor.
+	slots             *[slotCount]uint64
 	floor             uint64
 	current, previous generation
 	generationCount   uint64
@@ -63,13 +67,13 @@ func (r *recentWrites) addUnfiltered(timestamp uint64) {
 	r.newest, r.floor = max(r.newest, timestamp), max(r.floor, timestamp)
 }
 
-// addSmall records a version of a small transaction, which allocates no filter.
+// addSmall records a version of a small transaction.
 func (r *recentWrites) addSmall(write storepb.Write, timestamp uint64) {
-	if r.current.keys == nil {
-		r.addUnfiltered(timestamp)
-	} else {
-		r.addCommit(r.addKeys(write), timestamp)
+	if r.slots == nil {
+		r.slots = new([slotCount]uint64)
 	}
+	slot := &r.slots[newProbe(write.Key).position%slotCount]
+	*slot, r.newest = max(*slot, timestamp), max(r.newest, timestamp)
 }
 
 // releaseFilters frees the memory of the filters.
@@ -83,7 +87,8 @@ func (r *recentWrites) mayHaveNewer(key []byte, snapshot uint64) bool {
 		return snapshot < r.newest
 	}
 	p := newProbe(key)
-	return r.current.newest > snapshot && r.current.keys.mayHave(p) || r.previous.newest > snapshot && r.previous.keys.mayHave(p)
+	return r.slots != nil && r.slots[p.position%slotCount] > snapshot ||
+		r.current.newest > snapshot && r.current.keys.mayHave(p) || r.previous.newest > snapshot && r.previous.keys.mayHave(p)
 }
 
 // RecordVersions tells the table of versions at timestamp that no resolution wrote.

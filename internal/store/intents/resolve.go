@@ -1,41 +1,56 @@
 package intents
 
 import (
-	"slices"
-
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
+
+// stepShare is the fraction of Limits.CommandKeys that one resolve command handles. The group's other
+// entries wait behind it.
+const stepShare = 4
 
 // Resolve turns the intents of decided transactions into versions, or removes them. It returns the IDs of
 // those that still have intents. It resolves spilled intents in key order where that is faster, if mayUseKeyOrder.
 func (c *Command) Resolve(request *storepb.ResolveRequest, mayUseKeyOrder bool) (unfinished []uint64) {
 	budget := c.limits.CommandKeys
-	hasSpilled := false
+	if request.InSteps {
+		budget /= stepShare
+	}
+	hasLargePrepares := false
 	for _, resolution := range request.Resolutions {
 		owner := c.table.transactions[resolution.TransactionId]
-		if owner == nil || slices.ContainsFunc(c.resolved, func(r removal) bool { return r.owner == owner }) {
+		if owner == nil || owner.resolveIndex == c.logIndex {
 			continue
 		}
+		owner.resolveIndex = c.logIndex
 		timestamp := resolution.CommitTimestamp
 		if timestamp != 0 {
 			owner.SetStatus(Status{CommitTimestamp: timestamp})
 		}
-		for _, resolved := range owner.prepares {
-			c.resolvePrepare(resolved, timestamp)
+		resolved := removal{owner: owner, spilled: owner.spilled}
+		// Until the last write of a key is resolved, its intent hides the versions of the earlier ones.
+		for _, next := range owner.prepares {
+			hasLargePrepares = hasLargePrepares || next.run != nil || budget <= 0
+			if budget <= 0 && request.InSteps && c.table.HasLargePrepares() {
+				break
+			}
+			c.resolvePrepare(next, timestamp)
+			resolved.end++
+			if request.InSteps {
+				budget -= next.memoryBytes / intentOverheadBytes
+			}
 		}
-		remaining := owner.spilled
-		hasSpilled = hasSpilled || remaining != nil
+		hasLargePrepares = hasLargePrepares || owner.spilled != nil
 		// Spilled intents wait until those in memory are gone: a reader that still saw an earlier
 		// write in memory would prefer it to the version of a later one.
-		if remaining != nil && budget > 0 && len(owner.prepares) == 0 {
-			remaining = c.resolveSpilled(owner.spilled, timestamp, mayUseKeyOrder, &budget)
+		if owner.spilled != nil && budget > 0 && len(owner.prepares) == 0 {
+			resolved.spilled = c.resolveSpilled(owner.spilled, timestamp, mayUseKeyOrder, &budget)
 		}
-		if remaining != nil {
+		if resolved.spilled != nil || resolved.end < len(owner.prepares) {
 			unfinished = append(unfinished, resolution.TransactionId)
 		}
-		c.resolved = append(c.resolved, removal{owner, 0, len(owner.prepares), remaining})
+		c.resolved = append(c.resolved, resolved)
 	}
-	if hasSpilled {
+	if hasLargePrepares {
 		c.table.isResolving.Store(unfinished != nil)
 	}
 	return unfinished

@@ -29,7 +29,7 @@ func (s *testGroup) listStored(kind byte) map[string]string {
 func TestKeyOrderResolutionSurvivesInterleavedCommands(t *testing.T) {
 	for seed := range uint64(16) {
 		random, limits := rand.New(rand.NewPCG(seed, 0)), DefaultLimits
-		limits.TransactionBytes, limits.CommandKeys = 0, 7
+		limits.TransactionBytes, limits.CommandKeys = 0, 7*stepShare
 		s, expected := newTestGroup(t, limits), map[string]string{}
 		timestamps, sequence := map[uint64]uint64{1: min(seed%4, 1) * 10, 2: 20}, uint32(0)
 		spill := func(id uint64) {

@@ -35,13 +35,14 @@ type Limits struct {
 var DefaultLimits = Limits{TransactionBytes: 16 << 20, GroupBytes: 64 << 20, SmallPrepareBytes: 16 << 10, CommandKeys: 16 << 10}
 
 // Table holds the transactions of a group and the intents that are in memory. The goroutine that
-// applies the log is the only writer, and reads without the lock. Reset must precede its first use.
+// applies the log is the only writer, and reads without the lock. NewCommand and Reset must precede its first use.
 type Table struct {
 	// prefixFilter has a bit for the prefix of each intent in writes, so that most reads skip the lock.
 	prefixFilter           [prefixFilterBits / 64]atomic.Uint64
 	runCount, spilledCount atomic.Int32
-	isResolving            atomic.Bool
+	isResolving, isLarge   atomic.Bool
 	groupID                uint32
+	limits                 *Limits
 
 	mutex         sync.RWMutex
 	writes, locks intentTree
@@ -66,7 +67,7 @@ func (t *Table) Reset() {
 	t.writes, t.locks = newIntentTree(), newIntentTree()
 	t.runs, t.unstored = nil, nil
 	t.transactions, t.fences = map[uint64]*Transaction{}, map[uint64]fence{}
-	t.memoryBytes = 0
+	t.addMemoryBytesLocked(-t.memoryBytes)
 	clear(t.prefixCounts[:])
 	for index := range t.prefixFilter {
 		t.prefixFilter[index].Store(0)
@@ -82,23 +83,28 @@ func HashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:encoding.GetPrefix
 // MayHavePrefix is false only if no write has a prefix with that hash.
 func (t *Table) MayHavePrefix(prefixHash uint64) bool {
 	bit := prefixHash % prefixFilterBits
-	return t.prefixFilter[bit/64].Load()&(1<<(bit%64)) != 0 || t.HasLargePrepares()
+	return t.prefixFilter[bit/64].Load()&(1<<(bit%64)) != 0 || t.runCount.Load() != 0 || t.HasSpilled()
 }
 
 // HasSpilled reports whether some transaction has intents on disk.
 func (t *Table) HasSpilled() bool { return t.spilledCount.Load() != 0 }
 
-// HasLargePrepares reports whether some intents are in a run or on disk.
-func (t *Table) HasLargePrepares() bool { return t.runCount.Load() != 0 || t.HasSpilled() }
+// HasLargePrepares reports whether resolving all intents may take more than one step.
+func (t *Table) HasLargePrepares() bool { return t.isLarge.Load() || t.HasSpilled() }
 
 // IsResolving reports whether the last resolve command left intents of a decided transaction.
-func (t *Table) IsResolving() bool { return t.isResolving.Load() }
+func (t *Table) IsResolving() bool { return t.isResolving.Load() && t.HasLargePrepares() }
 
 // GetMemoryBytes returns the approximate size of the intents in memory.
 func (t *Table) GetMemoryBytes() int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.memoryBytes
+}
+
+func (t *Table) addMemoryBytesLocked(byteCount int) {
+	t.memoryBytes += byteCount
+	t.isLarge.Store(t.memoryBytes > t.limits.CommandKeys/stepShare*intentOverheadBytes)
 }
 
 func (t *Table) addPrefixLocked(key []byte) {
@@ -149,7 +155,7 @@ func (t *Table) addPrepare(added *prepare, writes []storepb.Write) {
 	owner.prepares = append(owner.prepares, added)
 	owner.lastIndex.Store(added.logIndex)
 	owner.memoryBytes += added.memoryBytes
-	t.memoryBytes += added.memoryBytes
+	t.addMemoryBytesLocked(added.memoryBytes)
 	if added.run != nil {
 		added.run.owner = owner
 		t.runs = append(t.runs, added.run)
@@ -174,7 +180,7 @@ func (t *Table) removePrepares(owner *Transaction, start, end int, spilled *stor
 	for _, removed := range slices.Backward(owner.prepares[start:end]) {
 		t.removeIntentsLocked(removed)
 		owner.memoryBytes -= removed.memoryBytes
-		t.memoryBytes -= removed.memoryBytes
+		t.addMemoryBytesLocked(-removed.memoryBytes)
 	}
 	owner.prepares = slices.Delete(owner.prepares, start, end)
 	if spilled == nil && owner.spilled != nil {

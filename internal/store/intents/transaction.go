@@ -23,6 +23,8 @@ type Transaction struct {
 	// These fields change under the intent table's lock, on the goroutine that applies.
 	prepares    []*prepare
 	memoryBytes int
+	// resolveIndex is the log index of the last command that resolved some intents.
+	resolveIndex uint64
 	// spilled is nil unless the transaction has intents on disk. It is replaced, never modified.
 	spilled *storepb.SpilledTransaction
 }

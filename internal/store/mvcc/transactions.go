@@ -5,9 +5,6 @@ import (
 	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
-// slowResolveBytes is the size of a group's intents in memory from which resolving them can take tens of milliseconds.
-const slowResolveBytes = 8 << 20
-
 // ListTransactions returns the applied position, and at least the transactions with intents at it that
 // were not undone since.
 func (g *Group) ListTransactions() (replication.Position, []*intents.Transaction) {
@@ -36,10 +33,8 @@ func (g *Group) GetResolveKind() CommandKind {
 // IsResolving reports whether the last resolve command left intents of a decided transaction.
 func (g *Group) IsResolving() bool { return g.intents.IsResolving() }
 
-// HasLargePrepares reports whether some intents are in a run or on disk.
+// HasLargePrepares reports whether resolving all intents may take more than one command.
 func (g *Group) HasLargePrepares() bool { return g.intents.HasLargePrepares() }
 
 // IsApplySlow implements replication.BulkStateMachine: a resolution of a few bytes can write many keys.
-func (g *Group) IsApplySlow() bool {
-	return g.HasLargePrepares() && (g.intents.HasSpilled() || g.intents.GetMemoryBytes() > slowResolveBytes)
-}
+func (g *Group) IsApplySlow() bool { return g.HasLargePrepares() }

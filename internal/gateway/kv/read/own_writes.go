@@ -10,8 +10,9 @@ import (
 type Transaction interface {
 	// GetVisibleSequence returns the transaction's ID and the last flush of its finished statements.
 	GetVisibleSequence() (transactionID uint64, sequence uint32)
-	// HasVisibleWrites reports whether a finished statement may have written to an index.
-	HasVisibleWrites(indexID uint32) bool
+	// HasVisibleWrites reports whether a finished statement may have written to an index, under a prefix
+	// with prefixHash unless that is 0.
+	HasVisibleWrites(indexID uint32, prefixHash uint64) bool
 	// GetPosition returns the last acknowledged write in group, or nil. It fails if the group has lost that write.
 	GetPosition(group *metaclient.Group) (*metapb.Position, error)
 	// CheckStillPending returns nil if every intent existed at the time of the call. It runs on another goroutine.
@@ -34,8 +35,12 @@ func (r *Reader) RecordCommit(timestamp uint64) { r.lastCommitTimestamp = timest
 // findOwnWrites sets ownWrites if the batch may read keys that a finished statement wrote.
 func (b *Batch) findOwnWrites() {
 	t := b.reader.transaction
-	for index := 0; t != nil && index < len(b.items); index++ {
-		if start, _ := b.GetItem(index); len(start) >= rangemap.IndexIDLength && t.HasVisibleWrites(rangemap.GetIndexID(start)) {
+	if t == nil {
+		return
+	}
+	b.hashPrefixes()
+	for index := range b.items {
+		if start, _ := b.GetItem(index); len(start) >= rangemap.IndexIDLength && t.HasVisibleWrites(rangemap.GetIndexID(start), b.items[index].prefixHash) {
 			b.ownWrites = t
 			b.transactionID, b.sequence = t.GetVisibleSequence()
 			return
@@ -55,3 +60,6 @@ func (r *Reader) Clone() *Reader {
 	clone.pin, clone.snapshot = r.RetainSnapshot(), r.snapshot
 	return clone
 }
+
+// SkipConfirmation ends BeginTentative, without a call to meta, for a statement that reads nothing.
+func (r *Reader) SkipConfirmation() { r.isTentative = false }

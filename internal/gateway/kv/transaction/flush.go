@@ -16,7 +16,7 @@ const (
 	// maxFlushCount flushes of a transaction may exist at once: one being sent and one being sorted.
 	maxFlushCount = 2
 	// targetRequestBytes is the size at which a group's writes are split into another request.
-	targetRequestBytes = 1 << 20
+	targetRequestBytes = 256 << 10
 	// frozenTimeoutFactor times Config.UnavailableTimeout ends the wait for a range move.
 	frozenTimeoutFactor = 4
 )

@@ -38,6 +38,11 @@ func (f *footprint) add(key []byte) {
 
 func (f *footprint) hasIndex(indexID uint32) bool { return slices.Contains(f.indexIDs, indexID) }
 
+// mayHavePrefix is true for the hash 0, which stands for any prefix.
+func (f *footprint) mayHavePrefix(hash uint64) bool {
+	return hash == 0 || len(f.prefixHashes) > maxFootprintHashCount || slices.Contains(f.prefixHashes, hash)
+}
+
 // getSample returns the first few prefix hashes, which later writes do not modify.
 func (f *footprint) getSample() []uint64 { return f.prefixHashes[:min(len(f.prefixHashes), 8)] }
 

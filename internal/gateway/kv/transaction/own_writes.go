@@ -15,8 +15,8 @@ func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint3
 }
 
 // HasVisibleWrites implements read.Transaction.
-func (t *Transaction) HasVisibleWrites(indexID uint32) bool {
-	return t.visibleSequence > 0 && !t.isBackfill && t.footprint.hasIndex(indexID)
+func (t *Transaction) HasVisibleWrites(indexID uint32, prefixHash uint64) bool {
+	return t.visibleSequence > 0 && !t.isBackfill && t.footprint.hasIndex(indexID) && t.footprint.mayHavePrefix(prefixHash)
 }
 
 // CheckStillPending returns nil if every intent of the transaction existed at the time of the call:
@@ -83,8 +83,8 @@ func (w earlierWrites) GetVisibleSequence() (transactionID uint64, sequence uint
 	return w.identity.Id, w.sequence
 }
 
-func (w earlierWrites) HasVisibleWrites(indexID uint32) bool {
-	return w.sequence > 0 && w.Transaction.HasVisibleWrites(indexID)
+func (w earlierWrites) HasVisibleWrites(indexID uint32, prefixHash uint64) bool {
+	return w.sequence > 0 && w.Transaction.HasVisibleWrites(indexID, prefixHash)
 }
 
 func (w earlierWrites) Rollback() {}

@@ -148,7 +148,7 @@ type resolveCall struct {
 }
 
 func (c *Client) newResolveCall(groupID uint32, resolutions []*storepb.Resolution) resolveCall {
-	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions}
+	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
 	return resolveCall{c.NewLeaderCall(groupID, storepb.MethodResolve, request), c, resolutions}
 }
 

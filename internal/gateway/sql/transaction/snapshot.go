@@ -72,6 +72,7 @@ func (t *Transaction) markSnapshotUsed() {
 // ReleaseUnusedSnapshot must be called before more input is read. A snapshot that was taken for
 // planning may serve only the statements that had already arrived (I1).
 func (t *Transaction) ReleaseUnusedSnapshot() {
+	t.hasSnapshotSinceInput = false
 	if t.schema != nil && (!t.isSnapshotUsed || t.hasSnapshotPerStatement()) {
 		t.dropSnapshot()
 	}
@@ -105,12 +106,21 @@ func (t *Transaction) BeginTentative(ctx context.Context) error {
 	return err
 }
 
+// SkipConfirmation precedes EndTentative for a statement that reads no table, and so needs only a catalog.
+// The gateway's latest will do if a snapshot was taken after the statement arrived, as in a pipeline (I1).
+func (t *Transaction) SkipConfirmation() {
+	if t.hasSnapshotSinceInput && t.writes != nil {
+		t.reader.SkipConfirmation()
+	}
+}
+
 // ConfirmSnapshot waits until a tentative snapshot is confirmed. It must precede every side effect of
 // a read, and its error must end the read.
 func (t *Transaction) ConfirmSnapshot(ctx context.Context) error {
 	if t.isTentative {
 		t.isTentative = false
 		t.confirmationError = t.reader.Confirm(ctx)
+		t.hasSnapshotSinceInput = t.confirmationError == nil
 	}
 	return t.confirmationError
 }

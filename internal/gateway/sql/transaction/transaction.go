@@ -63,6 +63,8 @@ type Transaction struct {
 	// isSnapshotUsed reports that a statement has run on a snapshot, and not merely been planned.
 	isSnapshotUsed bool
 	statement      statementStart
+	// hasSnapshotSinceInput reports that a snapshot was requested and confirmed after input was last read.
+	hasSnapshotSinceInput bool
 	// isTentative and confirmationError are set only between BeginTentative and EndTentative.
 	isTentative       bool
 	confirmationError error
