@@ -169,6 +169,9 @@ func (a *integerArray) getValue(page []byte, index int) int64 {
 	}
 	blockIndex, deltaCount := uint(index)/deltaBlockSize, uint(index)%deltaBlockSize
 	offset := loadWord(page, a.offsetsStart+blockIndex*a.width) + uint64(deltaCount)*a.minDelta
+	if deltaCount == 0 {
+		return a.base + int64(offset&a.mask)
+	}
 	position, width := a.locateBlock(page, blockIndex)
 	deltaMask := getMask(width)
 	for end := position + deltaCount*width; position < end; position += width {

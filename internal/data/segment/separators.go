@@ -22,7 +22,8 @@ const headLength = 8
 type separatorIndex struct {
 	prefix []byte
 	// heads has the 8 bytes of each separator that follow prefix, zero-padded and big-endian.
-	heads []uint64
+	heads               []uint64
+	firstHead, lastHead uint64
 	// suffixes has all bytes after prefix of each separator that its head does not determine, and an
 	// empty string for the others. It is the zero value if the heads determine all separators.
 	suffixes stringList
@@ -58,6 +59,9 @@ func parseSeparators(reader *varint.Reader, count int) separatorIndex {
 			suffix = nil
 		}
 		suffixes.addString(suffix)
+	}
+	if count > 0 {
+		s.firstHead, s.lastHead = s.heads[0], s.heads[count-1]
 	}
 	if len(suffixes.data) > 0 {
 		s.suffixes = stringList{data: bytes.Clone(suffixes.data), ends: suffixes.ends}
@@ -97,7 +101,7 @@ func (s *separatorIndex) countBelow(key []byte, isInclusive bool) int {
 		return len(s.heads)
 	}
 	head := loadHead(suffix)
-	low, high := 0, len(s.heads)
+	low, high := s.narrowSearch(head)
 	for low < high {
 		middle := int(uint(low+high) >> 1)
 		if s.heads[middle] < head || s.heads[middle] == head && s.isSuffixBelow(middle, suffix, isInclusive) {
@@ -107,6 +111,24 @@ func (s *separatorIndex) countBelow(key []byte, isInclusive bool) int {
 		}
 	}
 	return low
+}
+
+// narrowSearch returns bounds of the position of head. For evenly spread keys they lie in one or two
+// CPU cache lines, where a binary search would miss seven.
+func (s *separatorIndex) narrowSearch(head uint64) (low, high int) {
+	const radius = 4
+	low, high = 0, len(s.heads)
+	if head <= s.firstHead || head >= s.lastHead {
+		return low, high
+	}
+	guess := int(float64(head-s.firstHead) / float64(s.lastHead-s.firstHead) * float64(high))
+	if guess > radius && s.heads[guess-radius] < head {
+		low = guess - radius + 1
+	}
+	if guess+radius < high && s.heads[guess+radius] > head {
+		high = guess + radius
+	}
+	return low, high
 }
 
 func (s *separatorIndex) isSuffixBelow(index int, suffix []byte, isInclusive bool) bool {

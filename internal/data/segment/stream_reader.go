@@ -222,6 +222,10 @@ func (s *streamReader) findEqualRows(page []byte, low, high int, target int64) (
 	getInteger := func(row int) int64 { return s.integers.getValue(page, s.countValues(page, row+1)-1) }
 	for end = high; low < high; {
 		middle := (low + high) >> 1
+		// The first value of a delta block needs no sum.
+		if blockStart := middle &^ (deltaBlockSize - 1); blockStart >= low {
+			middle = blockStart
+		}
 		switch value := getInteger(middle); {
 		case value < target:
 			low = middle + 1

@@ -78,7 +78,11 @@ func (e *Extent) Encode() *storepb.Extent {
 }
 
 // List is an immutable partition of all keys into extents. It holds no reference to its files.
-type List struct{ extents []Extent }
+type List struct {
+	extents []Extent
+	// endHeads has the head of each End but the last, so that a search touches few CPU cache lines.
+	endHeads []keyHead
+}
 
 // NewList returns a list of the sorted, disjoint extents that have files. Nothing is known of its delta.
 func NewList(settled []Extent) *List {
@@ -94,15 +98,11 @@ func NewList(settled []Extent) *List {
 	if position != nil {
 		list.extents = append(list.extents, Extent{Start: position, Delta: &Summary{}})
 	}
-	return list
+	return buildList(list.extents)
 }
 
 // Extents returns all extents in key order. The caller must not modify them.
 func (l *List) Extents() []Extent { return l.extents }
-
-func (l *List) findIndex(key []byte) int {
-	return sort.Search(len(l.extents)-1, func(index int) bool { return bytes.Compare(key, l.extents[index].End) < 0 })
-}
 
 // findIndexes returns the extents [first, limit) that overlap [start, end), or the one that has start if that is empty.
 func (l *List) findIndexes(start, end []byte) (first, limit int) {
@@ -189,7 +189,7 @@ func (l *List) Replace(replacement Extent, keepsSummaries bool) Edit {
 	if last := removed[len(removed)-1]; replacement.End != nil && IsBelow(replacement.End, last.End) {
 		added = append(added, cut(last, replacement.End, nil))
 	}
-	return Edit{Result: &List{slices.Concat(l.extents[:first], added, l.extents[limit:])}, Removed: removed, Added: added}
+	return Edit{Result: buildList(slices.Concat(l.extents[:first], added, l.extents[limit:])), Removed: removed, Added: added}
 }
 
 // Clear is Replace by an extent without a file or a delta. It absorbs neighbours that are empty too, so that

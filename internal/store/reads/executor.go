@@ -80,6 +80,7 @@ func (e *executor) advance(r *request) error {
 	e.request = r
 	e.overlay.Viewer = intents.Viewer{Header: &r.header, Request: &r.items}
 	e.scheduling.startRequest()
+	e.cached.hashes = nil
 	r.pages.verifyPages(e.PageCache)
 	defer e.pages.unloadPage()
 	programError := e.evaluator.Load(r.header.Program)
@@ -88,6 +89,9 @@ func (e *executor) advance(r *request) error {
 		if !r.items.Next(&e.item) {
 			readwire.SetKeysRead(r.reply, r.budget.examinedKeyCount)
 			return r.items.Err()
+		}
+		if e.RowCache != nil {
+			e.advanceHashes()
 		}
 		err := e.readItem(programError)
 		if err == nil {
@@ -105,6 +109,7 @@ func (e *executor) advance(r *request) error {
 			return err
 		}
 		e.closeDelta()
+		e.cached.hashes = nil
 	}
 }
 
@@ -214,7 +219,7 @@ func (e *executor) refreshDelta() {
 // confirmView follows the collection of intents and the probe of the delta filter, whose result is usesDelta.
 func (e *executor) confirmView(usesDelta bool) error {
 	if usesDelta {
-		if !e.scheduling.mayBlock && (e.scheduling.isDeltaSlow || e.isDeltaSlow()) {
+		if !e.mayReadDelta() {
 			return errMayBlock
 		}
 		e.refreshDelta()
@@ -225,6 +230,10 @@ func (e *executor) confirmView(usesDelta bool) error {
 		return errViewReplaced
 	}
 	return nil
+}
+
+func (e *executor) mayReadDelta() bool {
+	return e.scheduling.mayBlock || !e.scheduling.isDeltaSlow && !e.isDeltaSlow()
 }
 
 // isDeltaSlow reports whether Pebble has waited for files since the statistics were reset.

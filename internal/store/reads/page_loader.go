@@ -79,7 +79,7 @@ func (l *pageLoader) readFromDevice(file *files.File, number, last int) error {
 	if dedicated == nil && r.suspensionCount == maxSuspensionCount {
 		return errIsLong
 	}
-	planReads(e.Storage, r, &e.item, file, number, last)
+	e.planReads(file, number, last)
 	r.suspensionCount++
 	if dedicated == nil {
 		return errNeedsPages

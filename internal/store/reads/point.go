@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"bytes"
+
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
@@ -60,7 +62,8 @@ func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool,
 	} else if err := e.decodePoint(file); err != nil {
 		return nil, false, err
 	}
-	return e.cached.record[1:], e.cached.record[0] != recordAbsent, nil
+	value, exists = bytes.CutPrefix(e.cached.record, []byte{pointExists})
+	return value, exists, nil
 }
 
 // decodePoint builds the record of the current key.
@@ -71,15 +74,15 @@ func (e *executor) decodePoint(file *files.File) error {
 		return err
 	}
 	if row, exists := page.SeekKey(key); exists {
-		c.record = page.AppendValue(append(c.record, recordComplete), row, ^segment.FieldMask(e.evaluator.GetSkippedFields()))
-	} else {
-		c.record = append(c.record, recordAbsent)
+		c.record = page.AppendValue(append(c.record, pointExists), row, ^segment.FieldMask(e.evaluator.GetSkippedFields()))
 	}
 	if err := page.Err(); err != nil {
 		file.ReportDamage(err)
 		return errUnreadable
 	}
-	e.storeRecord()
+	if e.shouldStoreRecord() {
+		e.storeRecord()
+	}
 	return nil
 }
 

@@ -19,8 +19,7 @@ const (
 // readPlanner predicts the pages that the items of a request will miss. A wrong prediction costs only
 // time, so it ignores intents and the checks of I3.
 type readPlanner struct {
-	*Storage
-	request *request
+	*executor
 	// keyCount is at least what the planned items leave of the budget.
 	keyCount int
 }
@@ -30,12 +29,13 @@ func getMeanEntrySize(file *files.File) int {
 	return int(properties.LogicalBytes/max(properties.EntryCount, 1)) + 1
 }
 
-// planReads replaces the page set of r. Its current item has missed page number, and may go on to page last.
-func planReads(storage *Storage, r *request, current *readwire.Item, file *files.File, number, last int) {
+// planReads replaces the page set of the request. Its current item has missed page number, and may go on to page last.
+func (e *executor) planReads(file *files.File, number, last int) {
+	r := e.request
 	r.pages.clearPages()
 	r.pages.batch.IsBackground = r.header.Bulk
-	p := readPlanner{Storage: storage, request: r, keyCount: r.budget.keyCount}
-	item := *current
+	p := readPlanner{executor: e, keyCount: r.budget.keyCount}
+	item := e.item
 	if r.suspensionCount > 0 {
 		// A filter or the delta has made the row limit a poor estimate.
 		item.RowLimit = 0
@@ -51,7 +51,7 @@ func planReads(storage *Storage, r *request, current *readwire.Item, file *files
 			}
 			view, groupID = p.Source.AcquireReadView(items.Group.ID), items.Group.ID
 		}
-		isCovered = view == nil || p.planItem(&item, view.GetList())
+		isCovered = view == nil || p.planItem(&item, view)
 	}
 	if view != nil {
 		view.Release()
@@ -63,10 +63,12 @@ func (p *readPlanner) hasCapacity() bool {
 }
 
 // planItem adds the first missing pages of item, and reports whether they are expected to complete it.
-func (p *readPlanner) planItem(item *readwire.Item, list *layout.List) (isCovered bool) {
-	file, number, last := locateItem(item, list, p.request.header.Reverse)
+func (p *readPlanner) planItem(item *readwire.Item, view View) (isCovered bool) {
+	file, number, last := locateItem(item, view.GetList(), p.request.header.Reverse)
 	switch {
 	case file == nil || p.request.pages.findRun(file, number) >= 0 || p.PageCache.Contains(file.ID, file.Index.PageOffset(number)):
+		return true
+	case item.End == nil && p.isInDelta(item.Start, view):
 		return true
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
@@ -74,11 +76,25 @@ func (p *readPlanner) planItem(item *readwire.Item, list *layout.List) (isCovere
 	return p.addRun(item, file, number, last, firstReadAheadSize)
 }
 
+// isInDelta predicts whether the delta answers key. It checks the filter's positives, since each false one would cost another submission.
+func (p *readPlanner) isInDelta(key []byte, view View) bool {
+	summary := view.GetList().Find(key).Delta
+	if !summary.MayContain(key) {
+		return false
+	}
+	// A span may be in the middle of using the cursor.
+	if p.item.End != nil || !p.mayReadDelta() {
+		return summary.IsComplete()
+	}
+	p.refreshDelta()
+	return p.delta.GetVersion(view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
+}
+
 // locateItem returns the first page that item reads and the last that it may read in the same file, or a nil file.
 func locateItem(item *readwire.Item, list *layout.List, isReverse bool) (file *files.File, number, last int) {
 	if item.End == nil {
 		extent := list.Find(item.Start)
-		if !extent.MayHoldKey(item.Start) || extent.File.Err() != nil || extent.Delta.IsComplete() && extent.Delta.MayContain(item.Start) {
+		if !extent.MayHoldKey(item.Start) || extent.File.Err() != nil {
 			return nil, 0, 0
 		}
 		number = extent.File.Index.FindPage(item.Start)

@@ -40,9 +40,9 @@ type budget struct {
 	hasData              bool
 }
 
-func (b *budget) countKey() {
-	b.keyCount--
-	b.examinedKeyCount++
+func (b *budget) countKeys(count int) {
+	b.keyCount -= count
+	b.examinedKeyCount += count
 }
 
 // reserveBytes takes size bytes from the budget, if it has them.

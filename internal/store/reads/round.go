@@ -126,7 +126,7 @@ func (d *round) answerRequest(r *request) {
 
 func (d *round) refuseRequest(r *request) {
 	refusedReads.Inc()
-	r.finishWith(readwire.Unavailable)
+	r.finishWith(readwire.Overloaded)
 	d.answerRequest(r)
 }
 

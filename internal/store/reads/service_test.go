@@ -170,7 +170,7 @@ func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 				close(stalled.isReleased)
 			}
 		}
-		require.Greater(t, codeCounts[readwire.Unavailable], requestCount*3/4)
+		require.Greater(t, codeCounts[readwire.Overloaded], requestCount*3/4)
 		require.Greater(t, codeCounts[readwire.Complete], 2)
 		require.Len(t, codeCounts, 2)
 	}

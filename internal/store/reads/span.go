@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -22,41 +23,47 @@ func (e *executor) readSpan() error {
 			return err
 		}
 	}
-	list := e.view.GetList()
-	usesDelta := overlay.Code == readwire.Complete && list.DeltaMayOverlap(e.item.Start, e.item.End)
-	if err := e.confirmView(usesDelta); err != nil {
+	usesDelta, onlyFile := e.locateSpan(prefix)
+	if err := e.confirmView(usesDelta && overlay.Code == readwire.Complete); err != nil {
 		return err
 	}
 	if overlay.Code != readwire.Complete {
 		e.request.appendCode(overlay.Code)
 		return nil
 	}
-	e.span.reset()
-	var cachedFile *files.File
-	if prefix != nil && !usesDelta && !overlay.IsClipped {
-		if extents := list.FindSpan(e.item.Start, e.item.End); len(extents) == 1 {
-			cachedFile = extents[0].File
-		}
+	if usesDelta || len(overlay.Writes) > 0 || overlay.IsClipped {
+		onlyFile = nil
 	}
-	if !e.lookUpRecord(cachedFile) || !e.replaySpan() {
-		if err := e.scanSpan(usesDelta); err != nil {
-			return err
-		}
+	if e.lookUpRecord(onlyFile) && e.appendCachedSpan() {
+		return nil
 	}
-	return e.span.finish()
+	resultStart := len(e.request.reply)
+	if err := e.scanSpan(usesDelta); err != nil {
+		return err
+	}
+	e.storeSpan(e.request.reply[resultStart:])
+	return nil
 }
 
-// scanSpan feeds the committed entries of the current span to e.span.
+// locateSpan probes the delta filter for the current span. If the span has a prefix and lies in one extent, it also returns the file.
+func (e *executor) locateSpan(prefix []byte) (usesDelta bool, onlyFile *files.File) {
+	list := e.view.GetList()
+	if prefix != nil {
+		extent := list.Find(e.item.Start)
+		if extent.End == nil || bytes.Compare(e.item.End, extent.End) <= 0 {
+			return extent.Delta.MayContain(prefix), extent.File
+		}
+	}
+	return list.DeltaMayOverlap(e.item.Start, e.item.End), nil
+}
+
+// scanSpan appends the result of the current span.
 func (e *executor) scanSpan(usesDelta bool) error {
 	header := &e.request.header
-	visit := e.span.mergeEntry
-	if len(e.cached.key) > 0 {
-		e.cached.record = append(e.cached.record[:0], recordComplete)
-		visit = e.recordEntry
-	}
+	e.span.reset()
 	e.merged.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
 	e.merged.SetPageSource(&e.pages, segment.FieldMask(e.evaluator.GetSkippedFields()))
-	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, visit)
+	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, e.span.mergeEntry)
 	err := e.merged.Err()
 	if _, isInterrupted := errors.AsType[interruption](err); isInterrupted {
 		return err
@@ -64,8 +71,7 @@ func (e *executor) scanSpan(usesDelta bool) error {
 	if err != nil {
 		return errUnreadable
 	}
-	e.storeRecord()
-	return nil
+	return e.span.finish()
 }
 
 // spanWriter builds the result of one span from its committed entries and its overlay.
@@ -119,11 +125,16 @@ func (w *spanWriter) addPendingWrite() bool {
 
 func isAtLimit(count, limit int) bool { return count == limit && limit > 0 }
 
+// isAtOwnLimit reports whether the span has reached a limit that other items do not affect.
+func (w *spanWriter) isAtOwnLimit() bool {
+	return isAtLimit(w.rowCount, w.executor.item.RowLimit) || isAtLimit(w.keyCount, w.executor.request.header.SpanKeyLimit)
+}
+
 // addKey consumes one key, or stops the span before it.
 func (w *spanWriter) addKey(key, value []byte, exists bool) bool {
 	e := w.executor
 	r := e.request
-	if r.budget.keyCount <= 0 || isAtLimit(w.rowCount, e.item.RowLimit) || isAtLimit(w.keyCount, r.header.SpanKeyLimit) {
+	if r.budget.keyCount <= 0 || w.isAtOwnLimit() {
 		return w.stopBefore(key)
 	}
 	if err := e.chargeEntry(value); err != nil {

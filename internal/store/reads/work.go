@@ -53,7 +53,7 @@ func (s *scheduling) startRequest() {
 // chargeEntry precedes the filtering of an entry, and counts its key.
 func (e *executor) chargeEntry(value []byte) error {
 	r, s := e.request, &e.scheduling
-	r.budget.countKey()
+	r.budget.countKeys(1)
 	cost := entryCost + len(value)/4
 	if programLength := len(r.header.Program); programLength > 0 {
 		cost += programLength + len(value)*(1+programLength/programBytesPerPass)

@@ -1,6 +1,6 @@
 // Package rowcache keeps decoded results of lookups in segment files, outside the Go heap.
 //
-// A hit costs a tenth of decoding a cached page. A record's key names an immutable file, so nothing is
+// A hit costs a fifth of decoding a cached page. A record's key names an immutable file, so nothing is
 // invalidated and writes never touch the cache. Each shard is a ring that overwrites its oldest records.
 package rowcache
 
@@ -12,6 +12,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
@@ -19,27 +20,41 @@ import (
 const (
 	// MaxRecordBytes limits the sum of the lengths of a key and its value.
 	MaxRecordBytes = 8 << 10
+	// MaxPrefetchCount limits the hashes of one Prefetch.
+	MaxPrefetchCount = 32
 	// A record starts with its hash and the lengths of its key and value.
-	headerBytes = 4 + 2 + 2
+	headerBytes     = 4 + 2 + 2
+	recordAlignment = 4
 	// A record is padded to minRecordBytes, so that its index entry takes at most 1/indexShare of the memory.
-	minRecordBytes = 64
-	indexShare     = 5
+	minRecordBytes = 96
+	indexShare     = 4
 
-	minShardBytes = 64 << 10
-	maxShardCount = 16
+	// A shard is a ring of chunks. The chunks of all shards are interleaved, so that memory fills from its start.
+	chunkBytes    = 64 << 10
+	minChunkCount = 4
+	// Many shards keep the doubling of one table short.
+	maxShardCount = 64
 )
 
-// shard has its records in ring[tail:end], the oldest, and in ring[:head].
 type shard struct {
-	mutex           sync.Mutex
-	offsetsByHash   map[uint32]uint32
-	ring            []byte
-	head, tail, end int
+	offsets atomic.Pointer[table]
+	// memory starts with the shard's first chunk, and has the next one chunkStride bytes later.
+	memory                  []byte
+	chunkStride, chunkCount int
+
+	mutex sync.Mutex
+	// head is the offset of the next record in the concatenated chunks.
+	head, recordCount int
+	hasWrapped        bool
+}
+
+// getRest returns the bytes from offset to the end of its chunk.
+func (s *shard) getRest(offset uint32) []byte {
+	return s.memory[int(offset/chunkBytes)*s.chunkStride:][offset%chunkBytes : chunkBytes]
 }
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	seed   maphash.Seed
 	shards []shard
 	memory []byte
 	isFull atomic.Bool
@@ -47,16 +62,17 @@ type Cache struct {
 
 // New returns a cache of about size bytes.
 func New(size int64) (*Cache, error) {
-	size -= size / indexShare
-	shardCount := int(min(max(size/(16*minShardBytes), 1), maxShardCount))
-	ringBytes := int(min(max(size/int64(shardCount), minShardBytes), math.MaxInt32))
-	memory, err := machine.MapMemory(shardCount * ringBytes)
+	totalChunkCount := int((size - size/indexShare) / chunkBytes)
+	shardCount := min(max(totalChunkCount/(4*minChunkCount), 1), maxShardCount)
+	chunkCount := min(max(totalChunkCount/shardCount, minChunkCount), math.MaxInt32/chunkBytes)
+	memory, err := machine.MapMemory(shardCount * chunkCount * chunkBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for the row cache: %w", size, err)
 	}
-	c := &Cache{seed: maphash.MakeSeed(), shards: make([]shard, shardCount), memory: memory}
+	c := &Cache{shards: make([]shard, shardCount), memory: memory}
 	for index := range c.shards {
-		c.shards[index] = shard{offsetsByHash: map[uint32]uint32{}, ring: memory[index*ringBytes:][:ringBytes]}
+		c.shards[index] = shard{memory: memory[index*chunkBytes:], chunkStride: shardCount * chunkBytes, chunkCount: chunkCount}
+		c.shards[index].offsets.Store(new(make(table, 1)))
 	}
 	return c, nil
 }
@@ -69,7 +85,11 @@ func (c *Cache) GetUsedBytes() (size int64) {
 	for index := range c.shards {
 		s := &c.shards[index]
 		s.mutex.Lock()
-		size += int64(s.head + s.end - s.tail)
+		if s.hasWrapped {
+			size += int64(s.chunkCount * chunkBytes)
+		} else {
+			size += int64(s.head)
+		}
 		s.mutex.Unlock()
 	}
 	return size
@@ -78,9 +98,42 @@ func (c *Cache) GetUsedBytes() (size int64) {
 // IsFull reports whether new records displace old ones.
 func (c *Cache) IsFull() bool { return c.isFull.Load() }
 
-func (c *Cache) findShard(key []byte) (s *shard, hash uint32) {
-	fullHash := maphash.Bytes(c.seed, key)
-	return &c.shards[fullHash>>32*uint64(len(c.shards))>>32], uint32(fullHash)
+var hashSeed = maphash.MakeSeed()
+
+// Hash combines seed, which may be another hash, with data. Equal keys must be given equal hashes.
+func Hash(seed uint64, data []byte) uint64 {
+	return maphash.Bytes(hashSeed, data) + seed*0x9e3779b97f4a7c15
+}
+
+func (c *Cache) findShard(keyHash uint64) (s *shard, hash uint32) {
+	return &c.shards[keyHash>>32*uint64(len(c.shards))>>32], uint32(keyHash) | 1
+}
+
+// Prefetch loads the records of up to MaxPrefetchCount hashes into the CPU's cache.
+func (c *Cache) Prefetch(keyHashes []uint64) {
+	var buffer [3 * MaxPrefetchCount]unsafe.Pointer
+	addresses := buffer[:0]
+	for _, keyHash := range keyHashes {
+		s, hash := c.findShard(keyHash)
+		addresses = append(addresses, unsafe.Pointer(s.offsets.Load().getBucket(hash)))
+	}
+	loadCacheLines(addresses)
+	addresses = buffer[:0]
+	for _, keyHash := range keyHashes {
+		s, hash := c.findShard(keyHash)
+		if entry := s.offsets.Load().findEntry(hash); entry != nil {
+			record := s.getRest(uint32(entry.Load()))
+			addresses = append(addresses, unsafe.Pointer(&record[0]), unsafe.Pointer(&record[64]), unsafe.Pointer(&record[minRecordBytes-recordAlignment]))
+		}
+	}
+	loadCacheLines(addresses)
+}
+
+// loadCacheLines has nothing between its loads, so that their latencies overlap. The compiler keeps atomic ones.
+func loadCacheLines(addresses []unsafe.Pointer) {
+	for _, address := range addresses {
+		atomic.LoadUint32((*uint32)(address))
+	}
 }
 
 func decodeRecord(record []byte) (key, value []byte) {
@@ -89,63 +142,79 @@ func decodeRecord(record []byte) (key, value []byte) {
 }
 
 func getRecordSize(key, value []byte) int {
-	return max(headerBytes+len(key)+len(value), minRecordBytes)
+	return max((headerBytes+len(key)+len(value)+recordAlignment-1)&^(recordAlignment-1), minRecordBytes)
 }
 
 // AppendValue appends the last value that was put for key, if it is still cached.
-func (c *Cache) AppendValue(buffer, key []byte) (result []byte, found bool) {
-	s, hash := c.findShard(key)
+func (c *Cache) AppendValue(buffer []byte, keyHash uint64, key []byte) (result []byte, found bool) {
+	s, hash := c.findShard(keyHash)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	offset, found := s.offsetsByHash[hash]
-	if !found {
+	entry := s.offsets.Load().findEntry(hash)
+	if entry == nil {
 		return buffer, false
 	}
-	storedKey, value := decodeRecord(s.ring[offset:])
+	storedKey, value := decodeRecord(s.getRest(uint32(entry.Load())))
 	if !bytes.Equal(storedKey, key) {
 		return buffer, false
 	}
 	return append(buffer, value...), true
 }
 
-// Put copies a record into the cache, unless it exceeds MaxRecordBytes.
-func (c *Cache) Put(key, value []byte) {
+// Put copies a record into the cache, unless it exceeds MaxRecordBytes. It replaces any record with an equal hash.
+func (c *Cache) Put(keyHash uint64, key, value []byte) {
 	if len(key)+len(value) > MaxRecordBytes {
 		return
 	}
-	s, hash := c.findShard(key)
+	s, hash := c.findShard(keyHash)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	offset := s.allocateRecord(getRecordSize(key, value))
-	record := s.ring[offset:]
+	record := s.getRest(uint32(offset))
 	binary.LittleEndian.PutUint32(record, hash)
 	binary.LittleEndian.PutUint16(record[4:], uint16(len(key)))
 	binary.LittleEndian.PutUint16(record[6:], uint16(len(value)))
 	copy(record[headerBytes:], key)
 	copy(record[headerBytes+len(key):], value)
-	s.offsetsByHash[hash] = uint32(offset)
-	if offset == 0 && s.end > 0 {
+	s.addEntry(hash, offset)
+	if offset == 0 && s.hasWrapped {
 		c.isFull.Store(true)
 	}
 }
 
+func (s *shard) addEntry(hash uint32, offset int) {
+	s.recordCount++
+	if offsets := *s.offsets.Load(); s.recordCount > maxBucketLoad*len(offsets) {
+		s.offsets.Store(new(offsets.buildDoubled()))
+	}
+	s.offsets.Load().setEntry(hash, uint32(offset))
+}
+
 func (s *shard) allocateRecord(size int) (offset int) {
-	if s.head+size > len(s.ring) {
-		s.evictBefore(s.end)
-		s.end = s.head
-		s.head, s.tail = 0, 0
+	if len(s.getRest(uint32(s.head))) <= size {
+		s.head = (s.head/chunkBytes + 1) % s.chunkCount * chunkBytes
+		s.hasWrapped = s.hasWrapped || s.head == 0
+		if s.hasWrapped {
+			s.evictChunk()
+		}
 	}
 	s.head += size
-	s.evictBefore(s.head)
 	return s.head - size
 }
 
-func (s *shard) evictBefore(offset int) {
-	for s.tail < min(offset, s.end) {
-		record := s.ring[s.tail:]
-		if hash := binary.LittleEndian.Uint32(record); s.offsetsByHash[hash] == uint32(s.tail) {
-			delete(s.offsetsByHash, hash)
+// evictChunk removes the records from head to the end of its chunk. A zero hash follows the last one.
+func (s *shard) evictChunk() {
+	chunk := s.getRest(uint32(s.head))
+	for offset := 0; offset+minRecordBytes <= len(chunk); offset += getRecordSize(decodeRecord(chunk[offset:])) {
+		hash := binary.LittleEndian.Uint32(chunk[offset:])
+		if hash == 0 {
+			break
 		}
-		s.tail += getRecordSize(decodeRecord(record))
+		entry := s.offsets.Load().findEntry(hash)
+		if entry != nil && uint32(entry.Load()) == uint32(s.head+offset) {
+			entry.Store(0)
+		}
+		s.recordCount--
 	}
+	clear(chunk)
 }

@@ -118,8 +118,8 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "end_span_with_cached_rows", path: "internal/store/reads/cached_rows.go",
-		old: "c.record[0] = recordPartial", new: "_ = c",
+		name: "cache_span_beneath_delta", path: "internal/store/reads/span.go",
+		old: "if usesDelta || len(overlay.Writes)", new: "if len(overlay.Writes)",
 		promise: history.Completeness,
 	},
 	{
