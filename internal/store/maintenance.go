@@ -62,28 +62,14 @@ func (s *server) sweepIntents(ctx context.Context, group *mvcc.Group) error {
 	return nil
 }
 
-func buildReference(record *storepb.Transaction) *metapb.TransactionRef {
-	return &metapb.TransactionRef{Id: record.Id, GatewayId: record.GatewayId, Snapshot: record.Snapshot}
-}
-
 // resolveDecided asks meta to abort the undecided transactions, or only the abandoned ones, and
 // resolves the group's intents of all that are then decided.
 func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*storepb.Transaction, onlyAbandoned bool) error {
-	references := make([]*metapb.TransactionRef, len(records))
-	for index, record := range records {
-		references[index] = buildReference(record)
-	}
-	reply, err := s.meta.Abort(ctx, references, onlyAbandoned)
+	reply, err := s.meta.Abort(ctx, metapb.ListTransactionRefs(records), onlyAbandoned)
 	if err != nil {
 		return err
 	}
-	request := &storepb.ResolveRequest{GroupId: groupID}
-	for index, status := range reply.Statuses {
-		if status.Decision != metapb.Decision_DECISION_PENDING {
-			request.Resolutions = append(request.Resolutions,
-				&storepb.Resolution{TransactionId: records[index].Id, CommitTimestamp: status.CommitTimestamp})
-		}
-	}
+	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: reply.ListResolutions(records), InSteps: true}
 	sweptTransactions.Add(float64(len(request.Resolutions)))
 	for isUnfinished := len(request.Resolutions) > 0; isUnfinished; {
 		outcome, err := s.propose(ctx, groupID, s.engine.GetGroup(groupID).GetResolveKind(), request)

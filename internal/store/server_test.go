@@ -166,7 +166,7 @@ func TestIntentsThatNoGatewayResolves(t *testing.T) {
 	prepared := c.prepare(first, "first")
 	require.Equal(t, storepb.Code_CODE_OK, prepared.Code)
 	result, err := c.meta.Commit(t.Context(), &metapb.Commit{
-		Transaction: buildReference(first), Positions: []*metapb.Position{{GroupId: c.groupID, Term: prepared.Term, Index: prepared.Index}},
+		Transaction: metapb.NewTransactionRef(first), Positions: []*metapb.Position{{GroupId: c.groupID, Term: prepared.Term, Index: prepared.Index}},
 	})
 	require.NoError(t, err)
 	require.NotZero(t, result.Timestamp)
@@ -186,7 +186,7 @@ func TestIntentsThatNoGatewayResolves(t *testing.T) {
 	second, third := c.beginTransaction(), c.beginTransaction()
 	c.waitUntil("the committed intent is swept", func() bool { return c.prepare(second, "second").Code == storepb.Code_CODE_OK })
 	require.Equal(t, storepb.Code_CODE_BLOCKED, c.prepare(third, "third").Code)
-	_, err = c.meta.Abort(t.Context(), []*metapb.TransactionRef{buildReference(second)}, false)
+	_, err = c.meta.Abort(t.Context(), []*metapb.TransactionRef{metapb.NewTransactionRef(second)}, false)
 	require.NoError(t, err)
 	c.waitUntil("the aborted intent is swept", func() bool { return c.prepare(third, "third").Code == storepb.Code_CODE_OK })
 	require.Equal(t, "first", string(c.readWhenAvailable(0, c.buildRead(third.Snapshot, prepared, false)).Data))

@@ -92,7 +92,7 @@ func (f *statusFetcher) call(batch *statusBatch) error {
 	}
 	references := make([]*metapb.TransactionRef, len(transactions))
 	for index, transaction := range transactions {
-		references[index] = buildReference(transaction.Record)
+		references[index] = metapb.NewTransactionRef(transaction.Record)
 	}
 	statusCalls.Inc()
 	ctx, cancel := context.WithTimeout(context.Background(), reads.WaitTimeout)

@@ -40,7 +40,6 @@ func (s *server) registerWriteHandlers() {
 		storepb.MethodPrepare:    mvcc.CommandPrepare,
 		storepb.MethodResolve:    mvcc.CommandResolve,
 		storepb.MethodUndo:       mvcc.CommandUndo,
-		storepb.MethodBackfill:   mvcc.CommandBackfill,
 		storepb.MethodFinishMove: mvcc.CommandFinishMove,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) {

@@ -5,10 +5,9 @@ import "ordex.invalid/ordex.git/internal/base/transport"
 
 // Calls that go to the leader of a group. Each is answered with an Outcome.
 const (
-	MethodPrepare  transport.Method = 82  // PrepareRequest
-	MethodResolve  transport.Method = 83  // ResolveRequest
-	MethodBackfill transport.Method = 84  // BackfillRequest
-	MethodUndo     transport.Method = 120 // UndoRequest
+	MethodPrepare transport.Method = 82  // PrepareRequest
+	MethodResolve transport.Method = 83  // ResolveRequest
+	MethodUndo    transport.Method = 120 // UndoRequest
 )
 
 // Control calls.

@@ -108,11 +108,6 @@ func (c *Client) NewReader() *Reader { return c.reads.NewReader() }
 // BeginTransaction is transaction.Client.Begin.
 func (c *Client) BeginTransaction(reader *Reader) *Transaction { return c.transactions.Begin(reader) }
 
-// BeginBackfill is transaction.Client.BeginBackfill.
-func (c *Client) BeginBackfill(reader *Reader) *Transaction {
-	return c.transactions.BeginBackfill(reader)
-}
-
 // Close stops the background work of the client, after a short wait for pending resolutions.
 // Every reader has ended.
 func (c *Client) Close() {

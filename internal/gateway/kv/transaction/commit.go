@@ -140,8 +140,6 @@ func (t *Transaction) decideAndResolve() {
 
 // resolve queues the resolution of the intents. commitTimestamp is 0 for an abort.
 func (t *Transaction) resolve(commitTimestamp uint64) {
-	if !t.isBackfill {
-		resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
-		t.client.resolver.add(t.groups.listIDs(), queuedResolution{resolution, t.footprint.getSample()})
-	}
+	resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
+	t.client.resolver.add(t.groups.listIDs(), queuedResolution{resolution, t.footprint.getSample()})
 }

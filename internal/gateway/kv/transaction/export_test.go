@@ -23,3 +23,13 @@ const (
 	FlushThresholdBytes = flushThresholdBytes
 	ResolveDelay        = resolveDelay
 )
+
+// BuildNextPrepare returns the request of the next flush, whose writes are in one group.
+func (t *Transaction) BuildNextPrepare(test *testing.T) *storepb.PrepareRequest {
+	requests, err := (&flush{transaction: t, buffer: t.buffer}).buildRequests(t.client.Mirror.GetLatestView())
+	require.NoError(test, err)
+	return &storepb.PrepareRequest{
+		GroupId: requests[0].groupID, RouteVersion: requests[0].routeVersion, Writes: requests[0].writes,
+		Transaction: t.identity, Sequence: t.sequence + 1, ReadTimestamp: t.statement.readTimestamp,
+	}
+}

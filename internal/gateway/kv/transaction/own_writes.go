@@ -16,7 +16,7 @@ func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint3
 
 // HasVisibleWrites implements read.Transaction.
 func (t *Transaction) HasVisibleWrites(indexID uint32, prefixHash uint64) bool {
-	return t.visibleSequence > 0 && !t.isBackfill && t.footprint.hasIndex(indexID) && t.footprint.mayHavePrefix(prefixHash)
+	return t.visibleSequence > 0 && t.footprint.hasIndex(indexID) && t.footprint.mayHavePrefix(prefixHash)
 }
 
 // CheckStillPending returns nil if every intent of the transaction existed at the time of the call:

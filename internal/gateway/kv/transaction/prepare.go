@@ -75,11 +75,6 @@ func flushCalls(calls []*route.LeaderCall) {
 
 func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
 	t := f.transaction
-	if t.isBackfill {
-		return t.client.NewLeaderCall(request.groupID, storepb.MethodBackfill, &storepb.BackfillRequest{
-			GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Timestamp: t.identity.Snapshot,
-		})
-	}
 	t.groups.addUnanswered(request.groupID, 1)
 	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
 		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
@@ -93,7 +88,7 @@ func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call 
 	if request.outcome, err = call.Wait(ctx); err != nil {
 		return err
 	}
-	if !t.isBackfill && !call.HasUnansweredAttempt {
+	if !call.HasUnansweredAttempt {
 		t.groups.addUnanswered(request.groupID, -1)
 	}
 	if request.outcome.Code == storepb.Code_CODE_CONFLICT && f.statement.restartsOnConflict() {
@@ -108,14 +103,6 @@ func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call 
 // repeatWhileBlocked waits for the blockers of request and repeats it, until it has another outcome.
 func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) error {
 	t := f.transaction
-	if t.isBackfill && len(request.outcome.Blockers) > 0 {
-		resolutions, err := t.client.findResolutions(ctx, request.outcome.Blockers)
-		if err != nil {
-			return err
-		}
-		// The repetition has a position after the resolution, and corrects the stores' row caches.
-		return f.resolveAndRepeat(ctx, request, resolutions)
-	}
 	// The refusal may be outdated, and the blocker is often the one that the flush has just waited for.
 	if request.outcome.Code == storepb.Code_CODE_BLOCKED && f.waitCount > 0 {
 		if err := f.resolveAndRepeat(ctx, request, t.waiter.resolutions); err != nil {

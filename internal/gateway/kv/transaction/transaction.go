@@ -32,8 +32,7 @@ type Transaction struct {
 	reader   *read.Reader
 	identity *storepb.Transaction
 	// pin holds the snapshot of identity. Without it the transaction would count as abandoned.
-	pin        *metaclient.Snapshot
-	isBackfill bool
+	pin *metaclient.Snapshot
 
 	buffer        writeBuffer
 	tables        []*metapb.TableVersion
@@ -63,15 +62,6 @@ func (c *Client) Begin(r *read.Reader) *Transaction {
 	t := &Transaction{client: c, reader: r, identity: identity, pin: r.RetainSnapshot(), groups: groupSet{groups: map[uint32]groupWrites{}}}
 	r.SetTransaction(t)
 	t.BeginStatement(Statement{})
-	return t
-}
-
-// BeginBackfill starts a transaction whose Put and Insert write versions at the reader's snapshot,
-// beneath newer ones, into an index that nobody reads yet. Its Commit raises the required positions.
-// Rollback does not undo it.
-func (c *Client) BeginBackfill(r *read.Reader) *Transaction {
-	t := c.Begin(r)
-	t.isBackfill = true
 	return t
 }
 

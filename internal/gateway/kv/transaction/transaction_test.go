@@ -39,7 +39,7 @@ func TestTransactions(t *testing.T) {
 	t.Run("Conflicts", f.testConflicts)
 	t.Run("Deadlock", f.testDeadlock)
 	t.Run("LargeTransaction", f.testLargeTransaction)
-	t.Run("Backfill", f.testBackfill)
+	t.Run("LatePrepare", f.testLatePrepare)
 	t.Run("LostCommitReply", f.testLostCommitReply)
 	t.Run("TransfersSurviveFaults", f.testTransfersSurviveFaults)
 }
@@ -137,15 +137,35 @@ func (f writeFixture) testLargeTransaction(t *testing.T) {
 	require.Len(t, values, count)
 }
 
-func (f writeFixture) testBackfill(t *testing.T) {
-	index := kvtest.CreateIndex(t, f.client, 2)
-	first, second := index.MakeKey(1), index.MakeKey(2)
-	backfill := f.client.BeginBackfill(kvtest.BeginReader(t, f.client))
-	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Put(first, []byte("newer")) }))
-	backfill.Put(first, []byte("old"))
-	backfill.Insert(second, []byte("old"))
-	require.NoError(t, backfill.Commit(t.Context()))
-	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"newer", "old"}, first, second)
+func (f writeFixture) testLatePrepare(t *testing.T) {
+	index, proxy := kvtest.CreateIndex(t, f.client), kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	kept, undone := index.MakeKey(1), index.MakeKey(2)
+	writes := client.BeginTransaction(kvtest.BeginReader(t, client))
+	writes.Insert(kept, []byte("kept"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	savepoint := writes.GetSavepoint()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodPrepare {
+			cancel()
+		}
+		return kvtest.Fault{IsDropped: method == storepb.MethodPrepare}
+	})
+	writes.Insert(undone, []byte("undone"))
+	late := writes.BuildNextPrepare(t)
+	require.ErrorIs(t, writes.EndStatement(ctx), context.Canceled)
+	require.NoError(t, writes.RollBackTo(t.Context(), savepoint))
+	require.NoError(t, writes.Commit(t.Context()))
+
+	call := f.client.NewLeaderCall(late.GroupId, storepb.MethodPrepare, late)
+	call.Flush()
+	outcome, err := call.Wait(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, storepb.Code_CODE_FENCED, outcome.Code)
+	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"kept", ""}, kept, undone)
 }
 
 func (f writeFixture) testLostCommitReply(t *testing.T) {
@@ -234,30 +254,6 @@ func (f writeFixture) testTransfersSurviveFaults(t *testing.T) {
 	waitForCommits()
 	f.cluster.Stores[1].Kill()
 	waitForCommits()
-}
-
-// Two rows with one unique key share an entry, so one row's deletion can precede the backfill of the other.
-func TestBackfillSupersedesOnlyEarlierDeletions(t *testing.T) {
-	c, proxy := kvtest.StartCluster(t, 3), kvtest.StartFaultProxy(t)
-	client, deleter := kvtest.OpenClient(t, c, nil, kv.Config{}), kvtest.OpenClient(t, c, proxy, kv.Config{})
-	index := kvtest.CreateIndex(t, deleter)
-	earlier, later := index.MakeKey(1), index.MakeKey(2)
-	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
-		return kvtest.Fault{IsDropped: method == storepb.MethodResolve}
-	})
-	pending := deleter.BeginTransaction(kvtest.BeginReader(t, deleter))
-	pending.Delete(later)
-	require.NoError(t, pending.EndStatement(t.Context()))
-	require.NoError(t, kvtest.CommitWrites(t.Context(), deleter, func(writes *kv.Transaction) { writes.Delete(earlier) }))
-
-	backfill := client.BeginBackfill(kvtest.BeginReader(t, client))
-	backfill.PutNew(earlier, []byte("a"))
-	backfill.PutNew(later, []byte("b"))
-	require.NoError(t, backfill.Commit(t.Context()))
-	kvtest.RequireValues(t, kvtest.BeginReader(t, client), []string{"a", "b"}, earlier, later)
-
-	require.NoError(t, pending.Commit(t.Context()))
-	kvtest.RequireValues(t, kvtest.BeginReader(t, client), []string{"a", ""}, earlier, later)
 }
 
 func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
