@@ -158,13 +158,6 @@ func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
 	return c.getTargetVersion(key)
 }
 
-// HasPrefix reports whether some version has prefix as its index ID and first column.
-func (c *Cursor) HasPrefix(space Space, prefix []byte) bool {
-	c.clearBounds()
-	c.target = space.appendRecordKey(c.target[:0], prefix)
-	return c.check(c.iterator.SeekPrefixGE(c.target))
-}
-
 // ScanKeyVersions visits the versions of key at or below timestamp, newest first.
 func (c *Cursor) ScanKeyVersions(space Space, key []byte, timestamp uint64, visit func(Version)) {
 	for version := c.GetVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {
@@ -267,9 +260,8 @@ func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, vi
 	for isValid && (!isOnePrefix || compareKeys(c.iterator.Key(), c.upper) < 0) {
 		c.enterKey()
 		version, isOnKey := Version{Key: c.key}, true
-		if getTimestamp(c.iterator.Key()) > timestamp {
-			c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
-			isValid = c.seekForward(c.target, isOnePrefix)
+		for steps := 0; isOnKey && getTimestamp(c.iterator.Key()) > timestamp; steps++ {
+			isValid = c.skipVersions(space, timestamp, steps, isOnePrefix)
 			isOnKey = isValid && c.isOnCurrentKey()
 		}
 		if isOnKey {
@@ -279,15 +271,20 @@ func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, vi
 			return
 		}
 		for steps := 0; isOnKey; steps++ {
-			if steps == maxVersionSteps {
-				c.target = space.appendVersionKey(c.target[:0], c.key, 0)
-				isValid = c.seekForward(c.target, isOnePrefix)
-			} else {
-				isValid = c.check(c.iterator.Next())
-			}
+			isValid = c.skipVersions(space, 0, steps, isOnePrefix)
 			isOnKey = isValid && c.isOnCurrentKey()
 		}
 	}
+}
+
+// skipVersions moves toward the version of the current key at timestamp. A seek costs a probe of every level,
+// so it follows only after several steps.
+func (c *Cursor) skipVersions(space Space, timestamp uint64, stepCount int, isOnePrefix bool) bool {
+	if stepCount != maxVersionSteps {
+		return c.check(c.iterator.Next())
+	}
+	c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
+	return c.seekForward(c.target, isOnePrefix)
 }
 
 // scanBackward meets the versions of each key oldest first, so it keeps a copy of the best so far.

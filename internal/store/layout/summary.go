@@ -12,7 +12,9 @@ const (
 	// keysPerWord gives a full level 16 bits per key, and 0.5% false positives.
 	keysPerWord     = 4
 	firstLevelWords = 256
-	levelGrowth     = 4
+	levelGrowth     = 8
+	// A filter that outgrows a level of maxLevelWords is saturated, and answers "maybe". Its extent is about to be merged.
+	maxLevelWords = 128 << 10
 )
 
 var filterSeed = maphash.MakeSeed()
@@ -21,7 +23,7 @@ var filterSeed = maphash.MakeSeed()
 // incomplete: it counts new versions, but answers "maybe" until a survey has added the stored ones, so
 // it has no false negative (I20). It is safe for concurrent use.
 type Summary struct {
-	isComplete atomic.Bool
+	isComplete, isSaturated atomic.Bool
 	// filter has each key, and its index ID and first column.
 	filter atomic.Pointer[filterLevel]
 
@@ -33,6 +35,19 @@ type Summary struct {
 type Statistics struct {
 	Bytes, VersionCount, TombstoneCount int64
 	OldestTimestamp, NewestTimestamp    uint64
+}
+
+// Add counts a version.
+func (s *Statistics) Add(version Entry) {
+	if s.NewestTimestamp == 0 || version.Timestamp < s.OldestTimestamp {
+		s.OldestTimestamp = version.Timestamp
+	}
+	s.NewestTimestamp = max(s.NewestTimestamp, version.Timestamp)
+	s.VersionCount++
+	s.Bytes += int64(version.Size())
+	if !version.IsLive {
+		s.TombstoneCount++
+	}
 }
 
 // EstimateShareThrough returns the fraction of the versions at or below timestamp, supposing that they arrived evenly.
@@ -86,7 +101,7 @@ func (s *Summary) IsEmpty() bool { return s.IsComplete() && s.filter.Load() == n
 
 // MayContain is false only if no version has that key, or that index ID and first column.
 func (s *Summary) MayContain(keyOrPrefix []byte) bool {
-	if !s.IsComplete() {
+	if !s.IsComplete() || s.isSaturated.Load() {
 		return true
 	}
 	level := s.filter.Load()
@@ -97,36 +112,44 @@ func (s *Summary) MayContain(keyOrPrefix []byte) bool {
 func (s *Summary) Add(version Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics, size := &s.statistics, int64(version.Size())
+	s.statistics.Add(version)
+	if s.isSaturated.Load() {
+		return
+	}
 	s.addToFilter(version.Key)
 	if prefixLength := encoding.GetPrefixLength(version.Key); prefixLength < len(version.Key) {
 		s.addToFilter(version.Key[:prefixLength])
 	}
-	if statistics.VersionCount == 0 || version.Timestamp < statistics.OldestTimestamp {
-		statistics.OldestTimestamp = version.Timestamp
-	}
-	statistics.NewestTimestamp = max(statistics.NewestTimestamp, version.Timestamp)
-	statistics.VersionCount++
-	statistics.Bytes += size
-	if !version.IsLive {
-		statistics.TombstoneCount++
-	}
 }
 
+// addToFilter probes only the newest level, since each costs a cache miss.
 func (s *Summary) addToFilter(key []byte) {
 	hash, level := maphash.Bytes(filterSeed, key), s.filter.Load()
 	switch {
 	case level == nil:
 		level = &filterLevel{words: make([]atomic.Uint64, firstLevelWords)}
 		s.filter.Store(level)
-	case level.mayContain(hash):
+	case level.keyCount == maxLevelWords*keysPerWord:
+		s.isSaturated.Store(true)
 		return
 	case level.keyCount == len(level.words)*keysPerWord:
 		level = &filterLevel{words: make([]atomic.Uint64, len(level.words)*levelGrowth), previous: level}
 		s.filter.Store(level)
 	}
-	level.getWord(hash).Or(getMask(hash))
-	level.keyCount++
+	if word, mask := level.getWord(hash), getMask(hash); word.Load()&mask != mask {
+		word.Or(mask)
+		level.keyCount++
+	}
+}
+
+// Subtract discounts versions that are no longer in the extent, and returns the number of the others.
+func (s *Summary) Subtract(removed Statistics) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statistics.Bytes -= removed.Bytes
+	s.statistics.VersionCount -= removed.VersionCount
+	s.statistics.TombstoneCount -= removed.TombstoneCount
+	return s.statistics.VersionCount
 }
 
 // GetStatistics returns the totals of the versions that were added.

@@ -3,7 +3,6 @@ package merger
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func (p *plan) eraseExtent(ctx context.Context, group *mvcc.Group, key []byte, t
 	hasOldVersions := delta.VersionCount > 0 && delta.OldestTimestamp <= timestamp
 	switch {
 	case !hasOldVersions && !isComplete:
-		return key, group.Survey(ctx, key, math.MaxInt64)
+		return key, group.Survey(ctx, key)
 	case !hasOldVersions && !extent.IsClipped():
 		return extent.End, nil
 	case hasOldVersions && group.GetMergeHorizon() < min(timestamp, delta.NewestTimestamp), isInside(*extent, view.FindUnmergeable(extent.Start, extent.End)):

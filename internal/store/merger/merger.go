@@ -47,8 +47,8 @@ func Run(ctx context.Context, engine *mvcc.Engine, settings Settings, hasSpace f
 func (p *plan) execute(ctx context.Context, deadline time.Time, hasSpace func(byteCount int64) bool) (hasWorked bool, err error) {
 	var merges []*candidate
 	for index := range p.candidates {
-		if c := &p.candidates[index]; p.needsSurvey(c) {
-			if err := c.group.Survey(ctx, c.extent.Start, p.getSurveyBytes()); err != nil {
+		if c := &p.candidates[index]; !c.extent.Delta.IsComplete() {
+			if err := c.group.Survey(ctx, c.extent.Start); err != nil {
 				return false, err
 			}
 			hasWorked = true

@@ -20,8 +20,6 @@ const (
 	minTombstoneCount = 1000
 	// Files grow beyond Settings.FileBytes so that a store needs about maxFileCount descriptors at most.
 	maxFileCount = 4096
-	// A survey stops at this multiple of the file size, which is reason enough to merge.
-	surveyFileMultiple = 4
 )
 
 // candidate is an extent of a group, as a plan found it.
@@ -79,12 +77,6 @@ func isInside(extent layout.Extent, span *storepb.Span) bool {
 func (c *candidate) getGain() float64 {
 	deletedBytes := c.delta.TombstoneCount * (c.settled.LogicalBytes / max(c.settled.EntryCount, 1))
 	return c.mergeableShare * float64(c.delta.Bytes+deletedBytes) / float64(max(c.settled.LogicalBytes, 1))
-}
-
-func (p *plan) getSurveyBytes() int64 { return surveyFileMultiple * p.FileBytes }
-
-func (p *plan) needsSurvey(c *candidate) bool {
-	return !c.extent.Delta.IsComplete() && c.delta.Bytes < p.getSurveyBytes()
 }
 
 func (p *plan) needsMerge(c *candidate) bool {

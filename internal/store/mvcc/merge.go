@@ -167,8 +167,8 @@ func (g *Group) commitEdit(edit layout.Edit) error {
 	return err
 }
 
-// Survey completes the summary of the extent that contains key, unless it has over maxBytes of versions.
-func (g *Group) Survey(ctx context.Context, key []byte, maxBytes int64) (err error) {
+// Survey completes the summary of the extent that contains key.
+func (g *Group) Survey(ctx context.Context, key []byte) (err error) {
 	var delta disk.Cursor
 	defer delta.Close()
 	// Under the lock, each version is either visible to the cursor, or will be added when it is written.
@@ -180,12 +180,11 @@ func (g *Group) Survey(ctx context.Context, key []byte, maxBytes int64) (err err
 	delta.ScanVersions(g.getSpace(spaceVersions), extent.Start, extent.End, func(stored disk.Version) bool {
 		version := layout.DecodeVersion(stored)
 		extent.Delta.Add(version)
-		maxBytes -= int64(version.Size())
 		err = pacer.step(version.Size())
-		return err == nil && maxBytes > 0
+		return err == nil
 	})
 	err = errors.Join(err, delta.Err())
-	if err == nil && maxBytes > 0 {
+	if err == nil {
 		extent.Delta.MarkComplete()
 	}
 	return err

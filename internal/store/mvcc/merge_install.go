@@ -15,9 +15,11 @@ type installLimits struct {
 	// pointDeletionCount is the number of versions up to which a part deletes them one by one. Each range
 	// deletion in the memtable slows the reads after the next one.
 	pointDeletionCount int
+	// The rest of an extent keeps its summary if it has over surveyedCount versions, and otherwise gets an exact one.
+	surveyedCount int64
 }
 
-var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionCount: 512}
+var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionCount: 512, surveyedCount: 64 << 10}
 
 // mergePart describes the delta of the next part of a merge. Its versions at or below the horizon are
 // merged, and the others survive.
@@ -29,6 +31,9 @@ type mergePart struct {
 	mergedCount       int
 	// survivors is packed.
 	survivors []byte
+	// lastExtent is the one that the part has reached, and scanned counts the part's versions in it.
+	lastExtent *layout.Extent
+	scanned    layout.Statistics
 }
 
 type mergedVersion struct {
@@ -58,9 +63,10 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 	g.applyMutex.Lock()
 	m.end, m.isCapturing, m.captured = result.End, true, nil
 	delta.Open(g.engine.db, disk.CheckView)
+	list := g.list
 	g.applyMutex.Unlock()
 
-	part := &mergePart{end: result.End}
+	part := &mergePart{end: result.End, lastExtent: list.Find(m.partStart)}
 	var previousKey []byte
 	var err error
 	delta.ScanVersions(g.getSpace(spaceVersions), m.partStart, m.end, func(stored disk.Version) bool {
@@ -69,6 +75,10 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 			return false
 		}
 		version := layout.DecodeVersion(stored)
+		if !layout.IsBelow(stored.Key, part.lastExtent.End) {
+			part.lastExtent, part.scanned = list.Find(stored.Key), layout.Statistics{}
+		}
+		part.scanned.Add(version)
 		if part.mergedCount == 0 && !bytes.Equal(stored.Key, previousKey) {
 			// No deletion will cover the earlier keys.
 			part.survivors = part.survivors[:0]
@@ -125,8 +135,9 @@ func (m *merge) installPart(result layout.Extent, part *mergePart) error {
 			}
 		}
 	}
-	isLast := bytes.Equal(part.end, result.End)
+	isRestLarge := part.lastExtent.Delta.IsComplete() && part.lastExtent.Delta.Subtract(part.scanned) > g.engine.installLimits.surveyedCount
+	keepsSummary := isRestLarge || !bytes.Equal(part.end, result.End)
 	m.partStart, result.End = part.end, part.end
 	g.settledIndex = max(g.settledIndex, m.appliedIndex)
-	return g.commitEdit(g.list.Replace(result, !isLast))
+	return g.commitEdit(g.list.Replace(result, keepsSummary))
 }

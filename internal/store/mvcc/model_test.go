@@ -128,7 +128,7 @@ func (m *model) changeLayout(store *testStore) {
 		require.NoError(m.t, store.engine.ReleaseUnlisted())
 	case 1, 2:
 		for _, extent := range group.list.Extents() {
-			require.NoError(m.t, group.Survey(m.t.Context(), extent.Start, 1<<m.random.IntN(30)))
+			require.NoError(m.t, group.Survey(m.t.Context(), extent.Start))
 		}
 	default:
 		_, err := group.Merge(m.t.Context(), group.list.Find(m.pickKey()).Start, nil, 1<<m.random.IntN(18))
