@@ -130,9 +130,10 @@ var limitWithOffset = &function{name: "+", syntax: operatorSyntax, result: types
 	}}
 
 // NewLimitWithOffset returns the number of rows that LIMIT count OFFSET offset consumes. offset may be nil.
+// The sum is not folded, so that it is estimated alike for a literal and a parameter.
 func NewLimitWithOffset(count, offset Expr) Expr {
 	if offset == nil {
 		return count
 	}
-	return limitWithOffset.newCall(count, offset)
+	return &Call{Arguments: []Expr{count, offset}, function: limitWithOffset}
 }

@@ -8,25 +8,22 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// Aggregation lets a store combine the entries of a span that are identical in KeyColumns.
+// Aggregation lets a store combine the entries of a span that are identical in Keys or, if it has an Order,
+// leave out those that are not among the first Count in that order. CanAttempt holds for all its expressions.
 //
 // The first entry of each group is sent as usual and in its place. If later entries were combined with
 // it, an entry with an empty key follows, whose value is the partial result of those later entries:
 // for each of Calls a packed count of the values that are not NULL, and their packed aggregate.
 // Without Calls the later entries are just left out.
 //
-// Combining is optional. A store sends an entry as the first of another group if it lacks room, if a
-// value is large, or if it predates this format, so a result never depends on what was combined.
+// Combining is optional. A store sends an entry as the first of another group if it lacks capacity, if a
+// value is large, or if an expression fails, so a result never depends on what was combined.
 type Aggregation struct {
-	KeyColumns []int
-	Calls      []Call
-}
-
-// Call is an aggregate for which Function.GetPartialName is not empty.
-type Call struct {
-	Function *expr.Aggregate
-	// Column is the table position of the argument. count(*) ignores it.
-	Column int
+	Keys []expr.Expr
+	// Calls have a GetPartialName that is not empty.
+	Calls []*expr.Aggregate
+	Order []expr.OrderKey
+	Count expr.Expr
 }
 
 // Part is what a partial result holds for one call.
@@ -46,41 +43,46 @@ func ReadPart(partial []byte) (part Part, rest []byte, err error) {
 	return Part{count.Int(), value}, partial[end:], nil
 }
 
-// noArgument is the type OID of the argument of count(*).
-const noArgument = 0
-
-// appendPacked appends the decoder, the key count, and each call's name, slot and type OID. The keys
-// take the first slots.
-func (a *Aggregation) appendPacked(buffer []byte, layout *encoding.IndexLayout) ([]byte, error) {
-	positions := slices.Clone(a.KeyColumns)
-	var calls []byte
-	for _, call := range a.Calls {
-		slot, oid := 0, noArgument
-		if argument := call.Function.Argument; argument != nil {
-			if slot, oid = slices.Index(positions, call.Column), int(argument.Type().OID()); slot < 0 {
-				slot, positions = len(positions), append(positions, call.Column)
-			}
+// appendPacked appends the slot count, the decoder, and three counted lists: the keys, each call's name and
+// arguments, and each sort key's directions and value. Count follows if there are sort keys.
+func (a *Aggregation) appendPacked(buffer []byte, layout *encoding.IndexLayout, c *compiler) ([]byte, error) {
+	isValid := true
+	appendList := func(values ...expr.Expr) {
+		values = slices.DeleteFunc(slices.Clone(values), func(value expr.Expr) bool { return value == nil })
+		c.nodes = appendIntegers(c.nodes, len(values))
+		for _, value := range values {
+			isValid = isValid && c.compileNode(value, 0)
 		}
-		calls = appendIntegers(types.NewText(call.Function.GetPartialName()).AppendPacked(calls), slot, oid)
 	}
-	slots := make([]encoding.ColumnSlot, len(positions))
-	for slot, position := range positions {
-		slots[slot] = encoding.ColumnSlot{Column: position, Slot: slot}
+	appendList(a.Keys...)
+	c.nodes = appendIntegers(c.nodes, len(a.Calls))
+	for _, call := range a.Calls {
+		c.nodes = types.NewText(call.GetPartialName()).AppendPacked(c.nodes)
+		appendList(call.Argument)
 	}
-	decoder, err := encoding.NewDecoder(layout, slots)
+	c.nodes = appendIntegers(c.nodes, len(a.Order))
+	for _, key := range a.Order {
+		c.nodes = types.NewBool(key.NullsFirst).AppendPacked(types.NewBool(key.Descending).AppendPacked(c.nodes))
+		isValid = isValid && c.compileNode(key.Value, 0)
+	}
+	isValid = isValid && (len(a.Order) == 0 || c.compileNode(a.Count, 0))
+	if !isValid {
+		return nil, newProgramError("its aggregation cannot be evaluated by a store")
+	}
+	decoder, err := encoding.NewDecoder(layout, c.used)
 	if err != nil {
 		return nil, err
 	}
-	buffer = types.NewBytes(decoder.AppendPacked(nil)).AppendPacked(buffer)
-	return append(appendIntegers(buffer, len(a.KeyColumns)), calls...), nil
+	return append(types.NewBytes(decoder.AppendPacked(nil)).AppendPacked(appendIntegers(buffer, len(c.used))), c.nodes...), nil
 }
 
 // compiledAggregation is an Aggregation in the form that the store runs.
 type compiledAggregation struct {
-	decoder  *encoding.Decoder
-	row      []types.Datum
-	keyCount int
-	calls    []compiledCall
+	Aggregation
+	decoder *encoding.Decoder
+	row     []types.Datum
+	// values has the arguments of the calls for the current entry.
+	values []types.Datum
 	// onlyCountsRows marks count(*) without keys, which need not look at an entry.
 	onlyCountsRows bool
 	// maxPartialBytes bounds the length of the partial result of a group.
@@ -89,47 +91,46 @@ type compiledAggregation struct {
 	accumulators []expr.Accumulator
 }
 
-type compiledCall struct {
-	function *expr.Aggregate
-	// slot is negative for count(*).
-	slot int
+// maxPackedScalarBytes is a tag and 8 bytes.
+const maxPackedScalarBytes = 9
+
+func (p *parser) readList() (values []expr.Expr) {
+	for range p.readCount() {
+		values = append(values, p.readNode(0))
+	}
+	return values
 }
 
-const (
-	// maxPackedScalarBytes is a tag and 8 bytes.
-	maxPackedScalarBytes = 9
-	// maxKeyCount is far above the column count of a table.
-	maxKeyCount = 1 << 12
-)
-
-func compileAggregation(values []types.Datum) (_ *compiledAggregation, err error) {
-	const headerLength, callLength = 2, 3
-	if len(values)%callLength != headerLength || uint64(values[1].Int()) > maxKeyCount {
-		return nil, newProgramError("its aggregation is truncated")
+func (p *parser) readAggregation() *compiledAggregation {
+	p.slotCount = p.readCount()
+	a := &compiledAggregation{row: make([]types.Datum, p.slotCount), decoder: p.readDecoder(p.slotCount)}
+	if a.decoder == nil {
+		p.fail("its aggregation has no decoder")
 	}
-	result := &compiledAggregation{keyCount: int(values[1].Int())}
-	result.row = make([]types.Datum, result.keyCount+len(values)/callLength)
-	if result.decoder, err = encoding.UnpackDecoder(values[0].Bytes(), len(result.row)); err != nil {
-		return nil, err
-	}
-	for fields := range slices.Chunk(values[headerLength:], callLength) {
-		call := compiledCall{slot: -1}
-		var arguments []expr.Expr
-		if oid := uint32(fields[2].Int()); oid != noArgument {
-			dataType, isKnown := types.LookupOID(oid, -1)
-			if call.slot = int(fields[1].Int()); !isKnown || dataType.CheckColumnType() != nil || uint(call.slot) >= uint(len(result.row)) {
-				return nil, newProgramError("an aggregate has an invalid argument")
-			}
-			arguments = append(arguments, expr.NewColumn(call.slot, "", dataType))
+	a.Keys = p.readList()
+	for range p.readCount() {
+		name, arguments := p.readValue().Text(), p.readList()
+		if p.err != nil {
+			return nil
 		}
-		if call.function, err = expr.NewAggregate(fields[0].Text(), arguments); err != nil || call.function.GetPartialName() != call.function.Name {
-			return nil, newProgramError("it has an aggregate without partial results")
+		call, err := expr.NewAggregate(name, arguments)
+		if err != nil || call.GetPartialName() != name {
+			p.fail("it has an aggregate without partial results")
+			return nil
 		}
-		result.calls, result.maxPartialBytes = append(result.calls, call), result.maxPartialBytes+2*maxPackedScalarBytes
-		if !call.function.Type().IsScalar() {
-			result.maxPartialBytes += expr.MaxPartialBytes
+		a.Calls = append(a.Calls, call)
+		a.maxPartialBytes += 2 * maxPackedScalarBytes
+		if !call.Type().IsScalar() {
+			a.maxPartialBytes += expr.MaxPartialBytes
 		}
 	}
-	result.onlyCountsRows = result.keyCount == 0 && len(result.calls) == 1 && result.calls[0].slot < 0
-	return result, nil
+	for range p.readCount() {
+		a.Order = append(a.Order, expr.OrderKey{Descending: p.readValue().Bool(), NullsFirst: p.readValue().Bool(), Value: p.readNode(0)})
+	}
+	if len(a.Order) > 0 {
+		a.Count = p.readNode(0)
+	}
+	a.values = make([]types.Datum, len(a.Calls))
+	a.onlyCountsRows = len(a.Keys) == 0 && len(a.Calls) == 1 && a.Calls[0].Argument == nil
+	return a
 }

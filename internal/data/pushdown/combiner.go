@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -23,12 +24,15 @@ const (
 type Combiner struct {
 	// aggregation is nil if the program has none.
 	aggregation *compiledAggregation
+	context     *expr.Context
+	top         topKeys
 	groups      []group
 	// indexes finds a group by the hash of its key. lastIndex, the group of the last entry, is tried first.
 	indexes   map[uint64]int
 	lastIndex int
 	// keys holds the keys of the groups, and key that of the last entry.
 	keys, key []byte
+	hasKey    bool
 	// counts has the number of values that each accumulator has taken.
 	counts  []int64
 	scratch []byte
@@ -49,10 +53,11 @@ func (c *Combiner) Reset(evaluator *Evaluator) {
 			c.aggregation.accumulators, *c = nil, Combiner{}
 		}
 		clear(c.indexes)
+		c.top = topKeys{}
 		c.aggregation, c.groups, c.keys, c.counts = nil, c.groups[:0], c.keys[:0], c.counts[:0]
 	}
 	if evaluator.current != nil {
-		c.aggregation = evaluator.current.aggregation
+		c.aggregation, c.context = evaluator.current.aggregation, &evaluator.context
 	}
 }
 
@@ -71,29 +76,33 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 	if err := a.decoder.Decode(key, value, a.row, &c.scratch); err != nil {
 		return false, err
 	}
-	for _, column := range a.row[:a.keyCount] {
-		c.key = column.AppendPacked(c.key)
+	c.hasKey = false
+	if len(a.Order) > 0 {
+		return c.isBeyondTop(), nil
 	}
-	if !c.findGroup() {
-		return false, nil
-	}
-	for _, call := range a.calls {
-		if call.slot >= 0 && !call.function.FitsPartial(a.row[call.slot]) {
+	for _, expression := range a.Keys {
+		keyValue, err := expression.Eval(c.context, a.row)
+		if err != nil {
 			return false, nil
 		}
+		c.key = keyValue.AppendPacked(c.key)
+	}
+	c.hasKey = true
+	if !c.findGroup() || !c.evaluateArguments() {
+		return false, nil
 	}
 	current := &c.groups[c.lastIndex]
-	if current.firstAccumulator < 0 && len(a.calls) > 0 {
+	if current.firstAccumulator < 0 && len(a.Calls) > 0 {
 		if len(c.counts) >= maxAccumulatorCount || !reserve(a.maxPartialBytes) {
 			return false, nil
 		}
 		current.firstAccumulator = c.addAccumulators()
 	}
-	for i, call := range a.calls {
+	for i, call := range a.Calls {
 		index := current.firstAccumulator + i
-		if call.slot < 0 {
+		if call.Argument == nil {
 			c.counts[index]++
-		} else if argument := a.row[call.slot]; !argument.IsNull() {
+		} else if argument := a.values[i]; !argument.IsNull() {
 			c.counts[index]++
 			if err := a.accumulators[index].Add(argument); err != nil {
 				return false, err
@@ -101,6 +110,22 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 		}
 	}
 	return true, nil
+}
+
+// evaluateArguments reports whether all arguments can be added to a partial result.
+func (c *Combiner) evaluateArguments() bool {
+	a := c.aggregation
+	for i, call := range a.Calls {
+		if call.Argument == nil {
+			continue
+		}
+		value, err := call.Argument.Eval(c.context, a.row)
+		if err != nil || !call.FitsPartial(value) {
+			return false
+		}
+		a.values[i] = value
+	}
+	return true
 }
 
 // findGroup sets lastIndex to the group of c.key, and reports whether there is one.
@@ -112,7 +137,8 @@ func (c *Combiner) findGroup() bool {
 		return true
 	}
 	index, found := c.indexes[xxhash.Sum64(c.key)]
-	if found = found && c.hasCurrentKey(index); found {
+	found = found && c.hasCurrentKey(index)
+	if found {
 		c.lastIndex = index
 	}
 	return found
@@ -125,24 +151,26 @@ func (c *Combiner) hasCurrentKey(index int) bool {
 // addAccumulators starts the accumulators of a group, and returns the index of the first.
 func (c *Combiner) addAccumulators() int {
 	a, first := c.aggregation, len(c.counts)
-	for i, call := range a.calls {
-		if c.counts = append(c.counts, 0); first+i < len(a.accumulators) {
+	for i, call := range a.Calls {
+		c.counts = append(c.counts, 0)
+		if first+i < len(a.accumulators) {
 			a.accumulators[first+i].Reset()
 		} else {
-			a.accumulators = append(a.accumulators, call.function.NewAccumulator())
+			a.accumulators = append(a.accumulators, call.NewAccumulator())
 		}
 	}
 	return first
 }
 
-// AddGroup makes the entry that Combine has just refused the first of a group, if there is room.
+// AddGroup makes the entry that Combine has just refused the first of a group, if there is capacity.
 func (c *Combiner) AddGroup(offset int) {
-	if len(c.groups) == maxGroupCount {
+	if !c.hasKey || len(c.groups) == maxGroupCount {
 		return
 	}
 	c.lastIndex = len(c.groups)
 	c.groups = append(c.groups, group{keyStart: len(c.keys), keyEnd: len(c.keys) + len(c.key), offset: offset, firstAccumulator: -1})
-	if c.keys = append(c.keys, c.key...); len(c.key) == 0 {
+	c.keys = append(c.keys, c.key...)
+	if len(c.key) == 0 {
 		return
 	}
 	if c.indexes == nil {
@@ -159,7 +187,7 @@ func (c *Combiner) VisitPartials(visit func(offset int, partial []byte)) error {
 			continue
 		}
 		c.scratch = slices.Grow(c.scratch[:0], a.maxPartialBytes)
-		for i := range a.calls {
+		for i := range a.Calls {
 			index := current.firstAccumulator + i
 			result, err := a.accumulators[index].GetResult()
 			if err != nil {

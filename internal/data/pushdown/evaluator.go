@@ -124,41 +124,29 @@ func newProgramError(cause string) error {
 	return sqlerror.New(pgerrcode.InternalError, "invalid pushdown program: "+cause)
 }
 
-func compileTemplate(source []byte) (_ *compiledTemplate, err error) {
-	const headerLength = 5
-	values := types.AppendElements(nil, types.NewBytes(source))
-	if len(values) < headerLength || values[0].Int() != formatVersion {
-		return nil, newProgramError("it is truncated or has an unknown format version")
+func compileTemplate(source []byte) (*compiledTemplate, error) {
+	p := &parser{remaining: types.AppendElements(nil, types.NewBytes(source))}
+	if p.readValue().Int() != formatVersion {
+		p.fail("it has an unknown format version")
 	}
-	slotCount, operandCount, projection, filterDecoder := values[1].Int(), values[2].Int(), values[3], values[4]
-	if uint64(slotCount) > uint64(len(values)) || uint64(operandCount) > uint64(len(values)) {
-		return nil, newProgramError("it has more slots or operands than nodes")
+	p.slotCount = p.readCount()
+	p.operandTypes = make([]types.Type, p.readCount())
+	template := &compiledTemplate{source: source, operandTypes: p.operandTypes, row: make([]types.Datum, p.slotCount)}
+	template.projection = p.readDecoder(1)
+	template.filterDecoder = p.readDecoder(p.slotCount)
+	if template.filterDecoder != nil {
+		template.filter = p.readNode(0)
 	}
-	template := &compiledTemplate{source: source, operandTypes: make([]types.Type, operandCount), row: make([]types.Datum, slotCount)}
-	if !projection.IsNull() {
-		if template.projection, err = encoding.UnpackDecoder(projection.Bytes(), 1); err != nil {
-			return nil, err
-		}
+	if len(p.remaining) > 0 {
+		template.sampleLevel = int(p.readValue().Int())
 	}
-	remaining := values[headerLength:]
-	if !filterDecoder.IsNull() {
-		if template.filterDecoder, err = encoding.UnpackDecoder(filterDecoder.Bytes(), len(template.row)); err != nil {
-			return nil, err
-		}
-		if template.filter, err = template.parseNode(&remaining, 0); err != nil {
-			return nil, err
-		}
+	if len(p.remaining) > 0 {
+		template.aggregation = p.readAggregation()
 	}
-	if len(remaining) > 0 {
-		template.sampleLevel = int(remaining[0].Int())
-	}
-	if len(remaining) > 1 {
-		template.aggregation, err = compileAggregation(remaining[1:])
-	}
-	if err == nil && template.projection != nil {
+	if p.err == nil && template.projection != nil {
 		template.skippedFields = ^template.getFieldMask()
 	}
-	return template, err
+	return template, p.err
 }
 
 func (t *compiledTemplate) getFieldMask() uint64 {
@@ -170,51 +158,4 @@ func (t *compiledTemplate) getFieldMask() uint64 {
 		mask |= t.aggregation.decoder.GetFieldMask()
 	}
 	return mask
-}
-
-// parseNode consumes one node and its operands from *nodes.
-func (t *compiledTemplate) parseNode(nodes *[]types.Datum, depth int) (_ expr.Expr, err error) {
-	if len(*nodes) < 3 || depth > maxDepth {
-		return nil, newProgramError("its filter is truncated or too deep")
-	}
-	opcode, first, second := (*nodes)[0].Int(), uint64((*nodes)[1].Int()), uint64((*nodes)[2].Int())
-	*nodes = (*nodes)[3:]
-	dataType, isKnownType := types.LookupOID(uint32(second), -1)
-	switch isKnownType = isKnownType && dataType != types.Unknown; {
-	case opcode == opcodeColumn && isKnownType && first < uint64(len(t.row)):
-		return expr.NewColumn(int(first), "", dataType), nil
-	case opcode == opcodeOperand && isKnownType && first < uint64(len(t.operandTypes)) && t.operandTypes[first] == types.Unknown:
-		t.operandTypes[first] = dataType
-		return &expr.Parameter{Index: int(first), DataType: dataType}, nil
-	case first > uint64(len(*nodes)) || second > uint64(expr.GreaterOrEqual):
-		return nil, newProgramError("its filter has an invalid node")
-	}
-	children := make([]expr.Expr, first)
-	for index := range children {
-		if children[index], err = t.parseNode(nodes, depth+1); err != nil {
-			return nil, err
-		}
-	}
-	return buildNode(opcode, uint8(second), children)
-}
-
-func buildNode(opcode int64, argument uint8, children []expr.Expr) (expr.Expr, error) {
-	operator, half := expr.CompareOperator(argument), len(children)/2
-	switch {
-	case opcode == opcodeAnd:
-		return expr.NewAnd(children...)
-	case opcode == opcodeOr:
-		return expr.NewOr(children...)
-	case opcode == opcodeNot && len(children) == 1:
-		return expr.NewNot(children[0])
-	case opcode == opcodeNullTest && len(children) == 1:
-		return expr.NewNullTest(children[0], argument != 0)
-	case opcode == opcodeLike && len(children) == 2:
-		return &expr.Like{Operand: children[0], Pattern: children[1], IgnoreCase: argument != 0}, nil
-	case opcode == opcodeComparison:
-		return expr.NewRowComparison(operator, children[:half], children[half:])
-	case (opcode == opcodeAny || opcode == opcodeAll) && len(children) == 2:
-		return expr.NewQuantified(operator.String(), opcode == opcodeAll, children[0], children[1])
-	}
-	return nil, newProgramError("its filter has an invalid node")
 }

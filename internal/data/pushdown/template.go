@@ -2,7 +2,8 @@
 //
 // The gateway compiles a Template once per plan, and binds it to a program once per execution. The
 // filter's column-free subexpressions, its operands, are evaluated by the gateway, so a program
-// holds only comparisons and boolean logic, which cannot fail and do not depend on the session.
+// filters by comparisons and boolean logic, which cannot fail and do not depend on the session. Calls
+// appear only where they save work: if one fails, the store sends the entry and the gateway decides.
 // The store rebuilds the filter with the constructors of package expr, so both sides share one
 // definition of every operator.
 //
@@ -29,30 +30,6 @@ import (
 )
 
 const formatVersion = 1
-
-// A node is an opcode and two integers, followed by its operand nodes. Comparisons come last.
-const (
-	opcodeColumn     = iota // slot, type OID
-	opcodeOperand           // operand index, type OID
-	opcodeAnd               // node count
-	opcodeOr                // node count
-	opcodeNot               // node count
-	opcodeNullTest          // node count, is negated
-	opcodeLike              // node count, ignores case
-	opcodeComparison        // node count (both rows), operator
-	opcodeAny               // node count, operator
-	opcodeAll               // node count, operator
-)
-
-// maxDepth bounds the nesting of a filter, and so the store's recursion.
-const maxDepth = 64
-
-// CanPush reports whether the store can evaluate the condition on entries whose columns are
-// decoded into slots. It cannot if condition reads another slot or can fail.
-func CanPush(condition expr.Expr, slots []encoding.ColumnSlot) bool {
-	// One level is left for the conjunction that joins pushed conditions.
-	return (&compiler{available: slots}).compileNode(condition, 1)
-}
 
 // Template is the part of a program that is the same for all executions of a plan. It is immutable.
 type Template struct {
@@ -134,13 +111,15 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 		}
 		packedFilterDecoder = types.NewBytes(decoder.AppendPacked(nil))
 	}
-	body := appendIntegers(nil, formatVersion, len(state.used), len(state.operands))
-	body = append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(body)), state.nodes...)
+	slotCount := len(state.used)
+	body := append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(nil)), state.nodes...)
 	if aggregation != nil {
-		if body, err = aggregation.appendPacked(appendIntegers(body, 0), layout); err != nil {
+		state = &compiler{available: slots, operands: state.operands, mayFail: true}
+		if body, err = aggregation.appendPacked(appendIntegers(body, 0), layout, state); err != nil {
 			return nil, err
 		}
 	}
+	body = append(appendIntegers(nil, formatVersion, slotCount, len(state.operands)), body...)
 	return &Template{packed: types.NewBytes(body).AppendPacked(nil), operands: state.operands}, nil
 }
 
@@ -175,106 +154,4 @@ func appendIntegers(buffer []byte, values ...int) []byte {
 		buffer = types.NewInt(int64(value)).AppendPacked(buffer)
 	}
 	return buffer
-}
-
-// compiler serializes a filter, and numbers the columns that it reads from zero.
-type compiler struct {
-	available []encoding.ColumnSlot
-	used      []encoding.ColumnSlot
-	operands  []operand
-	nodes     []byte
-}
-
-// compileNode appends node, and reports whether the store can evaluate it.
-func (c *compiler) compileNode(node expr.Expr, depth int) bool {
-	if depth > maxDepth {
-		return false
-	}
-	if !expr.HasColumn(node) {
-		return c.compileOperand(operand{expression: node}, node.Type())
-	}
-	if column, ok := node.(*expr.Column); ok {
-		return c.compileColumn(column)
-	}
-	opcode, argument, ok := describeNode(node)
-	if !ok {
-		return false
-	}
-	children := node.Operands()
-	c.nodes = appendIntegers(c.nodes, opcode, len(children), argument)
-	for index, child := range children {
-		switch {
-		case opcode == opcodeLike && index == 1:
-			ok = c.compileOperand(operand{expression: child, isLikePattern: true}, child.Type())
-		case opcode >= opcodeComparison:
-			ok = c.compileComparand(child, children[(index+len(children)/2)%len(children)].Type(), depth+1)
-		default:
-			ok = c.compileNode(child, depth+1)
-		}
-		if !ok {
-			return false
-		}
-	}
-	return true
-}
-
-// compileComparand appends one side of a comparison. Two conversions to otherType must not happen
-// at the store: that to timestamptz needs the time zone, and that of a numeric to a float can fail.
-// The gateway does them, which it can only for an operand.
-func (c *compiler) compileComparand(node expr.Expr, otherType types.Type, depth int) bool {
-	source, target := node.Type().Element(), otherType.Element().Base()
-	if source.Kind >= target.Kind || source.Kind != types.KindNumeric && target != types.TimestampTZ {
-		return c.compileNode(node, depth)
-	}
-	convert, _ := types.GetKeyConverter(source, target)
-	if node.Type().IsArray {
-		target = target.Array()
-	}
-	return c.compileOperand(operand{expression: node, convert: convert}, target)
-}
-
-func (c *compiler) compileOperand(value operand, dataType types.Type) bool {
-	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(dataType.OID()))
-	c.operands = append(c.operands, value)
-	return !expr.HasColumn(value.expression) && !expr.IsVolatile(value.expression)
-}
-
-func (c *compiler) compileColumn(column *expr.Column) bool {
-	index := slices.IndexFunc(c.available, func(pair encoding.ColumnSlot) bool { return pair.Slot == column.Slot })
-	if index < 0 {
-		return false
-	}
-	position := c.available[index].Column
-	slot := slices.IndexFunc(c.used, func(pair encoding.ColumnSlot) bool { return pair.Column == position })
-	if slot < 0 {
-		slot = len(c.used)
-		c.used = append(c.used, encoding.ColumnSlot{Column: position, Slot: slot})
-	}
-	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, int(column.Type().OID()))
-	return true
-}
-
-func describeNode(node expr.Expr) (opcode, argument int, ok bool) {
-	switch node := node.(type) {
-	case *expr.And:
-		return opcodeAnd, 0, true
-	case *expr.Or:
-		return opcodeOr, 0, true
-	case *expr.Not:
-		return opcodeNot, 0, true
-	case *expr.NullTest:
-		return opcodeNullTest, int(types.NewBool(node.IsNegated).Int()), true
-	case *expr.Like:
-		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), true
-	case *expr.Comparison:
-		return opcodeComparison, int(node.Operator), true
-	case *expr.RowComparison:
-		return opcodeComparison, int(node.Operator), true
-	case *expr.Quantified:
-		if node.IsAll {
-			return opcodeAll, int(node.Operator), true
-		}
-		return opcodeAny, int(node.Operator), true
-	}
-	return 0, 0, false
 }

@@ -16,8 +16,8 @@ const (
 	// headStartKeyCount is how many keys the preferred branch examines before the others start. It covers an
 	// ordinary page. Concurrent input rows get less, since each would waste it.
 	headStartKeyCount, concurrentHeadStartKeyCount = 768, 96
-	// firstSliceKeyCount is how many keys each branch may examine once all have started.
-	firstSliceKeyCount = 48
+	// minSliceKeyCount is the least number of keys by which the limit of a branch grows.
+	minSliceKeyCount = 48
 )
 
 var planChanges = promauto.NewCounter(prometheus.CounterOpts{
@@ -70,8 +70,10 @@ type alternativesExpansion struct {
 	demand   demand
 	inputRow heldRow
 	branches []branch
+	// firstIndex is that of the branch with the head start.
+	firstIndex int
 	// sliceKeyCount is what each competing branch has been granted, beyond the head start.
-	sliceKeyCount int
+	sliceKeyCount, headStartKeyCount int
 	// winner is nil until it is known. Its held rows are emitted first, and emittedCount counts them.
 	winner       *branch
 	emittedCount int
@@ -99,7 +101,9 @@ func (a *alternativesExpansion) start() error {
 	if maxRows := a.query.options.MaxBatchRows; maxRows > 0 {
 		headStart = min(headStart, maxRows)
 	}
-	a.startBranch(a.lastWinnerIndex, max(headStart, 2*a.meanKeyCount))
+	a.headStartKeyCount = headStart
+	a.firstIndex = a.lastWinnerIndex
+	a.startBranch(a.firstIndex, max(headStart, 2*a.meanKeyCount))
 	return nil
 }
 
@@ -219,7 +223,12 @@ func (a *alternativesExpansion) grantKeys() {
 			a.startBranch(i, 0)
 		}
 	}
-	grantedCount := max(a.sliceKeyCount/max(2*a.countBranches(branchRunning)-3, 1), firstSliceKeyCount)
+	divisor := max(2*a.countBranches(branchRunning)-3, 1)
+	grantedCount := max(max(a.sliceKeyCount, a.headStartKeyCount/2)/divisor, minSliceKeyCount)
+	if a.sliceKeyCount == 0 {
+		// The head start counts as the first slice of its branch.
+		a.branches[a.firstIndex].meter.limitKeyCount -= grantedCount
+	}
 	a.sliceKeyCount += grantedCount
 	for i := range a.branches {
 		a.branches[i].meter.limitKeyCount += grantedCount

@@ -14,6 +14,8 @@ type keyMeter struct {
 	// parent is the meter of an enclosing branch, or nil.
 	parent                  *keyMeter
 	keyCount, limitKeyCount int
+	// reservedKeyCount is the part of keyCount that spans in flight may turn out not to need.
+	reservedKeyCount int
 	// isExhausted reports that the meter has refused a required request.
 	isExhausted bool
 }
@@ -26,6 +28,8 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 		remainingCount := m.limitKeyCount - m.keyCount
 		if !isRequired {
 			remainingCount = remainingCount/2 - minAllowance
+		} else if remainingCount < minSliceKeyCount {
+			remainingCount = min(remainingCount+m.reservedKeyCount, minSliceKeyCount)
 		}
 		if remainingCount < minAllowance {
 			remainingCount = 0
@@ -36,8 +40,9 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 	return allowance
 }
 
-func (m *keyMeter) charge(keyCount int) {
+func (m *keyMeter) charge(keyCount, reservedKeyCount int) {
 	for ; m != nil; m = m.parent {
 		m.keyCount += keyCount
+		m.reservedKeyCount += reservedKeyCount
 	}
 }

@@ -1,6 +1,10 @@
 package exec
 
-import "ordex.invalid/ordex.git/internal/gateway/plan"
+import (
+	"cmp"
+
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
 
 // lookup is the index scan, the double read and the lookup join. It takes an ordered stream of rows,
 // derives positions from each, has many of them fetched in parallel, and emits the matches in
@@ -119,7 +123,7 @@ func (l *lookup) requestHead(head *position, isRequired bool) (bool, error) {
 		return false, nil
 	}
 	if isSparseSpan(head) {
-		if isDivided, err := l.window.divideHead(head); isDivided {
+		if isDivided, err := l.window.divideHead(head, l.sizer.isLazy); isDivided {
 			return true, err
 		}
 	}
@@ -133,7 +137,7 @@ func (l *lookup) requestHead(head *position, isRequired bool) (bool, error) {
 func (l *lookup) startHeadPage(head *position, isRequired bool) (bool, error) {
 	isStarted, err := l.request(l.window.getPositionsFromHead(), l.sizer.getPositionLimit(), &l.sizer, isRequired)
 	if isStarted && err == nil && (head.pageCount > 0 || head.stallCount > 0) {
-		err = l.continueLaterPositions()
+		err = cmp.Or(l.continueParts(), l.continueLaterPositions())
 	}
 	return isStarted, err
 }
@@ -142,7 +146,7 @@ func (l *lookup) startHeadPage(head *position, isRequired bool) (bool, error) {
 func (l *lookup) pollHead(head *position) (bool, error) {
 	done, err := l.poll(head)
 	if !done && err == nil {
-		err = l.readAhead()
+		err = cmp.Or(l.continueParts(), l.readAhead())
 	}
 	if head.state == positionRequested {
 		l.query.awaitedPage = head.page

@@ -103,7 +103,7 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 		spanKeyLimit := max(maxKeyCount/len(p.positions), minSpanKeyLimit)
 		b.options.SpanKeyLimit = max(b.options.SpanKeyLimit, spanKeyLimit)
 		p.meter, p.chargedKeyCount = q.meter, len(p.positions)+p.spanCount*(spanKeyLimit-1)
-		p.meter.charge(p.chargedKeyCount)
+		p.meter.charge(p.chargedKeyCount, p.chargedKeyCount-len(p.positions))
 	}
 	f.addItems(p, sizer)
 	if !isShared {
@@ -181,6 +181,10 @@ func (f *fetcher) freePage(p *page) {
 		f.sharedBatch = nil
 	}
 	stats := b.Stats()
+	if stats.Requests > 0 {
+		// A span without entries costs a seek, like an absent point.
+		stats.KeysRead = max(stats.KeysRead, b.itemCount-stats.CacheHits)
+	}
 	f.query.keyCount += stats.KeysRead
 	if f.profile != nil {
 		f.profile.addBatch(stats)

@@ -23,6 +23,8 @@ type chunk struct {
 	// requestIndex is where read-ahead continues to look for unrequested positions.
 	requestIndex  int
 	reservedBytes int
+	// isDivided marks the parts of one long span.
+	isDivided bool
 }
 
 // window holds a lookup's positions in output order: from the head, whose entries are emitted next, to
@@ -108,6 +110,7 @@ func (w *window) freeChunk(c *chunk) {
 	c.spans.Reset()
 	c.positions, c.reservedBytes = c.positions[:0], 0
 	c.headIndex, c.requestIndex = 0, 0
+	c.isDivided = false
 	w.freeChunks.put(c)
 }
 

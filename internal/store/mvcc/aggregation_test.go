@@ -46,7 +46,7 @@ func drawAggregatedRow(t *testing.T, random *rand.Rand, id int) []types.Datum {
 
 // groupedTotals computes calls for each value of categoryColumn, in order of first appearance.
 type groupedTotals struct {
-	calls        []pushdown.Call
+	calls        []*expr.Aggregate
 	categories   []string
 	accumulators map[string][]expr.Accumulator
 }
@@ -56,11 +56,15 @@ func (g *groupedTotals) addRow(t *testing.T, row []types.Datum, partial []byte) 
 	if !slices.Contains(g.categories, category) {
 		g.categories = append(g.categories, category)
 		for _, call := range g.calls {
-			g.accumulators[category] = append(g.accumulators[category], call.Function.NewAccumulator())
+			g.accumulators[category] = append(g.accumulators[category], call.NewAccumulator())
 		}
 	}
 	for index, accumulator := range g.accumulators[category] {
-		require.NoError(t, accumulator.Add(row[g.calls[index].Column]))
+		value := types.Null
+		if argument, ok := g.calls[index].Argument.(*expr.Column); ok {
+			value = row[argument.Slot]
+		}
+		require.NoError(t, accumulator.Add(value))
 		if partial == nil {
 			continue
 		}
@@ -84,7 +88,7 @@ func (g *groupedTotals) encodeResults(t *testing.T) (encoded []byte) {
 	return encoded
 }
 
-func buildAggregatedCalls(t *testing.T) (calls []pushdown.Call) {
+func buildAggregatedCalls(t *testing.T) (calls []*expr.Aggregate) {
 	for _, call := range []struct {
 		name   string
 		column int
@@ -95,7 +99,7 @@ func buildAggregatedCalls(t *testing.T) (calls []pushdown.Call) {
 		}
 		function, err := expr.NewAggregate(call.name, arguments)
 		require.NoError(t, err)
-		calls = append(calls, pushdown.Call{Function: function, Column: call.column})
+		calls = append(calls, function)
 	}
 	return calls
 }
@@ -127,13 +131,13 @@ func TestPartialAggregatesMatchRows(t *testing.T) {
 	require.NoError(t, err)
 	partialCount := 0
 	for range 200 {
-		calls := slices.DeleteFunc(buildAggregatedCalls(t), func(pushdown.Call) bool { return random.IntN(3) > 0 })
+		calls := slices.DeleteFunc(buildAggregatedCalls(t), func(*expr.Aggregate) bool { return random.IntN(3) > 0 })
 		var filter expr.Expr
 		if random.IntN(2) == 0 {
 			filter, err = expr.NewNullTest(expr.NewColumn(3, "", types.Int8), true)
 			require.NoError(t, err)
 		}
-		template, err := pushdown.NewTemplate(aggregatedLayout, slots, filter, []int{2, 3, 4, 5}, &pushdown.Aggregation{KeyColumns: []int{categoryColumn}, Calls: calls})
+		template, err := pushdown.NewTemplate(aggregatedLayout, slots, filter, []int{2, 3, 4, 5}, &pushdown.Aggregation{Keys: []expr.Expr{expr.NewColumn(categoryColumn, "", aggregatedLayout.StoredColumns[0].Type)}, Calls: calls})
 		require.NoError(t, err)
 		header := readwire.Header{
 			Timestamp: timestamp, RouteVersion: timestamp, TransactionID: transactionID, Sequence: 1, Reverse: random.IntN(2) == 0, MaxBytes: 150 << random.IntN(8),

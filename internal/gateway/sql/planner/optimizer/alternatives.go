@@ -14,12 +14,13 @@ import (
 // the order and all filters keep many. So the competitors are those whose drivers no other plan's dominates.
 
 const (
-	maxCompetitorCount = 4
+	// Up to preferredCompetitorCount plans together read at most four times the keys of the best.
+	preferredCompetitorCount, maxCompetitorCount = 3, 4
 	// maxCompetingNodeCount is the largest join in which the search keeps a plan for each driver.
 	maxCompetingNodeCount = 8
 	// maxScanRatio is the largest size of a table, relative to that of the preferred driver, whose full scan competes.
 	maxScanRatio = 0.25
-	// maxScanCount is the most executions of a subquery in which a scan without a condition competes.
+	// maxScanCount is the most executions of a subquery in which an ordered scan that ignores the correlation competes.
 	maxScanCount = 3
 )
 
@@ -141,10 +142,27 @@ func isCrossJoin(choice *joinChoice) bool {
 
 // canWin excludes the plans that are slow whatever the filters keep.
 func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
-	if table := p.findFullScan(); table != nil && hasStatistics(table) && estimateRowCount(table) > maxScannedCount {
+	if table := p.findFullScan(); table != nil && isKnownLarge(table) && estimateRowCount(table) > maxScannedCount {
 		return false
 	}
-	return !p.hasRepeatedScan && (!p.isFullScan || p.graph.usage.executionCount <= maxScanCount) && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
+	// A subquery that ignores its correlation repeats the same reads in each execution.
+	if usage := p.graph.usage; usage.isRepeated && !p.startsWithCorrelatedRead() && best.startsWithCorrelatedRead() &&
+		(usage.executionCount > maxScanCount || p.describeDriver().orderLevel < 2) {
+		return false
+	}
+	return !p.hasRepeatedScan && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
+}
+
+// startsWithCorrelatedRead reports whether the keys of the first read depend on the enclosing query.
+func (p *queryPlan) startsWithCorrelatedRead() bool {
+	var first *joinChoice
+	for state := p.joins; state.choice != nil; state = state.previous {
+		first = state.choice
+	}
+	if first != nil && first.child != nil {
+		return first.child.startsWithCorrelatedRead()
+	}
+	return first != nil && first.path != nil && len(first.path.spans.GetInputSlots()) > 0
 }
 
 // chooseAlternatives returns the plans among candidates that compete with best.
@@ -176,14 +194,25 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		}
 		chosen = slices.Concat(chosen[:1], slices.DeleteFunc(chosen[1:], facts.dominates), []driverFacts{facts})
 	}
-	// A plan that stops at the LIMIT covers the case that no filter is selective, so the cheapest one stays.
-	if index := slices.IndexFunc(chosen, func(facts driverFacts) bool { return facts.orderLevel > 1 }); index >= maxCompetitorCount {
-		chosen[maxCompetitorCount-1] = chosen[index]
-	}
-	for _, facts := range chosen[1:min(len(chosen), maxCompetitorCount)] {
+	for _, facts := range limitCompetitors(chosen)[1:] {
 		alternatives = append(alternatives, facts.plan)
 	}
 	return alternatives
+}
+
+// limitCompetitors drops the plans that add least, since each one adds to the cost of the winner.
+func limitCompetitors(chosen []driverFacts) []driverFacts {
+	// A plan that stops at the LIMIT covers the case that no filter is selective, so the cheapest one stays.
+	isOrdered := func(facts driverFacts) bool { return facts.orderLevel > 1 }
+	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
+		if isOrdered(chosen[index]) && chosen[index].keySlots.IsEmpty() && slices.ContainsFunc(chosen[:index], isOrdered) {
+			chosen = slices.Delete(chosen, index, index+1)
+		}
+	}
+	if index := slices.IndexFunc(chosen, isOrdered); index >= maxCompetitorCount {
+		chosen[maxCompetitorCount-1] = chosen[index]
+	}
+	return chosen[:min(len(chosen), maxCompetitorCount)]
 }
 
 // withAlternatives returns p with the ordering that all of alternatives have too.

@@ -97,6 +97,7 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) *joinChoice {
 	choice := &joinChoice{node: node, filters: conditions}
 	choice.rowCount = defaultGeneratedRowCount
+	g.generatedSlots.AddAll(node.outputs)
 	if len(node.Arguments) > 0 && node.Arguments[0].Type().IsArray {
 		choice.rowCount = g.estimateLength(node.Arguments[0])
 	}

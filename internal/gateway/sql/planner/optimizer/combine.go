@@ -3,6 +3,7 @@ package optimizer
 import (
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -17,8 +18,9 @@ type combination struct {
 	*emitter
 	// aggregate is nil for a Distinct.
 	aggregate *plan.Aggregate
-	// keySlots has the slots that the grouping and the steps passed so far tell rows apart by.
-	keySlots logical.SlotSet
+	// keys are the values that the grouping and the steps passed so far tell rows apart by, and arguments those
+	// of the calls. Both are in terms of the slots before those steps.
+	keys, arguments []expr.Expr
 }
 
 // countRows is count(*), which always resolves.
@@ -27,7 +29,7 @@ var countRows, _ = expr.NewAggregate("count", nil)
 // minCombinedRowCount is the mean size of a group from which combining saves more than it costs.
 const minCombinedRowCount = 4
 
-// pushAggregations gives each grouping among steps, and among their inner steps, a Lookup that combines.
+// pushAggregations gives each grouping and each top N among steps, and among their inner steps, a Lookup that does part of it.
 func (e *emitter) pushAggregations(steps []plan.Step) {
 	for index, step := range steps {
 		c := combination{emitter: e}
@@ -40,14 +42,16 @@ func (e *emitter) pushAggregations(steps []plan.Step) {
 			}
 		case *plan.HashJoin:
 			e.pushAggregations(step.Build)
+		case *plan.Limit:
+			e.pushTopN(steps[:index], step)
 		case *plan.Distinct:
-			c.keySlots.AddColumns(step.Keys)
+			c.addKeyColumns(step.Keys)
 			c.searchSteps(steps[:index])
 		case *plan.Aggregate:
 			c.aggregate = step
-			c.keySlots.AddColumns(step.Keys)
+			c.addKeyColumns(step.Keys)
 			for _, call := range step.Calls {
-				c.keySlots.AddExpression(call.Filter)
+				c.keys, c.arguments = append(c.keys, call.Filter), append(c.arguments, call.Function.Argument)
 			}
 			if !isVolatileStep(step) {
 				c.searchSteps(steps[:index])
@@ -56,37 +60,80 @@ func (e *emitter) pushAggregations(steps []plan.Step) {
 	}
 }
 
-// searchSteps walks steps backward, and reports whether the search may continue before them.
-func (c *combination) searchSteps(steps []plan.Step) bool {
-	for _, step := range slices.Backward(steps) {
-		switch step := step.(type) {
-		case *plan.Lookup:
-			if c.combineEntries(step) {
-				return false
-			}
-		case *plan.Nested:
-			inner := *c
-			inner.keySlots = slices.Clone(c.keySlots)
-			if step.Kind == plan.Inner || step.Kind == plan.Left {
-				inner.searchSteps(step.Steps)
-			}
-			if c.aggregate != nil && c.aggregate.Partial != nil {
-				return false
-			}
-		case *plan.Filter, *plan.Project, *plan.Values, *plan.HashJoin:
-		default:
-			return false
-		}
-		if !c.addInputs(step) {
-			return false
-		}
+func (c *combination) addKeyColumns(columns []plan.Column) {
+	for _, column := range columns {
+		c.keys = append(slices.Clip(c.keys), expr.NewColumn(column.Slot, "", column.Type))
 	}
-	return true
 }
 
-// addInputs adds what step and its nested steps read to keySlots, and reports whether that determines their rows.
+// searchSteps walks steps backward.
+func (c combination) searchSteps(steps []plan.Step) {
+	for _, step := range slices.Backward(steps) {
+		if isVolatileStep(step) {
+			return
+		}
+		switch step := step.(type) {
+		case *plan.Filter:
+			c.keys = append(slices.Clip(c.keys), step.Predicate)
+			continue
+		case *plan.Project:
+			values := inlineProjection(step, slices.Concat(c.keys, c.arguments))
+			if values == nil {
+				return
+			}
+			c.keys, c.arguments = values[:len(c.keys)], values[len(c.keys):]
+			continue
+		case *plan.Lookup:
+			if c.combineEntries(step) {
+				return
+			}
+		case *plan.Nested:
+			if step.Kind == plan.Inner || step.Kind == plan.Left {
+				c.searchSteps(step.Steps)
+			}
+			if c.aggregate != nil && c.aggregate.Partial != nil {
+				return
+			}
+		case *plan.Values, *plan.HashJoin:
+		default:
+			return
+		}
+		if !c.addInputs(step) {
+			return
+		}
+	}
+}
+
+// maxInlinedNodeCount bounds expressions that would grow exponentially with a chain of projections.
+const maxInlinedNodeCount = 2000
+
+// inlineProjection returns values in terms of the slots before project, or nil if they become too large.
+func inlineProjection(project *plan.Project, values []expr.Expr) []expr.Expr {
+	values = slices.Clone(values)
+	for index, slot := range slices.Backward(project.Slots) {
+		for i, value := range values {
+			values[i] = expr.Rewrite(value, func(node expr.Expr) expr.Expr {
+				if column, ok := node.(*expr.Column); ok && column.Slot == slot {
+					return project.Expressions[index]
+				}
+				return nil
+			})
+		}
+		nodeCount := 0
+		expr.Walk(&expr.And{Terms: values}, func(expr.Expr) bool {
+			nodeCount++
+			return nodeCount <= maxInlinedNodeCount
+		})
+		if nodeCount > maxInlinedNodeCount {
+			return nil
+		}
+	}
+	return values
+}
+
+// addInputs adds what step and its nested steps read to the keys, and reports whether that determines their rows.
 func (c *combination) addInputs(step plan.Step) bool {
-	c.keySlots.AddAll(getStepInputs(step))
+	c.addKeyColumns(c.slots.ListColumns(getStepInputs(step)))
 	if nested, ok := step.(*plan.Nested); ok && slices.ContainsFunc(nested.Steps, func(inner plan.Step) bool { return !c.addInputs(inner) }) {
 		return false
 	}
@@ -108,35 +155,29 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 	if lookup.Merge || lookup.Spans.IsSinglePoint() || read.aggregation != nil {
 		return false
 	}
-	aggregation, partial, keySlots := &pushdown.Aggregation{}, &plan.Partial{}, slices.Clone(c.keySlots)
-	if c.aggregate != nil {
-		for index, call := range c.aggregate.Calls {
-			column, isColumn := call.Function.Argument.(*expr.Column)
-			pushed := pushdown.Call{Function: call.Function}
-			isColumn = isColumn && slices.Contains(lookup.Slots, column.Slot)
-			if isColumn {
-				pushed.Column, _ = read.table.GetPosition(column.Slot)
-			}
-			switch {
-			case !call.Distinct && call.Function.GetPartialName() != "" && (isColumn || call.Function.Argument == nil):
-				aggregation.Calls, partial.CallIndexes = append(aggregation.Calls, pushed), append(partial.CallIndexes, index)
-			case call.Distinct || call.Function.IgnoresDuplicates():
-				keySlots.AddExpression(call.Function.Argument)
-			case call.Function.GetPartialName() != "":
-				keySlots.AddExpression(call.Function.Argument)
-				partial.HasRowCount = true
-			default:
-				return false
-			}
+	columns := read.listColumns(func(slot int) bool { return slices.Contains(lookup.Slots, slot) })
+	aggregation, partial, keys := &pushdown.Aggregation{}, &plan.Partial{}, slices.Clone(c.keys)
+	for index, argument := range c.arguments {
+		call := c.aggregate.Calls[index]
+		switch hasParts := call.Function.GetPartialName() != ""; {
+		case !call.Distinct && hasParts && (argument == nil || expr.HasColumn(argument) && pushdown.CanAttempt(argument, columns)):
+			pushed := *call.Function
+			pushed.Argument = argument
+			aggregation.Calls, partial.CallIndexes = append(aggregation.Calls, &pushed), append(partial.CallIndexes, index)
+		case call.Distinct || call.Function.IgnoresDuplicates():
+			keys = append(keys, argument)
+		case hasParts:
+			keys = append(keys, argument)
+			partial.HasRowCount = true
+		default:
+			return false
 		}
 	}
 	if partial.HasRowCount {
-		aggregation.Calls = slices.Insert(aggregation.Calls, 0, pushdown.Call{Function: countRows})
+		aggregation.Calls = slices.Insert(aggregation.Calls, 0, countRows)
 	}
-	for _, column := range read.listColumns(keySlots.Has) {
-		aggregation.KeyColumns = append(aggregation.KeyColumns, column.Column)
-	}
-	if isNearlyUnique(read.table, aggregation.KeyColumns) {
+	aggregation.Keys = listStoreKeys(keys, columns)
+	if isNearlyUnique(read.table, aggregation.Keys) {
 		return false
 	}
 	read.aggregation = aggregation
@@ -147,11 +188,64 @@ func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 	return true
 }
 
-// isNearlyUnique reports whether few rows of table agree in the columns at positions.
-func isNearlyUnique(table *logical.Table, positions []int) bool {
+// listStoreKeys returns the largest parts of values that a store can compute from columns.
+func listStoreKeys(values []expr.Expr, columns []encoding.ColumnSlot) (keys []expr.Expr) {
+	for _, value := range values {
+		expr.Walk(value, func(node expr.Expr) bool {
+			isKey := expr.HasColumn(node) && pushdown.CanAttempt(node, columns)
+			if isKey && !slices.ContainsFunc(keys, func(key expr.Expr) bool { return expr.AreEqual(key, node) }) {
+				keys = append(keys, node)
+			}
+			return !isKey
+		})
+	}
+	return keys
+}
+
+// isNearlyUnique reports whether few rows of table agree in those of keys that are its columns.
+func isNearlyUnique(table *logical.Table, keys []expr.Expr) bool {
+	var positions []int
+	for _, key := range keys {
+		if column, ok := key.(*expr.Column); ok {
+			positions = append(positions, column.Slot-table.FirstSlot)
+		}
+	}
 	return table.HasUniqueKey(func(position int) bool { return slices.Contains(positions, position) }, false) ||
 		slices.ContainsFunc(positions, func(position int) bool {
 			column := findColumnStatistics(table, position)
 			return column != nil && column.DistinctCount*minCombinedRowCount > estimateRowCount(table)
 		})
+}
+
+// pushTopN lets the stores drop entries if steps end with a Lookup of spans, perhaps a projection, and a sort.
+func (e *emitter) pushTopN(steps []plan.Step, limit *plan.Limit) {
+	if len(steps) < 2 || limit.Count == nil {
+		return
+	}
+	sort, ok := steps[len(steps)-1].(*plan.Sort)
+	if !ok || sort.PresortedCount > 0 {
+		return
+	}
+	var values []expr.Expr
+	for _, key := range sort.Keys {
+		values = append(values, expr.NewColumn(key.Slot, "", key.Type))
+	}
+	input := steps[len(steps)-2]
+	if project, ok := input.(*plan.Project); ok && len(steps) > 2 && !isVolatileStep(project) {
+		input, values = steps[len(steps)-3], inlineProjection(project, values)
+	}
+	lookup, ok := input.(*plan.Lookup)
+	if !ok || lookup.Merge || lookup.Spans.IsSinglePoint() || values == nil {
+		return
+	}
+	read, aggregation := e.reads[lookup], &pushdown.Aggregation{Count: expr.NewLimitWithOffset(limit.Count, limit.Offset)}
+	for i, key := range sort.Keys {
+		aggregation.Order = append(aggregation.Order, expr.OrderKey{Value: values[i], Descending: key.Descending, NullsFirst: key.NullsFirst})
+	}
+	isRefused := func(value expr.Expr) bool {
+		return value.Type().IsArray || !pushdown.CanAttempt(value, read.listAllColumns())
+	}
+	if !slices.ContainsFunc(append(values, aggregation.Count), isRefused) {
+		read.aggregation = aggregation
+	}
 }

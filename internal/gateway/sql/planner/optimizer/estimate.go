@@ -76,7 +76,9 @@ func estimateMaxRowCount(table *logical.Table) float64 {
 // estimateDistinctCount returns the number of values in slot.
 func (o *optimizer) estimateDistinctCount(slot int) float64 {
 	table, position := o.findColumn(slot)
-	if table == nil {
+	if o.generatedSlots.Has(slot) {
+		return defaultRowCount
+	} else if table == nil {
 		return defaultDistinctCount
 	}
 	rowCount, leadingIndex := estimateRowCount(table), findLeadingIndex(table.Indexes, position)

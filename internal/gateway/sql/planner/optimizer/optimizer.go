@@ -41,6 +41,8 @@ type optimizer struct {
 	effort        int
 	plans         map[planKey]*queryPlan
 	probes        []Probe
+	// generatedSlots has the columns of set-returning functions, whose values rarely repeat.
+	generatedSlots logical.SlotSet
 	// classes has the outcome of each probe.
 	classes []ValueClass
 	// valuesOfArray has the skip scans, by the slots of their arrays.

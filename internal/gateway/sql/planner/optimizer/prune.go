@@ -50,6 +50,11 @@ func (r *tableRead) pushConditions(conditions []expr.Expr) []expr.Expr {
 			remaining = append(remaining, condition)
 		}
 	}
+	for _, condition := range remaining {
+		if pushdown.CanAttempt(condition, r.listAllColumns()) {
+			r.filters = append(r.filters, &pushdown.Prefilter{Expr: condition})
+		}
+	}
 	return remaining
 }
 

@@ -62,6 +62,9 @@ func (g *joinGraph) rewriteCorrelatedSubquery(node *joinNode) *logical.Query {
 		var needed logical.SlotSet
 		needed.AddColumns(parts.keys)
 		driver.Query.Conditions = slices.Concat(parts.own, g.listConditions(node, 0))
+		if len(driver.Query.Conditions) == 0 && node.Join == plan.Inner {
+			return nil
+		}
 		driver.Query, renaming = g.cloneJoins(driver.Query, needed)
 		if driver.Query == nil {
 			return nil

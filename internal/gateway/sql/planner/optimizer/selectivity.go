@@ -78,6 +78,9 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 	if !expr.HasColumn(condition) {
 		return guardSelectivity
 	}
+	if implied := expr.FindImpliedCondition(condition); implied != nil {
+		return o.estimateSelectivity(expr.SplitConjunction(implied), own)
+	}
 	switch node := condition.(type) {
 	case *expr.And:
 		return o.estimateSelectivity(node.Terms, own)
@@ -164,13 +167,16 @@ func (o *optimizer) estimateComparison(operator expr.CompareOperator, left, righ
 // estimateEquality returns the selectivity of an equality of operands, one of which is slot. A join
 // on a column with more values than slot finds no match for most of them.
 func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
-	ownCount := o.estimateDistinctCount(slot)
+	ownCount := 1.0
+	if !o.generatedSlots.Has(slot) {
+		ownCount = o.estimateDistinctCount(slot)
+	}
 	count := ownCount
 	for _, operand := range operands {
 		if fraction, ok := o.estimateValue(slot, operand); ok {
 			return fraction
 		}
-		if column, ok := operand.(*expr.Column); ok {
+		if column, ok := operand.(*expr.Column); ok && !o.generatedSlots.Has(column.Slot) {
 			count = max(count, o.estimateDistinctCount(column.Slot))
 		}
 	}

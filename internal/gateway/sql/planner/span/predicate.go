@@ -170,7 +170,7 @@ func (a Analyzer) analyzeAny(node *expr.Quantified) Predicate {
 	}
 	result := Predicate{kind: equality, columns: []int{position}}
 	var elements []expr.Expr
-	if constructor, ok := node.Array.(*expr.ArrayConstructor); ok && len(constructor.Elements) > 1 {
+	if constructor, ok := node.Array.(*expr.ArrayConstructor); ok && expr.HasColumn(constructor) {
 		elements = constructor.Elements
 	} else {
 		array.isArray = true
