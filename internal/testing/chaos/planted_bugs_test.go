@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "drop_key_on_retry", path: "internal/gateway/kv/read/settle.go",
+		name: "drop_key_on_retry", path: "internal/gateway/kv/read/retry.go",
 		old: "b.unsent = append(b.unsent, itemIndex)",
 		new: `if itemIndex%8 == 7 { b.settle(it, nil); it.isFound, it.isFiltered = true, true; return }
 			b.unsent = append(b.unsent, itemIndex)`,

@@ -3,11 +3,13 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/google/btree"
 	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -24,6 +26,7 @@ const (
 	candidatesPerRange = 8
 	// maxPiecesPerRange keeps the candidates of one range within what a store returns. Larger counts take two passes.
 	maxPiecesPerRange  = 4096
+	maxCandidateCount  = 1 << 50
 	maxKeysPerEdit     = 20_000
 	maxSpansPerRequest = 64
 	maxParallelCalls   = 128
@@ -32,31 +35,62 @@ const (
 )
 
 // Split splits each index of a table into count ranges of about equal size. Existing boundaries stay,
-// so an index may get more ranges; it gets fewer if it has too few distinct keys.
+// so an index that has more ranges keeps them; it gets fewer only if it has too few distinct keys.
 func (c *Client) Split(ctx context.Context, tableName string, count int, progress Progress) error {
 	if count < 1 || count > MaxRangeCount {
 		return fmt.Errorf("the range count is %d, expected 1 to %d", count, MaxRangeCount)
-	}
-	if count > maxPiecesPerRange {
-		if err := c.Split(ctx, tableName, count/(maxPiecesPerRange/4), progress); err != nil {
-			return err
-		}
 	}
 	layout, err := c.GetLayout(ctx, tableName)
 	if err != nil {
 		return err
 	}
-	for i, index := range layout.Indexes {
+	for i := range layout.Indexes {
 		stage := fmt.Sprintf("splitting index %d of %d into %d", i+1, len(layout.Indexes), count)
-		if err := c.SplitRanges(ctx, index, count, func(_ string, done, total int) { progress.report(stage, done, total) }); err != nil {
+		if err := c.splitIndex(ctx, layout.Indexes[i], count, func(_ string, done, total int) { progress.report(stage, done, total) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// splitIndex makes passes until there are count ranges. One pass falls short where a range needs too many
+// pieces, or where a few large rows hold most of its bytes and the others share too few candidates.
+func (c *Client) splitIndex(ctx context.Context, targets []rangemap.Range, count int, progress Progress) error {
+	for candidateCount, isFirst := count*candidatesPerRange, true; isFirst || len(targets) < count; isFirst = false {
+		passCount, passCandidateCount := count, candidateCount
+		if coarseCount := count / (maxPiecesPerRange / 4); isFirst && count > maxPiecesPerRange && len(targets) < coarseCount {
+			passCount, passCandidateCount = coarseCount, coarseCount*candidatesPerRange
+		} else {
+			candidateCount = min(candidateCount*candidatesPerRange, maxCandidateCount)
+		}
+		isExhausted, err := c.splitOnce(ctx, targets, passCount, passCandidateCount, progress)
+		if err != nil || isExhausted {
+			return err
+		}
+		view, err := c.getView(ctx)
+		if err != nil {
+			return err
+		}
+		index := view.Ranges.GetIndex(rangemap.GetIndexID(targets[0].Start))
+		if index == nil {
+			return errors.New("the index was dropped")
+		}
+		if index.Len() <= len(targets) && passCandidateCount == maxCandidateCount {
+			return fmt.Errorf("the index stays at %d of %d ranges, which are merged as fast as they are split", index.Len(), count)
+		}
+		targets = slices.Collect(index.All())
+	}
+	return nil
+}
+
 // SplitRanges splits targets, which are in key order, into count ranges of about equal size in total.
 func (c *Client) SplitRanges(ctx context.Context, targets []rangemap.Range, count int, progress Progress) error {
+	_, err := c.splitOnce(ctx, targets, count, count*candidatesPerRange, progress)
+	return err
+}
+
+// splitOnce chooses among about candidateCount keys. It reports whether more candidates could not yield a split.
+func (c *Client) splitOnce(ctx context.Context, targets []rangemap.Range, count, candidateCount int, progress Progress) (isExhausted bool, err error) {
 	// Each range is scanned twice at most: for its size, and for its split keys.
 	scannedCount := 0
 	reportScans := func(added int) {
@@ -65,54 +99,55 @@ func (c *Client) SplitRanges(ctx context.Context, targets []rangemap.Range, coun
 	}
 	sizes, err := c.measureRanges(ctx, targets, 0, reportScans)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var totalBytes uint64
 	var divided []rangemap.Range
 	pieceCounts := apportionPieces(sizes, count)
 	for i, target := range targets {
-		if totalBytes += sizes[i].Bytes; pieceCounts[i] > 1 {
+		totalBytes += sizes[i].Bytes
+		if pieceCounts[i] > 1 {
 			divided = append(divided, target)
 		}
 	}
 	pieceCounts = slices.DeleteFunc(pieceCounts, func(pieceCount int) bool { return pieceCount == 1 })
 	reportScans(len(targets) - len(divided))
-	if sizes, err = c.measureRanges(ctx, divided, max(1, totalBytes/uint64(count*candidatesPerRange)), reportScans); err != nil {
-		return err
+	splitBytes := max(1, totalBytes/uint64(candidateCount))
+	sizes, err = c.measureRanges(ctx, divided, splitBytes, reportScans)
+	if err != nil {
+		return false, err
 	}
 	var keys [][]byte
 	for i, size := range sizes {
 		keys = append(keys, chooseEvenly(size.SplitKeys, pieceCounts[i])...)
 	}
-	return c.SplitAt(ctx, keys)
+	return len(divided) == 0 || len(keys) == 0 && splitBytes == 1, c.SplitAt(ctx, keys)
 }
 
-// apportionPieces returns the number of pieces of each range: count in total, unless there are more
-// ranges than that, or a range would stay above twice the mean size.
+// apportionPieces returns the number of pieces of each range: count in total if there are enough keys.
+// If there are more ranges than that already, it divides only those above twice the requested size.
 func apportionPieces(sizes []*storepb.SpanSize, count int) []int {
-	var totalBytes float64
-	pieceCounts := make([]int, len(sizes))
-	for i, size := range sizes {
-		totalBytes, pieceCounts[i] = totalBytes+float64(size.Bytes), 1
-	}
-	// A range earns its next piece at the size that its pieces have without it. The largest claims win.
-	type claim struct {
-		rangeIndex int
-		pieceBytes float64
-	}
-	var claims []claim
-	meanBytes := totalBytes / float64(count)
-	for i, size := range sizes {
-		for pieces := uint64(1); pieces < size.KeyCount && float64(size.Bytes)/float64(pieces) > meanBytes/2; pieces++ {
-			claims = append(claims, claim{i, float64(size.Bytes) / float64(pieces)})
+	pieceCounts := slices.Repeat([]int{1}, len(sizes))
+	// Each further piece goes to the range whose pieces are the largest.
+	getPieceBytes := func(i int) float64 { return float64(sizes[i].Bytes) / float64(pieceCounts[i]) }
+	queue := btree.NewG(16, func(a, b int) bool { return cmp.Or(cmp.Compare(getPieceBytes(b), getPieceBytes(a)), a-b) < 0 })
+	enqueue := func(i int) {
+		if uint64(pieceCounts[i]) < sizes[i].KeyCount {
+			queue.ReplaceOrInsert(i)
 		}
 	}
-	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.pieceBytes, a.pieceBytes) })
-	for i, granted := range claims {
-		if len(sizes)+i >= count && granted.pieceBytes <= 2*meanBytes {
+	var meanBytes float64
+	for i, size := range sizes {
+		meanBytes += float64(size.Bytes) / float64(count)
+		enqueue(i)
+	}
+	for total := len(sizes); queue.Len() > 0; total++ {
+		largest, _ := queue.DeleteMin()
+		if total == count || total > count && getPieceBytes(largest) <= 2*meanBytes {
 			break
 		}
-		pieceCounts[granted.rangeIndex]++
+		pieceCounts[largest]++
+		enqueue(largest)
 	}
 	return pieceCounts
 }
