@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 	"ordex.invalid/ordex.git/internal/tools/workload"
@@ -40,13 +41,18 @@ Repeat an interrupted command to resume it.`,
 		if *cancels == (len(files) > 0) {
 			return errors.New("expected either files or --cancel")
 		}
+		options.Table = strings.TrimPrefix(options.Table, catalog.SchemaName+".")
 		if *cancels {
 			return cancelImport(command, options)
 		}
 		options.CopyOptions = listCopyOptions()
 		options.ShardIndex, options.ShardCount = shard.Index, shard.Count
 		options.OnProgress = newPhaseProgressCallback()
-		return runImport(command, options, files)
+		err := runImport(command, options, files)
+		if err != nil {
+			command.PrintErrln() // A progress bar may be unfinished.
+		}
+		return err
 	}
 	return command
 }
@@ -90,6 +96,9 @@ func runImport(command *cobra.Command, options importer.Options, files []string)
 	input, err := importer.ScanFiles(ctx, options, files)
 	if err != nil {
 		return err
+	}
+	if options.ShardCount > 1 {
+		command.PrintErrf("The import proceeds when all %d shards are running.\n", options.ShardCount)
 	}
 	result, err := importer.Run(ctx, options, input)
 	if err != nil && ctx.Err() != nil {

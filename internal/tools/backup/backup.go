@@ -70,17 +70,18 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	}
 	defer connection.Close(ctx)
 	var reporting sync.WaitGroup
-	defer reporting.Wait()
+	var stepCount int64
 	reportContext, stopReports := context.WithCancel(ctx)
-	defer stopReports()
 	if options.OnProgress != nil {
-		reporting.Go(func() { reportProgress(reportContext, options, kind) })
+		reporting.Go(func() { stepCount = reportProgress(reportContext, options, kind) })
 	}
 	literals := []string{sqlclient.QuoteText(options.Location)}
 	for _, argument := range arguments {
 		literals = append(literals, sqlclient.QuoteText(argument))
 	}
 	results, err := connection.Exec(ctx, "CALL ordex_"+kind+"("+strings.Join(literals, ", ")+")").ReadAll()
+	stopReports()
+	reporting.Wait()
 	if ctx.Err() != nil && connection.IsClosed() {
 		// The driver cancels the statement, and with it the job, in the background.
 		<-connection.CleanupDone()
@@ -88,28 +89,30 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	if err != nil {
 		return result, sqlclient.ExplainError(err)
 	}
+	if stepCount > 0 {
+		options.OnProgress(stepCount, stepCount)
+	}
 	row := results[0].Rows[0]
 	return Result{string(row[0]), parseCount(row[1]), parseCount(row[2])}, nil
 }
 
-// reportProgress ignores errors, which the job's own connection reports.
-func reportProgress(ctx context.Context, options Options, kind string) {
+// reportProgress reports all but the last step, and returns the step count if it has seen it.
+// It ignores errors, which the job's own connection reports.
+func reportProgress(ctx context.Context, options Options, kind string) (stepCount int64) {
 	connection, err := pgconn.Connect(ctx, options.DSN)
 	if err != nil {
-		return
+		return 0
 	}
 	defer connection.Close(ctx)
 	for range wait.Tick(ctx, progressInterval) {
-		results, err := connection.Exec(ctx, "CALL ordex_list_jobs()").ReadAll()
-		if err != nil {
-			continue
-		}
-		for _, job := range results[0].Rows {
-			if stepCount := parseCount(job[5]); string(job[1]) == kind && string(job[2]) == options.Location && string(job[3]) == "building" && stepCount > 0 {
-				options.OnProgress(int64(min(parseCount(job[4]), stepCount)), int64(stepCount))
+		for _, job := range connection.ExecParams(ctx, "CALL ordex_list_jobs()", nil, nil, nil, nil).Read().Rows {
+			if string(job[1]) == kind && string(job[2]) == options.Location && string(job[3]) == "building" && parseCount(job[5]) > 0 {
+				stepCount = int64(parseCount(job[5]))
+				options.OnProgress(min(int64(parseCount(job[4])), stepCount-1), stepCount)
 			}
 		}
 	}
+	return stepCount
 }
 
 func parseCount(text []byte) uint64 {

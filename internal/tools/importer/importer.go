@@ -139,6 +139,10 @@ func Run(ctx context.Context, options Options, input Input) (result Result, err 
 		case isTransient(err) && time.Since(lastSuccessTime) < cmp.Or(options.RetryTimeout, 5*time.Minute):
 			slog.Warn("retrying a step of the import", "error", err)
 			result.RetryCount++
+		case pgerrcode.IsSyntaxErrororAccessRuleViolation(sqlclient.GetSQLState(err)) && i.status.needsSample:
+			// With invalid options the job can never finish, and would block the corrected command.
+			_, _ = Cancel(ctx, options)
+			return result, sqlclient.ExplainError(err)
 		default:
 			return result, sqlclient.ExplainError(err)
 		}
@@ -163,7 +167,7 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	i.reportProgress(PhaseBuilding, i.status.finishedStepCount, i.status.stepCount)
+	i.reportBuildProgress(i.status)
 	if i.status.needsSample {
 		_, err = i.control.copyFrom(ctx, bytes.NewReader(i.input.Sample), i.formatCopy("import_sample_of %d", i.input.RowCount))
 	}
@@ -240,12 +244,20 @@ func (i *importer) advance(ctx context.Context) error {
 			for range wait.Tick(reportContext, progressInterval) {
 				// The step reports errors.
 				current, _ := observer.getStatus(reportContext, i.jobID, i.ShardIndex)
-				i.reportProgress(PhaseBuilding, current.finishedStepCount, current.stepCount)
+				i.reportBuildProgress(current)
 			}
 		})
 	}
 	_, err := i.control.call(ctx, "ordex_advance_import(%d)", i.jobID)
 	return err
+}
+
+// reportBuildProgress counts the last step only when the table is published.
+func (i *importer) reportBuildProgress(current status) {
+	if current.state != stateSucceeded {
+		current.finishedStepCount = min(current.finishedStepCount, current.stepCount-1)
+	}
+	i.reportProgress(PhaseBuilding, current.finishedStepCount, current.stepCount)
 }
 
 // observedReader reports each read, and keeps the error that the driver would only send to the server.

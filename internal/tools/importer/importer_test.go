@@ -177,6 +177,9 @@ func testDefaults(t *testing.T, c *cluster.Cluster) {
 
 func testBadInput(t *testing.T, c *cluster.Cluster) {
 	f := newFixture(t, c, notesDefinition)
+	f.options.Columns = []string{"id", "id"}
+	require.Equal(t, "42701", sqltest.GetCode(f.importContents("1,1\n")))
+	f.options.Columns = nil
 	for expected, contents := range map[string][]string{
 		`a.csv, line 160001, column id: "x": .*22P02`:             {formatRows(0, 80_000) + "x,,1\n"},
 		`b.csv, line 2: .*23514`:                                  {"1,,1\n", "2,,1\n3,,-1\n"},
