@@ -28,6 +28,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if config.MaxConnectionCount > memory.maxConnectionCount {
+		config.MaxConnectionCount = memory.maxConnectionCount
+		slog.Info("--max-connections is reduced to fit --memory-limit", "count", config.MaxConnectionCount)
+	}
 	serverConfig, err := newServerConfig(config)
 	if err != nil {
 		return err

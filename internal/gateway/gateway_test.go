@@ -70,12 +70,12 @@ func TestStalledClientsLeaveMemoryForPages(t *testing.T) {
 		results := sqltest.Connect(t, c.DSNs[0]).Exec(context.Background(), "SELECT b.body FROM wide a JOIN wide b ON b.id > a.id")
 		client.Expect("SELECT id FROM wide WHERE id = 7", "7")
 		require.True(t, results.NextResult())
-		// More rows than one output buffer holds prove that the query was admitted.
+		// More rows than a brief statement may send prove that the query was admitted.
 		rowCount := 0
-		for rowCount < 100 && results.ResultReader().NextRow() {
+		for rowCount < 1000 && results.ResultReader().NextRow() {
 			rowCount++
 		}
-		if rowCount < 100 {
+		if rowCount < 1000 {
 			require.Equal(t, "53000", sqltest.GetCode(results.Close()))
 			break
 		}

@@ -20,13 +20,16 @@ const (
 	// unmanagedBytes is set aside for what the Go runtime does not count: the binary and the C parser.
 	unmanagedBytes    = 48 << 20
 	maxPlanCacheBytes = 64 << 20
+	// connectionBytes covers the stacks and buffers of a connection, and what its session need not reserve.
+	connectionBytes = 48 << 10
 )
 
-// memoryPlan divides --memory-limit. What it leaves over is for connections, routes and garbage.
+// memoryPlan divides --memory-limit. What it leaves over is for the catalog, routes and garbage.
 type memoryPlan struct {
-	runtimeBytes   int64
-	poolBytes      int64
-	planCacheBytes int
+	runtimeBytes       int64
+	poolBytes          int64
+	planCacheBytes     int
+	maxConnectionCount int
 }
 
 // planMemory also shrinks the hot cache of storage to a quarter of the limit.
@@ -44,14 +47,17 @@ func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 		slog.Info("the hot cache is reduced to fit --memory-limit", "mebibytes", storage.HotCacheMebibytes)
 	}
 	heapBytes := runtimeBytes - int64(storage.GetCacheSizeBytes())
-	return memoryPlan{runtimeBytes: runtimeBytes, poolBytes: heapBytes / 2, planCacheBytes: int(min(heapBytes/16, maxPlanCacheBytes))}, nil
+	return memoryPlan{
+		runtimeBytes: runtimeBytes, poolBytes: heapBytes / 2, planCacheBytes: int(min(heapBytes/16, maxPlanCacheBytes)),
+		maxConnectionCount: int(heapBytes * 3 / 8 / connectionBytes),
+	}, nil
 }
 
 // apply limits the runtime and exports the use of pool. It returns the function that undoes both.
 func (m memoryPlan) apply(pool *exec.MemoryPool) (undo func()) {
 	previousLimitBytes := debug.SetMemoryLimit(m.runtimeBytes)
 	gauge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ordex_gateway_reserved_bytes", Help: "Memory reserved by queries, transactions and COPY streams.",
+		Name: "ordex_gateway_reserved_bytes", Help: "Memory reserved by sessions and their statements.",
 	}, func() float64 { return float64(pool.GetReservedBytes()) })
 	isRegistered := prometheus.Register(gauge) == nil // It fails for a second gateway in one process.
 	return func() {

@@ -159,7 +159,7 @@ func (c *concatenation) Add(pair types.Datum) error {
 		c.text = append(c.text, delimiter.Bytes()...)
 	}
 	c.text, c.hasValue = append(c.text, value.Bytes()...), true
-	return checkValueSize(int64(len(c.text)))
+	return checkSize(int64(len(c.text)), maxValueBytes)
 }
 
 func (c *concatenation) GetResult() (types.Datum, error) {

@@ -43,7 +43,7 @@ func (a *ArrayConstructor) Eval(ctx *Context, row []types.Datum) (types.Datum, e
 			return types.Null, err
 		}
 		packed = value.AppendPacked(packed)
-		if err := checkValueSize(int64(len(packed))); err != nil {
+		if err := ctx.reserveValue(int64(len(packed))); err != nil {
 			return types.Null, err
 		}
 	}
@@ -102,7 +102,11 @@ func getArrayFunctions(arrayType types.Type) registry {
 
 	format := types.GetOutputFunc(elementType, types.TextFormat)
 	result.addStable("array_to_string", types.Text, func(ctx *Context, values arguments) (types.Datum, error) {
-		return joinValues(ctx, types.AppendElements(nil, values[0]), values[1].Bytes(), func(int) types.OutputFunc { return format })
+		elements, err := ctx.listElements(values[0])
+		if err != nil {
+			return types.Null, err
+		}
+		return joinValues(ctx, elements, values[1].Bytes(), func(int) types.OutputFunc { return format })
 	}, arrayType, types.Text)
 
 	compare := types.GetComparator(elementType)

@@ -21,8 +21,11 @@ import (
 )
 
 const (
-	cachedPatternCount = 64
-	maxPatternBytes    = 4 << 10
+	// Patterns whose compiled form exceeds largePatternBytes have a smaller cache of their own.
+	cachedPatternCount, cachedLargePatternCount = 64, 4
+	largePatternBytes                           = 64 << 10
+	maxCompiledPatternBytes                     = 8 << 20
+	maxPatternBytes                             = 4 << 10
 )
 
 // sharedPatternSyntax matches the patterns that mean the same to PostgreSQL and to Go. It excludes
@@ -34,41 +37,68 @@ var regexOperators = []string{"~", "!~", "~*", "!~*"}
 // addRegexOperators adds the operators of the default collation, or with isASCII those of the collation "C".
 func (r registry) addRegexOperators(isASCII bool) {
 	compiledPatterns, _ := lru.New[string, *regexp.Regexp](cachedPatternCount) // Only a size below 1 fails.
+	largePatterns, _ := lru.New[string, *regexp.Regexp](cachedLargePatternCount)
 	for _, name := range regexOperators {
 		flags, isNegated := "(?s)", strings.HasPrefix(name, "!")
 		if strings.HasSuffix(name, "*") {
 			flags = "(?si)"
 		}
-		r.add(name, types.Bool, func(_ *Context, values arguments) (types.Datum, error) {
+		r.add(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
 			source := flags + values[1].Text()
 			pattern, isCached := compiledPatterns.Get(source)
 			if !isCached {
-				var err error
-				if pattern, err = compilePattern(flags, values[1].Text(), isASCII); err != nil {
+				pattern, isCached = largePatterns.Get(source)
+			}
+			if !isCached {
+				compiled, sizeBytes, err := compilePattern(ctx, flags, values[1].Text(), isASCII)
+				if err != nil {
 					return types.Null, err
 				}
-				compiledPatterns.Add(source, pattern)
+				pattern = compiled
+				if sizeBytes > largePatternBytes {
+					largePatterns.Add(source, pattern)
+				} else {
+					compiledPatterns.Add(source, pattern)
+				}
 			}
 			return types.NewBool(pattern.Match(values[0].Bytes()) != isNegated), nil
 		}, types.Text, types.Text)
 	}
 }
 
-func compilePattern(flags, text string, isASCII bool) (*regexp.Regexp, error) {
+func compilePattern(ctx *Context, flags, text string, isASCII bool) (pattern *regexp.Regexp, sizeBytes int, err error) {
 	if len(text) > maxPatternBytes || !sharedPatternSyntax.MatchString(text) {
-		return nil, sqlerror.NewUnsupported(fmt.Sprintf(
+		return nil, 0, sqlerror.NewUnsupported(fmt.Sprintf(
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
 	}
 	if !isASCII {
 		text = expandCharacterClasses(text)
 	} else if strings.Contains(flags, "i") && utf8.RuneCountInString(text) != len(text) {
-		return nil, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
+		return nil, 0, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
 	}
-	pattern, err := regexp.Compile(flags + text)
+	tree, err := regexpsyntax.Parse(flags+text, regexpsyntax.Perl)
 	if err != nil {
-		return nil, sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %v", err)
+		return nil, 0, sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %v", err)
 	}
-	return pattern, nil
+	sizeBytes = estimatePatternBytes(tree)
+	if err := cmp.Or(checkSize(int64(sizeBytes), maxCompiledPatternBytes), ctx.Reserve(2*min(sizeBytes, maxCompiledPatternBytes))); err != nil {
+		return nil, 0, err
+	}
+	pattern, err = regexp.Compile(flags + text)
+	return pattern, sizeBytes, err
+}
+
+// estimatePatternBytes returns the size of the compiled form, in which counted repetitions are unrolled.
+func estimatePatternBytes(node *regexpsyntax.Regexp) int {
+	const instructionBytes, runeBytes = 128, 8
+	sizeBytes := instructionBytes + runeBytes*len(node.Rune)
+	if node.Op == regexpsyntax.OpLiteral {
+		sizeBytes = instructionBytes * len(node.Rune)
+	}
+	for _, child := range node.Sub {
+		sizeBytes += estimatePatternBytes(child)
+	}
+	return sizeBytes * max(node.Min, node.Max, 1)
 }
 
 // unicodeClasses has the members, as in a bracket expression, of the classes that Go restricts to ASCII.

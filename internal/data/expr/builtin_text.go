@@ -128,14 +128,14 @@ func newSubstring(getOffset func(text string, count int64) int) evaluator {
 }
 
 func newPadding(isLeft bool) evaluator {
-	return func(_ *Context, values arguments) (types.Datum, error) {
+	return func(ctx *Context, values arguments) (types.Datum, error) {
 		text, length, fill := values[0].Text(), max(values[1].Int(), 0), getTextOrSpace(values[2])
 		missingCount := length - countCharacters(text)
 		if missingCount <= 0 || fill == "" {
 			return types.NewText(text[:types.GetCharacterOffset(text, length)]), nil
 		}
 		repeatCount := missingCount/countCharacters(fill) + 1
-		if err := checkValueSize(int64(len(text)) + repeatCount*int64(len(fill))); err != nil {
+		if err := ctx.reserveValue(int64(len(text)) + repeatCount*int64(len(fill))); err != nil {
 			return types.Null, err
 		}
 		padding := strings.Repeat(fill, int(repeatCount))
@@ -146,25 +146,25 @@ func newPadding(isLeft bool) evaluator {
 	}
 }
 
-func concatenate(_ *Context, values arguments) (types.Datum, error) {
+func concatenate(ctx *Context, values arguments) (types.Datum, error) {
 	result := values[0].Text() + values[1].Text()
-	return types.NewText(result), checkValueSize(int64(len(result)))
+	return types.NewText(result), ctx.reserveValue(int64(len(result)))
 }
 
-func replaceSubstrings(_ *Context, values arguments) (types.Datum, error) {
+func replaceSubstrings(ctx *Context, values arguments) (types.Datum, error) {
 	text, target, replacement := values[0].Text(), values[1].Text(), values[2].Text()
 	if target == "" {
 		return values[0], nil
 	}
-	if err := checkValueSize(int64(len(text) + strings.Count(text, target)*(len(replacement)-len(target)))); err != nil {
+	if err := ctx.reserveValue(int64(len(text) + strings.Count(text, target)*(len(replacement)-len(target)))); err != nil {
 		return types.Null, err
 	}
 	return types.NewText(strings.ReplaceAll(text, target, replacement)), nil
 }
 
-func repeatText(_ *Context, values arguments) (types.Datum, error) {
+func repeatText(ctx *Context, values arguments) (types.Datum, error) {
 	count := max(values[1].Int(), 0)
-	if err := checkValueSize(count * countBytes(values)); err != nil {
+	if err := ctx.reserveValue(count * countBytes(values)); err != nil {
 		return types.Null, err
 	}
 	return types.NewText(strings.Repeat(values[0].Text(), int(count))), nil
@@ -172,19 +172,27 @@ func repeatText(_ *Context, values arguments) (types.Datum, error) {
 
 // splitText splits values[0] at values[1]. Empty text has no parts, an empty separator never matches,
 // and a NULL separator splits into characters.
-func splitText(values arguments) []string {
-	switch text, separator := values[0].Text(), values[1].Text(); {
+func splitText(ctx *Context, values arguments) ([]string, error) {
+	const bytesPerPart = 20
+	text, separator := values[0].Text(), values[1].Text()
+	switch {
 	case text == "":
-		return nil
+		return nil, nil
 	case separator == "" && !values[1].IsNull():
-		return []string{text}
-	default:
-		return strings.Split(text, separator)
+		return []string{text}, nil
 	}
+	if err := ctx.Reserve(2*len(text) + bytesPerPart*strings.Count(text, separator)); err != nil {
+		return nil, err
+	}
+	return strings.Split(text, separator), nil
 }
 
-func getPart(_ *Context, values arguments) (types.Datum, error) {
-	parts, position := splitText(values), int(values[2].Int())
+func getPart(ctx *Context, values arguments) (types.Datum, error) {
+	parts, err := splitText(ctx, values)
+	if err != nil {
+		return types.Null, err
+	}
+	position := int(values[2].Int())
 	if position == 0 {
 		return types.Null, sqlerror.New(pgerrcode.InvalidParameterValue, "field position must not be zero")
 	}
@@ -197,15 +205,16 @@ func getPart(_ *Context, values arguments) (types.Datum, error) {
 	return types.NewText(parts[position-1]), nil
 }
 
-func splitToArray(_ *Context, values arguments) (types.Datum, error) {
+func splitToArray(ctx *Context, values arguments) (types.Datum, error) {
 	if values[0].IsNull() {
 		return types.Null, nil
 	}
 	var packed []byte
-	for _, part := range splitText(values) {
+	parts, err := splitText(ctx, values)
+	for _, part := range parts {
 		packed = types.NewText(part).AppendPacked(packed)
 	}
-	return types.NewBytes(packed), nil
+	return types.NewBytes(packed), err
 }
 
 func encodeCodePoint(_ *Context, values arguments) (types.Datum, error) {
@@ -246,7 +255,7 @@ func newEncodingError(name string) error {
 	return sqlerror.Newf(pgerrcode.InvalidParameterValue, "unrecognized encoding: %q", name)
 }
 
-func encodeBytes(_ *Context, values arguments) (types.Datum, error) {
+func encodeBytes(ctx *Context, values arguments) (types.Datum, error) {
 	var result []byte
 	switch strings.ToLower(values[1].Text()) {
 	case "hex":
@@ -262,7 +271,7 @@ func encodeBytes(_ *Context, values arguments) (types.Datum, error) {
 	default:
 		return types.Null, newEncodingError(values[1].Text())
 	}
-	return types.NewBytes(result), checkValueSize(int64(len(result)))
+	return types.NewBytes(result), ctx.reserveValue(int64(len(result)))
 }
 
 func decodeBytes(_ *Context, values arguments) (types.Datum, error) {

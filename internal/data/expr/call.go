@@ -3,9 +3,6 @@ package expr
 import (
 	"fmt"
 
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -82,13 +79,24 @@ func (c *Call) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 
 // evalArguments fills values. isNull reports that the call fails or is NULL without being made.
 func (c *Call) evalArguments(ctx *Context, row, values []types.Datum) (isNull bool, err error) {
+	heldBytes := 0
 	for index, argument := range c.Arguments {
-		if values[index], err = argument.Eval(ctx, row); err != nil {
+		if heldBytes < MinCountedBytes {
+			values[index], err = argument.Eval(ctx, row)
+		} else {
+			values[index], err = ctx.evalHolding(heldBytes, argument, row)
+		}
+		if err != nil {
 			return true, err
 		}
 		isNull = isNull || values[index].IsNull()
+		heldBytes += len(values[index].Bytes())
 	}
-	return isNull && !c.function.acceptsNull, nil
+	// A function whose result can be much larger than its arguments reserves that itself.
+	if heldBytes >= MinCountedBytes && c.function.result.Size() < 0 && c.function.syntax != relabelSyntax {
+		err = ctx.Reserve(2 * heldBytes)
+	}
+	return err != nil || isNull && !c.function.acceptsNull, err
 }
 
 func (c *Call) String() string {
@@ -110,12 +118,14 @@ func (c *Call) WithOperands(operands []Expr) Expr {
 
 func returnArgument(_ *Context, values arguments) (types.Datum, error) { return values[0], nil }
 
-// maxValueBytes limits the values that functions build, which no query budget accounts for.
-const maxValueBytes = 16 << 20
-
-func checkValueSize(byteCount int64) error {
-	if byteCount > maxValueBytes {
-		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a computed value of %d bytes exceeds the limit of %d bytes", byteCount, maxValueBytes)
+// NewStableCall returns a call of a function that another package defines. It receives NULL arguments too.
+func NewStableCall(name string, result types.Type, parameters []types.Type, operands []Expr, evaluate func([]types.Datum) (types.Datum, error)) (Expr, error) {
+	overload, operands, err := resolveFunction(name, []*function{{
+		name: name, parameters: parameters, result: result, volatility: stable, acceptsNull: true,
+		evaluateList: func(_ *Context, values []types.Datum) (types.Datum, error) { return evaluate(values) },
+	}}, operands)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return overload.newCall(operands...), nil
 }

@@ -201,7 +201,10 @@ func newOutputCast(source, target types.Type) cast {
 
 func newArrayConversion(convertElement conversion) conversion {
 	return func(ctx *Context, array types.Datum) (_ types.Datum, err error) {
-		elements := types.AppendElements(nil, array)
+		elements, err := ctx.listElements(array)
+		if err != nil {
+			return types.Null, err
+		}
 		for index, element := range elements {
 			if !element.IsNull() {
 				if elements[index], err = convertElement(ctx, element); err != nil {

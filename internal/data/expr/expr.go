@@ -36,6 +36,8 @@ type Context struct {
 	Parameters    []types.Datum
 	// Session may be nil if no session function is called.
 	Session Session
+	// Memory pays for large computed values. It may be nil.
+	Memory Memory
 	executionCache
 }
 
@@ -147,21 +149,30 @@ func evalPair(ctx *Context, row []types.Datum, left, right Expr) (leftValue, rig
 	if leftValue, err = left.Eval(ctx, row); err != nil {
 		return types.Null, types.Null, true, err
 	}
-	rightValue, err = right.Eval(ctx, row)
+	if heldBytes := len(leftValue.Bytes()); heldBytes < MinCountedBytes {
+		rightValue, err = right.Eval(ctx, row)
+	} else {
+		rightValue, err = ctx.evalHolding(heldBytes, right, row)
+	}
 	return leftValue, rightValue, err != nil || leftValue.IsNull() || rightValue.IsNull(), err
 }
 
 // foldConstant returns the value of node, which must not depend on the Context, if all its operands
 // are constants and it does not fail.
 func foldConstant(node Expr) Expr {
+	// A value far larger than its text would make the plan larger than what it is charged.
+	maxFoldedBytes := 128
 	for _, operand := range node.Operands() {
-		if _, isConstant := operand.(*Constant); !isConstant {
+		constant, isConstant := operand.(*Constant)
+		if !isConstant {
 			return node
 		}
+		maxFoldedBytes += types.DatumSize + len(constant.Value.Bytes())
+		if constant.Type().IsArray {
+			maxFoldedBytes += types.DatumSize * int(CountElements(constant.Value))
+		}
 	}
-	value, err := node.Eval(&Context{}, nil)
-	// A large value would stay in the plan cache.
-	const maxFoldedBytes = 1 << 20
+	value, err := node.Eval(NewPlanningContext(), nil)
 	if err != nil || len(value.Bytes()) > maxFoldedBytes {
 		return node
 	}

@@ -34,6 +34,8 @@ func (c *Context) StopCaching() { c.executionCache = executionCache{} }
 
 // executionCache is the part of a Context that expressions write.
 type executionCache struct {
+	// heldBytes is the size of the large values that operands and earlier steps hold.
+	heldBytes int
 	isCaching bool
 	lists     []*sortedList
 	// folded is scratch space for ILIKE.
@@ -85,7 +87,13 @@ func (l *sortedList) sortElements(ctx *Context) bool {
 	if err != nil || len(array.Bytes()) == 0 {
 		return false
 	}
-	l.elements = make([]types.Datum, 0, CountElements(array))
+	count := int(CountElements(array))
+	listBytes := count*types.DatumSize + len(array.Bytes())
+	if ctx.Reserve(listBytes) != nil {
+		return false
+	}
+	ctx.Hold(listBytes)
+	l.elements = make([]types.Datum, 0, count)
 	for element := range array.Elements() {
 		if element.IsNull() {
 			l.hasNull = true

@@ -77,11 +77,26 @@ func joinValues(ctx *Context, values []types.Datum, separator []byte, getFormat 
 			continue
 		}
 		result, nextSeparator = getFormat(index)(append(result, nextSeparator...), value, &ctx.Environment), separator
-		if err := checkValueSize(int64(len(result))); err != nil {
+		if err := ctx.reserveValue(int64(len(result))); err != nil {
 			return types.Null, err
 		}
 	}
 	return types.NewBytes(result), nil
+}
+
+func newArrayConcatenation(left, right Expr) (Expr, error) {
+	operands, err := UnifyTypes("||", []Expr{left, right})
+	if err != nil {
+		return nil, err
+	}
+	implementation := &function{name: "||", syntax: operatorSyntax, result: operands[0].Type(), acceptsNull: true,
+		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
+			if values[0].IsNull() && values[1].IsNull() {
+				return types.Null, nil
+			}
+			return concatenate(ctx, values)
+		}}
+	return implementation.newCall(operands...), nil
 }
 
 // newPolymorphicOperator builds || of text and a value of another type. It returns nil for the
@@ -92,8 +107,10 @@ func newPolymorphicOperator(name string, left, right Expr) (Expr, error) {
 	switch {
 	case name != "||":
 		return nil, nil
+	case operandTypes[0].IsArray && operandTypes[1].IsArray:
+		return newArrayConcatenation(left, right)
 	case operandTypes[0].IsArray || operandTypes[1].IsArray:
-		return nil, sqlerror.NewUnsupported("concatenation of arrays")
+		return nil, sqlerror.NewUnsupported("concatenation of an array and another value")
 	case isTextual(operandTypes[0]) == isTextual(operandTypes[1]),
 		slices.Contains(operandTypes, types.Bytea) && slices.Contains(operandTypes, types.Unknown):
 		return nil, nil

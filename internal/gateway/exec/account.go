@@ -57,18 +57,18 @@ func (m *stageMemory) tryGrow(byteCount int) bool {
 		return true
 	}
 	if m.totalBytes+byteCount <= m.shareBytes {
-		return m.tryAddStep(byteCount, m.budget.pool.TryReserve)
+		return m.tryAddStep(byteCount, m.budget.getPriority(byteCount))
 	}
-	return m.tryAddStep(byteCount, m.budget.pool.TryReserveSpare)
+	return m.tryAddStep(byteCount, PrioritySpare)
 }
 
-func (m *stageMemory) tryAddStep(byteCount int, tryReserve func(byteCount int) bool) bool {
+func (m *stageMemory) tryAddStep(byteCount int, priority Priority) bool {
 	missingBytes := m.totalBytes + byteCount - m.capacityBytes
 	if missingBytes <= 0 {
 		return true
 	}
 	stepBytes := min(max(missingBytes, capacityStepBytes), m.budget.limitBytes-m.budget.capacityBytes)
-	if stepBytes < missingBytes || !tryReserve(stepBytes) {
+	if stepBytes < missingBytes || !m.budget.pool.TryReserve(priority, stepBytes) {
 		return false
 	}
 	m.addCapacity(stepBytes)
@@ -85,7 +85,7 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 		return errSpeculationRefused
 	}
 	b.releaseUnusedCapacity()
-	if m.tryAddStep(byteCount, b.pool.TryReserve) {
+	if m.tryAddStep(byteCount, b.getPriority(byteCount)) {
 		return nil
 	}
 	b.discardCount++
@@ -98,7 +98,7 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 	if b.capacityBytes+missingBytes > b.limitBytes {
 		return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
 	}
-	if err := b.pool.Reserve(ctx, missingBytes); err != nil {
+	if err := b.pool.ReserveWith(ctx, b.getPriority(missingBytes), missingBytes); err != nil {
 		return err
 	}
 	m.addCapacity(missingBytes)

@@ -40,6 +40,8 @@ type budget struct {
 	// readAheadBytes is the usage above which a lookup is granted only required reservations.
 	readAheadBytes int
 
+	// waitsForClient reports that the client decides how long the query holds its memory.
+	waitsForClient bool
 	// isSpeculative is set while a task runs that can be abandoned. A reservation then neither waits nor
 	// discards anything, and refusalCount counts those that fail.
 	isSpeculative bool
@@ -72,6 +74,7 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 	b.pool, b.limitBytes = pool, limitBytes
 	b.usedBytes, b.peakBytes, b.capacityBytes = outputBytes, outputBytes, outputBytes
 	b.unbufferedBytes, b.lookupCount = limitBytes-outputBytes, 0
+	b.waitsForClient = false
 	for _, m := range b.stages {
 		*m = stageMemory{budget: b, isLookup: m.isLookup, shareBytes: b.getShareBytes(m)}
 	}
@@ -79,7 +82,15 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 		m.addCapacity(m.shareBytes)
 	}
 	b.updateReadAhead()
-	return pool.Reserve(ctx, b.capacityBytes)
+	return pool.ReserveWith(ctx, b.getPriority(0), b.capacityBytes)
+}
+
+// getPriority returns the priority of a required reservation of byteCount more bytes.
+func (b *budget) getPriority(byteCount int) Priority {
+	if b.waitsForClient || b.capacityBytes+byteCount > b.pool.GetBriefBytes() {
+		return PriorityOrdinary
+	}
+	return PriorityBrief
 }
 
 func (b *budget) updateReadAhead() { b.readAheadBytes = b.unbufferedBytes / 2 / max(b.lookupCount, 1) }
@@ -90,7 +101,7 @@ func (b *budget) close() {
 	b.capacityBytes = 0
 }
 
-// allowsRow bounds the one row that is being computed or sent, which no account holds. The minimum admits
+// allowsRow bounds the one row that is being computed or sent, which the pool pays for outside the budget. The minimum admits
 // the old, new and returned values of any stored row.
 func (b *budget) allowsRow(rowBytes int) bool {
 	const minRowLimitBytes = 32 << 20

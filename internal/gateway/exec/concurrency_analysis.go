@@ -41,7 +41,7 @@ func hasUnpredictableStop(nested *plan.Nested) bool {
 			hasOpenSpan = hasOpenSpan && step.PresortedCount > 0
 		}
 		isUnpredictable = hasOpenSpan
-		if lookup, isLookup := step.(*plan.Lookup); isLookup && !lookup.Spans.IsSinglePoint() || len(listPipelines(step)) > 0 {
+		if lookup, isLookup := step.(*plan.Lookup); isLookup && !lookup.Spans.IsSinglePoint() || len(plan.ListPipelines(step)) > 0 {
 			hasOpenSpan = true
 		}
 	}
@@ -51,30 +51,6 @@ func hasUnpredictableStop(nested *plan.Nested) bool {
 func hasVolatileExpression(steps []plan.Step) bool {
 	isVolatile := func(expression expr.Expr) bool { return expression != nil && expr.IsVolatile(expression) }
 	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		return slices.ContainsFunc(plan.ListExpressions(step), isVolatile) || slices.ContainsFunc(listPipelines(step), hasVolatileExpression)
+		return slices.ContainsFunc(plan.ListExpressions(step), isVolatile) || slices.ContainsFunc(plan.ListPipelines(step), hasVolatileExpression)
 	})
-}
-
-// listPipelines returns the steps that step contains.
-func listPipelines(step plan.Step) [][]plan.Step {
-	switch step := step.(type) {
-	case *plan.Nested:
-		return [][]plan.Step{step.Steps}
-	case *plan.Iterate:
-		return [][]plan.Step{step.Steps}
-	case *plan.HashJoin:
-		return [][]plan.Step{step.Build}
-	case *plan.Alternatives:
-		return step.Branches
-	}
-	return nil
-}
-
-// countOperators returns the number of operators of one task of step.
-func countOperators(step plan.Step) int {
-	count := 1
-	for _, child := range slices.Concat(listPipelines(step)...) {
-		count += countOperators(child)
-	}
-	return count
 }

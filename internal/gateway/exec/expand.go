@@ -86,7 +86,10 @@ type valuesExpansion struct {
 	query    *Query
 	step     *plan.Values
 	rowIndex int
+	values   computedValues
 }
+
+func (v *valuesExpansion) close() { v.values.release(v.query) }
 
 func (v *valuesExpansion) start() error {
 	v.rowIndex = 0
@@ -98,7 +101,7 @@ func (v *valuesExpansion) next(bool) (event, error) {
 		return eventQueryEnd, nil
 	}
 	v.rowIndex++
-	return eventRow, v.query.evaluateIntoSlots(v.step.Rows[v.rowIndex-1], v.step.Slots)
+	return eventRow, v.values.evaluate(v.query, v.step.Rows[v.rowIndex-1], v.step.Slots)
 }
 
 type generatorExpansion struct {

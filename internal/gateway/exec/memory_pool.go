@@ -2,74 +2,180 @@ package exec
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
-// memoryWaitTimeout is how long a reservation waits for other queries to release memory.
-const memoryWaitTimeout = time.Second
+const (
+	// memoryWaitTimeout is how long a reservation waits while no waiting reservation succeeds. It also ends
+	// a cycle of holders that wait for each other. While the queue moves, it waits up to maxMemoryWaitCount times.
+	memoryWaitTimeout  = time.Second
+	maxMemoryWaitCount = 10
+)
 
-// MemoryPool is the memory that all queries and transactions of a gateway share (P4).
-//
-// Read-ahead may fill only the first half of the pool. Stalled exports, which hold their read-ahead
-// indefinitely, therefore leave room to admit other queries.
+// Priority is the number of eighths of a MemoryPool that a reservation may fill. The longer a client can
+// hold the memory, the lower it is, so idle and stalled sessions cannot lock out pages.
+type Priority int64
+
+const (
+	// PrioritySpare is for read-ahead.
+	PrioritySpare Priority = 4
+	// PriorityNewWork is for parsing a long text. It is checked before the reservation is added, and leaves
+	// memory for the statements that have been parsed to finish.
+	PriorityNewWork Priority = 5
+	// PriorityOrdinary is for large buffers, and for the state of sessions.
+	PriorityOrdinary Priority = 6
+	// PrioritySmall is for small buffers, such as the writes of a checkout.
+	PrioritySmall Priority = 7
+	// PriorityBrief is for small statements that finish without waiting for their client.
+	PriorityBrief Priority = 8
+)
+
+// MemoryPool is the memory that all sessions of a gateway share (P4).
 type MemoryPool struct {
 	limitBytes    int64
 	reservedBytes atomic.Int64
-	available     *semaphore.Weighted
+
+	mutex sync.Mutex
+	// waiters is in order of arrival. hasWaiters lets Release skip the mutex.
+	waiters    []*memoryWaiter
+	hasWaiters atomic.Bool
+	// grantCounts counts the waiting reservations of each priority that have succeeded.
+	grantCounts [PriorityBrief + 1]atomic.Int64
+}
+
+type memoryWaiter struct {
+	byteCount    int
+	priority     Priority
+	ceilingBytes int64
+	granted      chan struct{}
 }
 
 // NewMemoryPool returns a pool of limitBytes.
-func NewMemoryPool(limitBytes int64) *MemoryPool {
-	return &MemoryPool{limitBytes: limitBytes, available: semaphore.NewWeighted(limitBytes)}
+func NewMemoryPool(limitBytes int64) *MemoryPool { return &MemoryPool{limitBytes: limitBytes} }
+
+func (p *MemoryPool) getCeilingBytes(priority Priority) int64 {
+	return p.limitBytes * int64(priority) / int64(PriorityBrief)
 }
 
-// Reserve takes byteCount bytes from the pool. If they do not become free within a second, it
-// returns SQLSTATE 53000. The timeout also ends a cycle of holders that wait for each other.
+// GetBriefBytes returns how much one purpose of a statement may reserve with PriorityBrief.
+func (p *MemoryPool) GetBriefBytes() int { return max(1<<20, int(p.limitBytes/256)) }
+
+// Reserve is ReserveWith for PriorityOrdinary.
 func (p *MemoryPool) Reserve(ctx context.Context, byteCount int) error {
-	if p.TryReserve(byteCount) {
+	return p.ReserveWith(ctx, PriorityOrdinary, byteCount)
+}
+
+// ReserveWith takes byteCount bytes from the pool. If they do not become free in time, it returns SQLSTATE
+// 53000.
+func (p *MemoryPool) ReserveWith(ctx context.Context, priority Priority, byteCount int) error {
+	ceilingBytes := p.getCeilingBytes(priority)
+	if priority == PriorityNewWork {
+		ceilingBytes = min(ceilingBytes+int64(byteCount), p.getCeilingBytes(PriorityOrdinary))
+	}
+	if p.tryReserveBelow(ceilingBytes, byteCount) {
 		return nil
 	}
-	if int64(byteCount) <= p.limitBytes {
-		waitContext, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
-		defer cancel()
-		if p.available.Acquire(waitContext, int64(byteCount)) == nil {
-			p.reservedBytes.Add(int64(byteCount))
-			return nil
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
+	if int64(byteCount) <= ceilingBytes && p.waitForGrant(ctx, &memoryWaiter{byteCount, priority, ceilingBytes, make(chan struct{})}) {
+		return nil
 	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return p.newExhaustionError(byteCount, ceilingBytes)
+}
+
+func (p *MemoryPool) newExhaustionError(byteCount int, ceilingBytes int64) error {
 	return sqlerror.Newf(pgerrcode.InsufficientResources,
-		"gateway memory is exhausted: %d bytes requested, %d of %d bytes reserved",
-		byteCount, p.GetReservedBytes(), p.limitBytes).
+		"gateway memory is exhausted: %d bytes requested, %d bytes reserved, and this request may fill %d of %d bytes",
+		byteCount, p.GetReservedBytes(), ceilingBytes, p.limitBytes).
 		WithHint("Retry later, or raise the gateway's --memory-limit.")
 }
 
-// TryReserveSpare takes byteCount bytes if the pool stays at most half full. It never waits.
-func (p *MemoryPool) TryReserveSpare(byteCount int) bool {
-	return p.GetReservedBytes()+int64(byteCount) <= p.limitBytes/2 && p.TryReserve(byteCount)
+// CheckBelow returns SQLSTATE 53000 if more is reserved than priority may fill.
+func (p *MemoryPool) CheckBelow(priority Priority) error {
+	if ceilingBytes := p.getCeilingBytes(priority); p.GetReservedBytes() > ceilingBytes {
+		return p.newExhaustionError(0, ceilingBytes)
+	}
+	return nil
 }
 
-// TryReserve takes byteCount bytes if they are free and no reservation is waiting.
-func (p *MemoryPool) TryReserve(byteCount int) bool {
-	if !p.available.TryAcquire(int64(byteCount)) {
-		return false
+func (p *MemoryPool) waitForGrant(ctx context.Context, waiter *memoryWaiter) bool {
+	p.mutex.Lock()
+	p.waiters = append(p.waiters, waiter)
+	p.hasWaiters.Store(true)
+	p.mutex.Unlock()
+	// A release may have missed the waiter.
+	p.grantWaiters()
+	grantCount := &p.grantCounts[waiter.priority]
+	for waitCount, seenCount := 0, int64(-1); waitCount < maxMemoryWaitCount && grantCount.Load() != seenCount && ctx.Err() == nil; waitCount++ {
+		seenCount = grantCount.Load()
+		select {
+		case <-waiter.granted:
+			return true
+		case <-time.After(memoryWaitTimeout):
+		case <-ctx.Done():
+		}
 	}
-	p.reservedBytes.Add(int64(byteCount))
-	return true
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.waiters, waiter)
+	if index >= 0 {
+		p.waiters = slices.Delete(p.waiters, index, index+1)
+	}
+	return index < 0
+}
+
+func (p *MemoryPool) grantWaiters() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	remaining := p.waiters[:0]
+	for _, waiter := range p.waiters {
+		if p.tryReserveBelow(waiter.ceilingBytes, waiter.byteCount) {
+			p.grantCounts[waiter.priority].Add(1)
+			close(waiter.granted)
+		} else {
+			remaining = append(remaining, waiter)
+		}
+	}
+	p.waiters = remaining
+	p.hasWaiters.Store(len(remaining) > 0)
+}
+
+func (p *MemoryPool) tryReserveBelow(ceilingBytes int64, byteCount int) bool {
+	for {
+		reservedBytes := p.reservedBytes.Load()
+		if reservedBytes+int64(byteCount) > ceilingBytes {
+			return false
+		}
+		if p.reservedBytes.CompareAndSwap(reservedBytes, reservedBytes+int64(byteCount)) {
+			return true
+		}
+	}
+}
+
+// TryReserve takes byteCount bytes if they are free. It never waits.
+func (p *MemoryPool) TryReserve(priority Priority, byteCount int) bool {
+	return p.tryReserveBelow(p.getCeilingBytes(priority), byteCount)
+}
+
+// TryReserveSpare is TryReserve for PrioritySpare.
+func (p *MemoryPool) TryReserveSpare(byteCount int) bool {
+	return p.TryReserve(PrioritySpare, byteCount)
 }
 
 // Release returns byteCount reserved bytes to the pool.
 func (p *MemoryPool) Release(byteCount int) {
 	p.reservedBytes.Add(-int64(byteCount))
-	p.available.Release(int64(byteCount))
+	if p.hasWaiters.Load() {
+		p.grantWaiters()
+	}
 }
 
 // GetReservedBytes returns the number of bytes that are reserved now.

@@ -1,10 +1,13 @@
 package exec
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -13,7 +16,7 @@ import (
 func TestReservationWaitsForARelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewMemoryPool(100)
-		require.True(t, pool.TryReserve(100))
+		require.True(t, pool.TryReserve(PriorityBrief, 100))
 		result := make(chan error, 1)
 		go func() { result <- pool.Reserve(t.Context(), 60) }()
 		synctest.Wait()
@@ -27,7 +30,7 @@ func TestReservationWaitsForARelease(t *testing.T) {
 func TestReservationIsRefusedAfterTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewMemoryPool(100)
-		require.True(t, pool.TryReserve(50))
+		require.True(t, pool.TryReserve(PriorityBrief, 50))
 		require.True(t, sqlerror.HasCode(pool.Reserve(t.Context(), 51), pgerrcode.InsufficientResources))
 		require.EqualValues(t, 50, pool.GetReservedBytes())
 	})
@@ -37,5 +40,33 @@ func TestReadAheadLeavesHalfOfThePool(t *testing.T) {
 	pool := NewMemoryPool(100)
 	require.True(t, pool.TryReserveSpare(50))
 	require.False(t, pool.TryReserveSpare(1))
-	require.NoError(t, pool.Reserve(t.Context(), 50))
+	require.NoError(t, pool.ReserveWith(t.Context(), PriorityBrief, 50))
+}
+
+func TestWaitingReservationDoesNotBlockBriefOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewMemoryPool(80)
+		require.NoError(t, pool.Reserve(t.Context(), 60))
+		result := make(chan error, 1)
+		go func() { result <- pool.Reserve(t.Context(), 1) }()
+		synctest.Wait()
+		require.True(t, pool.TryReserve(PrioritySmall, 10))
+		require.True(t, pool.TryReserve(PriorityBrief, 10))
+		require.True(t, sqlerror.HasCode(<-result, pgerrcode.InsufficientResources))
+	})
+}
+
+func TestReservationsKeepWaitingWhileTheQueueMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewMemoryPool(80)
+		var holders sync.WaitGroup
+		for range 12 {
+			holders.Go(func() {
+				assert.NoError(t, pool.Reserve(t.Context(), 60))
+				time.Sleep(memoryWaitTimeout * 7 / 10)
+				pool.Release(60)
+			})
+		}
+		holders.Wait()
+	})
 }

@@ -7,29 +7,47 @@ import (
 
 type project struct {
 	operator
-	query *Query
-	step  *plan.Project
+	query  *Query
+	step   *plan.Project
+	values computedValues
 }
 
-func (p *project) close() {}
+func (p *project) close() { p.values.release(p.query) }
 
 func (p *project) next(isRequired bool) (event, error) {
 	e, err := p.operator.next(isRequired)
 	if e != eventRow || err != nil {
 		return e, err
 	}
-	return eventRow, p.query.evaluateIntoSlots(p.step.Expressions, p.step.Slots)
+	return eventRow, p.values.evaluate(p.query, p.step.Expressions, p.step.Slots)
 }
 
-func (q *Query) evaluateIntoSlots(expressions []expr.Expr, slots []int) (err error) {
+// computedValues counts the largest row that an operator has computed as held by the execution.
+type computedValues struct{ heldBytes int }
+
+func (v *computedValues) evaluate(q *Query, expressions []expr.Expr, slots []int) (err error) {
 	rowBytes := 0
 	for i, expression := range expressions {
 		if q.row[slots[i]], err = expression.Eval(q.context, q.row); err != nil {
 			return err
 		}
-		if rowBytes += len(q.row[slots[i]].Bytes()); !q.budget.allowsRow(rowBytes) {
+		rowBytes += len(q.row[slots[i]].Bytes())
+		if rowBytes < max(v.heldBytes, expr.MinCountedBytes) {
+			continue
+		}
+		if !q.budget.allowsRow(rowBytes) {
 			return newBudgetError(rowBytes, q.budget.limitBytes)
+		}
+		q.context.Hold(rowBytes - v.heldBytes)
+		v.heldBytes = rowBytes
+		if err := q.context.Reserve(0); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (v *computedValues) release(q *Query) {
+	q.context.Hold(-v.heldBytes)
+	v.heldBytes = 0
 }

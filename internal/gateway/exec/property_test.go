@@ -226,7 +226,7 @@ func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes m
 		s.rangeEntryCount = attempt % 2 * (1 + int(seed)%3)
 		switch attempt {
 		case 4:
-			require.True(t, options.Pool.TryReserve(1<<29))
+			require.True(t, options.Pool.TryReserve(PriorityBrief, 1<<29))
 		case 5:
 			s.failingBatch = 1 + random.IntN(6)
 		case 6:

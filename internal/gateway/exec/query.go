@@ -140,6 +140,9 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 	return nil, q.err
 }
 
+// MarkWaitingForClient lowers the priority of the query's later reservations.
+func (q *Query) MarkWaitingForClient() { q.budget.waitsForClient = true }
+
 func (q *Query) fillOutput() error {
 	rowBytes := 0
 	for i, slot := range q.program.plan.Output {

@@ -77,6 +77,7 @@ func newConnection(server *Server, tcp *net.TCPConn) *connection {
 	c := &connection{server: server, socket: socket{TCPConn: tcp}}
 	c.input = input{reader: bufio.NewReaderSize(c, inputBufferBytes), pool: server.engine.GetMemoryPool()}
 	c.setStream(&c.socket)
+	c.output.reservedBytes = freeOutputBytes
 	return c
 }
 
@@ -106,6 +107,7 @@ func (c *connection) close() {
 	}
 	c.socket.release()
 	c.input.releaseBody()
+	c.releaseOutputMemory()
 	if c.session != nil {
 		c.session.Close()
 	}
@@ -146,6 +148,12 @@ func (c *connection) Read(destination []byte) (int, error) {
 
 // handleMessage processes one message, and returns only the errors that end the connection.
 func (c *connection) handleMessage() error {
+	if c.output.reservedBytes > freeOutputBytes {
+		if err := c.Flush(); err != nil {
+			return err
+		}
+		c.releaseOutputMemory()
+	}
 	messageType, err := c.input.readHeader()
 	if err != nil {
 		return err
@@ -220,7 +228,7 @@ func (c *connection) dispatchMessage(messageType byte) error {
 }
 
 func (c *connection) sendReady() error {
-	c.session.ReportSettings()
+	c.session.PrepareForIdle()
 	c.output.writeMessage(messageReadyForQuery, byte(c.session.GetStatus()))
 	c.isReady = true
 	return c.output.flush()

@@ -82,14 +82,14 @@ func TestParseStartupSettings(t *testing.T) {
 func TestPageDoesNotAllocate(t *testing.T) {
 	body := encodeMessages(t, sampleBind)[headerBytes:]
 	var binding session.Binding
-	out := output{writer: io.Discard}
+	c := connection{output: output{writer: io.Discard, reservedBytes: freeOutputBytes}, environment: &types.Environment{}}
+	out := &c.output
 	out.acquireBlock()
 	row := []types.Datum{types.NewInt(1), types.Null, types.NewText("text")}
-	encoders := []types.OutputFunc{types.GetOutputFunc(types.Int8, types.TextFormat), nil, types.GetOutputFunc(types.Text, types.BinaryFormat)}
-	environment := &types.Environment{}
+	c.encoders = []types.OutputFunc{types.GetOutputFunc(types.Int8, types.TextFormat), nil, types.GetOutputFunc(types.Text, types.BinaryFormat)}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		if decodeBind(body, &binding) == nil {
-			out.writeDataRow(row, encoders, environment)
+			_, _ = c.SendRow(row) // The decoded message below shows an error.
 			out.writeCommandComplete("SELECT", 1)
 		}
 	}))

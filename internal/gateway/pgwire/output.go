@@ -9,9 +9,11 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
@@ -30,8 +32,11 @@ const (
 	messagePortalSuspended = 's'
 )
 
-// outputBlock has room for the row that crosses the flush threshold.
+// outputBlock has capacity for the row that crosses the flush threshold.
 type outputBlock [session.MaxOutputBytes + 8<<10]byte
+
+// freeOutputBytes is the size up to which an output buffer is part of the cost of a connection.
+const freeOutputBytes = 2 * session.MaxOutputBytes
 
 var outputBlocks = sync.Pool{New: func() any { return new(outputBlock) }}
 
@@ -41,6 +46,9 @@ type output struct {
 	writer io.Writer
 	block  *outputBlock
 	buffer []byte
+	// memory pays for a buffer of reservedBytes, which is at least freeOutputBytes.
+	memory        exec.Reservation
+	reservedBytes int
 	// err is the first write error. Later output is dropped.
 	err error
 	// isParked is set while the connection waits for storage with buffered output. The goroutine that
@@ -136,6 +144,13 @@ func (o *output) writeEncoded(message pgproto3.BackendMessage) {
 	}
 }
 
+func getTypeOID(column *planner.ResultColumn) uint32 {
+	if column.IsJSON {
+		return pgtype.JSONOID
+	}
+	return column.Type.OID()
+}
+
 func (o *output) writeRowDescription(columns []planner.ResultColumn, formats []types.Format) {
 	lengthOffset := o.beginMessage(messageRowDescription)
 	buffer := binary.BigEndian.AppendUint16(o.buffer, uint16(len(columns)))
@@ -143,27 +158,10 @@ func (o *output) writeRowDescription(columns []planner.ResultColumn, formats []t
 		column := &columns[i]
 		buffer = append(buffer, column.Name...)
 		buffer = append(buffer, 0, 0, 0, 0, 0, 0, 0) // The terminator, and no table OID or column number.
-		buffer = binary.BigEndian.AppendUint32(buffer, column.Type.OID())
+		buffer = binary.BigEndian.AppendUint32(buffer, getTypeOID(column))
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.Size()))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.Modifier()))
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(session.GetFormat(formats, i)))
-	}
-	o.buffer = buffer
-	o.endMessage(lengthOffset)
-}
-
-// writeDataRow appends the first len(encoders) values of row.
-func (o *output) writeDataRow(row []types.Datum, encoders []types.OutputFunc, environment *types.Environment) {
-	o.acquireBlock()
-	lengthOffset := len(o.buffer) + 1
-	buffer := append(o.buffer, messageDataRow, 0, 0, 0, 0, byte(len(encoders)>>8), byte(len(encoders)))
-	for i, encode := range encoders {
-		buffer = append(buffer, 0xff, 0xff, 0xff, 0xff) // The length -1 means NULL.
-		if value := row[i]; !value.IsNull() {
-			start := len(buffer)
-			buffer = encode(buffer, value, environment)
-			binary.BigEndian.PutUint32(buffer[start-lengthBytes:], uint32(len(buffer)-start))
-		}
 	}
 	o.buffer = buffer
 	o.endMessage(lengthOffset)

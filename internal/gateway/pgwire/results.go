@@ -1,12 +1,14 @@
 package pgwire
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
@@ -23,12 +25,70 @@ func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.F
 	}
 }
 
-func (c *connection) SendRow(row []types.Datum) (isFull bool) {
-	c.output.writeDataRow(row, c.encoders, c.environment)
-	return len(c.output.buffer) >= c.outputLimitBytes
+func (c *connection) SendRow(row []types.Datum) (isFull bool, err error) {
+	o := &c.output
+	o.acquireBlock()
+	lengthOffset := len(o.buffer) + 1
+	buffer := append(o.buffer, messageDataRow, 0, 0, 0, 0, byte(len(c.encoders)>>8), byte(len(c.encoders)))
+	for i, encode := range c.encoders {
+		buffer = append(buffer, 0xff, 0xff, 0xff, 0xff) // The length -1 means NULL.
+		value, start := row[i], len(buffer)
+		if value.IsNull() {
+			continue
+		}
+		if neededBytes := cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes {
+			if err := c.ReserveOutput(neededBytes); err != nil {
+				return false, err
+			}
+		}
+		buffer = encode(buffer, value, c.environment)
+		binary.BigEndian.PutUint32(buffer[start-lengthBytes:], uint32(len(buffer)-start))
+	}
+	o.buffer = buffer
+	o.endMessage(lengthOffset)
+	return len(buffer) >= c.outputLimitBytes, nil
 }
 
-func (c *connection) Flush() error { return c.output.flush() }
+func (c *connection) ReserveOutput(byteCount int) error {
+	if byteCount <= c.output.reservedBytes {
+		return nil
+	}
+	pool, priority := c.input.pool, exec.PriorityOrdinary
+	if byteCount <= pool.GetBriefBytes() {
+		priority = exec.PrioritySmall
+	}
+	err := c.output.memory.GrowWith(c.session.GetBackend().GetContext(), pool, priority, byteCount)
+	if err == nil {
+		c.output.reservedBytes = byteCount
+	}
+	return err
+}
+
+func (c *connection) releaseOutputMemory() {
+	c.output.memory.Release(c.input.pool)
+	c.output.reservedBytes = freeOutputBytes
+}
+
+func (c *connection) Flush() error {
+	if err := c.output.flush(); err != nil || len(c.socket.unsent) == 0 {
+		return err
+	}
+	if _, err := c.socket.Write(nil); err != nil {
+		c.output.err = &fatalError{errDisconnected}
+	}
+	return c.output.err
+}
+
+func (c *connection) TryFlush(maxBytes int) (byteCount int, isSent bool) {
+	byteCount = len(c.output.buffer)
+	if byteCount > maxBytes {
+		return byteCount, false
+	}
+	c.socket.isNonblocking = true
+	err := c.output.flush()
+	c.socket.isNonblocking = false
+	return byteCount, err == nil && len(c.socket.unsent) == 0
+}
 
 func (c *connection) SendCompletion(command string, rowCount int64) error {
 	if command == "" {

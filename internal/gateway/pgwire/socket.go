@@ -41,6 +41,8 @@ type socket struct {
 	// skippedReadAge is 0 unless Read is waiting without having read. It then counts from 1 the monitor's ticks.
 	skippedReadAge atomic.Int32
 	unsent         []byte
+	// isNonblocking makes a write leave in unsent what the kernel does not take at once.
+	isNonblocking bool
 }
 
 func (s *socket) open() (err error) {
@@ -110,9 +112,13 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.hasWritten, s.unsent = true, nil
 	byteCount, err := rawsocket.Write(s.descriptor, remaining)
-	if remaining = remaining[byteCount:]; len(remaining) > 0 && (err == nil || errors.Is(err, syscall.EAGAIN)) {
-		byteCount, err = s.TCPConn.Write(remaining)
-		remaining = remaining[byteCount:]
+	remaining = remaining[byteCount:]
+	if len(remaining) > 0 && (err == nil || errors.Is(err, syscall.EAGAIN)) {
+		err = os.ErrDeadlineExceeded
+		if !s.isNonblocking {
+			byteCount, err = s.TCPConn.Write(remaining)
+			remaining = remaining[byteCount:]
+		}
 	}
 	switch {
 	case err == nil:

@@ -102,7 +102,10 @@ func (b *Backend) EndStatement() {
 }
 
 func truncateText(text string) string {
-	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxReportedTextBytes)], ""))
+	if len(text) <= maxReportedTextBytes {
+		return strings.ToValidUTF8(text, "")
+	}
+	return strings.Clone(strings.ToValidUTF8(text[:maxReportedTextBytes], ""))
 }
 
 // Cancel ends the running statement, if there is one, with cause. Any goroutine may call it.

@@ -39,7 +39,7 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 	if s.isUnstaged(table.GetPrimaryIndex()) {
 		return nil
 	}
-	collected, err := statistics.Collect(s.ctx, s.manager.client, s.host.GetReader(), table)
+	collected, err := statistics.Collect(s.ctx, s.manager.client, s.manager.pool, s.host.GetReader(), table)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func Parse(text string) ([]Statement, error) {
 	if err := scanner.Scan(text); err != nil {
 		return nil, err
 	}
-	tree, err := pg.Parse(text)
+	tree, err := parseInC(text, scanner.TokenCount)
 	if err != nil {
 		return nil, convertError(text, err)
 	}
@@ -72,6 +72,17 @@ func ParseExpression(text string) (*pg.Node, error) {
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, "%q is not a single expression", text)
 	}
 	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
+}
+
+// FindPreparedQuery returns the offset of the query in the text of a PREPARE statement.
+func FindPreparedQuery(text string) (int, error) {
+	scanned, err := pg.Scan(text)
+	for _, token := range scanned.GetTokens() {
+		if token.Token == pg.Token_AS {
+			return int(token.End), nil
+		}
+	}
+	return 0, convertError(text, err)
 }
 
 // IsPlannable reports whether node is a SELECT, VALUES, INSERT, UPDATE or DELETE.

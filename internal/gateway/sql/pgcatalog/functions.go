@@ -2,164 +2,106 @@ package pgcatalog
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-	"strconv"
-	"strings"
+	"math"
 
-	"github.com/jackc/pgerrcode"
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// function returns the SQL text that replaces a call. It has at least one argument.
-type function func(state *State, arguments []string) string
+// function is a catalog function. Its result is NULL if its first argument is.
+type function struct {
+	result types.Type
+	// parameters has the types of all arguments, of which all but the first are optional.
+	parameters []types.Type
+	evaluate   func(objects *Objects, values []types.Datum) types.Datum
+}
 
-func returnConstant(text string) function { return func(*State, []string) string { return text } }
+func newConstantFunction(result types.Type, value types.Datum, parameters ...types.Type) function {
+	return function{result, parameters, func(*Objects, []types.Datum) types.Datum { return value }}
+}
 
 var functions = map[string]function{
-	"pg_table_is_visible": returnConstant("true"),
-	"pg_type_is_visible":  returnConstant("true"),
-	"pg_encoding_to_char": returnConstant("'UTF8'::text"),
-	// Ordex keeps no comments, and no sizes per table.
-	"obj_description":   returnConstant("NULL::text"),
-	"col_description":   returnConstant("NULL::text"),
-	"shobj_description": returnConstant("NULL::text"),
-	"pg_table_size":     returnConstant("NULL::int8"),
-	"pg_size_pretty":    func(_ *State, arguments []string) string { return "(" + arguments[0] + "::text || ' bytes')" },
-	"pg_get_userbyid":   func(state *State, _ []string) string { return quoteText(state.User) + "::text" },
+	"pg_table_is_visible":        newConstantFunction(types.Bool, types.NewBool(true), types.OID),
+	"pg_type_is_visible":         newConstantFunction(types.Bool, types.NewBool(true), types.OID),
+	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
+	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
+	"pg_get_userbyid":            newConstantFunction(types.Text, types.NewText("ordex"), types.OID),
+	// Ordex keeps no comments, no extended statistics, and no sizes per table.
+	"obj_description":                 newConstantFunction(types.Text, types.Null, types.OID, types.Text),
+	"col_description":                 newConstantFunction(types.Text, types.Null, types.OID, types.Int4),
+	"shobj_description":               newConstantFunction(types.Text, types.Null, types.OID, types.Text),
+	"pg_get_statisticsobjdef_columns": newConstantFunction(types.Text, types.Null, types.OID),
+	"pg_table_size":                   newConstantFunction(types.Int8, types.Null, types.OID),
+	"pg_size_pretty":                  {types.Text, []types.Type{types.Int8}, formatSize},
 	// Expressions are stored as text.
-	"pg_get_expr": func(_ *State, arguments []string) string { return arguments[0] + "::text" },
-	"pg_get_indexdef": func(state *State, arguments []string) string {
-		definitions := map[int64]string{}
-		for _, object := range listIndexes(state) {
-			definitions[combineKeys(object.getOID(), 0)] = object.table.FormatIndex(object.index)
-			for i, position := range object.listPositions() {
-				definitions[combineKeys(object.getOID(), int32(i+1))] = catalog.QuoteName(object.table.Columns[position].Name)
-			}
-		}
-		return formatLookup(formatCombinedKey(arguments[0], append(arguments, "0")[1]), definitions)
-	},
-	"pg_get_constraintdef": func(state *State, arguments []string) string {
-		definitions := map[int64]string{}
-		for _, constraint := range listConstraints(state) {
-			definitions[int64(constraint.oid)] = constraint.definition
-		}
-		return formatLookup(arguments[0]+"::int8", definitions)
-	},
-	"format_type": func(state *State, arguments []string) string {
-		names := map[int64]string{}
-		for _, dataType := range listTypes() {
-			names[combineKeys(dataType.OID(), -1)] = dataType.String()
-		}
-		for _, table := range state.Catalog.ListTables() {
-			for _, column := range table.Columns {
-				names[combineKeys(column.Type.OID(), column.Type.Modifier())] = column.Type.String()
-			}
-		}
-		return formatLookup(formatCombinedKey(arguments[0], "coalesce("+append(arguments, "NULL")[1]+", -1)"), names)
-	},
-	"to_regclass": func(state *State, arguments []string) string {
-		var names []string
-		for _, name := range listRelationNames(state) {
-			names = append(names, fmt.Sprintf(" WHEN %[1]s THEN %[1]s WHEN %s THEN %[1]s", quoteText(name), quoteText(catalog.SchemaName+"."+name)))
-		}
-		return "CASE " + arguments[0] + "::text" + strings.Join(names, "") + " END"
-	},
+	"pg_get_expr":          {types.Text, []types.Type{types.Text, types.OID, types.Bool}, func(_ *Objects, values []types.Datum) types.Datum { return values[0] }},
+	"pg_get_indexdef":      {types.Text, []types.Type{types.OID, types.Int4, types.Bool}, formatIndex},
+	"pg_get_constraintdef": {types.Text, []types.Type{types.OID, types.Bool}, formatConstraint},
+	"format_type":          {types.Text, []types.Type{types.OID, types.Int4}, formatType},
 }
 
-// objectCasts maps each type of object identifier to the names of its objects, by OID.
-var objectCasts = map[string]func(*State) map[int64]string{
-	"regclass": listRelationNames,
-	"regtype": func(*State) map[int64]string {
-		names := map[int64]string{}
-		for _, dataType := range listTypes() {
-			names[int64(dataType.OID())] = dataType.String()
+// IsFunction reports whether NewCall knows name.
+func IsFunction(name string) bool { return functions[name].evaluate != nil || name == "to_regclass" }
+
+// NewCall returns a call of a catalog function.
+func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error) {
+	if name == "to_regclass" && len(arguments) == 1 {
+		oid, err := o.newOIDLookup("regclass", arguments[0], true)
+		return ConvertToName(oid), err
+	}
+	f := functions[name]
+	for i, argument := range arguments {
+		arguments[i] = ConvertToOID(argument)
+	}
+	parameters := f.parameters[:min(max(len(arguments), 1), len(f.parameters))]
+	return expr.NewStableCall(name, f.result, parameters, arguments, func(values []types.Datum) (types.Datum, error) {
+		if values[0].IsNull() {
+			return types.Null, nil
 		}
-		return names
-	},
-	"regnamespace": func(*State) map[int64]string {
-		return map[int64]string{publicSchemaOID: catalog.SchemaName, systemSchemaOID: "pg_catalog"}
-	},
-}
-
-func listRelationNames(state *State) map[int64]string {
-	names := map[int64]string{pgClassOID: "pg_class"}
-	for _, object := range slices.Concat(listTables(state), listIndexes(state)) {
-		names[int64(object.getOID())] = catalog.QuoteName(object.getName())
-	}
-	return names
-}
-
-// combineKeys and formatCombinedKey turn two arguments into one key of a lookup.
-func combineKeys(oid uint32, number int32) int64 { return int64(oid)<<31 + int64(number) }
-
-func formatCombinedKey(oid, number string) string {
-	return fmt.Sprintf("(%s::int8 * %d + %s)", oid, int64(1)<<31, number)
-}
-
-// formatLookup returns an expression for values[key], which is NULL for any other key.
-func formatLookup(key string, values map[int64]string) string {
-	if len(values) == 0 {
-		return "NULL::text"
-	}
-	var text strings.Builder
-	for _, candidate := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(&text, " WHEN %d THEN %s", candidate, quoteText(values[candidate]))
-	}
-	return "CASE " + key + text.String() + " END"
-}
-
-// replaceFunction replaces a call of a catalog function, and reports whether node was one.
-func (r *rewriter) replaceFunction(node *pg.Node) bool {
-	call := node.GetFuncCall()
-	name := getLastName(call.Funcname)
-	if len(call.Args) == 0 {
-		return false
-	}
-	if strings.HasPrefix(name, "array_") && hasNullArray(call.Args[0]) {
-		r.replaceExpression(node, "NULL")
-		return true
-	}
-	replace, found := functions[name]
-	if !found {
-		return false
-	}
-	arguments := make([]string, len(call.Args))
-	for i, argument := range call.Args {
-		arguments[i] = r.formatArgument(argument)
-	}
-	r.replaceExpression(node, replace(r.State, arguments))
-	return true
-}
-
-// hasNullArray reports whether node is derived from storage options or privileges, which no object has.
-func hasNullArray(node *pg.Node) (found bool) {
-	syntaxtree.Walk(node, func(node *pg.Node) bool {
-		name := getLastName(node.GetColumnRef().GetFields())
-		found = found || name == "reloptions" || strings.HasSuffix(name, "acl")
-		return !found
+		return f.evaluate(o, append(values, types.Null)), nil
 	})
-	return found
 }
 
-// replaceCast turns a name in a literal into its OID, and any other operand from an OID into its name.
-func (r *rewriter) replaceCast(node *pg.Node, listNames func(*State) map[int64]string) {
-	operand, names := node.GetTypeCast().Arg, listNames(r.State)
-	literal := operand.GetAConst().GetSval()
-	if literal == nil {
-		r.replaceExpression(node, formatLookup(r.formatArgument(operand)+"::int8", names))
-		return
+func formatSize(_ *Objects, values []types.Datum) types.Datum {
+	size, units := float64(values[0].Int()), []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
+	for len(units) > 1 && math.Abs(math.Round(size)) >= 10<<10 {
+		size, units = size/(1<<10), units[1:]
 	}
-	name := strings.TrimPrefix(strings.TrimPrefix(literal.Sval, catalog.SchemaName+"."), "pg_catalog.")
-	for oid, candidate := range names {
-		if candidate == name || `"`+candidate+`"` == name || strconv.FormatInt(oid, 10) == name {
-			r.replaceExpression(node, fmt.Sprintf("'%d'::oid", oid))
-			return
-		}
+	return types.NewText(fmt.Sprintf("%.0f %s", math.Round(size), units[0]))
+}
+
+func formatIndex(objects *Objects, values []types.Datum) types.Datum {
+	found, columnNumber := objects.byOID[values[0].Int()], int(values[1].Int())
+	switch {
+	case found.index == nil:
+		return types.Null
+	case columnNumber == 0:
+		return types.NewText(found.table.FormatIndex(found.index))
+	case columnNumber < 0 || columnNumber > len(found.listPositions()):
+		return types.NewText("")
 	}
-	r.fail(sqlerror.Newf(pgerrcode.UndefinedTable, `object "%s" does not exist`, literal.Sval))
+	return types.NewText(catalog.QuoteName(found.table.Columns[found.listPositions()[columnNumber-1]].Name))
+}
+
+func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
+	oid := values[0].Int()
+	if found := objects.byOID[oid]; found.index != nil && found.index.IsConstraint {
+		return types.NewText(found.table.FormatConstraint(found.index))
+	}
+	if index := oid - firstCheckOID; index >= 0 && index < int64(len(objects.checks)) {
+		return types.NewText(objects.checks[index].FormatConstraint())
+	}
+	return types.Null
+}
+
+func formatType(_ *Objects, values []types.Datum) types.Datum {
+	modifier := int32(-1)
+	if !values[1].IsNull() {
+		modifier = max(int32(values[1].Int()), -1)
+	}
+	if dataType, isFound := types.LookupOID(uint32(values[0].Int()), modifier); isFound && dataType != types.Unknown {
+		return types.NewText(dataType.String())
+	}
+	return types.Null
 }

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -9,18 +10,25 @@ import (
 
 // The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, and CHECK constraints firstCheckOID.
 const (
-	userOID         = 10
 	systemSchemaOID = 11
 	btreeOID        = 403
-	pgClassOID      = 1259
 	publicSchemaOID = 2200
 	firstUserOID    = 16384
 	firstCheckOID   = 1 << 30
 )
 
+// SchemaName is the schema of most system relations.
+const SchemaName = "pg_catalog"
+
+// numberedTable is a table with the OID of its first CHECK constraint.
+type numberedTable struct {
+	*catalog.Table
+	firstCheckOID uint32
+}
+
 // object is a table, or one of its indexes.
 type object struct {
-	table *catalog.Table
+	table *numberedTable
 	// index is nil for the table itself.
 	index *catalog.Index
 }
@@ -59,20 +67,53 @@ func (o object) listColumnNumbers(positions []int) []int {
 	return numbers
 }
 
-func listTables(state *State) (objects []object) {
-	for _, table := range state.Catalog.ListTables() {
-		objects = append(objects, object{table: table})
+// Objects indexes the tables and indexes of one catalog.
+type Objects struct {
+	catalog *catalog.Catalog
+	tables  []*numberedTable
+	byOID   map[int64]object
+	byName  map[string]object
+	// checks has the CHECK constraints, from firstCheckOID on.
+	checks []catalog.Check
+}
+
+// latestObjects spares each statement of a client that inspects the catalog from indexing it again.
+var latestObjects atomic.Pointer[Objects]
+
+// GetObjects returns the objects of schema.
+func GetObjects(schema *catalog.Catalog) *Objects {
+	if latest := latestObjects.Load(); latest != nil && latest.catalog == schema {
+		return latest
+	}
+	o := &Objects{catalog: schema, byOID: map[int64]object{}, byName: map[string]object{}}
+	for _, descriptor := range schema.ListTables() {
+		table := &numberedTable{descriptor, firstCheckOID + uint32(len(o.checks))}
+		o.tables, o.checks = append(o.tables, table), append(o.checks, table.Checks...)
+		for _, member := range listTableAndIndexes(table) {
+			o.byOID[int64(member.getOID())], o.byName[member.getName()] = member, member
+		}
+	}
+	latestObjects.Store(o)
+	return o
+}
+
+// GetSizeBytes estimates the memory of o, without the descriptors.
+func (o *Objects) GetSizeBytes() int {
+	const bytesPerObject = 160
+	return bytesPerObject * len(o.byOID)
+}
+
+func listTable(table *numberedTable) []object { return []object{{table: table}} }
+
+func listIndexes(table *numberedTable) (objects []object) {
+	for _, index := range table.ListVisibleIndexes() {
+		objects = append(objects, object{table, index})
 	}
 	return objects
 }
 
-func listIndexes(state *State) (objects []object) {
-	for _, table := range state.Catalog.ListTables() {
-		for _, index := range table.ListVisibleIndexes() {
-			objects = append(objects, object{table, index})
-		}
-	}
-	return objects
+func listTableAndIndexes(table *numberedTable) []object {
+	return append(listTable(table), listIndexes(table)...)
 }
 
 // constraint is a key, whose object is its index, or a CHECK, whose object is its table.
@@ -82,8 +123,8 @@ type constraint struct {
 	name, kind, definition string
 }
 
-func listConstraints(state *State) (constraints []constraint) {
-	for _, key := range listIndexes(state) {
+func listConstraints(table *numberedTable) (constraints []constraint) {
+	for _, key := range listIndexes(table) {
 		kind := "u"
 		if key.index == key.table.GetPrimaryIndex() {
 			kind = "p"
@@ -92,10 +133,8 @@ func listConstraints(state *State) (constraints []constraint) {
 			constraints = append(constraints, constraint{key, key.getOID(), key.getName(), kind, key.table.FormatConstraint(key.index)})
 		}
 	}
-	for _, owner := range listTables(state) {
-		for _, check := range owner.table.Checks {
-			constraints = append(constraints, constraint{owner, firstCheckOID + uint32(len(constraints)), check.Name, "c", check.FormatConstraint()})
-		}
+	for i, check := range table.Checks {
+		constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.FormatConstraint()})
 	}
 	return constraints
 }

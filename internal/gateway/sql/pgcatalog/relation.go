@@ -1,90 +1,127 @@
 package pgcatalog
 
 import (
-	"cmp"
-	"fmt"
 	"strings"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// relation is a system table or view.
-type relation struct {
-	// columns is a comma-separated list of "name type [value]". The value is that of every row that does
-	// not set the column, as a literal without quotes; without it, such rows have NULL.
-	columns string
-	// listRows is nil for a relation without rows.
-	listRows func(*State) []row
+// Source supplies the state that is not in the catalog. The Session of the expr.Context implements it.
+type Source interface {
+	ListSessions() ([]*metapb.Session, error)
+	ListSettings() [][2]string
 }
 
-// row maps column names to SQL literals.
-type row map[string]string
-
-func quoteText(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
-// quoteValue returns the literal of a number or a boolean.
-func quoteValue[T int | int16 | int32 | int64 | uint32 | float64 | bool](value T) string {
-	return fmt.Sprintf("'%v'", value)
+// Column is a column of a Relation.
+type Column struct {
+	Name string
+	Type types.Type
+	// constant is the value of every row that does not set the column.
+	constant types.Datum
+	// isKey reports that the value is the OID or the name of the table or index that the row belongs to.
+	isKey bool
 }
 
-func quoteNumbers(numbers []int) string {
-	return "'{" + strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ",") + "}'"
+// Relation is a system table or view.
+type Relation struct {
+	Columns []Column
+	// listTableRows returns the rows about one table. If it is nil, startScan gives all rows.
+	listTableRows func(*numberedTable) []row
+	startScan     func(*expr.Context) (rowIterator, error)
 }
 
-// quoteOptional returns NULL for an empty text.
-func quoteOptional(text string) string {
-	if text == "" {
-		return "NULL"
+// row maps column names to values.
+type row map[string]types.Datum
+
+// rowIterator returns nil after the last row.
+type rowIterator func() row
+
+// IsSystemSchema reports whether name is the schema of system relations.
+func IsSystemSchema(name string) bool { return name == SchemaName || name == "information_schema" }
+
+// FindRelation returns a system relation, or nil.
+func FindRelation(schemaName, name string) *Relation {
+	if schemaName != "" && schemaName != SchemaName {
+		return relations[schemaName+"."+name]
 	}
-	return quoteText(text)
+	return relations[name]
 }
 
-// quoteTime returns NULL for 0.
-func quoteTime(unixMicroseconds int64) string {
-	if unixMicroseconds == 0 {
-		return "NULL"
-	}
-	return quoteText(time.UnixMicro(unixMicroseconds).UTC().Format("2006-01-02 15:04:05.999999+00"))
-}
-
-// formatQuery returns a SELECT of the relation's rows, with the columns in columnNames or, if that is nil, all.
-func (r relation) formatQuery(state *State, columnNames map[string]bool) string {
-	var rows []row
-	if r.listRows != nil {
-		rows = r.listRows(state)
-	}
-	suffix := ""
-	if len(rows) == 0 {
-		rows, suffix = []row{{}}, " WHERE false"
-	}
-	var names []string
-	values := make([][]string, len(rows))
-	for definition := range strings.SplitSeq(r.columns, ",") {
+// parseColumns takes a comma-separated list of "name type [constant]". A * before the name marks a key.
+func parseColumns(definitions string) (columns []Column) {
+	for definition := range strings.SplitSeq(definitions, ",") {
 		fields := strings.Fields(definition)
-		name, constant := fields[0], "NULL"
-		if columnNames != nil && !columnNames[name] && len(names) > 0 {
-			continue
+		name, isKey := strings.CutPrefix(fields[0], "*")
+		typeName, isArray := strings.CutSuffix(fields[1], "[]")
+		dataType, err := types.LookupName(typeName, nil)
+		dataType.IsArray = isArray
+		column := Column{Name: name, Type: dataType, isKey: isKey}
+		if err == nil && len(fields) > 2 {
+			column.constant, err = types.ParseText(dataType, strings.Trim(strings.Join(fields[2:], " "), "'"), &types.Environment{})
 		}
-		if names = append(names, name); len(fields) > 2 {
-			constant = quoteText(strings.Trim(fields[2], "'"))
+		if err != nil {
+			panic("invalid system column " + name + ": " + err.Error())
 		}
-		for i, row := range rows {
-			values[i] = append(values[i], cmp.Or(row[name], constant))
-		}
-		values[0][len(names)-1] += "::" + fields[1]
+		columns = append(columns, column)
 	}
-	tuples := make([]string, len(rows))
-	for i := range values {
-		tuples[i] = "(" + strings.Join(values[i], ", ") + ")"
-	}
-	return fmt.Sprintf("SELECT * FROM (VALUES %s) AS source (%s)%s", strings.Join(tuples, ", "), strings.Join(names, ", "), suffix)
+	return columns
 }
 
-// mapRows returns the listRows function that has one row per element of list.
-func mapRows[T any](list func(*State) []T, convert func(*State, T) row) func(*State) []row {
-	return func(state *State) (rows []row) {
-		for _, element := range list(state) {
-			rows = append(rows, convert(state, element))
+// newConstantRelation returns a relation whose rows never change.
+func newConstantRelation(columns string, rows ...row) *Relation {
+	return newSessionRelation(columns, func(*expr.Context) ([]row, error) { return rows, nil }, func(r row) row { return r })
+}
+
+// newSessionRelation returns a relation with a row for each element that list returns when a scan starts.
+func newSessionRelation[T any](columns string, list func(*expr.Context) ([]T, error), describe func(T) row) *Relation {
+	return &Relation{Columns: parseColumns(columns), startScan: func(ctx *expr.Context) (rowIterator, error) {
+		elements, err := list(ctx)
+		return func() (next row) {
+			if len(elements) > 0 {
+				next, elements = describe(elements[0]), elements[1:]
+			}
+			return next
+		}, err
+	}}
+}
+
+// newTableRelation returns a relation with a row for each element that list returns for each table.
+func newTableRelation[T any](columns string, list func(*numberedTable) []T, describe func(T) row) *Relation {
+	return &Relation{Columns: parseColumns(columns), listTableRows: func(table *numberedTable) (rows []row) {
+		for _, element := range list(table) {
+			rows = append(rows, describe(element))
 		}
 		return rows
+	}}
+}
+
+func newInt[T int | int16 | int32 | int64 | uint32](value T) types.Datum {
+	return types.NewInt(int64(value))
+}
+
+func newIntArray(numbers []int) types.Datum {
+	elements := make([]types.Datum, len(numbers))
+	for i, number := range numbers {
+		elements[i] = newInt(number)
 	}
+	return types.NewArray(elements)
+}
+
+// newOptionalText returns NULL for an empty text.
+func newOptionalText(text string) types.Datum {
+	if text == "" {
+		return types.Null
+	}
+	return types.NewText(text)
+}
+
+// newTime returns NULL for 0.
+func newTime(unixMicroseconds int64) types.Datum {
+	if unixMicroseconds == 0 {
+		return types.Null
+	}
+	return newInt(types.ConvertFromTime(time.UnixMicro(unixMicroseconds)))
 }

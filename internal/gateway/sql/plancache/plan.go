@@ -21,12 +21,14 @@ type Plan[C comparable] struct {
 	catalogVersion uint64
 	declaredTypes  []types.Type
 	fixedLiterals  []fixedLiteral
+	// literalBytes bounds the size of the constants that the plan has taken from its text.
+	literalBytes int
 	// references is empty unless other estimates could give another plan.
 	references []statistics.Reference
 	// owner is the cached statement that accounts for the plan, or nil.
 	owner *template[C]
 	// buildWithValues plans the statement again for one execution. It is nil without probes.
-	buildWithValues func(*expr.Context) (*Plan[C], error)
+	buildWithValues func(*expr.Context, expr.Memory) (*Plan[C], error)
 	// specializations is replaced as a whole.
 	specializations atomic.Pointer[specializationSet[C]]
 }
@@ -52,9 +54,10 @@ func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options pla
 	}
 	if len(plan.Probes) > 0 {
 		plan.specializations.Store(&specializationSet[C]{})
-		plan.buildWithValues = func(ctx *expr.Context) (*Plan[C], error) {
+		options.Memory = nil // The plan must not keep a session.
+		plan.buildWithValues = func(ctx *expr.Context, memory expr.Memory) (*Plan[C], error) {
 			specialized, options := &Plan[C]{}, options
-			options.Values = ctx
+			options.Values, options.Memory = ctx, memory
 			return specialized, c.completePlan(specialized, schema, node, options)
 		}
 	}

@@ -19,15 +19,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 )
 
 const (
-	// A syntax tree or a plan is estimated to take baseBytes, plus bytesPerToken for each token.
-	baseBytes     = 4096
-	bytesPerToken = 128
+	// A syntax tree is estimated to take baseBytes, plus bytesPerToken for each token.
+	baseBytes     = 1024
+	bytesPerToken = 224
+	// At its peak, parsing takes this much for each token and each byte of the text, in C and in Go.
+	parseBytesPerToken, parseBytesPerTextByte = 512, 8
+	maxUnreservedScanBytes                    = 256 << 10
 	// maxEntryFraction keeps one huge query string from evicting all others.
 	maxEntryFraction = 4
 	// maxPooledKeyBytes keeps the pool of scanners from holding on to huge buffers.
@@ -62,7 +66,7 @@ type entry[C comparable] struct {
 	text      string
 	literals  []parser.Literal
 	templates []template[C]
-	// unitBytes is the estimated size of the trees, and of each plan.
+	// unitBytes is the estimated size of the text and the trees.
 	unitBytes int
 	// chargedBytes is the entry's part of usedBytes, or 0 if it is not in the cache. mutex guards it.
 	chargedBytes int
@@ -76,8 +80,8 @@ type template[C comparable] struct {
 	firstLiteral, endLiteral int
 	// variants has the newest plan first. It is replaced as a whole.
 	variants atomic.Pointer[[]*Plan[C]]
-	// chargedPlanCount is guarded by the mutex of the cache.
-	chargedPlanCount int
+	// chargedPlanBytes is guarded by the mutex of the cache.
+	chargedPlanBytes int
 }
 
 // New returns a cache of about maxBytes, which calls compile once for each plan.
@@ -92,7 +96,14 @@ func New[C comparable](maxBytes int, estimates *statistics.Cache, compile func(*
 }
 
 // Parse appends the statements of a query string to statements. They keep a reference to text.
-func (c *Cache[C]) Parse(statements []Statement[C], text string) ([]Statement[C], error) {
+// memory pays for parsing, and for the trees, which the cache may drop while they are in use.
+func (c *Cache[C]) Parse(statements []Statement[C], text string, memory expr.Memory) ([]Statement[C], error) {
+	// A short text is reserved in one step, since statements that wait while they hold a part can block each other.
+	if len(text) > maxUnreservedScanBytes {
+		if err := memory.ReserveTotal(parseBytesPerTextByte * len(text)); err != nil {
+			return nil, err
+		}
+	}
 	scanner := scanners.Get().(*parser.Scanner)
 	defer func() {
 		if cap(scanner.Key) <= maxPooledKeyBytes {
@@ -110,11 +121,16 @@ func (c *Cache[C]) Parse(statements []Statement[C], text string) ([]Statement[C]
 	c.mutex.Lock()
 	found, ok := c.entries.Get(key)
 	c.mutex.Unlock()
+	tokenBytes := bytesPerToken
 	if !ok {
-		var err error
-		if found, err = c.addEntry(key, text, literals, scanner.TokenCount); err != nil {
-			return nil, err
-		}
+		tokenBytes = parseBytesPerToken
+	}
+	err := memory.ReserveTotal(parseBytesPerTextByte*len(text) + tokenBytes*scanner.TokenCount)
+	if err == nil && !ok {
+		found, err = c.addEntry(key, text, literals, scanner.TokenCount)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for i := range found.templates {
 		statements = append(statements, newStatement(&found.templates[i], text, literals))
@@ -130,7 +146,7 @@ func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal, tokenCo
 	}
 	added := &entry[C]{
 		cache: c, text: text, literals: literals, templates: make([]template[C], len(parsed)),
-		unitBytes: baseBytes + 2*len(text) + bytesPerToken*tokenCount,
+		unitBytes: baseBytes + 3*len(text) + bytesPerToken*tokenCount,
 	}
 	countLiteralsBefore := func(offset int) int {
 		count, _ := slices.BinarySearchFunc(literals, offset, func(l parser.Literal, offset int) int { return int(l.Start) - offset })
@@ -195,14 +211,14 @@ func (t *template[C]) updateCharge() {
 	cache := t.entry.cache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	planCount := 0
+	planBytes := 0
 	for _, plan := range t.listVariants() {
-		planCount += 1 + plan.countSpecializations()
+		planBytes += plan.getTotalBytes()
 	}
 	if t.entry.chargedBytes > 0 {
-		cache.charge(t.entry, (planCount-t.chargedPlanCount)*(t.entry.unitBytes/len(t.entry.templates)))
+		cache.charge(t.entry, planBytes-t.chargedPlanBytes)
 	}
-	t.chargedPlanCount = planCount
+	t.chargedPlanBytes = planBytes
 }
 
 func (t *template[C]) listVariants() []*Plan[C] {

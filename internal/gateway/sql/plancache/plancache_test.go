@@ -40,12 +40,12 @@ func newFixture(t testing.TB, maxBytes int) *fixture {
 
 // bindText plans the last statement of text, and returns the types and values of its literal parameters.
 func (f *fixture) bindText(text string, declaredTypes ...types.Type) (string, error) {
-	statements, err := f.Parse(nil, text)
+	statements, err := f.Parse(nil, text, unlimitedMemory{})
 	if err != nil {
 		return "", err
 	}
 	statement, ctx := &statements[len(statements)-1], &expr.Context{}
-	plan, err := statement.GetPlan(f.schema, declaredTypes)
+	plan, err := statement.GetPlan(f.schema, declaredTypes, unlimitedMemory{})
 	if err != nil {
 		return "", err
 	}
@@ -134,7 +134,7 @@ func TestErrorsPointIntoTheCurrentText(t *testing.T) {
 func TestUtilityStatementHasItsOwnLiterals(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	for _, value := range []string{"1MB", "128MB"} {
-		statements, err := f.Parse(nil, fmt.Sprintf("SELECT '%s'; SET work_mem = '%[1]s' ; COMMIT", value))
+		statements, err := f.Parse(nil, fmt.Sprintf("SELECT '%s'; SET work_mem = '%[1]s' ; COMMIT", value), unlimitedMemory{})
 		require.NoError(t, err)
 		require.Equal(t, []string{"SET work_mem = '" + value + "'", "COMMIT"}, []string{statements[1].Text, statements[2].Text})
 		node, err := statements[1].GetNode()
@@ -191,8 +191,8 @@ func BenchmarkCachedText(b *testing.B) {
 			var statements []Statement[*planner.Statement]
 			b.ReportAllocs()
 			for b.Loop() {
-				statements, _ = f.Parse(statements[:0], text)
-				plan, err := statements[0].GetPlan(f.schema, nil)
+				statements, _ = f.Parse(statements[:0], text, unlimitedMemory{})
+				plan, err := statements[0].GetPlan(f.schema, nil, unlimitedMemory{})
 				if ctx.Parameters = ctx.Parameters[:0]; err != nil || statements[0].AppendLiterals(plan, ctx) != nil {
 					b.Fatal(err)
 				}
@@ -211,8 +211,8 @@ func BenchmarkUncachedText(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, 0)
 			for b.Loop() {
-				statements, _ := f.Parse(nil, text)
-				if _, err := statements[0].GetPlan(f.schema, nil); err != nil {
+				statements, _ := f.Parse(nil, text, unlimitedMemory{})
+				if _, err := statements[0].GetPlan(f.schema, nil, unlimitedMemory{}); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -69,7 +69,7 @@ func (n *decisionNode[C]) insert(member *specialization[C]) bool {
 
 // Specialize returns the plan for the execution in ctx, whose parameters include the literals. It has the
 // same parameters and result columns as p.
-func (p *Plan[C]) Specialize(ctx *expr.Context) (*Plan[C], error) {
+func (p *Plan[C]) Specialize(ctx *expr.Context, memory expr.Memory) (*Plan[C], error) {
 	if p.buildWithValues == nil {
 		return p, nil
 	}
@@ -85,7 +85,7 @@ func (p *Plan[C]) Specialize(ctx *expr.Context) (*Plan[C], error) {
 		return node.member.plan, nil
 	}
 	planCounter.Inc()
-	plan, err := p.buildWithValues(ctx)
+	plan, err := p.buildWithValues(ctx, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -116,9 +116,13 @@ func (s *specializationSet[C]) withMember(added *specialization[C]) *specializat
 	return next
 }
 
-func (p *Plan[C]) countSpecializations() int {
+// getTotalBytes returns the size of p and its specializations.
+func (p *Plan[C]) getTotalBytes() int {
+	totalBytes := p.SizeBytes + p.CatalogBytes + p.literalBytes
 	if known := p.specializations.Load(); known != nil {
-		return len(known.members)
+		for _, member := range known.members {
+			totalBytes += member.plan.SizeBytes + p.literalBytes
+		}
 	}
-	return 0
+	return totalBytes
 }

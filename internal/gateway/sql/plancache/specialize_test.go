@@ -16,13 +16,13 @@ import (
 )
 
 func specialize(t *testing.T, f *fixture, text string) *Plan[*planner.Statement] {
-	statements, err := f.Parse(nil, text)
+	statements, err := f.Parse(nil, text, unlimitedMemory{})
 	require.NoError(t, err)
-	general, err := statements[0].GetPlan(f.schema, nil)
+	general, err := statements[0].GetPlan(f.schema, nil, unlimitedMemory{})
 	require.NoError(t, err)
 	ctx := &expr.Context{}
 	require.NoError(t, statements[0].AppendLiterals(general, ctx))
-	specialized, err := general.Specialize(ctx)
+	specialized, err := general.Specialize(ctx, unlimitedMemory{})
 	require.NoError(t, err)
 	return specialized
 }

@@ -3,6 +3,8 @@ package plancache
 import (
 	"slices"
 	"strings"
+	"unsafe"
+	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -18,12 +20,14 @@ type Statement[C comparable] struct {
 	// Text is the text of the statement alone.
 	Text string
 
-	template *template[C]
+	// template is nil after Weaken, which sets weakTemplate and cache instead.
+	template     *template[C]
+	weakTemplate weak.Pointer[template[C]]
+	cache        *Cache[C]
 	// queryText is the whole query string, with Text at offset.
 	queryText string
 	offset    int
 	literals  []parser.Literal
-	lastPlan  *Plan[C]
 }
 
 // fixedLiteral is a literal whose value is part of a plan.
@@ -42,6 +46,36 @@ func newStatement[C comparable](t *template[C], text string, literals []parser.L
 	}
 	start, end := t.Offset+getShift(t.firstLiteral), t.Offset+len(t.Text)+getShift(t.endLiteral)
 	return Statement[C]{Text: text[start:end], template: t, queryText: text, offset: start, literals: literals}
+}
+
+// GetOffset returns where Text starts in the query string.
+func (s *Statement[C]) GetOffset() int { return s.offset }
+
+// GetTreeBytes estimates the size of the statement's syntax tree.
+func (s *Statement[C]) GetTreeBytes() int {
+	e := s.template.entry
+	return e.unitBytes*len(s.template.Text)/len(e.text) + len(s.Text)
+}
+
+// Weaken lets the cache free the tree and the plans of the only statement of a query string, and returns the
+// size of what remains. Only GetPlan, which parses again if it must, and AppendLiterals may follow.
+func (s *Statement[C]) Weaken() (sizeBytes int) {
+	s.cache, s.weakTemplate = s.template.entry.cache, weak.Make(s.template)
+	s.template = nil
+	return len(s.queryText) + cap(s.literals)*int(unsafe.Sizeof(parser.Literal{}))
+}
+
+func (s *Statement[C]) restoreTemplate(memory expr.Memory) error {
+	s.template = s.weakTemplate.Value()
+	if s.template != nil {
+		return nil
+	}
+	statements, err := s.cache.Parse(nil, s.queryText, memory)
+	if err == nil {
+		s.template = statements[0].template
+		s.weakTemplate = weak.Make(s.template)
+	}
+	return err
 }
 
 // IsPlannable reports whether the statement is a SELECT, VALUES, INSERT, UPDATE or DELETE.
@@ -69,26 +103,27 @@ func padText(text string, offset int) string {
 }
 
 // GetPlan returns the plan of a plannable statement under schema. It costs a few comparisons when
-// the catalog version and parameterTypes are those of the previous call.
-func (s *Statement[C]) GetPlan(schema *catalog.Catalog, parameterTypes []types.Type) (*Plan[C], error) {
+// the plan is cached. memory pays for parsing and planning.
+func (s *Statement[C]) GetPlan(schema *catalog.Catalog, parameterTypes []types.Type, memory expr.Memory) (*Plan[C], error) {
+	if s.template == nil {
+		if err := s.restoreTemplate(memory); err != nil {
+			return nil, err
+		}
+		defer func() { s.template = nil }()
+	}
 	isCurrent := func(plan *Plan[C]) bool {
 		return slices.Equal(plan.declaredTypes, parameterTypes) && plan.IsCurrent(schema)
 	}
-	if s.lastPlan != nil && isCurrent(s.lastPlan) {
-		return s.lastPlan, nil
-	}
 	for _, plan := range s.template.listVariants() {
 		if isCurrent(plan) && s.hasLiterals(plan.fixedLiterals) {
-			s.lastPlan = plan
 			return plan, nil
 		}
 	}
-	plan, err := s.buildPlan(schema, parameterTypes)
+	plan, err := s.buildPlan(schema, parameterTypes, memory)
 	if err != nil {
 		return nil, err
 	}
 	s.template.addVariant(plan)
-	s.lastPlan = plan
 	return plan, nil
 }
 
@@ -105,8 +140,12 @@ func (s *Statement[C]) hasLiterals(expected []fixedLiteral) bool {
 	return true
 }
 
-func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types.Type) (*Plan[C], error) {
+func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types.Type, memory expr.Memory) (*Plan[C], error) {
 	planCounter.Inc()
+	// GetNode may parse the statement again.
+	if err := memory.ReserveTotal(2 * s.GetTreeBytes()); err != nil {
+		return nil, err
+	}
 	node, err := s.GetNode()
 	if err != nil {
 		return nil, err
@@ -116,10 +155,10 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 	if t.firstLiteral < t.endLiteral && len(parameterTypes) == 0 {
 		// A parameter cannot stand for a literal everywhere. Planning with constants then either
 		// succeeds or gives the error that PostgreSQL would.
-		plan, _ = t.entry.cache.BuildPlan(schema, node, planner.Options{Literals: s.literals, Text: s.queryText})
+		plan, _ = t.entry.cache.BuildPlan(schema, node, planner.Options{Memory: memory, Literals: s.literals, Text: s.queryText})
 	}
 	if parameterTypes = slices.Clone(parameterTypes); plan == nil {
-		if plan, err = t.entry.cache.BuildPlan(schema, node, planner.Options{ParameterTypes: parameterTypes}); err != nil {
+		if plan, err = t.entry.cache.BuildPlan(schema, node, planner.Options{Memory: memory, ParameterTypes: parameterTypes}); err != nil {
 			return nil, err
 		}
 	}
@@ -128,10 +167,13 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 		// The function would keep a text with far longer literals than the cache has counted.
 		plan.buildWithValues = nil
 	}
+	plan.literalBytes = 2 * len(s.Text)
 	isParameter := make([]bool, t.endLiteral-t.firstLiteral)
 	for _, literal := range plan.Literals {
 		isParameter[literal.LiteralIndex-t.firstLiteral] = true
+		plan.literalBytes -= 2 * len(s.getLiteralText(literal.LiteralIndex))
 	}
+	plan.literalBytes = max(plan.literalBytes, 0)
 	for index := t.firstLiteral; index < t.endLiteral; index++ {
 		if !isParameter[index-t.firstLiteral] {
 			plan.fixedLiterals = append(plan.fixedLiterals, fixedLiteral{index, strings.Clone(s.getLiteralText(index))})

@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -50,6 +51,9 @@ type binder struct {
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
+	// systemObjects is nil unless the statement uses the system catalogs.
+	systemObjects *pgcatalog.Objects
+
 	queryCount, expressionCount int
 }
 
@@ -75,7 +79,18 @@ func (b *binder) checkComplexity() error {
 		return sqlerror.Newf(pgerrcode.StatementTooComplex,
 			"statement expands to more than %d queries, %d columns or %d expressions", maxQueryCount, maxSlotCount, maxExpressionCount)
 	}
-	return nil
+	if b.options.Memory == nil {
+		return nil
+	}
+	// The optimizer's own structures are about twice the plan.
+	return b.options.Memory.ReserveTotal(3 * b.estimateBytes())
+}
+
+// The sizes of the parts of a plan, which a test of the plan cache compares with the heap.
+const expressionBytes, slotBytes, queryBytes, stepBytes = 160, 128, 1024, 1024
+
+func (b *binder) estimateBytes() int {
+	return expressionBytes*b.expressionCount + slotBytes*(len(b.slots.Names)+len(b.output)) + queryBytes*b.queryCount
 }
 
 // addOutput appends columns to the plan's output, and returns the offset of the first.

@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -74,6 +75,9 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) 
 	case *pg.Node_CollateClause:
 		return b.bindCollation(s, node.CollateClause)
 	case *pg.Node_SubLink:
+		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
+			return b.bindArraySubquery(s, node.SubLink)
+		}
 		return b.bindSubquery(s, node.SubLink, false, false)
 	case *pg.Node_SetToDefault:
 		return nil, sqlerror.New(pgerrcode.SyntaxError, "DEFAULT is not allowed in this context")
@@ -210,6 +214,9 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
 		return call, err
 	}
+	if left[0] != nil {
+		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
+	}
 	return newOperation(name, left, right)
 }
 
@@ -323,6 +330,11 @@ func (b *binder) bindBooleanTest(s *scope, node *pg.BooleanTest) (expr.Expr, err
 }
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
+	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) && len(node.TypeName.ArrayBounds) == 0 {
+		return b.bindSystemCall(s, []*pg.Node{node.Arg}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+			return objects.NewCast(name, arguments[0])
+		})
+	}
 	target, err := BindType(node.TypeName)
 	if err != nil {
 		return nil, err
@@ -336,7 +348,10 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return expr.NewCast(operand, target, expr.Explicit)
+	if target.IsText() {
+		return expr.NewCast(pgcatalog.ConvertToName(operand), target, expr.Explicit)
+	}
+	return expr.NewCast(pgcatalog.ConvertToOID(operand), target, expr.Explicit)
 }
 
 func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Type) (expr.Expr, error) {
@@ -360,6 +375,11 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, err
 }
 
 func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
+	if pgcatalog.IsFunction(name) {
+		return b.bindSystemCall(s, nodes, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+			return objects.NewCall(name, arguments)
+		})
+	}
 	arguments, err := b.bindExpressions(s, nodes)
 	if err != nil {
 		return nil, err

@@ -90,6 +90,9 @@ func (b *binder) bindRelationName(s *scope, node *pg.RangeVar) (*source, error) 
 	if common := s.findCommonTable(node); common != nil {
 		return b.bindCommonTable(s, common)
 	}
+	if item, err := b.bindSystemRelation(s, node); item != nil || err != nil {
+		return item, err
+	}
 	table, err := b.bindTable(node)
 	if err != nil {
 		return nil, err

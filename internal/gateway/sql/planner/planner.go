@@ -12,8 +12,10 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
 )
@@ -27,6 +29,8 @@ type Options struct {
 	// reads as parameters those whose values do not affect it.
 	Literals []parser.Literal
 	Text     string
+	// Memory pays for the plan while it grows. It may be nil.
+	Memory expr.Memory
 }
 
 // Build plans a statement for which parser.IsPlannable is true.
@@ -45,9 +49,17 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	if statement.Literals = b.listLiteralParameters(); len(statement.Literals) == 0 {
 		statement.ParameterTypes = b.parameters.Types
 	}
+	if err := b.checkComplexity(); err != nil {
+		return nil, err
+	}
 	if statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options); err != nil {
 		return nil, err
 	}
+	if b.systemObjects != nil {
+		statement.Plan.Steps = pgcatalog.RestrictScans(statement.Plan.Steps)
+		statement.CatalogBytes = b.systemObjects.GetSizeBytes()
+	}
+	statement.SizeBytes = b.estimateBytes() + stepBytes*plan.CountSteps(statement.Plan.Steps)
 	return statement, nil
 }
 

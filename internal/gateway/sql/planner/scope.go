@@ -60,8 +60,8 @@ type source struct {
 	// needsQualifier hides the columns behind those of a join that the item is part of.
 	needsQualifier bool
 	table          *logical.Table
-	// hasSchema reports that name is that of a table, which its schema can qualify.
-	hasSchema bool
+	// schemaName is set if name is that of a table, which its schema can qualify.
+	schemaName string
 	// isNullable marks the inner side of an outer join.
 	isNullable bool
 	isFunction bool
@@ -94,8 +94,15 @@ func (s scope) withBlock(block *logical.Query) *scope {
 	return &s
 }
 
+func getSchemaName(alias string, table *catalog.Table) string {
+	if alias != table.Name {
+		return ""
+	}
+	return catalog.SchemaName
+}
+
 func newTableSource(table *logical.Table) *source {
-	result := &source{name: table.Alias, table: table, hasSchema: table.Alias == table.Name}
+	result := &source{name: table.Alias, table: table, schemaName: getSchemaName(table.Alias, table.Table)}
 	for _, position := range table.ListVisibleColumns() {
 		result.columns = append(result.columns, target{name: table.Columns[position].Name, value: table.GetColumn(position)})
 	}
@@ -139,7 +146,7 @@ func (s *scope) findSource(qualifier []string, location int32) (*source, error) 
 		return nil, newUnsupportedError(location, "a reference with a database name")
 	}
 	isMatch := func(item *source) bool {
-		return item.name == name && (len(qualifier) == 1 || qualifier[0] == catalog.SchemaName && item.hasSchema)
+		return item.name == name && (len(qualifier) == 1 || qualifier[0] == item.schemaName)
 	}
 	isHidden := false
 	for ; s != nil; s = s.parent {

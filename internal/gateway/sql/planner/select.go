@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -177,7 +178,7 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 		if err != nil {
 			return nil, err
 		}
-		targets = append(targets, target{name: b.getTargetName(item), value: value, location: item.Location})
+		targets = append(targets, target{name: b.getTargetName(item), value: pgcatalog.ConvertToName(value), location: item.Location})
 	}
 	if len(targets) > maxTargetCount {
 		return nil, newError(noLocation, pgerrcode.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)

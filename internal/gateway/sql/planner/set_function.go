@@ -65,7 +65,7 @@ func postponeFunctions(inner logical.Query, functions *logical.Relation) *logica
 
 func isSetFunction(node *pg.FuncCall) bool {
 	name, _ := getBuiltInName(node.Funcname)
-	return name == "unnest" || name == "generate_series"
+	return name == "unnest" || name == "generate_series" || name == "pg_partition_ancestors"
 }
 
 // bindSetFunction adds a call to functions, and returns its columns: one, or one per array of unnest.
@@ -77,6 +77,10 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 	arguments, err := b.bindExpressions(s, node.Args)
 	if err != nil {
 		return nil, err
+	}
+	if name == "pg_partition_ancestors" && len(arguments) == 1 {
+		// No table is a partition.
+		name, arguments[0] = "unnest", expr.NewConstant(types.Null, types.OID.Array())
 	}
 	if name != "unnest" {
 		function, err := setfunction.NewSeries(arguments)

@@ -35,12 +35,18 @@ type Statement struct {
 	Mutation *Mutation
 	// Locks lists the rows to lock for each output row of a SELECT ... FOR UPDATE or FOR SHARE.
 	Locks []RowLock
+	// SizeBytes estimates the memory of the statement and its compiled form.
+	SizeBytes int
+	// CatalogBytes is the size of an index of the catalog, which the statement shares only until the catalog changes.
+	CatalogBytes int
 }
 
 // ResultColumn describes one column of the result.
 type ResultColumn struct {
 	Name string
 	Type types.Type
+	// IsJSON describes a text column to the client as json.
+	IsJSON bool
 	// Table is the table whose column at ColumnIndex this is, or nil for a computed column.
 	Table       *catalog.Table
 	ColumnIndex int

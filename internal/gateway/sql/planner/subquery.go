@@ -6,9 +6,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -237,4 +239,19 @@ func (q *quantifiedBinder) bindNullSideTest(isLeft bool) (expr.Expr, error) {
 		return nil, err
 	}
 	return expr.NewAnd(hasNull, hasRow)
+}
+
+// bindArraySubquery binds ARRAY(query) as an aggregate of the query's rows.
+func (b *binder) bindArraySubquery(s *scope, node *pg.SubLink) (expr.Expr, error) {
+	if len(node.Subselect.GetSelectStmt().GetTargetList()) > 1 {
+		return nil, sqlerror.New(pgerrcode.SyntaxError, "subquery must return only one column")
+	}
+	wrapper, err := parser.ParseExpression("SELECT coalesce(array_agg(element), '{}') FROM (SELECT) AS source (element)")
+	if err != nil {
+		return nil, err
+	}
+	wrapper.GetSubLink().Subselect.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery = node.Subselect
+	// The literal of the wrapper is not one of the statement's.
+	wrapper.GetSubLink().Subselect.GetSelectStmt().TargetList[0].GetResTarget().Val.GetCoalesceExpr().Args[1].GetAConst().Location = noLocation
+	return b.bindSubquery(s, wrapper.GetSubLink(), false, false)
 }

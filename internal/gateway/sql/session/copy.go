@@ -116,6 +116,10 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 		if row, err = p.readRow(); row == nil {
 			return send(writer.AppendTrailer(buffer[:0]), err)
 		}
+		// The row is in the writer's buffer and in the client's.
+		if err := p.client.ReserveOutput(2 * OutputBytesPerValueByte * countValueBytes(row)); err != nil {
+			return err
+		}
 		buffer, err = writer.AppendRow(buffer[:0], row[:len(p.columns)])
 	}
 }

@@ -27,13 +27,15 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	if err != nil {
 		return err
 	}
-	description := &preparedStatement{text: prepared.text, isQuery: true, columns: getResultColumns(plan.Statement)}
+	description := &preparedStatement{text: prepared.text, sizeBytes: prepared.sizeBytes, isQuery: true, columns: getResultColumns(plan.Statement)}
 	cursor, err := p.portals.open([]byte(node.Portalname), description)
 	if err != nil {
 		return err
 	}
 	// The cursor outlives p, whose buffers the next statement reuses.
 	cursor.context, cursor.parameterMemory, cursor.isStarted = p.context, p.parameterMemory, true
+	cursor.context.Memory = &cursor.valueMemory
+	cursor.planMemory, p.planMemory = p.planMemory, cursor.planMemory
 	p.context.Parameters, p.parameterData, p.parameterMemory = nil, nil, exec.Reservation{}
 	if err = cursor.startQuery(plan, false); err == nil {
 		err = cursor.admitClientWait()
@@ -55,22 +57,53 @@ func (p *portal) runFetch(node *pg.FetchStmt) error {
 	if err != nil {
 		return err
 	}
-	if node.Direction != pg.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
-		return sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "cursor can only scan forward")
+	skipCount, fetchCount, err := cursor.planFetch(node)
+	if err != nil {
+		return err
 	}
-	p.kind, p.cursor, p.fetchCount = kindRead, cursor, node.HowMany
+	p.kind = kindRead
+	p.cursor, p.fetchCount = cursor, skipCount
 	if !cursor.isStarted {
 		if err := cursor.start(false); err != nil {
 			return err
 		}
 		cursor.detachReader()
 	}
+	if err := p.discardRows(); err != nil {
+		return err
+	}
+	p.fetchCount = fetchCount
 	if !node.Ismove {
 		p.command, p.columns, p.countsSentRows = "FETCH", cursor.columns, true
 		return nil
 	}
 	p.command = "MOVE"
+	if fetchCount == 0 && cursor.isOnRow() {
+		p.rowCount = 1
+		return nil
+	}
 	return p.discardRows()
+}
+
+func (p *portal) isOnRow() bool { return p.position > 0 && !p.isAtEnd }
+
+// planFetch returns the rows that a FETCH or MOVE on this cursor skips, and those that it then takes.
+func (p *portal) planFetch(node *pg.FetchStmt) (skipCount, fetchCount int64, err error) {
+	distance, isSingleRow := node.HowMany, node.Direction == pg.FetchDirection_FETCH_RELATIVE
+	switch node.Direction {
+	case pg.FetchDirection_FETCH_BACKWARD:
+		distance = -distance
+	case pg.FetchDirection_FETCH_ABSOLUTE:
+		distance, isSingleRow = distance-p.position, true
+	}
+	repeatsRow := distance == 0 && (p.isOnRow() && !node.Ismove || p.position > 0 && node.Direction == pg.FetchDirection_FETCH_ABSOLUTE)
+	switch {
+	case distance < 0 || repeatsRow:
+		return 0, 0, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "cursor can only scan forward")
+	case isSingleRow && distance > 0:
+		return distance - 1, 1, nil
+	}
+	return 0, distance, nil
 }
 
 func (p *portal) runClose(name string) error {

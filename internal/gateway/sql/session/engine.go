@@ -15,6 +15,7 @@ package session
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -54,7 +55,11 @@ type Client interface {
 	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
 	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
 	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.
-	SendRow(row []types.Datum) (isFull bool)
+	SendRow(row []types.Datum) (isFull bool, err error)
+	// ReserveOutput pays, until the current message is answered, for an output buffer of byteCount bytes.
+	ReserveOutput(byteCount int) error
+	// TryFlush sends the byteCount buffered bytes as far as it can without blocking, unless they exceed maxBytes.
+	TryFlush(maxBytes int) (byteCount int, isSent bool)
 	// Flush blocks while the client does not read.
 	Flush() error
 	// SendCompletion ends a statement. command is empty for an empty statement.
@@ -108,6 +113,8 @@ type Engine struct {
 
 // compiledPlan is what the plan cache keeps beside a planned statement.
 type compiledPlan struct {
+	// id tells plans apart without keeping them in memory.
+	id      uint64
 	program *exec.Program
 	// target is the table of an INSERT, UPDATE or DELETE, and otherwise nil.
 	target *mutation.Table
@@ -115,8 +122,10 @@ type compiledPlan struct {
 
 type cachedPlan = plancache.Plan[*compiledPlan]
 
+var lastPlanID atomic.Uint64
+
 func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err error) {
-	compiled = &compiledPlan{}
+	compiled = &compiledPlan{id: lastPlanID.Add(1)}
 	compiled.program, err = exec.Compile(statement.Plan)
 	if err == nil && statement.Mutation != nil {
 		compiled.target, err = mutation.Compile(statement.Mutation.Table)
@@ -145,5 +154,5 @@ func (e *Engine) RunCleanup(ctx context.Context) { e.services.Schemas.RunCleanup
 
 // RunSampling keeps the planner's estimates current, until ctx ends.
 func (e *Engine) RunSampling(ctx context.Context) {
-	e.services.Estimates.Run(ctx, e.services.Client, e.services.Schemas.LoadCatalog)
+	e.services.Estimates.Run(ctx, e.services.Client, e.pool, e.services.Schemas.LoadCatalog)
 }

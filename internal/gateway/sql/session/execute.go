@@ -32,6 +32,7 @@ var queryCommands = [...]string{
 
 func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	text := p.prepared.text
+	p.keyCount = 0
 	p.backend.BeginStatement(text, p.settings.Current)
 	if err = p.statements.checkNotFailed(p.prepared); err == nil {
 		p.transaction.BeginStatement()
@@ -140,7 +141,7 @@ func (p *portal) runToFirstRow(plan *cachedPlan, isLast bool) error {
 
 // getExecutablePlan returns the plan of the statement's query, and completes the portal's parameters for it.
 func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, error) {
-	plan, err := p.statements.getPlan(prepared)
+	plan, err := p.statements.getPlan(prepared, &p.planMemory)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +154,12 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 			return nil, err
 		}
 	}
-	return plan.Specialize(&p.context)
+	plan, err = plan.Specialize(&p.context, &p.planMemory)
+	if err != nil {
+		return nil, err
+	}
+	// The cache may drop the plan while it runs.
+	return plan, p.planMemory.ReserveTotal(plan.SizeBytes)
 }
 
 // startQuery leaves a read in p.query, to be streamed. It runs a write to its end and holds its rows,
@@ -226,19 +232,14 @@ func (p *portal) sendResult(maxRowCount int64) error {
 		case ctx.Err() != nil && !p.isCommitted:
 			return p.backend.GetCancellation()
 		}
-		if p.client.SendRow(row) {
-			if err := p.flushRows(); err != nil {
-				return err
-			}
+		isFull, err := p.client.SendRow(row)
+		if isFull {
+			err = p.flushRows()
+		}
+		if err != nil {
+			return err
 		}
 	}
-}
-
-func (p *portal) flushRows() error {
-	if err := p.admitClientWait(); err != nil {
-		return err
-	}
-	return p.client.Flush()
 }
 
 // recordStatement adds the statement that has just ended to the metrics and the slow-query log.
@@ -253,5 +254,5 @@ func (p *portal) recordStatement(err error) {
 		code = sqlerror.Convert(err).Code
 	}
 	slog.Warn("slow statement", "duration", duration, "pid", p.backend.ProcessID, "client", p.backend.ClientAddress,
-		"row_count", p.rowCount, "sqlstate", code, "statement", p.backend.GetText())
+		"row_count", p.rowCount, "keys_read", p.keyCount, "sqlstate", code, "statement", p.backend.GetText())
 }

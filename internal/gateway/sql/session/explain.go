@@ -55,7 +55,7 @@ func parseBooleanOption(option *pg.DefElem) (bool, error) {
 
 func (o explainOptions) getColumns() []planner.ResultColumn {
 	if o.isJSON {
-		return []planner.ResultColumn{{Name: "QUERY PLAN", Type: types.Text}}
+		return []planner.ResultColumn{{Name: "QUERY PLAN", Type: types.Text, IsJSON: true}}
 	}
 	return newTextColumns("QUERY PLAN")
 }
@@ -71,7 +71,7 @@ func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, i
 		}
 	}
 	// Without values for its parameters, a statement shows the plan for typical ones.
-	plan, err := p.statements.getPlan(prepared)
+	plan, err := p.statements.getPlan(prepared, &p.planMemory)
 	if err == nil && (options.isAnalyzed || len(plan.ParameterTypes) <= p.parameterCount) {
 		plan, err = p.getExecutablePlan(prepared)
 	}

@@ -3,12 +3,15 @@ package session
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// functionHost gives SQL functions their session. It implements expr.Session and planner.SequenceSource.
+// functionHost gives SQL functions their session. It implements expr.Session, planner.SequenceSource
+// and pgcatalog.Source.
 type functionHost struct{ *components }
 
 func (functionHost) GetUser() string                          { return UserName }
@@ -21,7 +24,10 @@ func (h functionHost) SetSetting(name, value string, isLocal bool) error {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return err
 	}
-	return h.settings.Set(name, value, isLocal)
+	if err := h.settings.Set(name, value, isLocal); err != nil {
+		return err
+	}
+	return h.reserveState(0)
 }
 
 func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, error) {
@@ -37,4 +43,18 @@ func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, e
 
 func (h functionHost) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
 	return h.execution.IsKeyVacated(index, row)
+}
+
+func (h functionHost) ListSettings() [][2]string { return h.settings.Current.List() }
+
+func (h functionHost) ListSessions() ([]*metapb.Session, error) {
+	// A warning must not be sent twice.
+	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
+		return nil, err
+	}
+	sessions, warning := h.engine.registry.List(h.getContext())
+	if warning != "" {
+		h.sendWarning(pgerrcode.Warning, warning)
+	}
+	return sessions, nil
 }

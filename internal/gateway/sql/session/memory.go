@@ -1,94 +1,98 @@
 package session
 
 import (
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
-// reserveForText reserves the estimated peak memory of parsing and planning a long query string. The
-// factors come from the resident size during a 3 MB INSERT of 100,000 rows.
-func (s *Session) reserveForText(text string) (memory exec.Reservation, err error) {
-	const minReservedTextBytes, bytesPerTextByte, bytesPerSyntaxByte = 16 << 10, 8, 160
-	if len(text) < minReservedTextBytes {
-		return memory, nil
+const (
+	// freeStatementBytes of a running statement's text, of its plan and of its values, and freeStateBytes of a
+	// session's state, are part of the cost of a connection. An ordinary page therefore needs nothing from the
+	// pool but its execution.
+	freeStatementBytes = 24 << 10
+	freeStateBytes     = 8 << 10
+	// maxSmallStatementBytes is the largest text or plan that has exec.PrioritySmall.
+	maxSmallStatementBytes = 256 << 10
+	// maxBriefOutputBytes is the output after which a statement counts as waiting for its client.
+	maxBriefOutputBytes = 1 << 20
+	// OutputBytesPerValueByte covers the hexadecimal form of a value, and a copy of it for an interrupted write.
+	OutputBytesPerValueByte = 3
+)
+
+// statementMemory is the reservation of a running statement for one purpose. It implements expr.Memory.
+type statementMemory struct {
+	owner       *components
+	reservation exec.Reservation
+	// A total of up to maxSmallBytes has smallPriority.
+	maxSmallBytes                int
+	smallPriority, largePriority exec.Priority
+}
+
+func (c *components) newTextMemory() statementMemory {
+	return statementMemory{owner: c, maxSmallBytes: maxSmallStatementBytes, smallPriority: exec.PrioritySmall, largePriority: exec.PriorityNewWork}
+}
+
+func (c *components) newPlanMemory() statementMemory {
+	return statementMemory{owner: c, maxSmallBytes: maxSmallStatementBytes, smallPriority: exec.PrioritySmall, largePriority: exec.PriorityOrdinary}
+}
+
+func (c *components) newValueMemory() statementMemory {
+	return statementMemory{owner: c, maxSmallBytes: c.engine.pool.GetBriefBytes(), smallPriority: exec.PriorityBrief, largePriority: exec.PriorityOrdinary}
+}
+
+func (m *statementMemory) ReserveTotal(totalBytes int) error {
+	if totalBytes <= freeStatementBytes {
+		return nil
 	}
-	var scanner parser.Scanner
-	if err = scanner.Scan(text); err == nil {
-		err = memory.GrowTo(s.getContext(), s.engine.pool, len(text)*bytesPerTextByte+len(scanner.Key)*bytesPerSyntaxByte)
+	priority := m.smallPriority
+	if totalBytes > m.maxSmallBytes {
+		priority = m.largePriority
 	}
-	return memory, convertPosition(err, text)
+	return m.reservation.GrowWith(m.owner.getContext(), m.owner.engine.pool, priority, totalBytes)
+}
+
+func (m *statementMemory) release() { m.reservation.Release(m.owner.engine.pool) }
+
+// getStateBytes returns the reservation for what the session keeps between statements.
+func (c *components) getStateBytes(addedBytes int) int {
+	return max(addedBytes+c.statements.sizeBytes+c.portals.sizeBytes+c.settings.GetSizeBytes()+c.transaction.GetSavepointBytes()-freeStateBytes, 0)
+}
+
+// reserveState follows a change of settings or savepoints, or precedes the addition of addedBytes.
+func (c *components) reserveState(addedBytes int) error {
+	return c.stateMemory.GrowWith(c.getContext(), c.engine.pool, exec.PriorityOrdinary, c.getStateBytes(addedBytes))
 }
 
 // admitClientWait precedes each point at which a query may hold its memory for as long as the client
-// likes. Such queries are refused once the pool is nearly full, so that stalled clients cannot take the
-// last eighth from the statements that finish by themselves.
+// likes. It refuses the query if that memory may be of the part that is kept for brief statements.
 func (p *portal) admitClientWait() error {
 	if p.mayWaitForClient || p.query == nil {
 		return nil
 	}
-	reservedBytes, poolBytes := p.engine.pool.GetReservedBytes(), p.engine.config.PoolBytes
-	p.mayWaitForClient = reservedBytes <= poolBytes-poolBytes/8
-	if p.mayWaitForClient {
-		return nil
+	err := p.engine.pool.CheckBelow(exec.PriorityOrdinary)
+	p.mayWaitForClient = err == nil
+	p.query.MarkWaitingForClient()
+	return err
+}
+
+// flushRows sends the buffered rows. A short result that the socket takes at once does not wait for the client.
+func (p *portal) flushRows() error {
+	if !p.mayWaitForClient {
+		byteCount, isSent := p.client.TryFlush(maxBriefOutputBytes - p.sentBytes)
+		p.sentBytes += byteCount
+		if isSent {
+			return nil
+		}
 	}
-	return sqlerror.Newf(pgerrcode.InsufficientResources,
-		"gateway memory is too short for another large result or cursor: %d of %d bytes reserved", reservedBytes, poolBytes).
-		WithHint("Retry later, or raise the gateway's --memory-limit.")
-}
-
-// heldRows is a queue of result rows that were computed before the client could take them.
-type heldRows struct {
-	rows [][]types.Datum
-	// sizeBytes is the size of all rows so far, and of other state that is charged with them.
-	sizeBytes int
-	memory    exec.Reservation
-}
-
-// chargeHeldBytes counts byteCount against the half of the budget that a statement may hold. SHOW and
-// EXPLAIN work under any budget, since one reservation step is always allowed.
-func (p *portal) chargeHeldBytes(byteCount int) error {
-	p.held.sizeBytes += byteCount
-	if p.held.sizeBytes > max(p.settings.Current.MemoryBudgetBytes/2, exec.ReservationStepBytes) {
-		return sqlerror.Newf(pgerrcode.OutOfMemory,
-			"the rows that the statement must hold exceed half of ordex.query_memory_budget (%d bytes)", p.settings.Current.MemoryBudgetBytes).
-			WithHint("Raise ordex.query_memory_budget, or process fewer rows per statement.")
+	if err := p.admitClientWait(); err != nil {
+		return err
 	}
-	return p.held.memory.GrowTo(p.getContext(), p.engine.pool, p.held.sizeBytes)
+	return p.client.Flush()
 }
 
-// holdRow appends a copy of row to held.
-func (p *portal) holdRow(row []types.Datum) error {
-	const sliceHeaderBytes = 24
-	byteCount := 0
+func countValueBytes(row []types.Datum) (byteCount int) {
 	for _, value := range row {
 		byteCount += len(value.Bytes())
 	}
-	if err := p.chargeHeldBytes(sliceHeaderBytes + len(row)*types.DatumSize + byteCount); err != nil {
-		return err
-	}
-	copied, arena := make([]types.Datum, len(row)), make([]byte, 0, byteCount)
-	for i, value := range row {
-		copied[i] = value.CopyTo(&arena)
-	}
-	p.held.rows = append(p.held.rows, copied)
-	return nil
-}
-
-// holdTextRows appends one single-column row per line.
-func (p *portal) holdTextRows(lines ...string) error {
-	for _, line := range lines {
-		if err := p.holdRow([]types.Datum{types.NewText(line)}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (h *heldRows) release(pool *exec.MemoryPool) {
-	h.memory.Release(pool)
-	h.rows, h.sizeBytes = nil, 0
+	return byteCount
 }

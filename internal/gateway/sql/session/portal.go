@@ -29,12 +29,15 @@ type portal struct {
 	// number orders the portals of a session by the time of their opening.
 	number uint64
 	// context starts with the parameterCount parameters of the client, whose bytes are in parameterData.
-	context         expr.Context
-	parameterCount  int
-	parameterData   []byte
-	parameterMemory exec.Reservation
-	resultFormats   []types.Format
-	isStarted       bool
+	context                 expr.Context
+	parameterCount          int
+	parameterData           []byte
+	parameterMemory         exec.Reservation
+	resultFormats           []types.Format
+	isStarted               bool
+	planMemory, valueMemory statementMemory
+	// sizeBytes is the part of the session's state that a named portal is charged.
+	sizeBytes int
 	result
 }
 
@@ -51,6 +54,9 @@ type result struct {
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
+	// position is the number of rows that the portal has given, plus 1 once it has found their end.
+	position   int64
+	isAtEnd    bool
 	finalError error
 
 	kind    statementKind
@@ -60,10 +66,17 @@ type result struct {
 	countsSentRows bool
 	// mayWaitForClient reports that admitClientWait has accepted the statement.
 	mayWaitForClient bool
+	sentBytes        int
 	// isFinal reports that the statement has consumed input or sent output, so that it cannot be retried.
 	isFinal bool
 	// isCommitted reports that the statement's writes are durable, so that it must no longer fail.
 	isCommitted bool
+}
+
+func (p *portal) initialize(owner *components) {
+	p.components = owner
+	p.planMemory, p.valueMemory = owner.newPlanMemory(), owner.newValueMemory()
+	p.context.Session, p.context.Memory = functionHost{owner}, &p.valueMemory
 }
 
 // fail keeps a portal that outlives its error, through a savepoint, from resuming with rows missing.
@@ -83,6 +96,9 @@ func (p *portal) close() {
 	p.releaseResult()
 	p.prepared = nil
 	p.parameterMemory.Release(p.engine.pool)
+	p.planMemory.release()
+	// Literals point into the text of their statement.
+	clear(p.context.Parameters)
 	if cap(p.parameterData)+cap(p.context.Parameters)*types.DatumSize > maxReusedParameterBytes {
 		p.parameterData, p.context.Parameters = nil, nil
 	}
@@ -91,12 +107,13 @@ func (p *portal) close() {
 func (p *portal) releaseResult() {
 	p.closeQuery()
 	p.held.release(p.engine.pool)
+	p.valueMemory.release()
 	p.firstRow, p.cursor = nil, nil
 }
 
 func (p *portal) closeQuery() {
 	if p.query != nil {
-		p.query.Close()
+		p.keyCount += p.query.Close()
 		p.query = nil
 	}
 	if p.reader != nil {
@@ -106,7 +123,16 @@ func (p *portal) closeQuery() {
 }
 
 // readRow returns the portal's next row, or nil at the end or with an error.
-func (p *portal) readRow() (row []types.Datum, err error) {
+func (p *portal) readRow() ([]types.Datum, error) {
+	row, err := p.takeRow()
+	if !p.isAtEnd {
+		p.position++
+	}
+	p.isAtEnd = row == nil
+	return row, err
+}
+
+func (p *portal) takeRow() (row []types.Datum, err error) {
 	switch {
 	case p.firstRow != nil:
 		row, p.firstRow = p.firstRow, nil
@@ -131,7 +157,7 @@ func (p *portal) readRow() (row []types.Datum, err error) {
 
 // startIfBound starts a read that has been bound and not yet executed.
 func (p *portal) startIfBound() {
-	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !isWriting(prepared.describedPlan) {
+	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !prepared.isWriting {
 		p.finalError = p.start(false)
 		p.detachReader()
 	}

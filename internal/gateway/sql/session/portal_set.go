@@ -7,7 +7,11 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
-const maxPortalCount = 1000
+const (
+	maxPortalCount = 1000
+	// portalBytes covers a portal with parameters that are too small to be reserved.
+	portalBytes = 1024 + maxReusedParameterBytes
+)
 
 // portalSet has the portals and cursors of a session. It implements transaction.Portals.
 type portalSet struct {
@@ -15,11 +19,12 @@ type portalSet struct {
 	// unnamed is reused, and is not in byName.
 	unnamed    portal
 	lastNumber uint64
+	sizeBytes  int
 }
 
 func (s *portalSet) initialize(owner *components) {
 	s.byName = map[string]*portal{}
-	s.unnamed.components = owner
+	s.unnamed.initialize(owner)
 }
 
 // open returns a portal without parameters. The empty name replaces the unnamed portal.
@@ -33,13 +38,18 @@ func (s *portalSet) open(name []byte, prepared *preparedStatement) (*portal, err
 	case len(s.byName) >= maxPortalCount:
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d open portals", maxPortalCount)
 	default:
-		p = &portal{components: s.unnamed.components}
+		// The portal keeps its statement even if that is closed.
+		p = &portal{sizeBytes: portalBytes + len(name) + max(prepared.sizeBytes, len(prepared.text))}
+		p.initialize(s.unnamed.components)
+		if err := p.reserveState(p.sizeBytes); err != nil {
+			return nil, err
+		}
+		s.sizeBytes += p.sizeBytes
 		s.byName[string(name)] = p
 	}
 	s.lastNumber++
 	p.prepared, p.number = prepared, s.lastNumber
 	p.isStarted = false
-	p.context.Session = functionHost{p.components}
 	p.context.Parameters, p.parameterCount = p.context.Parameters[:0], 0
 	p.parameterData, p.resultFormats = p.parameterData[:0], p.resultFormats[:0]
 	return p, nil
@@ -70,6 +80,7 @@ func (s *portalSet) findCursor(name string) (*portal, error) {
 func (s *portalSet) remove(name []byte) {
 	if p, err := s.find(name); err == nil {
 		p.close()
+		s.sizeBytes -= p.sizeBytes
 		delete(s.byName, string(name))
 	}
 }
@@ -86,6 +97,7 @@ func (s *portalSet) CloseAfter(number uint64) {
 	for name, p := range s.byName {
 		if p.number > number {
 			p.close()
+			s.sizeBytes -= p.sizeBytes
 			delete(s.byName, name)
 		}
 	}

@@ -2,11 +2,13 @@ package session
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
@@ -28,19 +30,20 @@ type preparedStatement struct {
 	// utility is the tree of any other statement, or nil for an empty one.
 	utility *pg.Node
 	// A query from the client is planned through cached. One inside a utility statement, such as
-	// EXPLAIN or PREPARE, is planned from innerQuery, and its plan is kept while it is current.
+	// EXPLAIN, is planned from innerQuery. A session keeps no plan alive, so idle ones hold only text.
 	cached     plancache.Statement[*compiledPlan]
 	innerQuery *pg.Node
-	innerPlan  *cachedPlan
-	// isSystemQuery marks an innerQuery on the system catalogs, which is planned for each execution.
-	isSystemQuery bool
+	innerPlan  weak.Pointer[cachedPlan]
+	// sizeBytes is what the statement holds once it is in a statementSet.
+	sizeBytes int
 
 	declaredTypes []types.Type
 	// isDescribed reports that the client may rely on parameterTypes and columns. They were derived
-	// from describedPlan, if that is not nil.
-	isDescribed    bool
-	describedPlan  *cachedPlan
-	parameterTypes []types.Type
+	// from the plan with describedPlanID, if that is not 0, and so was isWriting.
+	isDescribed     bool
+	describedPlanID uint64
+	isWriting       bool
+	parameterTypes  []types.Type
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
 }
@@ -58,11 +61,25 @@ func (p *preparedStatement) initialize(text string, statement plancache.Statemen
 	return err
 }
 
+// dropCachedParts leaves the tree and the plans of a query to the plan cache, and returns the size of the rest.
+func (p *preparedStatement) dropCachedParts() (sizeBytes int) {
+	const statementBytes, columnBytes, parameterBytes = 384, 64, 16
+	sizeBytes = statementBytes + columnBytes*len(p.columns) + parameterBytes*len(p.parameterTypes)
+	if p.utility != nil {
+		sizeBytes += p.cached.GetTreeBytes()
+	}
+	if p.utility != nil || p.isQuery {
+		sizeBytes += p.cached.Weaken()
+	}
+	return sizeBytes
+}
+
 // statementSet has the prepared statements of a session, and plans statements under its transaction's catalog.
 type statementSet struct {
 	*components
 	// byName has the unnamed statement under the empty name.
-	byName map[string]*preparedStatement
+	byName    map[string]*preparedStatement
+	sizeBytes int
 }
 
 func (s *statementSet) initialize(owner *components) {
@@ -70,9 +87,14 @@ func (s *statementSet) initialize(owner *components) {
 	s.byName = map[string]*preparedStatement{}
 }
 
-func (s *statementSet) remove(name string) { delete(s.byName, name) }
+func (s *statementSet) remove(name string) {
+	if prepared := s.byName[name]; prepared != nil {
+		s.sizeBytes -= prepared.sizeBytes
+		delete(s.byName, name)
+	}
+}
 
-func (s *statementSet) removeAll() { clear(s.byName) }
+func (s *statementSet) removeAll() { s.byName, s.sizeBytes = map[string]*preparedStatement{}, 0 }
 
 func (s *statementSet) add(name string, prepared *preparedStatement) error {
 	if err := s.checkNotFailed(prepared); err != nil {
@@ -87,7 +109,12 @@ func (s *statementSet) add(name string, prepared *preparedStatement) error {
 	if len(s.byName) >= maxPreparedStatementCount {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxPreparedStatementCount)
 	}
+	prepared.sizeBytes = len(name) + prepared.dropCachedParts()
+	if err := s.reserveState(prepared.sizeBytes); err != nil {
+		return err
+	}
 	s.byName[name] = prepared
+	s.sizeBytes += prepared.sizeBytes
 	return nil
 }
 
@@ -101,11 +128,14 @@ func (s *statementSet) checkNotFailed(prepared *preparedStatement) error {
 func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 	prepared.parameterTypes = prepared.declaredTypes
 	if prepared.isQuery || prepared.innerQuery != nil {
-		plan, err := s.getPlan(prepared)
+		memory := s.newPlanMemory()
+		defer memory.release()
+		plan, err := s.getPlan(prepared, &memory)
 		if err != nil {
 			return err
 		}
-		prepared.describedPlan, prepared.parameterTypes = plan, plan.ParameterTypes
+		prepared.describedPlanID, prepared.isWriting = plan.Compiled.id, isWriting(plan)
+		prepared.parameterTypes = plan.ParameterTypes
 		prepared.columns = getResultColumns(plan.Statement)
 	}
 	if !prepared.isQuery {
@@ -127,32 +157,23 @@ func getResultColumns(statement *planner.Statement) []planner.ResultColumn {
 }
 
 // getPlan returns the plan of the statement's query under the transaction's catalog.
-func (s *statementSet) getPlan(prepared *preparedStatement) (plan *cachedPlan, err error) {
+func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) (plan *cachedPlan, err error) {
 	schema, err := s.transaction.GetCatalog(s.getContext())
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case prepared.isSystemQuery:
-		plan, err = s.planSystemQuery(prepared, schema)
-	case prepared.innerQuery == nil:
-		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes)
-	default:
-		plan, err = s.getInnerPlan(prepared, schema)
+	if prepared.innerQuery == nil {
+		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes, memory)
+	} else {
+		plan, err = s.getInnerPlan(prepared, schema, memory)
 	}
-	if err != nil && !prepared.isSystemQuery {
-		if node := findSystemQuery(prepared); node != nil {
-			prepared.innerQuery, prepared.isSystemQuery = node, true
-			return s.getPlan(prepared)
-		}
-	}
-	if err != nil || !prepared.isDescribed || plan == prepared.describedPlan {
+	if err != nil || !prepared.isDescribed || plan.Compiled.id == prepared.describedPlanID {
 		return plan, err
 	}
 	if !slices.Equal(plan.ParameterTypes, prepared.parameterTypes) || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
 		return nil, errResultTypeChanged
 	}
-	prepared.describedPlan = plan
+	prepared.describedPlanID = plan.Compiled.id
 	return plan, nil
 }
 
@@ -160,19 +181,16 @@ func haveSameTypes(left, right []planner.ResultColumn) bool {
 	return slices.EqualFunc(left, right, func(a, b planner.ResultColumn) bool { return a.Type == b.Type && a.Name == b.Name })
 }
 
-func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalog) (plan *cachedPlan, err error) {
-	if p.innerPlan == nil || !p.innerPlan.IsCurrent(schema) {
-		p.innerPlan, err = s.buildPlan(schema, p.innerQuery, p.declaredTypes)
+func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalog, memory expr.Memory) (*cachedPlan, error) {
+	if plan := p.innerPlan.Value(); plan != nil && plan.IsCurrent(schema) {
+		return plan, nil
 	}
-	return p.innerPlan, err
-}
-
-// buildPlan plans a query without caching the plan.
-func (s *statementSet) buildPlan(schema *catalog.Catalog, query *pg.Node, parameterTypes []types.Type) (*cachedPlan, error) {
-	if !parser.IsPlannable(query) {
-		return nil, newUnsupportedStatementError(query)
+	if !parser.IsPlannable(p.innerQuery) {
+		return nil, newUnsupportedStatementError(p.innerQuery)
 	}
-	return s.engine.plans.BuildPlan(schema, query, planner.Options{ParameterTypes: parameterTypes})
+	plan, err := s.engine.plans.BuildPlan(schema, p.innerQuery, planner.Options{ParameterTypes: p.declaredTypes, Memory: memory})
+	p.innerPlan = weak.Make(plan)
+	return plan, err
 }
 
 func (s *statementSet) find(name []byte) (*preparedStatement, error) {

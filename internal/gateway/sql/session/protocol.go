@@ -5,6 +5,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -12,20 +13,12 @@ import (
 // ExecuteText runs the statements of a query string, and commits its implicit transaction.
 func (s *Session) ExecuteText(text string) error {
 	s.statements.remove("")
-	memory, err := s.reserveForText(text)
-	if err != nil {
-		return err
-	}
-	defer memory.Release(s.engine.pool)
-	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
+	parsed, err := s.parseText(text)
 	if err != nil {
 		return convertPosition(err, text)
 	}
-	if len(parsed) <= maxReusedStatementCount {
-		s.parsedStatements = parsed
-	}
 	defer func() {
-		clear(parsed)
+		s.releaseText()
 		s.portals.unnamed.close()
 		s.textStatement = preparedStatement{}
 	}()
@@ -45,6 +38,22 @@ func (s *Session) ExecuteText(text string) error {
 		return err
 	}
 	return s.Sync()
+}
+
+// parseText returns statements whose trees and plans stay in memory, and are paid for, until releaseText.
+func (s *Session) parseText(text string) (_ []plancache.Statement[*compiledPlan], err error) {
+	s.releaseText()
+	s.parsedStatements, err = s.engine.plans.Parse(s.parsedStatements, text, &s.textMemory)
+	return s.parsedStatements, err
+}
+
+func (s *Session) releaseText() {
+	clear(s.parsedStatements)
+	s.parsedStatements = s.parsedStatements[:0]
+	if cap(s.parsedStatements) > maxReusedStatementCount {
+		s.parsedStatements = nil
+	}
+	s.textMemory.release()
 }
 
 // Execute sends up to maxRowCount rows of a portal, or all of them if it is 0.
@@ -67,7 +76,7 @@ func (p *portal) isLastBeforeSync() bool {
 	case p.transaction.IsSnapshotUsed():
 		return p.client.IsSyncNext(false)
 	case prepared.isQuery:
-		return p.client.IsSyncNext(isWriting(prepared.describedPlan))
+		return p.client.IsSyncNext(prepared.isWriting)
 	case prepared.utility.GetIndexStmt().GetConcurrent():
 		// As in PostgreSQL, it commits by itself whatever follows.
 		return true
@@ -90,20 +99,13 @@ func (s *Session) Prepare(name, text string, declaredTypes []types.Type) error {
 	if name == "" {
 		s.statements.remove(name)
 	}
-	memory, err := s.reserveForText(text)
-	if err != nil {
-		return err
-	}
-	defer memory.Release(s.engine.pool)
-	parsed, err := s.engine.plans.Parse(s.parsedStatements[:0], text)
-	defer clear(parsed)
+	parsed, err := s.parseText(text)
 	prepared := &preparedStatement{}
 	switch {
 	case err != nil:
 	case len(parsed) > 1:
 		err = sqlerror.New(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	case len(parsed) == 1:
-		s.parsedStatements = parsed
 		err = prepared.initialize(text, parsed[0])
 	}
 	prepared.declaredTypes = declaredTypes

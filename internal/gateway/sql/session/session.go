@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
@@ -27,7 +28,10 @@ type components struct {
 	statements  statementSet
 	portals     portalSet
 	// execution is reused by every statement that writes.
-	execution mutation.Execution
+	execution   mutation.Execution
+	stateMemory exec.Reservation
+	// keyCount is the number of keys that the queries closed by the running statement have read.
+	keyCount int
 }
 
 // Session handles the protocol messages of one client connection.
@@ -36,6 +40,7 @@ type Session struct {
 	// textStatement and parsedStatements are reused by ExecuteText.
 	textStatement    preparedStatement
 	parsedStatements []plancache.Statement[*compiledPlan]
+	textMemory       statementMemory
 }
 
 // OpenSession returns a session with the settings of the startup message. The caller must close it.
@@ -45,6 +50,7 @@ func (e *Engine) OpenSession(client Client, clientAddress string, startupSetting
 		return nil, err
 	}
 	s := &Session{components: components{engine: e, client: client, settings: state}}
+	s.textMemory = s.newTextMemory()
 	s.statements.initialize(&s.components)
 	s.portals.initialize(&s.components)
 	s.transaction = transaction.New(&e.services, state, &s.portals, s.sendNotice)
@@ -61,8 +67,12 @@ func (s *Session) GetStatus() transaction.Status { return s.transaction.GetStatu
 // ReleaseUnusedSnapshot must be called before more input is read.
 func (s *Session) ReleaseUnusedSnapshot() { s.transaction.ReleaseUnusedSnapshot() }
 
-// ReportSettings sends the client the reported settings that have changed since the last call.
-func (s *Session) ReportSettings() { s.settings.ReportChanges(s.client.SendSetting) }
+// PrepareForIdle precedes ReadyForQuery. It reports the settings that have changed, and releases memory.
+func (s *Session) PrepareForIdle() {
+	s.settings.ReportChanges(s.client.SendSetting)
+	s.releaseText()
+	s.stateMemory.ShrinkTo(s.engine.pool, s.getStateBytes(0))
+}
 
 // FailTransaction rolls back the transaction after err, unless it can return to a savepoint, and returns
 // err in the form for the client.
@@ -80,17 +90,23 @@ func (s *Session) FailTransaction(err error) *sqlerror.Error {
 func (s *Session) Close() {
 	s.backend.EndStatement()
 	s.transaction.Rollback()
+	s.releaseText()
+	s.stateMemory.Release(s.engine.pool)
 	s.engine.registry.Remove(s.backend)
 }
 
 // convertPosition turns the byte offset of an error in text into the character position that clients expect.
 func convertPosition(err error, text string) error {
+	return mapPosition(err, func(position int) int { return utf8.RuneCountInString(text[:min(position-1, len(text))]) + 1 })
+}
+
+func mapPosition(err error, convert func(position int) int) error {
 	cause, isSQLError := errors.AsType[*sqlerror.Error](err)
 	if !isSQLError || cause.Position == 0 {
 		return err
 	}
 	result := *cause
-	result.Position = utf8.RuneCountInString(text[:min(cause.Position-1, len(text))]) + 1
+	result.Position = convert(cause.Position)
 	return &result
 }
 

@@ -40,5 +40,8 @@ func (p *portal) runSet(node *pg.VariableSetStmt) error {
 	if node.Kind == pg.VariableSetKind_VAR_RESET || node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 		p.command = "RESET"
 	}
-	return p.settings.Apply(node)
+	if err := p.settings.Apply(node); err != nil {
+		return err
+	}
+	return p.reserveState(0)
 }

@@ -80,7 +80,10 @@ func (p *portal) runSavepointStatement(node *pg.TransactionStmt) error {
 	switch node.Kind {
 	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
 		p.command = "SAVEPOINT"
-		return p.transaction.AddSavepoint(p.getContext(), node.SavepointName)
+		if err := p.transaction.AddSavepoint(p.getContext(), node.SavepointName); err != nil {
+			return err
+		}
+		return p.reserveState(0)
 	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
 		p.command = "RELEASE"
 		return p.transaction.ReleaseSavepoint(node.SavepointName)

@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -99,7 +100,7 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 	case *pg.Node_CallStmt:
 		return p.runCall(node.CallStmt)
 	case *pg.Node_PrepareStmt:
-		return p.runPrepare(prepared.text, node.PrepareStmt)
+		return p.runPrepare(prepared, node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
 		return p.runExecute(node.ExecuteStmt, isLast)
 	case *pg.Node_DeallocateStmt:
@@ -120,8 +121,25 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 	return p.runSchemaStatement(prepared.utility, isLast)
 }
 
-func (p *portal) runPrepare(text string, node *pg.PrepareStmt) error {
-	prepared := &preparedStatement{text: text, isQuery: true, innerQuery: node.Query}
+// runPrepare takes the query's text, so that sessions share its plans through the cache.
+func (p *portal) runPrepare(source *preparedStatement, node *pg.PrepareStmt) error {
+	if !parser.IsPlannable(node.Query) {
+		return newUnsupportedStatementError(node.Query)
+	}
+	offset, err := parser.FindPreparedQuery(source.cached.Text)
+	if err != nil {
+		return err
+	}
+	err = p.prepareQuery(strings.Clone(source.cached.Text[offset:]), node)
+	return mapPosition(err, func(position int) int { return source.cached.GetOffset() + offset + position })
+}
+
+func (p *portal) prepareQuery(text string, node *pg.PrepareStmt) error {
+	parsed, err := p.engine.plans.Parse(nil, text, &p.planMemory)
+	if err != nil {
+		return err
+	}
+	prepared := &preparedStatement{text: text, isQuery: true, cached: parsed[0]}
 	for _, typeName := range node.Argtypes {
 		parameterType, err := planner.BindType(typeName.GetTypeName())
 		if err != nil {

@@ -1,6 +1,8 @@
 // Package settings holds the run-time settings of a session: their definitions, values and transactional changes.
 package settings
 
+import "slices"
+
 // State holds the settings of one session, and makes their changes transactional.
 type State struct {
 	// Current has the values in effect: pending with the effects of SET LOCAL.
@@ -93,4 +95,13 @@ func (s *State) ReportChanges(send func(name, value string)) {
 		}
 	}
 	s.reported = s.Current
+}
+
+// GetSizeBytes estimates the memory of the distinct sets of values.
+func (s *State) GetSizeBytes() (sizeBytes int) {
+	sets := [...]*Values{s.initial, s.committed, s.pending, s.Current}
+	for _, values := range slices.Compact(sets[:]) {
+		sizeBytes += values.sizeBytes
+	}
+	return sizeBytes
 }

@@ -14,12 +14,14 @@ const (
 	// maxSettingCount and maxSettingBytes bound the custom settings, which applications may invent.
 	maxSettingCount = 256
 	maxSettingBytes = 4 << 10
+	entryBytes      = 64
 )
 
 // Values is an immutable set of values. The fields repeat those that statements read.
 type Values struct {
 	// values has the values that differ from their definition's default, by lower-case name.
 	values                 map[string]string
+	sizeBytes              int
 	StatementTimeout       time.Duration
 	IdleTransactionTimeout time.Duration
 	MemoryBudgetBytes      int
@@ -82,6 +84,10 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 	}
 	result.values = maps.Clone(s.values)
 	result.values[strings.ToLower(setting.name)] = strings.Clone(canonical)
+	result.sizeBytes = 0
+	for name, value := range result.values {
+		result.sizeBytes += entryBytes + len(name) + len(value)
+	}
 	return &result, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -123,7 +124,7 @@ func (c *Cache) RecordWrites(tables []*catalog.Table, rowCount int) {
 }
 
 // Run samples the tables that need it, one at a time, until ctx ends.
-func (c *Cache) Run(ctx context.Context, client *kv.Client, loadCatalog func(*kv.Snapshot) (*catalog.Catalog, error)) {
+func (c *Cache) Run(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, loadCatalog func(*kv.Snapshot) (*catalog.Catalog, error)) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for {
@@ -137,7 +138,7 @@ func (c *Cache) Run(ctx context.Context, client *kv.Client, loadCatalog func(*kv
 			if !e.isDue(time.Now()) {
 				continue
 			}
-			if err := c.refresh(ctx, e, client, loadCatalog); err != nil && ctx.Err() == nil {
+			if err := c.refresh(ctx, e, client, pool, loadCatalog); err != nil && ctx.Err() == nil {
 				slog.Debug("cannot sample a table", "index_id", e.indexID, "error", err)
 				e.refreshTime = time.Now().Add(minRefreshInterval)
 				e.isUsed.Store(true)
@@ -160,7 +161,7 @@ func (e *entry) isDue(now time.Time) bool {
 	return isLoaded && loadedCount == previousCount || e.isUsed.Load() && !now.Before(e.refreshTime)
 }
 
-func (c *Cache) refresh(ctx context.Context, e *entry, client *kv.Client, loadCatalog func(*kv.Snapshot) (*catalog.Catalog, error)) error {
+func (c *Cache) refresh(ctx context.Context, e *entry, client *kv.Client, pool *exec.MemoryPool, loadCatalog func(*kv.Snapshot) (*catalog.Catalog, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	e.isUsed.Store(false)
@@ -183,7 +184,7 @@ func (c *Cache) refresh(ctx context.Context, e *entry, client *kv.Client, loadCa
 		e.refreshTime = time.Now().Add(minRefreshInterval)
 		return nil
 	}
-	collected, err := Collect(ctx, client, reader, table)
+	collected, err := Collect(ctx, client, pool, reader, table)
 	if err == nil {
 		sampleCounter.Inc()
 		e.update(collected, table.Statistics, time.Now())

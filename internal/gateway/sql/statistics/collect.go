@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -24,11 +25,17 @@ const (
 	maxDescribedColumnCount = 48
 	// pageBytes is the byte cap of a reply, unless one row is larger.
 	pageBytes = 256 << 10
+	// sampleBytes covers a sample, a reply, and the counts of one column.
+	sampleBytes = 6 << 20
 )
 
 // Collect estimates the rows of table that reader sees. It samples whole ranges in random order, and
 // extrapolates to those that it leaves out.
-func Collect(ctx context.Context, client *kv.Client, reader *kv.Reader, table *catalog.Table) (*catalog.Statistics, error) {
+func Collect(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, reader *kv.Reader, table *catalog.Table) (*catalog.Statistics, error) {
+	if err := pool.Reserve(ctx, sampleBytes); err != nil {
+		return nil, err
+	}
+	defer pool.Release(sampleBytes)
 	rows, err := newSample(table)
 	if err != nil {
 		return nil, err

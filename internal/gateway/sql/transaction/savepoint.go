@@ -15,6 +15,7 @@ import (
 
 const (
 	maxSavepointCount = 10_000
+	savepointBytes    = 256
 	// releaseTimeout bounds how long an error waits for the release of locks before it is reported.
 	releaseTimeout = time.Second
 )
@@ -27,6 +28,8 @@ type savepoint struct {
 	settings                        settings.Savepoint
 	writes                          kv.Savepoint
 	writtenTableCount, writtenBytes int
+	// totalBytes is the memory of this savepoint and the earlier ones.
+	totalBytes int
 	// schemaChanges is nil if the transaction had none.
 	schemaChanges *ddl.Savepoint
 }
@@ -48,9 +51,21 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 			return err
 		}
 	}
+	added.totalBytes = t.GetSavepointBytes() + savepointBytes
+	if len(t.savepoints) == 0 || t.savepoints[len(t.savepoints)-1].settings != added.settings {
+		added.totalBytes += t.settings.GetSizeBytes()
+	}
 	t.savepoints = append(t.savepoints, added)
 	t.settings.FixModes()
 	return nil
+}
+
+// GetSavepointBytes estimates the memory of the savepoints, with the settings that they restore.
+func (t *Transaction) GetSavepointBytes() int {
+	if len(t.savepoints) == 0 {
+		return 0
+	}
+	return t.savepoints[len(t.savepoints)-1].totalBytes
 }
 
 func (t *Transaction) findSavepoint(name string) (index int, err error) {

@@ -19,3 +19,16 @@ SELECT 'missing'::regclass
 SELECT setting FROM pg_settings WHERE name = 'standard_conforming_strings'
 SELECT state, query FROM pg_stat_activity WHERE pid = pg_backend_pid()
 BEGIN; DROP TABLE log; SELECT tablename FROM pg_tables WHERE schemaname = 'public'; ROLLBACK
+SELECT missing FROM pg_policy
+SELECT * FROM pg_views WHERE missing(viewname)
+SELECT missing FROM pg_constraint WHERE contype = 'f'
+SELECT count(*), count(inhrelid) FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid WHERE relname = 'log'
+SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class WHERE oid IN ('log'::regclass, 'by_price'::regclass) ORDER BY 1
+SELECT relname, oid::regclass::text, 'LOG'::regclass::text FROM pg_class WHERE oid = to_regclass('log') AND oid::regclass = 'log'::regclass
+PREPARE columns(text) AS SELECT attname FROM pg_attribute WHERE attrelid = $1::regclass AND attnum > 0 ORDER BY attnum
+EXECUTE columns('log'); ALTER TABLE log ADD COLUMN at date; EXECUTE columns('log')
+SELECT relname, ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 1 ORDER BY attnum DESC) || ARRAY['x']
+	FROM pg_class c WHERE relnamespace = 'public'::regnamespace ORDER BY 1
+SELECT t.relname, i.relname FROM pg_class t LEFT JOIN pg_index ON indrelid = t.oid LEFT JOIN pg_class i ON i.oid = indexrelid
+	WHERE t.relnamespace = 2200 ORDER BY 1, 2
+SELECT pg_size_pretty(10239::int8), pg_size_pretty(10240::int8), pg_size_pretty(123456789012::int8), 'int4'::regtype

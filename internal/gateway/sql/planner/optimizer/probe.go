@@ -184,7 +184,7 @@ func (o *optimizer) runProbe(probe Probe) ValueClass {
 		isConstant = isConstant && !expr.DependsOnContext(operand)
 	}
 	if isConstant {
-		return probe.Classify(&expr.Context{})
+		return probe.Classify(expr.NewPlanningContext())
 	}
 	if index := slices.IndexFunc(o.probes, probe.IsEqual); index >= 0 {
 		return o.classes[index]

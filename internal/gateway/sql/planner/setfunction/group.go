@@ -143,5 +143,15 @@ func (f unnestFunction) start(ctx *expr.Context, row []types.Datum) (valueIterat
 		return iterateValues(nil), err
 	}
 	// The input row may be reused while the iterator is alive.
-	return iterateValues(types.AppendElements(nil, array.Clone())), nil
+	if err := ctx.Reserve(2 * len(array.Bytes())); err != nil {
+		return nil, err
+	}
+	packed, offset := array.Clone().Bytes(), 0
+	return func() (element types.Datum, hasElement bool, err error) {
+		hasElement = offset < len(packed)
+		if hasElement {
+			element, offset = types.ReadPacked(packed, offset)
+		}
+		return element, hasElement, nil
+	}, nil
 }

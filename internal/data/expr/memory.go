@@ -1,0 +1,77 @@
+package expr
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+const (
+	// maxValueBytes limits a value that a function builds, and maxHeldBytes all that a statement has at once.
+	maxValueBytes = 16 << 20
+	maxHeldBytes  = 8 * maxValueBytes
+	// MinCountedBytes is the size from which a computed value is counted.
+	MinCountedBytes = 4 << 10
+	// maxPlanningBytes limits the values that are computed while a statement is planned.
+	maxPlanningBytes = 1 << 20
+)
+
+// Memory pays for the memory of one purpose within a statement.
+type Memory interface {
+	// ReserveTotal ensures that totalBytes are reserved until the statement ends.
+	ReserveTotal(totalBytes int) error
+}
+
+// planningMemory leaves large values to the execution, which pays for them.
+type planningMemory struct{}
+
+func (planningMemory) ReserveTotal(totalBytes int) error {
+	return checkSize(int64(totalBytes), maxPlanningBytes)
+}
+
+// NewPlanningContext returns a context without parameters or session, in which computing a large value fails.
+func NewPlanningContext() *Context { return &Context{Memory: planningMemory{}} }
+
+func checkSize(byteCount, limitBytes int64) error {
+	if byteCount > limitBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "computed values of %d bytes exceed the limit of %d bytes", byteCount, limitBytes)
+	}
+	return nil
+}
+
+// Reserve precedes a temporary allocation, which adds to the values that are held.
+func (c *Context) Reserve(byteCount int) error {
+	totalBytes := c.heldBytes + byteCount
+	if err := checkSize(int64(totalBytes), maxHeldBytes); err != nil || totalBytes < MinCountedBytes || c.Memory == nil {
+		return err
+	}
+	return c.Memory.ReserveTotal(totalBytes)
+}
+
+// Hold counts byteCount more bytes, or fewer if it is negative, as held until the next StopCaching.
+func (c *Context) Hold(byteCount int) { c.heldBytes += byteCount }
+
+// reserveValue precedes or accompanies the building of a value.
+func (c *Context) reserveValue(byteCount int64) error {
+	if err := checkSize(byteCount, maxValueBytes); err != nil {
+		return err
+	}
+	return c.Reserve(int(byteCount))
+}
+
+// evalHolding evaluates operand while the caller holds other values of heldBytes.
+func (c *Context) evalHolding(heldBytes int, operand Expr, row []types.Datum) (types.Datum, error) {
+	c.Hold(heldBytes)
+	defer c.Hold(-heldBytes)
+	return operand.Eval(c, row)
+}
+
+// listElements returns the elements of an array, which can take 16 times its size.
+func (c *Context) listElements(array types.Datum) ([]types.Datum, error) {
+	count := int(CountElements(array))
+	if err := c.Reserve(2*count*types.DatumSize + len(array.Bytes())); err != nil {
+		return nil, err
+	}
+	return types.AppendElements(make([]types.Datum, 0, count), array), nil
+}

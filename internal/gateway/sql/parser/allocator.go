@@ -1,0 +1,49 @@
+package parser
+
+/*
+#include <stdlib.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#endif
+
+// By default glibc gives each thread an arena, and after one large parse lets each keep up to 64 MiB.
+static void limitRetainedMemory(void) {
+#ifdef __GLIBC__
+	mallopt(M_ARENA_MAX, 4);
+	mallopt(M_MMAP_THRESHOLD, 128 << 10);
+	mallopt(M_TRIM_THRESHOLD, 1 << 20);
+#endif
+}
+
+static void releaseFreeMemory(void) {
+#ifdef __GLIBC__
+	malloc_trim(0);
+#endif
+}
+*/
+import "C"
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+const (
+	// maxParallelParseCount bounds the threads that are inside the C parser, each with a stack of its own.
+	maxParallelParseCount = 8
+	// minTrimmedTokenCount is the size of a parse after which the C heap is returned to the system.
+	minTrimmedTokenCount = 10_000
+)
+
+var parseSemaphore = make(chan struct{}, maxParallelParseCount)
+
+func init() { C.limitRetainedMemory() }
+
+func parseInC(text string, tokenCount int) (*pg.ParseResult, error) {
+	parseSemaphore <- struct{}{}
+	defer func() { <-parseSemaphore }()
+	tree, err := pg.Parse(text)
+	if tokenCount >= minTrimmedTokenCount {
+		C.releaseFreeMemory()
+	}
+	return tree, err
+}

@@ -1,0 +1,154 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// identifierType is regclass, regtype or regnamespace.
+type identifierType struct {
+	// findOID returns 0, and findName "", for an object that does not exist.
+	findOID     func(objects *Objects, name string) int64
+	findName    func(objects *Objects, oid int64) string
+	missingCode string
+}
+
+var (
+	schemaNames = map[int64]string{publicSchemaOID: catalog.SchemaName, systemSchemaOID: SchemaName}
+	// classNames has the system relations that clients name as the class of an object.
+	classNames = map[int64]string{1247: "pg_type", 1259: "pg_class", 2606: "pg_constraint", 2615: "pg_namespace", 3079: "pg_extension"}
+
+	identifierTypes = map[string]identifierType{
+		"regclass": {(*Objects).findRelationOID, (*Objects).findRelationName, pgerrcode.UndefinedTable},
+		"regtype": {findTypeOID, func(_ *Objects, oid int64) string {
+			return formatType(nil, []types.Datum{newInt(oid), types.Null}).Text()
+		}, pgerrcode.UndefinedObject},
+		"regnamespace": {
+			func(_ *Objects, name string) int64 { return findKey(schemaNames, name) },
+			func(_ *Objects, oid int64) string { return schemaNames[oid] }, pgerrcode.InvalidSchemaName,
+		},
+	}
+)
+
+func findKey(names map[int64]string, name string) int64 {
+	for oid, candidate := range names {
+		if candidate == name {
+			return oid
+		}
+	}
+	return 0
+}
+
+func (o *Objects) findRelationOID(name string) int64 {
+	for _, prefix := range []string{SchemaName + ".", catalog.SchemaName + ".", `"` + catalog.SchemaName + `".`} {
+		name = strings.TrimPrefix(name, prefix)
+	}
+	if unquoted, isQuoted := strings.CutPrefix(name, `"`); isQuoted {
+		name = strings.ReplaceAll(strings.TrimSuffix(unquoted, `"`), `""`, `"`)
+	} else {
+		name = strings.ToLower(name)
+	}
+	if found, isFound := o.byName[name]; isFound {
+		return int64(found.getOID())
+	}
+	return findKey(classNames, name)
+}
+
+func (o *Objects) findRelationName(oid int64) string {
+	if found, isFound := o.byOID[oid]; isFound {
+		return catalog.QuoteName(found.getName())
+	}
+	return classNames[oid]
+}
+
+func findTypeOID(_ *Objects, name string) int64 {
+	for _, dataType := range listTypes() {
+		if dataType.String() == name || !dataType.IsArray && dataType.CatalogName() == name {
+			return int64(dataType.OID())
+		}
+	}
+	return 0
+}
+
+// identifier is a value of an identifierType. It evaluates to the OID if it was cast from a name, and to the
+// name if it was cast from an OID.
+type identifier struct {
+	expr.Expr
+	objects  *Objects
+	typeName string
+}
+
+// IsIdentifierType reports whether NewCast knows typeName.
+func IsIdentifierType(typeName string) bool { return identifierTypes[typeName].findOID != nil }
+
+// NewCast casts a name or an OID to an identifier type.
+func (o *Objects) NewCast(typeName string, operand expr.Expr) (expr.Expr, error) {
+	operand = ConvertToOID(operand)
+	if operand.Type().IsText() || operand.Type() == types.Unknown {
+		return o.newOIDLookup(typeName, operand, false)
+	}
+	call, err := expr.NewStableCall(typeName, types.Text, []types.Type{types.OID}, []expr.Expr{operand}, func(values []types.Datum) (types.Datum, error) {
+		switch oid := values[0]; {
+		case oid.IsNull():
+			return types.Null, nil
+		case oid.Int() == 0:
+			return types.NewText("-"), nil
+		default:
+			return types.NewText(cmp.Or(identifierTypes[typeName].findName(o, oid.Int()), fmt.Sprint(oid.Int()))), nil
+		}
+	})
+	return &identifier{call, o, typeName}, err
+}
+
+func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
+	kind := identifierTypes[typeName]
+	call, err := expr.NewStableCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(values []types.Datum) (types.Datum, error) {
+		if oid, err := strconv.ParseUint(values[0].Text(), 10, 32); err == nil {
+			return newInt(uint32(oid)), nil
+		}
+		if oid := kind.findOID(o, values[0].Text()); oid != 0 {
+			return newInt(oid), nil
+		}
+		if isOptional || values[0].IsNull() {
+			return types.Null, nil
+		}
+		return types.Null, sqlerror.Newf(kind.missingCode, `object "%s" does not exist`, values[0].Text())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &identifier{call, o, typeName}, nil
+}
+
+// ConvertToOID returns the OID of an identifier, and any other value unchanged.
+func ConvertToOID(value expr.Expr) expr.Expr {
+	if id, isIdentifier := value.(*identifier); isIdentifier && id.Type() == types.Text {
+		return id.Operands()[0]
+	}
+	return value
+}
+
+// ConvertToName returns the name of an identifier, and any other value unchanged.
+func ConvertToName(value expr.Expr) expr.Expr {
+	if id, isIdentifier := value.(*identifier); isIdentifier && id.Type() == types.OID {
+		value, _ = id.objects.NewCast(id.typeName, id.Expr) // An OID is a valid operand.
+	}
+	return value
+}
+
+// ConvertForComparison returns value in the form that compares with other.
+func ConvertForComparison(value, other expr.Expr) expr.Expr {
+	if other.Type().IsText() || other.Type() == types.Unknown {
+		return value
+	}
+	return ConvertToOID(value)
+}

@@ -1,0 +1,133 @@
+package pgcatalog
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// attribute is a column of a table or an index.
+type attribute struct {
+	object
+	number int
+	column *catalog.Column
+}
+
+func listAttributes(objects []object) (attributes []attribute) {
+	for _, o := range objects {
+		for i, position := range o.listPositions() {
+			attributes = append(attributes, attribute{o, i + 1, &o.table.Columns[position]})
+		}
+	}
+	return attributes
+}
+
+func listAllAttributes(table *numberedTable) []attribute {
+	return listAttributes(listTableAndIndexes(table))
+}
+
+func listColumns(table *numberedTable) []attribute { return listAttributes(listTable(table)) }
+
+func listDefaults(table *numberedTable) []attribute {
+	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" })
+}
+
+func describeType(t types.Type) row {
+	result := row{"oid": newInt(t.OID()), "typname": types.NewText(t.CatalogName()), "typlen": newInt(t.Size()), "typdelim": types.NewText(",")}
+	if t.IsArray {
+		result["typname"], result["typelem"] = types.NewText("_"+t.CatalogName()), newInt(t.Element().OID())
+	} else {
+		result["typarray"] = newInt(t.Array().OID())
+	}
+	return result
+}
+
+func describeClass(o object) row {
+	result := row{"oid": newInt(o.getOID()), "relname": types.NewText(o.getName()), "relnatts": newInt(len(o.listPositions()))}
+	if o.table.Statistics != nil {
+		result["reltuples"] = types.NewFloat(float64(float32(o.table.Statistics.RowCount)))
+	}
+	if o.index != nil {
+		result["relkind"], result["relam"] = types.NewText("i"), newInt(btreeOID)
+		return result
+	}
+	result["relkind"], result["relchecks"] = types.NewText("r"), newInt(len(o.table.Checks))
+	result["relhasindex"] = types.NewBool(len(o.table.ListVisibleIndexes()) > 0)
+	return result
+}
+
+func describeAttribute(a attribute) row {
+	column := a.column
+	result := row{
+		"attrelid": newInt(a.getOID()), "attname": types.NewText(column.Name), "attnum": newInt(a.number),
+		"atttypid": newInt(column.Type.OID()), "attlen": newInt(column.Type.Size()), "atttypmod": newInt(column.Type.Modifier()),
+	}
+	if a.index == nil {
+		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(column.Default != "")
+		result["attidentity"] = types.NewText([...]string{catalog.IdentityByDefault: "d", catalog.IdentityAlways: "a"}[column.Identity])
+	}
+	return result
+}
+
+func describeStandardColumn(a attribute) row {
+	column := a.column
+	result := row{
+		"table_name": types.NewText(a.getName()), "column_name": types.NewText(column.Name),
+		"ordinal_position": newInt(a.number), "column_default": newOptionalText(column.Default),
+		"data_type": types.NewText(column.Type.Base().String()), "udt_name": types.NewText(column.Type.CatalogName()),
+	}
+	if column.NotNull {
+		result["is_nullable"] = types.NewText("NO")
+	}
+	if column.Identity != catalog.IdentityNone {
+		result["is_identity"], result["identity_generation"] = types.NewText("YES"), types.NewText(column.Identity.String())
+		result["identity_increment"] = types.NewText(fmt.Sprint(column.Sequence.Increment))
+	}
+	return result
+}
+
+func describeIndex(o object) row {
+	return row{
+		"indexrelid": newInt(o.getOID()), "indrelid": newInt(o.getTableOID()),
+		"indnatts": newInt(len(o.listPositions())), "indnkeyatts": newInt(len(o.index.KeyColumns)),
+		"indisunique": types.NewBool(o.index.Unique), "indisprimary": types.NewBool(o.index == o.table.GetPrimaryIndex()),
+		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())),
+	}
+}
+
+func describeConstraint(c constraint) row {
+	result := row{"oid": newInt(c.oid), "conname": types.NewText(c.name), "contype": types.NewText(c.kind), "conrelid": newInt(c.getTableOID())}
+	if c.index != nil {
+		result["conindid"], result["conkey"] = newInt(c.getOID()), newIntArray(c.listColumnNumbers(c.index.ListKeyPositions()))
+	}
+	return result
+}
+
+func describeSession(s *metapb.Session) row {
+	host, port, _ := net.SplitHostPort(s.ClientAddress) // Both are empty, and so NULL, for another kind of address.
+	portNumber := types.Null
+	if number, err := strconv.Atoi(port); err == nil {
+		portNumber = newInt(number)
+	}
+	return row{
+		"pid":              newInt(s.ProcessId),
+		"application_name": types.NewText(s.ApplicationName), "client_addr": newOptionalText(host), "client_port": portNumber,
+		"backend_start": newTime(s.OpenTime), "query_start": newTime(s.QueryTime), "state": types.NewText(s.State), "query": types.NewText(s.Query),
+	}
+}
+
+func listSessions(ctx *expr.Context) ([]*metapb.Session, error) {
+	// The texts of this gateway's sessions are shared with them, and another gateway sends a bounded number.
+	const sessionBytes = 256
+	sessions, err := ctx.Session.(Source).ListSessions()
+	if err != nil {
+		return nil, err
+	}
+	return sessions, ctx.Reserve(sessionBytes * len(sessions))
+}

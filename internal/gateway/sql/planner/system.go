@@ -1,0 +1,53 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// bindSystemRelation adds a virtual table to s.block. It returns nil if node names no system relation.
+func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error) {
+	relation := pgcatalog.FindRelation(node.Schemaname, node.Relname)
+	switch _, isUserTable := b.catalog.GetTable(node.Relname); {
+	case node.Catalogname != "" || isUserTable && node.Schemaname == "":
+		return nil, nil
+	case relation == nil && pgcatalog.IsSystemSchema(node.Schemaname):
+		return nil, newUnsupportedError(node.Location, "the system relation "+node.Schemaname+"."+node.Relname)
+	case relation == nil:
+		return nil, nil
+	}
+	scan := &pgcatalog.Scan{Name: node.Relname, Relation: relation, Objects: pgcatalog.GetObjects(b.catalog)}
+	item := &source{name: node.Relname}
+	if node.Alias == nil {
+		item.schemaName = cmp.Or(node.Schemaname, pgcatalog.SchemaName)
+	}
+	for _, definition := range relation.Columns {
+		column := b.slots.Add(cmp.Or(node.Alias.GetAliasname(), node.Relname)+"."+definition.Name, definition.Type)
+		scan.Slots = append(scan.Slots, column.Slot)
+		item.columns = append(item.columns, target{name: definition.Name, value: column})
+	}
+	b.systemObjects = scan.Objects
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Generate: &plan.Generate{Generator: scan, Slots: slices.Clone(scan.Slots)}})
+	return item, b.checkComplexity()
+}
+
+// bindSystemCall binds a catalog function, or a cast to an identifier type, with newCall.
+func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcatalog.Objects, []expr.Expr) (expr.Expr, error)) (expr.Expr, error) {
+	if b.catalog == nil {
+		return nil, sqlerror.NewUnsupported("a catalog function outside a query")
+	}
+	arguments, err := b.bindExpressions(s, nodes)
+	if err != nil {
+		return nil, err
+	}
+	b.systemObjects = pgcatalog.GetObjects(b.catalog)
+	return newCall(b.systemObjects, arguments)
+}
