@@ -125,6 +125,8 @@ type fixtureOptions struct {
 	pageCacheBytes, rowCacheBytes int64
 	bufferBytes                   int64
 	coreCount                     int
+	// configure runs before the service has a connection.
+	configure func(*fixture)
 }
 
 // fixture is a service over files in a temporary directory, and a connection to it.
@@ -148,6 +150,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	require.NoError(t, err)
 	caches, err := OpenCaches(options.pageCacheBytes, options.rowCacheBytes)
 	require.NoError(t, err)
+	intents.NewCommand(&f.group.intents, deltaSpace.GroupID, &intents.Limits{}, nil, nil)
 	f.group.intents.Reset()
 	f.group.list = writeFiles(t, directory, options)
 	f.service, err = NewService(Config{
@@ -161,6 +164,9 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		require.Zero(t, f.service.deviceBytes.Load())
 		require.Empty(t, f.service.long.cancellations)
 	})
+	if options.configure != nil {
+		options.configure(f)
+	}
 	f.connect()
 	return f
 }

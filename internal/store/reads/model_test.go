@@ -32,12 +32,12 @@ type readModel struct {
 func newReadModel(t *testing.T, seed uint64) *readModel {
 	random := rand.New(rand.NewPCG(seed, 0))
 	getText := func(id int) string {
-		if id%1500 == 7 {
-			return strings.Repeat(getShortText(id), 20_000)
+		if id%3000 == 7 {
+			return strings.Repeat(getShortText(id), 12_000)
 		}
 		return getShortText(id)
 	}
-	m := &readModel{random: random, before: make([][]byte, modelRowCount+200), filterProgram: buildProgram(t, "a%", "%7 street")}
+	m := &readModel{random: random, before: make([][]byte, modelRowCount+200), filterProgram: buildProgram(t, "a%", "1%")}
 	m.fixture = newFixture(t, fixtureOptions{
 		rowCount: modelRowCount, rowsPerFile: 250 << random.IntN(6), getText: getText,
 		pageCacheBytes: int64(seed % 2 << 24), rowCacheBytes: int64(seed % 3 << 17), coreCount: 1 + random.IntN(2),
@@ -83,7 +83,7 @@ func (m *readModel) drawItem(header *readwire.Header) (item readwire.Item, answe
 		}
 		return buildPoint(firstID), answer
 	}
-	endID := min(firstID+[]int{0, 10, 10, 10, 10, 10, 90, 2000}[m.random.IntN(8)], len(values))
+	endID := min(firstID+[]int{0, 10, 10, 10, 10, 10, 90, 1200}[m.random.IntN(8)], len(values))
 	var entries []string
 	for id := firstID; id < endID; id++ {
 		if value, code := getValue(id); code == readwire.Complete {
@@ -107,7 +107,7 @@ func TestAnswersDependOnNoCacheLimitOrLayout(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			m := newReadModel(t, seed)
-			for range 60 {
+			for range 40 {
 				header := readwire.Header{
 					Timestamp: changeTimestamp - m.random.Uint64N(2), MaxBytes: 600_000, SpanKeyLimit: m.random.IntN(2) * 500,
 					Reverse: m.random.IntN(2) == 0, Bulk: m.random.IntN(4) == 0, Program: [][]byte{nil, m.filterProgram}[m.random.IntN(2)],

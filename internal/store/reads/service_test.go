@@ -40,7 +40,7 @@ func TestUncachedKeyCostsOneDeviceRead(t *testing.T) {
 }
 
 func TestSpansReadAhead(t *testing.T) {
-	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText})
+	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText, configure: func(f *fixture) { f.service.long.bulk.maxRunTime = time.Hour }})
 	getReadCount, getReadBytes := trackMetric(t, "device_reads_total", ""), trackMetric(t, "device_read_bytes_total", "")
 	for _, isReverse := range []bool{false, true} {
 		limited := buildSpan(1000, 90_000)
@@ -49,7 +49,6 @@ func TestSpansReadAhead(t *testing.T) {
 		require.Equal(t, 1, getReadCount())
 		require.Equal(t, 8<<10, getReadBytes())
 	}
-	f.service.long.bulk.maxRunTime = time.Hour
 	for _, isReverse := range []bool{false, true} {
 		f.readToEnd(readwire.Header{Reverse: isReverse, Bulk: true, Program: buildProgram(t, "none")}, buildSpan(0, 100_000))
 		require.Greater(t, getReadBytes()/getReadCount(), 64<<10)
@@ -91,7 +90,10 @@ func (f *fixture) occupyCores() (release func()) {
 }
 
 func newSlowFilterFixture(t *testing.T) (*fixture, readwire.Header) {
-	f := newFixture(t, fixtureOptions{rowCount: 300, pageCacheBytes: 16 << 20, getText: func(id int) string { return strings.Repeat(getShortText(id), 300) }})
+	f := newFixture(t, fixtureOptions{
+		rowCount: 300, pageCacheBytes: 16 << 20, getText: func(id int) string { return strings.Repeat(getShortText(id), 300) },
+		configure: func(f *fixture) { f.service.long.page.maxRunTime = 0 },
+	})
 	f.readToEnd(readwire.Header{}, buildSpan(0, 300))
 	return f, readwire.Header{Program: buildProgram(t, slices.Repeat([]string{"%e_t_z%"}, 50)...)}
 }
@@ -108,9 +110,6 @@ func TestSlowFilterDelaysNoOtherRequest(t *testing.T) {
 
 func TestLongRequestEndsWithProgress(t *testing.T) {
 	f, header := newSlowFilterFixture(t)
-	releaseCores := f.occupyCores()
-	f.service.long.page.maxRunTime = 0
-	releaseCores()
 	results := f.readItems(header, buildSpan(0, 300), buildPoint(1))
 	require.Equal(t, readwire.Resume, results[0].Code)
 	require.Greater(t, results[0].ResumeKey, buildKey(0))
@@ -138,24 +137,27 @@ func TestAbandonedRequestsAreCancelled(t *testing.T) {
 	require.Empty(t, f.replies)
 }
 
-// stalledFile blocks reads until isReleased is closed.
+// stalledFile blocks the reads of its first 100 KiB until isReleased is closed.
 type stalledFile struct {
 	*device.File
 	isReleased chan struct{}
 }
 
 func (f stalledFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	<-f.isReleased
+	if offset < 100<<10 {
+		<-f.isReleased
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 
 func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 	for _, isBulk := range []bool{false, true} {
-		f := newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, bufferBytes: 1 << 20})
+		isReleased := make(chan struct{})
+		f := newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, bufferBytes: 1 << 20, configure: func(f *fixture) {
+			file := f.group.list.Find(buildKey(0)).File
+			file.Device = device.WrapFile(stalledFile{file.Device, isReleased})
+		}})
 		f.readItems(readwire.Header{}, buildPoint(29_000))
-		file := f.group.list.Find(buildKey(0)).File
-		stalled := stalledFile{file.Device, make(chan struct{})}
-		file.Device = device.WrapFile(stalled)
 		const requestCount = 100
 		for range requestCount {
 			f.sendMessages(readwire.MethodRequest, f.buildRequest(readwire.Header{Bulk: isBulk}, 0, buildScatteredPoints(10)...))
@@ -167,7 +169,7 @@ func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 			codeCounts[results[0].Code]++
 			if id == f.lastID {
 				require.Equal(t, readwire.Complete, results[0].Code)
-				close(stalled.isReleased)
+				close(isReleased)
 			}
 		}
 		require.Greater(t, codeCounts[readwire.Overloaded], requestCount*3/4)
