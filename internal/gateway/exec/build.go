@@ -45,7 +45,7 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 	case *plan.Project:
 		return &project{operator: input, query: q, step: step}
 	case *plan.Limit:
-		return &limit{input: input, query: q, step: step, depth: s.depth, isCorrelated: len(getReadSlots(step)) > 0}
+		return q.buildLimit(p, input, s, step)
 	case *plan.Nested:
 		return q.buildNested(p, input, s, s.depth+1, s.liveSlots)
 	case *plan.Distinct:

@@ -30,7 +30,10 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 	case *plan.SharedScan:
 		return "Shared Scan on " + step.Source.Name, nil
 	case *plan.Limit:
-		return describeLimit(step), nil
+		if step.Locker != nil {
+			details = []string{"Lock Rows: " + step.Locker.String()}
+		}
+		return describeLimit(step), details
 	case *plan.Nested:
 		if step.Memoize {
 			details = []string{"Memoized"}
@@ -96,6 +99,8 @@ func describeLimit(step *plan.Limit) string {
 	title := "Limit:"
 	if step.Count != nil {
 		title += " " + step.Count.String()
+	} else if step.Offset == nil {
+		title += " ALL"
 	}
 	if step.Offset != nil {
 		title += " offset " + step.Offset.String()

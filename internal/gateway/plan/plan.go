@@ -65,6 +65,8 @@ type Generate struct {
 // top-N. The planner places a Limit before a MustExist Lookup, so that skipped rows are not fetched.
 type Limit struct {
 	Count, Offset expr.Expr
+	// Locker, unless nil, locks each row that the step counts, and may drop rows before they are counted.
+	Locker RowLocker
 }
 
 // Sort orders rows by Keys. Rows with equal keys keep their input order.
@@ -163,7 +165,7 @@ func ListExpressions(step Step) (expressions []expr.Expr) {
 	case *Project:
 		return step.Expressions
 	case *Limit:
-		return []expr.Expr{step.Count, step.Offset}
+		return []expr.Expr{step.Count, step.Offset, step.Locker}
 	case *Values:
 		return slices.Concat(step.Rows...)
 	case *Aggregate:

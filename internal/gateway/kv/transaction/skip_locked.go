@@ -110,7 +110,7 @@ func (f *flush) buildLockRequests(candidates [][]byte, mode storepb.LockMode, ma
 }
 
 // checkSkippedKeys reports whether the outcome of request stands. It does not if the route was outdated, or
-// if a key was skipped for the unresolved intent of a transaction that has aborted or that the statement sees.
+// if a key was skipped for the unresolved intent of a transaction that may have ended before the statement began.
 func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (isCurrent bool, err error) {
 	client := f.transaction.client
 	if request.needsRerouting() {
@@ -124,7 +124,9 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 		return true, f.convertOutcome(request)
 	}
 	resolutions, err := client.findResolutions(ctx, request.outcome.Blockers)
-	isOutdated := slices.ContainsFunc(resolutions, func(r *storepb.Resolution) bool { return r.CommitTimestamp <= f.statement.readTimestamp })
+	isOutdated := slices.ContainsFunc(resolutions, func(r *storepb.Resolution) bool {
+		return !f.statement.restartsOnConflict() || r.CommitTimestamp <= f.statement.readTimestamp
+	})
 	if err != nil || !isOutdated {
 		return true, err
 	}

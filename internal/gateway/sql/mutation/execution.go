@@ -5,7 +5,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -50,9 +49,7 @@ func (e *Execution) GetSizeBytes() int { return e.writtenKeyBytes }
 
 // ApplyRow makes the writes of one output row. isAffected is false for a row that ON CONFLICT skips.
 func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
-	for _, lock := range e.statement.Locks {
-		e.lockRow(lock, row[lock.KeyOffset:])
-	}
+	e.bufferLocks(e.statement.Locks, row)
 	mutation := e.statement.Mutation
 	switch {
 	case mutation == nil:
@@ -75,17 +72,6 @@ func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUp
 		return e.UpdateRow(mutation.Table, row[mutation.OldOffset:], newRow)
 	}
 	return e.InsertRow(mutation.Table, newRow)
-}
-
-func (e *Execution) lockRow(lock planner.RowLock, keyValues []types.Datum) {
-	layout := lock.Table.GetPrimaryIndex().Layout
-	e.key = encoding.AppendIndexID(e.key[:0], layout.IndexID)
-	for i, column := range layout.KeyColumns {
-		e.key = column.Append(e.key, keyValues[i])
-	}
-	e.key = encoding.InsertBucket(e.key, 0, layout.BucketCount)
-	e.writtenBytes += len(e.key)
-	e.Sink.Lock(e.key, lock.Mode)
 }
 
 func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datum) (isAffected bool, err error) {

@@ -25,6 +25,8 @@ const (
 
 // binder holds the state for one statement.
 type binder struct {
+	// locks becomes Statement.Locks.
+	locks      []RowLock
 	catalog    *catalog.Catalog
 	options    Options
 	slots      logical.Slots

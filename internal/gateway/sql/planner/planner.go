@@ -41,6 +41,7 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	if err != nil {
 		return nil, err
 	}
+	statement.Locks = b.locks
 	for i, parameterType := range b.parameters.Types {
 		if parameterType == types.Unknown {
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)

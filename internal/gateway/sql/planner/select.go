@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -34,20 +33,16 @@ func (b *binder) bindTopSelect(node *pg.SelectStmt, statement *Statement) (*logi
 		return nil, err
 	}
 	b.setResult(statement, result.targets)
-	for _, clause := range node.LockingClause {
-		if err := b.bindLocking(result.scope, node, clause.GetLockingClause(), statement); err != nil {
-			return nil, err
-		}
-	}
-	return result.query, nil
+	return result.query, b.bindLockingClauses(result.scope, node, true)
 }
 
 // bindSelect binds a query inside another statement.
 func (b *binder) bindSelect(parent *scope, node *pg.SelectStmt) (*boundSelect, error) {
-	if len(node.LockingClause) > 0 {
-		return nil, newUnsupportedError(noLocation, "FOR UPDATE or FOR SHARE in a subquery")
+	result, err := b.bindSelectClauses(parent, node)
+	if err != nil {
+		return nil, err
 	}
-	return b.bindSelectClauses(parent, node)
+	return result, b.bindLockingClauses(result.scope, node, false)
 }
 
 // bindResolvedSelect is bindSelect with a slot for every target.
@@ -283,49 +278,4 @@ func (b *binder) bindLimit(s *scope, node *pg.Node, clause string) (expr.Expr, e
 		return nil, nil
 	}
 	return value, nil
-}
-
-var lockNames = map[pg.LockClauseStrength]string{
-	pg.LockClauseStrength_LCS_FORKEYSHARE:    "FOR KEY SHARE",
-	pg.LockClauseStrength_LCS_FORSHARE:       "FOR SHARE",
-	pg.LockClauseStrength_LCS_FORNOKEYUPDATE: "FOR NO KEY UPDATE",
-	pg.LockClauseStrength_LCS_FORUPDATE:      "FOR UPDATE",
-}
-
-// bindLocking outputs the primary keys of the rows to lock.
-func (b *binder) bindLocking(s *scope, query *pg.SelectStmt, node *pg.LockingClause, statement *Statement) error {
-	name := lockNames[node.Strength]
-	switch {
-	case node.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip:
-		return newUnsupportedError(noLocation, "SKIP LOCKED")
-	case s.query.IsGrouped || len(query.DistinctClause) > 0 || query.Op != pg.SetOperation_SETOP_NONE:
-		return newError(noLocation, pgerrcode.FeatureNotSupported, "%s is not allowed with aggregates, GROUP BY, DISTINCT or UNION", name)
-	}
-	sources := s.allSources
-	if len(node.LockedRels) > 0 {
-		sources = nil
-	}
-	for _, element := range node.LockedRels {
-		relation := element.GetRangeVar()
-		index := slices.IndexFunc(s.allSources, func(item *source) bool { return item.name == relation.Relname })
-		if index < 0 {
-			return newError(relation.Location, pgerrcode.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, relation.Relname, name)
-		}
-		sources = append(sources, s.allSources[index])
-	}
-	for _, item := range sources {
-		switch {
-		case item.isFunction:
-		case item.table == nil:
-			return newUnsupportedError(noLocation, name+" of a subquery")
-		case item.isNullable:
-			return newError(noLocation, pgerrcode.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name)
-		default:
-			statement.Locks = append(statement.Locks, RowLock{
-				Table: item.table.Table, KeyOffset: b.addOutput(item.table.ListPrimaryKey()...),
-				Mode: storepb.LockMode(node.Strength - pg.LockClauseStrength_LCS_NONE), WaitPolicy: WaitPolicy(node.WaitPolicy),
-			})
-		}
-	}
-	return nil
 }

@@ -33,7 +33,7 @@ type Statement struct {
 	Literals []LiteralParameter
 	// Mutation is nil for a Select.
 	Mutation *Mutation
-	// Locks lists the rows to lock for each output row of a SELECT ... FOR UPDATE or FOR SHARE.
+	// Locks lists the tables of all locking clauses.
 	Locks []RowLock
 	// SizeBytes estimates the memory of the statement and its compiled form.
 	SizeBytes int
@@ -98,6 +98,7 @@ const (
 type RowLock struct {
 	Table *catalog.Table
 	// KeyOffset is the index of the first output value of the primary key's columns, in key order.
+	// It is NoOffset if a step of the plan takes the locks.
 	KeyOffset  int
 	Mode       storepb.LockMode
 	WaitPolicy WaitPolicy

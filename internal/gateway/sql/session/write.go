@@ -83,3 +83,12 @@ func (p *portal) endWrites(isLast bool) error {
 	}
 	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))
 }
+
+// LockRows implements planner.LockTaker.
+func (h functionHost) LockRows(locks []planner.RowLock, rows [][]types.Datum, maxCount int) ([]int, error) {
+	indexes, err := h.execution.LockRows(h.getContext(), h.transaction.GetWrites(), locks, rows, maxCount)
+	if err == nil {
+		err = h.transaction.AccountWrites(h.getContext(), h.execution.TakeWrittenBytes())
+	}
+	return indexes, h.transaction.ConvertWriteError(err)
+}

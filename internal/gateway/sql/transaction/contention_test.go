@@ -36,6 +36,7 @@ func TestContention(t *testing.T) {
 		"an order is refunded once":         testRefunds,
 		"checkouts share a stock row":       testStockRow,
 		"locks in key order never deadlock": testOrderedLocks,
+		"each job is claimed once":          testJobQueue,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, dsns, sqltest.Connect(t, dsns[0])) })
 	}
@@ -68,4 +69,16 @@ func testOrderedLocks(t *testing.T, dsns []string, client *sqltest.Client) {
 			UPDATE accounts SET balance = balance + 1 WHERE id IN (%[1]d, %d, %d); COMMIT`, random.IntN(4), 4+random.IntN(4), 8+random.IntN(4))
 	})
 	client.Expect("SELECT sum(balance) FROM accounts", "480")
+}
+
+func testJobQueue(t *testing.T, dsns []string, client *sqltest.Client) {
+	for _, options := range []string{"", "WITH (hash_buckets = 8)"} {
+		client.MustRun("DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, claim_count int)" + options)
+		client.MustRun("INSERT INTO jobs SELECT generate_series(1, 400), 0")
+		runClients(t, dsns, 10, func(*rand.Rand, int) string {
+			return `UPDATE jobs SET claim_count = claim_count + 1
+				WHERE id IN (SELECT id FROM jobs WHERE claim_count = 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)`
+		})
+		client.Expect("SELECT sum(claim_count), max(claim_count) FROM jobs", "320|1")
+	}
 }

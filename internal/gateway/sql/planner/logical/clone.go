@@ -36,7 +36,7 @@ func (s *Slots) Clone(query *Query) (*Query, Renaming) {
 	isOpaque := func(r *Relation) bool {
 		return r.Generate != nil || r.Shared != nil && r.Shared.Source.Inputs.Intersects(written)
 	}
-	if query.ContainsQuery(func(q *Query) bool { return slices.ContainsFunc(q.Relations, isOpaque) }) {
+	if query.ContainsQuery(func(q *Query) bool { return q.Locker != nil || slices.ContainsFunc(q.Relations, isOpaque) }) {
 		return nil, nil
 	}
 	// The slots of a table stay consecutive.

@@ -34,6 +34,8 @@ type Query struct {
 	IsDistinctOn  bool
 	Order         []plan.SortKey
 	Limit, Offset expr.Expr
+	// Locker, unless nil, applies after Order and before Offset. Like a limit, it decides which rows remain.
+	Locker plan.RowLocker
 
 	// UnionColumns is set if the query is a union. It has the slots of the columns.
 	UnionColumns []int
@@ -115,8 +117,8 @@ func (t *Table) HasUniqueKey(isFixed func(position int) bool, allowsNull bool) b
 	return false
 }
 
-// HasLimit reports whether q has a LIMIT or an OFFSET.
-func (q *Query) HasLimit() bool { return q.Limit != nil || q.Offset != nil }
+// HasLimit reports whether q has a LIMIT, an OFFSET or a Locker.
+func (q *Query) HasLimit() bool { return q.Limit != nil || q.Offset != nil || q.Locker != nil }
 
 // IsScalarAggregate reports whether q aggregates all its input into one row.
 func (q *Query) IsScalarAggregate() bool { return q.IsGrouped && len(q.GroupKeys) == 0 }
@@ -124,7 +126,7 @@ func (q *Query) IsScalarAggregate() bool { return q.IsGrouped && len(q.GroupKeys
 // ListExpressions yields the expressions of the clauses of q, without those of its relations.
 func (q *Query) ListExpressions() iter.Seq[expr.Expr] {
 	return func(yield func(expr.Expr) bool) {
-		expressions := append(append([]expr.Expr{q.Limit, q.Offset}, q.Conditions...), q.Having...)
+		expressions := append(append([]expr.Expr{q.Limit, q.Offset, q.Locker}, q.Conditions...), q.Having...)
 		for _, definition := range q.Definitions {
 			expressions = append(expressions, definition.Value)
 		}

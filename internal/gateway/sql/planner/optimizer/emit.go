@@ -216,7 +216,7 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 	}
 	p.emitSortAndDistinct(best)
 	if query.HasLimit() {
-		p.add(&plan.Limit{Count: query.Limit, Offset: query.Offset})
+		p.add(&plan.Limit{Count: query.Limit, Offset: query.Offset, Locker: query.Locker})
 	}
 	p.setRowCount(executionCount * best.rowCount)
 	p.require(volatileSlots...)

@@ -22,7 +22,8 @@ func (g *joinGraph) planSort(input estimate, provided ordering, demand float64) 
 	}
 	sorted := newSortedOrdering(keys)
 	sorted.constant = provided.constant
-	return &plan.Sort{Keys: keys, PresortedCount: presortedCount}, input.addSort(runLength, demand), sorted
+	mayTruncate := g.query.Locker != nil && g.query.Limit != nil
+	return &plan.Sort{Keys: keys, PresortedCount: presortedCount, MayTruncate: mayTruncate}, input.addSort(runLength, demand), sorted
 }
 
 // ordersJoinedRows reports whether ORDER BY and LIMIT apply directly to the rows of the joins.
@@ -97,7 +98,7 @@ const skewedLimitFactor = 0.8
 
 // getLimitWithOffset returns the sum of LIMIT and OFFSET, or nil.
 func (g *joinGraph) getLimitWithOffset() expr.Expr {
-	if g.query.Limit == nil || logical.IsVolatile(g.query.Limit, g.query.Offset) {
+	if g.query.Limit == nil || g.query.Locker != nil || logical.IsVolatile(g.query.Limit, g.query.Offset) {
 		return nil
 	}
 	return expr.NewLimitWithOffset(g.query.Limit, g.query.Offset)

@@ -1,0 +1,80 @@
+package mutation
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// Locker can lock keys without waiting. *kv.Transaction implements it.
+type Locker interface {
+	LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error)
+}
+
+func appendLockKey(buffer []byte, lock planner.RowLock, row []types.Datum) []byte {
+	layout := lock.Table.GetPrimaryIndex().Layout
+	key := encoding.AppendIndexID(buffer, layout.IndexID)
+	for i, column := range layout.KeyColumns {
+		key = column.Append(key, row[lock.KeyOffset+i])
+	}
+	return encoding.InsertBucket(key, len(buffer), layout.BucketCount)
+}
+
+// bufferLocks buffers those of a row's locks that do not skip.
+func (e *Execution) bufferLocks(locks []planner.RowLock, row []types.Datum) {
+	for _, lock := range locks {
+		if lock.WaitPolicy != planner.SkipLocked && lock.KeyOffset != planner.NoOffset {
+			e.key = appendLockKey(e.key[:0], lock, row)
+			e.writtenBytes += len(e.key)
+			e.Sink.Lock(e.key, lock.Mode)
+		}
+	}
+}
+
+// LockRows takes locks for the first maxCount of rows that are not skipped, and returns their indexes.
+func (e *Execution) LockRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, maxCount int) (locked []int, err error) {
+	for start := 0; start < len(rows) && len(locked) < maxCount; {
+		var indexes []int
+		if indexes, start, err = lockAvailableRows(ctx, locker, locks, rows, start, maxCount-len(locked)); err != nil {
+			return nil, err
+		}
+		locked = append(locked, indexes...)
+	}
+	for _, index := range locked {
+		e.bufferLocks(locks, rows[index])
+	}
+	return locked, nil
+}
+
+// lockAvailableRows takes the locks that skip, one table after another, for up to maxCount of the rows from
+// start on. It returns the rows that got them all, and the first row that it has not tried.
+func lockAvailableRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, start, maxCount int) (indexes []int, next int, err error) {
+	for index := start; index < len(rows); index++ {
+		indexes = append(indexes, index)
+	}
+	next = len(rows)
+	for _, lock := range locks {
+		if lock.WaitPolicy != planner.SkipLocked {
+			continue
+		}
+		keys := make([][]byte, len(indexes))
+		for i, index := range indexes {
+			keys[i] = appendLockKey(nil, lock, rows[index])
+		}
+		locked, err := locker.LockAvailable(ctx, keys, lock.Mode, maxCount)
+		if err != nil {
+			return nil, 0, err
+		}
+		for i := range locked {
+			locked[i] = indexes[locked[i]]
+		}
+		indexes = locked
+		if len(indexes) == maxCount {
+			next = indexes[maxCount-1] + 1
+		}
+	}
+	return indexes[:min(len(indexes), maxCount)], next, nil
+}
