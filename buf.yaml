@@ -1,1 +1,5 @@
 version: v2
+modules:
+  - path: .
+    excludes:
+      - bin
