@@ -8,7 +8,7 @@ import (
 )
 
 // A damaged replica asks for a snapshot at intervals that double between these.
-const minRepairTicks, maxRepairTicks = 20, 1200
+const minRepairTicks, maxRepairTicks = 10, 300
 
 // ErrHalted is wrapped by the errors of a HaltingStateMachine that has halted. They stop only its replica.
 var ErrHalted = errors.New("the replica is damaged and waits for a copy")

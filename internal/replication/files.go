@@ -18,7 +18,7 @@ const (
 	// fileFetchRetryDelay is how long appends are ignored after a fetch has failed.
 	fileFetchRetryDelay = 500 * time.Millisecond
 	// fileReviewTicks is how often a replica looks for entries whose files can go.
-	fileReviewTicks = 20
+	fileReviewTicks = 5
 )
 
 // FileStore holds the files that commands and snapshots name outside the log (I22). A replica appends such
@@ -45,9 +45,10 @@ type fileEntries struct {
 	// admitted keeps the files of the appends that were stepped, until they are logged.
 	admitted []EntryFiles
 	// cancelFetch is not nil while a fetch runs, for an append of fetchTerm.
-	fetchTerm    uint64
-	cancelFetch  context.CancelFunc
-	isTruncating bool
+	fetchTerm      uint64
+	cancelFetch    context.CancelFunc
+	isTruncating   bool
+	nextReviewTick int64
 }
 
 type fileEntry struct {
@@ -151,9 +152,10 @@ func (m *member) retainReplayedFiles() error {
 // reviewLoggedFiles releases the files of entries that have left the log. An idle log is never truncated by
 // its size, so it is also truncated through the last applied entry that keeps an obsolete file.
 func (m *member) reviewLoggedFiles() {
-	if len(m.files.logged) == 0 || (m.host.tick.Load()+int64(m.groupID))%fileReviewTicks != 0 {
+	if len(m.files.logged) == 0 || m.host.tick.Load() < m.files.nextReviewTick {
 		return
 	}
+	m.files.nextReviewTick = m.host.tick.Load() + fileReviewTicks
 	firstIndex, _ := m.log.FirstIndex()
 	var obsolete Position
 	m.files.logged = slices.DeleteFunc(m.files.logged, func(entry fileEntry) bool {

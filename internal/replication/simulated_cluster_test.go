@@ -37,6 +37,7 @@ type machine struct {
 	// metaID is 0 for a store.
 	metaID  uint32
 	disk    *disk
+	files   simulatedFiles
 	process atomic.Pointer[process]
 }
 
@@ -156,7 +157,7 @@ func (c *cluster) startStore(m *machine, p *process) {
 	}
 	store := placement.Store{ID: m.disk.storeID, Address: m.address, Zone: m.zone}
 	endpoint := c.network.NewEndpoint(p.ctx, m.address)
-	endpoint.GetDiskUsage = m.disk.getUsage
+	endpoint.GetDiskUsage, endpoint.Files = m.disk.getUsage, &m.files
 	host, err := endpoint.OpenStoreHost(store.ID, m.disk.getFileSystem(),
 		func(groupID uint32) (replication.StateMachine, error) { return p.disk.getMachine(groupID), nil })
 	require.NoError(c.t, err)

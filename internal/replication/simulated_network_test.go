@@ -81,6 +81,7 @@ func (n *SimulatedNetwork) Travel(ctx context.Context, from, to string) bool {
 
 // Endpoint is one run of a process at an address.
 type Endpoint struct {
+	Files        FileStore
 	GetDiskUsage func() diskspace.Usage
 
 	network *SimulatedNetwork
@@ -107,7 +108,7 @@ func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS, tickInterval time.Dur
 
 func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32) (StateMachine, error)) (*Host, error) {
 	config, env := e.newConfig(id, fileSystem, storeTickInterval)
-	config.GetDiskUsage = e.GetDiskUsage
+	config.GetDiskUsage, config.Files = e.GetDiskUsage, e.Files
 	return openStoreHost(config, env, open)
 }
 

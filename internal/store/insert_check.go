@@ -33,8 +33,8 @@ func findWrites(request []byte) (writes []byte) {
 }
 
 // addInsertCheck reads the files that the prepare in command would, and appends the result to it.
-func addInsertCheck(ctx context.Context, group *mvcc.Group, command []byte) ([]byte, error) {
-	check, err := group.CheckInserts(ctx, findWrites(command[1:]))
+func (s *server) addInsertCheck(ctx context.Context, group *mvcc.Group, command []byte) ([]byte, error) {
+	check, err := group.CheckInserts(ctx, findWrites(command[1:]), s.reads.FindSettledKeys)
 	if err != nil || proto.Size(check) > maxInsertCheckBytes {
 		return command, err
 	}

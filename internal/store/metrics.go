@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
@@ -24,7 +25,8 @@ func newDescription(name, help string) *prometheus.Desc {
 var (
 	rowCacheBytes     = newDescription("row_cache_bytes", "Size of the records in the row cache.")
 	pageCacheBytes    = newDescription("page_cache_bytes", "Size of the pages in the page cache.")
-	diskBytes         = newDescription("disk_bytes", "Size of the database files, without the Raft log.")
+	diskBytes         = newDescription("disk_bytes", "Size of the segment files and the delta, without the Raft log.")
+	segmentFiles      = newDescription("segment_files", "Segment files, each of which is kept open.")
 	readAmplification = newDescription("read_amplification", "Sorted runs that a read may have to search.")
 	compactionDebt    = newDescription("compaction_debt_bytes", "Bytes that compactions still have to rewrite.")
 	blockCacheHits    = newDescription("block_cache_hits_total", "Block reads that the block cache served.")
@@ -33,14 +35,15 @@ var (
 
 // registerStorageMetrics exports the metrics of db until the returned function is called. Only the
 // first store of a process is exported.
-func registerStorageMetrics(db *disk.DB, caches reads.Caches) (unregister func()) {
+func registerStorageMetrics(db *disk.DB, directory *files.Directory, caches reads.Caches) (unregister func()) {
 	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-		metrics := db.GetMetrics()
+		metrics, segments := db.GetMetrics(), directory.GetUsage()
 		output <- prometheus.MustNewConstMetric(pageCacheBytes, prometheus.GaugeValue, float64(caches.PageCache.GetUsedBytes()))
 		if caches.RowCache != nil {
 			output <- prometheus.MustNewConstMetric(rowCacheBytes, prometheus.GaugeValue, float64(caches.RowCache.GetUsedBytes()))
 		}
-		output <- prometheus.MustNewConstMetric(diskBytes, prometheus.GaugeValue, float64(metrics.DiskSpaceUsage()))
+		output <- prometheus.MustNewConstMetric(diskBytes, prometheus.GaugeValue, float64(metrics.DiskSpaceUsage())+float64(segments.DiskBytes))
+		output <- prometheus.MustNewConstMetric(segmentFiles, prometheus.GaugeValue, float64(segments.FileCount))
 		output <- prometheus.MustNewConstMetric(readAmplification, prometheus.GaugeValue, float64(metrics.ReadAmp()))
 		output <- prometheus.MustNewConstMetric(compactionDebt, prometheus.GaugeValue, float64(metrics.Compact.EstimatedDebt))
 		output <- prometheus.MustNewConstMetric(blockCacheHits, prometheus.CounterValue, float64(metrics.BlockCache.Hits))

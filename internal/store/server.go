@@ -38,6 +38,7 @@ type server struct {
 	config   Config
 	memory   memoryPlan
 	caches   reads.Caches
+	reads    *reads.Service
 	identity identity
 	node     *transport.Node
 	meta     *metaclient.Client
@@ -102,11 +103,11 @@ func (s *server) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	readService, err := s.newReadService()
+	s.reads, err = s.newReadService()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, readService.Close()) }()
+	defer func() { err = errors.Join(err, s.reads.Close()) }()
 	if s.node, err = transport.NewNode(s.config.Config); err != nil {
 		return err
 	}
@@ -135,13 +136,13 @@ func (s *server) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	readService.Register(s.node)
+	s.reads.Register(s.node)
 	s.registerWriteHandlers()
 	s.registerTransferHandlers()
 	s.copier.RegisterHandlers()
 	defer s.serveBulkJobs(ctx)()
 	s.node.Serve()
-	defer registerStorageMetrics(s.db, s.caches)()
+	defer registerStorageMetrics(s.db, s.files, s.caches)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
 	if s.config.Ready != nil {
 		s.config.Ready()

@@ -96,7 +96,7 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
 	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
 	readsFiles := kind == mvcc.CommandPrepare && replica.IsLeader() && group.NeedsInsertCheck(findWrites(request))
-	if !isBulk && !isYielding && !readsFiles {
+	if !isBulk && !isYielding && !readsFiles || !replica.IsLeader() {
 		replica.ProposeBuffered(command, appendReply, responder.Conn())
 		return
 	}
@@ -111,7 +111,7 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 			time.Sleep(yieldPollInterval)
 		}
 		if readsFiles {
-			command, err = addInsertCheck(context.Background(), group, command)
+			command, err = s.addInsertCheck(context.Background(), group, command)
 		}
 		switch {
 		case err != nil:
@@ -158,7 +158,8 @@ func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, 
 
 // buildRedirection tells the caller to repeat a request that err kept from being applied here.
 func buildRedirection(err error) *storepb.Outcome {
-	outcome := &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, Message: err.Error(), IsUnlogged: errors.Is(err, replication.ErrOverloaded)}
+	isOverloaded := errors.Is(err, replication.ErrOverloaded)
+	outcome := &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, Message: err.Error(), IsUnlogged: isOverloaded, IsOverloaded: isOverloaded}
 	if notLeader, ok := errors.AsType[*replication.NotLeaderError](err); ok {
 		outcome.LeaderStoreId, outcome.IsUnlogged = notLeader.Leader.ID, true
 	}

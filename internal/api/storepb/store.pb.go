@@ -314,6 +314,8 @@ type Outcome struct {
 	ResumeIndex uint64 `protobuf:"varint,15,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
 	// With CODE_NOT_LEADER, is_unlogged means that the request will never be applied.
 	IsUnlogged bool `protobuf:"varint,16,opt,name=is_unlogged,json=isUnlogged,proto3" json:"is_unlogged,omitempty"`
+	// With CODE_NOT_LEADER, is_overloaded means that the store does lead, but has no capacity for the request yet.
+	IsOverloaded bool `protobuf:"varint,25,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// These answer SkipLocked, in ascending order. blockers hold the skipped keys.
 	LockedRanks   []uint32 `protobuf:"varint,17,rep,packed,name=locked_ranks,json=lockedRanks,proto3" json:"locked_ranks,omitempty"`
 	SkippedRanks  []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
@@ -445,6 +447,13 @@ func (x *Outcome) GetResumeIndex() uint64 {
 func (x *Outcome) GetIsUnlogged() bool {
 	if x != nil {
 		return x.IsUnlogged
+	}
+	return false
+}
+
+func (x *Outcome) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
 	}
 	return false
 }
@@ -1013,7 +1022,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xca\x04\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xef\x04\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1031,7 +1040,8 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
 	"\fresume_index\x18\x0f \x01(\x04R\vresumeIndex\x12\x1f\n" +
 	"\vis_unlogged\x18\x10 \x01(\bR\n" +
-	"isUnlogged\x12!\n" +
+	"isUnlogged\x12#\n" +
+	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
 	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xb1\x03\n" +
 	"\x0ePrepareRequest\x12\x19\n" +

@@ -35,6 +35,8 @@ type WriterOptions struct {
 	Models *Models
 	// Salt identifies a file in the checksums of its pages. If it is 0, each file gets a random one.
 	Salt uint64
+	// Yield, if set, is called after each page is encoded, since one call of Add can encode for milliseconds.
+	Yield func()
 }
 
 // Properties describes the contents of a file.
@@ -140,6 +142,9 @@ func (w *Writer) flushBatch(isFinal bool) {
 		}
 		w.appendPage(row, pageRowCount, unitCount)
 		row += pageRowCount
+		if w.options.Yield != nil {
+			w.options.Yield()
+		}
 	}
 	w.footer.endSection()
 	w.writeBuffer()

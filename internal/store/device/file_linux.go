@@ -45,3 +45,6 @@ func OpenFile(path string) (*File, error) {
 	}
 	return f, nil
 }
+
+// BypassCache makes the writes to a file direct, if its file system allows that. They must then be aligned.
+func BypassCache(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT) }

@@ -7,7 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/device"
 )
+
+const writeBufferBytes = 512 << 10
 
 // Writer writes a file that has no name yet. Its errors, a full disk included, affect nothing else.
 type Writer struct {
@@ -15,6 +18,8 @@ type Writer struct {
 	path      string
 	// file is nil once it is closed.
 	file vfs.File
+	// buffer is aligned, as is the size of every segment file.
+	buffer *device.Buffer
 }
 
 // Create starts a file. The caller must call Abort, also after Commit.
@@ -24,16 +29,44 @@ func (d *Directory) Create() (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a segment file: %w", err)
 	}
-	return &Writer{directory: d, path: path, file: file}, nil
+	// A wrapped file system may copy the bytes to unaligned memory.
+	if d.testFS == nil && d.fileSystem.Unwrap() == nil {
+		device.BypassCache(file.Fd())
+	}
+	buffer := device.AcquireBuffer(writeBufferBytes)
+	buffer.Data = buffer.Data[:0]
+	return &Writer{directory: d, path: path, file: file, buffer: buffer}, nil
 }
 
 // Write appends data to the file.
-func (w *Writer) Write(data []byte) (int, error) { return w.file.Write(data) }
+func (w *Writer) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		count := min(len(data)-writtenBytes, writeBufferBytes-len(w.buffer.Data))
+		w.buffer.Data = append(w.buffer.Data, data[writtenBytes:][:count]...)
+		writtenBytes += count
+		if len(w.buffer.Data) == writeBufferBytes {
+			err = w.flush()
+		}
+	}
+	return writtenBytes, err
+}
+
+func (w *Writer) flush() error {
+	_, err := w.file.Write(w.buffer.Data)
+	w.buffer.Data = w.buffer.Data[:0]
+	return err
+}
+
+func (w *Writer) close() error {
+	err := w.file.Close()
+	w.buffer.Release()
+	w.file, w.buffer = nil, nil
+	return err
+}
 
 // Commit durably gives the file its name, which is the checksum of what was written, and returns a reference to it.
 func (w *Writer) Commit(checksum segment.Checksum) (*File, error) {
-	err := errors.Join(w.file.Sync(), w.file.Close())
-	w.file = nil
+	err := errors.Join(w.flush(), w.file.Sync(), w.close())
 	if err != nil {
 		return nil, fmt.Errorf("write segment file %v: %w", checksum, err)
 	}
@@ -57,8 +90,7 @@ func (w *Writer) Commit(checksum segment.Checksum) (*File, error) {
 // Abort removes the file, unless Commit has named it. Open removes what it cannot.
 func (w *Writer) Abort() {
 	if w.file != nil {
-		_ = w.file.Close()
-		w.file = nil
+		_ = w.close()
 	}
 	_ = w.directory.fileSystem.Remove(w.path)
 }

@@ -19,15 +19,16 @@ const (
 // FileBuilder writes one segment file into a directory.
 type FileBuilder struct {
 	directory *files.Directory
+	yield     func()
 	// output and writer are nil before the first entry.
 	output  *files.Writer
 	writer  *segment.Writer
 	lastKey []byte
 }
 
-// NewFileBuilder returns a builder. The caller must call Abort, also after Commit.
-func NewFileBuilder(directory *files.Directory) *FileBuilder {
-	return &FileBuilder{directory: directory}
+// NewFileBuilder returns a builder that calls yield between pages. The caller must call Abort, also after Commit.
+func NewFileBuilder(directory *files.Directory, yield func()) *FileBuilder {
+	return &FileBuilder{directory: directory, yield: yield}
 }
 
 func (b *FileBuilder) add(entry Entry) error {
@@ -36,7 +37,7 @@ func (b *FileBuilder) add(entry Entry) error {
 		if err != nil {
 			return err
 		}
-		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Models: &b.directory.Models})
+		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Models: &b.directory.Models, Yield: b.yield})
 	}
 	b.lastKey = append(b.lastKey[:0], entry.Key...)
 	return b.writer.Add(entry.Key, entry.Value)

@@ -6,7 +6,7 @@
 //
 //	the extent is being written                  1/2
 //	scans step over many of its tombstones       1/20
-//	the extent is idle                           1/50
+//	the extent is idle                           1/20
 //	the whole delta is over its budget           1/100
 //
 // A file of which the store's lists use under half is rewritten too. One merge runs at a time, the best first.

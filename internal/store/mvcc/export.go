@@ -114,7 +114,7 @@ func (e *exporter) addVersion(version layout.Entry) (err error) {
 
 func (e *exporter) addExtent(extent layout.Extent) (err error) {
 	if extent.EstimateSettled().Size <= extent.File.Size()/rewrittenFileShare {
-		extent.File, _, err = e.group.engine.writeFile(func(builder *layout.FileBuilder) ([]byte, error) {
+		extent.File, _, err = e.group.engine.writeFile(&e.pacer, func(builder *layout.FileBuilder) ([]byte, error) {
 			var cursor layout.Cursor
 			cursor.Reset(e.view.List, &e.delta, e.group.getSpace(spaceVersions))
 			return builder.AddMerged(&cursor, extent, 0, math.MaxInt64, e.pacer.step)

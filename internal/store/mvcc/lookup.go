@@ -3,9 +3,9 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
-	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/store/disk"
@@ -15,6 +15,9 @@ import (
 
 // ascendingLookupCount is the number of writes from which ordered seeks beat bloom filters.
 const ascendingLookupCount = 32
+
+// settledLookupCount keys are looked up in the files together.
+const settledLookupCount = 128
 
 // beginLookups starts the checks of a prepare. A key without a version in the delta has not changed since
 // settledIndex, so the leader's check of a later state still holds for it.
@@ -71,24 +74,35 @@ func (g *Group) NeedsInsertCheck(packed []byte) bool {
 
 // CheckInserts reads what a prepare of the packed writes would. With the result in its request, no
 // replica waits for a file while it applies the log (I17), and the group reads each page only once.
-func (g *Group) CheckInserts(ctx context.Context, packed []byte) (*storepb.InsertCheck, error) {
+// findSettled returns those of its keys that the files of a list have.
+func (g *Group) CheckInserts(ctx context.Context, packed []byte, findSettled func(*layout.List, [][]byte) ([][]byte, error)) (*storepb.InsertCheck, error) {
 	var delta disk.Cursor
 	defer delta.Close()
 	view, applied := g.openView(&delta)
 	defer view.Release()
-	cursor := cursorPool.Get().(*layout.Cursor)
-	defer cursorPool.Put(cursor)
-	cursor.Reset(view.List, &delta, g.getSpace(spaceVersions))
-	check, pacer := &storepb.InsertCheck{Term: applied.Term, Index: applied.Index}, g.engine.newScanPacer(ctx)
+	var existing, unchanged [][]byte
+	pacer := g.engine.newScanPacer(ctx)
 	for key := range listInsertedKeys(packed) {
-		if intents.IsValidKey(key) && cursor.Get(key, disk.MaxTimestamp).IsLive {
-			check.ExistingKeys = append(check.ExistingKeys, key)
+		var version layout.Entry
+		if intents.IsValidKey(key) && view.Find(key).Delta.MayContain(key) {
+			version = layout.DecodeVersion(delta.GetVersion(g.getSpace(spaceVersions), key, disk.MaxTimestamp))
+		}
+		if version.IsLive {
+			existing = append(existing, key)
+		} else if version.Timestamp == 0 {
+			unchanged = append(unchanged, key)
 		}
 		if err := pacer.step(len(key)); err != nil {
 			return nil, err
 		}
 	}
-	return check, cursor.Err()
+	for keys := range slices.Chunk(unchanged, settledLookupCount) {
+		found, err := findSettled(view.List, keys)
+		if err := errors.Join(err, pacer.step(len(keys)*pacedBytes/settledLookupCount)); err != nil {
+			return nil, err
+		}
+		existing = append(existing, found...)
+	}
+	slices.SortFunc(existing, bytes.Compare)
+	return &storepb.InsertCheck{Term: applied.Term, Index: applied.Index, ExistingKeys: existing}, delta.Err()
 }
-
-var cursorPool = sync.Pool{New: func() any { return &layout.Cursor{} }}

@@ -74,7 +74,7 @@ func (g *Group) Merge(ctx context.Context, start, end []byte, fileBytes int64) (
 	defer m.unregister()
 	var cursor layout.Cursor
 	cursor.Reset(view.List, &delta, g.getSpace(spaceVersions))
-	file, next, err := g.engine.writeFile(func(builder *layout.FileBuilder) ([]byte, error) {
+	file, next, err := g.engine.writeFile(&m.pacer, func(builder *layout.FileBuilder) ([]byte, error) {
 		return builder.AddMerged(&cursor, layout.Extent{Start: start, End: m.end}, m.horizon, fileBytes, m.pace)
 	})
 	delta.Close()
@@ -87,8 +87,8 @@ func (g *Group) Merge(ctx context.Context, start, end []byte, fileBytes int64) (
 }
 
 // writeFile returns a reference to a durable file with the entries that fill adds, or nil if there are none.
-func (e *Engine) writeFile(fill func(*layout.FileBuilder) (end []byte, err error)) (*files.File, []byte, error) {
-	builder := layout.NewFileBuilder(e.files)
+func (e *Engine) writeFile(pacer *scanPacer, fill func(*layout.FileBuilder) (end []byte, err error)) (*files.File, []byte, error) {
+	builder := layout.NewFileBuilder(e.files, pacer.task.PauseIfDue)
 	defer builder.Abort()
 	end, err := fill(builder)
 	if err != nil {

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -176,7 +177,11 @@ func TestInsertCheckSparesReadsAndNeverChangesTheOutcome(t *testing.T) {
 	s := newSettledStore(t)
 	buildInsert := func(key []byte, snapshot uint64) *storepb.PrepareRequest {
 		writes := packWrites(storepb.Write{Kind: storepb.Insert, Key: key})
-		check, err := s.getGroup(1).CheckInserts(t.Context(), writes)
+		check, err := s.getGroup(1).CheckInserts(t.Context(), writes, func(list *layout.List, keys [][]byte) ([][]byte, error) {
+			var cursor layout.Cursor
+			cursor.Reset(list, nil, disk.Space{})
+			return slices.DeleteFunc(keys, func(key []byte) bool { return !cursor.GetSettled(key).IsLive }), nil
+		})
 		require.NoError(t, err)
 		return &storepb.PrepareRequest{Transaction: &storepb.Transaction{Id: 9, Snapshot: snapshot}, Sequence: 1, Writes: writes, InsertCheck: check}
 	}

@@ -134,6 +134,8 @@ func (s *Service) resumeAfterReads(completed []*device.Batch) {
 		switch owner := batch.Owner.(type) {
 		case *longRequest:
 			owner.hasPages <- struct{}{}
+		case *keyFinder:
+			owner.hasPages <- struct{}{}
 		case *request:
 			s.deviceBytes.Add(-owner.getMemorySize())
 			current.requests = append(current.requests, owner)

@@ -156,3 +156,22 @@ func TestEraseLeavesNoTraceOfDeletedRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{kept}, emails)
 }
+
+func TestSettledKeysStayUniqueAndADroppedTableFreesItsFiles(t *testing.T) {
+	f := newSettledFixture(t)
+	f.execute("DELETE FROM items WHERE id % 2 = 1")
+	require.NoError(t, f.Erase(t.Context(), nil))
+	// The second attempt finds the pages cached.
+	for range 2 {
+		_, err := f.connection.Exec(t.Context(), "INSERT INTO items (id) SELECT generate_series(1, 3999, 2) UNION ALL SELECT 3000")
+		require.ErrorContains(t, err, "23505")
+	}
+	f.execute("INSERT INTO items (id) SELECT generate_series(1, 3999, 2)")
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	f.requireIntact()
+	f.execute("DROP TABLE items")
+	require.Eventually(t, func() bool {
+		paths, err := filepath.Glob(filepath.Join(f.cluster.DataDirectory, "*/data/segments/*"))
+		return err == nil && len(paths) == 0
+	}, testTimeout, 100*time.Millisecond)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -22,6 +23,8 @@ const (
 	BulkWriteBytes = 64 << 10
 	// writeTimeoutFactor times Config.UnavailableTimeout ends a write. It covers re-forming a group.
 	writeTimeoutFactor = 2
+	// overloadTimeoutFactor replaces writeTimeoutFactor while the leader answers that it is overloaded.
+	overloadTimeoutFactor = 30
 )
 
 var errNoReplica = errors.New("the group has no known replica")
@@ -88,6 +91,7 @@ func (l *LeaderCall) Repeat() {
 // Wait returns the leader's verdict, following leader changes.
 func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 	deadline := time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
+	overloadDeadline := time.Now().Add(overloadTimeoutFactor * l.cluster.UnavailableTimeout)
 	delays := NewBackoff()
 	for attemptCount := 1; ; attemptCount++ {
 		outcome, err := l.waitForAttempt(ctx, deadline)
@@ -103,10 +107,14 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if l.target != nil {
+		if outcome.GetIsOverloaded() {
+			deadline = time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
+		} else if l.target != nil {
 			l.route.replaceLeader(l.target.storeID, outcome.GetLeaderStoreId())
 		}
 		switch {
+		case outcome.GetIsOverloaded() && time.Now().After(overloadDeadline):
+			return nil, sqlerror.Newf(pgerrcode.InsufficientResources, "the stores of group %d cannot keep up with writes", l.GroupID)
 		case time.Now().After(deadline) && err != nil:
 			return nil, NewUnavailableError(l.GroupID, "leader").WithDetail("The last attempt failed with: " + err.Error() + ".")
 		case time.Now().After(deadline):
