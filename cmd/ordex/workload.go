@@ -37,7 +37,7 @@ func newWorkloadInitCommand() *cobra.Command {
 	flags.Int64Var(&options.BatchSize, "batch-size", 10_000, "rows per COPY transaction")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel connections (default: 16 for COPY; for an import one per core, at most 8 per --dsn)")
 	flags.BoolVar(&options.UsesCopy, "copy", false, "load Ordex by COPY transactions, like other servers, instead of by a much faster import")
-	flags.Var(&options.Shard, "shard", "the part of the rows that this process loads; shard 0 creates the schema, and an import needs all shards at once")
+	flags.Var(&options.Shard, "shard", "the part of the rows that this process loads; shard 0 creates the schema. Start all shards at once")
 	flags.BoolVar(&options.DeferIndexes, "defer-indexes", false, "create the secondary indexes after the rows; with shards, by one more run without --shard")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 5*time.Minute, "how long a failing step is retried")
 	asJSON := registerJSONFlag(flags)

@@ -392,7 +392,9 @@ type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	// entry_counts is parallel to Plan.partitions.
-	EntryCounts   []uint64 `protobuf:"varint,2,rep,packed,name=entry_counts,json=entryCounts,proto3" json:"entry_counts,omitempty"`
+	EntryCounts []uint64 `protobuf:"varint,2,rep,packed,name=entry_counts,json=entryCounts,proto3" json:"entry_counts,omitempty"`
+	// worker_count is the highest of any store.
+	WorkerCount   uint32 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Seal) GetEntryCounts() []uint64 {
 		return x.EntryCounts
 	}
 	return nil
+}
+
+func (x *Seal) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
 }
 
 // Block holds sorted entries of one partition.
@@ -672,8 +681,10 @@ type CountRunsReply struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	PartitionEntryCounts []uint64               `protobuf:"varint,1,rep,packed,name=partition_entry_counts,json=partitionEntryCounts,proto3" json:"partition_entry_counts,omitempty"`
 	UploadEntryCounts    []uint64               `protobuf:"varint,2,rep,packed,name=upload_entry_counts,json=uploadEntryCounts,proto3" json:"upload_entry_counts,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// worker_count is the number of partitions that the store sorts at once.
+	WorkerCount   uint32 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRunsReply) Reset() {
@@ -720,6 +731,13 @@ func (x *CountRunsReply) GetUploadEntryCounts() []uint64 {
 	return nil
 }
 
+func (x *CountRunsReply) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
 // BuildRequest makes a store build and attach the segments of a partition, and record that step in meta.
 type BuildRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -729,8 +747,10 @@ type BuildRequest struct {
 	Spans           []*storepb.Span        `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
 	// With allows_duplicates, one of several entries with a key is kept. Otherwise nothing is attached.
 	AllowsDuplicates bool `protobuf:"varint,5,opt,name=allows_duplicates,json=allowsDuplicates,proto3" json:"allows_duplicates,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// run_store_address is the partition's store, if another one is asked to build it.
+	RunStoreAddress string `protobuf:"bytes,6,opt,name=run_store_address,json=runStoreAddress,proto3" json:"run_store_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildRequest) Reset() {
@@ -798,6 +818,66 @@ func (x *BuildRequest) GetAllowsDuplicates() bool {
 	return false
 }
 
+func (x *BuildRequest) GetRunStoreAddress() string {
+	if x != nil {
+		return x.RunStoreAddress
+	}
+	return ""
+}
+
+// ReadRunsRequest is answered with the run file of a partition, in chunks.
+type ReadRunsRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	JobId           uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	PartitionNumber uint32                 `protobuf:"varint,2,opt,name=partition_number,json=partitionNumber,proto3" json:"partition_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReadRunsRequest) Reset() {
+	*x = ReadRunsRequest{}
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRunsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRunsRequest) ProtoMessage() {}
+
+func (x *ReadRunsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRunsRequest.ProtoReflect.Descriptor instead.
+func (*ReadRunsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadRunsRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *ReadRunsRequest) GetPartitionNumber() uint32 {
+	if x != nil {
+		return x.PartitionNumber
+	}
+	return 0
+}
+
 // Origin is the input row of an entry.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -809,7 +889,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +901,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +914,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Origin) GetUploadId() uint64 {
@@ -862,7 +942,7 @@ type BuildReply struct {
 
 func (x *BuildReply) Reset() {
 	*x = BuildReply{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +954,7 @@ func (x *BuildReply) String() string {
 func (*BuildReply) ProtoMessage() {}
 
 func (x *BuildReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +967,7 @@ func (x *BuildReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReply.ProtoReflect.Descriptor instead.
 func (*BuildReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuildReply) GetDuplicateKey() []byte {
@@ -942,10 +1022,11 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x11identity_maximums\x18\x05 \x03(\v2&.ordex.bulk.Part.IdentityMaximumsEntryR\x10identityMaximums\x1aC\n" +
 	"\x15IdentityMaximumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"t\n" +
 	"\x04Seal\x12&\n" +
 	"\x05parts\x18\x01 \x03(\v2\x10.ordex.bulk.PartR\x05parts\x12!\n" +
-	"\fentry_counts\x18\x02 \x03(\x04R\ventryCounts\"\x83\x01\n" +
+	"\fentry_counts\x18\x02 \x03(\x04R\ventryCounts\x12!\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"\x83\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x10partition_number\x18\x01 \x01(\rR\x0fpartitionNumber\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x1f\n" +
@@ -961,16 +1042,21 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12+\n" +
 	"\x11partition_numbers\x18\x02 \x03(\rR\x10partitionNumbers\x12\x1d\n" +
 	"\n" +
-	"upload_ids\x18\x03 \x03(\x06R\tuploadIds\"v\n" +
+	"upload_ids\x18\x03 \x03(\x06R\tuploadIds\"\x99\x01\n" +
 	"\x0eCountRunsReply\x124\n" +
 	"\x16partition_entry_counts\x18\x01 \x03(\x04R\x14partitionEntryCounts\x12.\n" +
-	"\x13upload_entry_counts\x18\x02 \x03(\x04R\x11uploadEntryCounts\"\xc1\x01\n" +
+	"\x13upload_entry_counts\x18\x02 \x03(\x04R\x11uploadEntryCounts\x12!\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"\xed\x01\n" +
 	"\fBuildRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12)\n" +
 	"\x10partition_number\x18\x02 \x01(\rR\x0fpartitionNumber\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\x12'\n" +
 	"\x05spans\x18\x04 \x03(\v2\x11.ordex.store.SpanR\x05spans\x12+\n" +
-	"\x11allows_duplicates\x18\x05 \x01(\bR\x10allowsDuplicates\"9\n" +
+	"\x11allows_duplicates\x18\x05 \x01(\bR\x10allowsDuplicates\x12*\n" +
+	"\x11run_store_address\x18\x06 \x01(\tR\x0frunStoreAddress\"S\n" +
+	"\x0fReadRunsRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12)\n" +
+	"\x10partition_number\x18\x02 \x01(\rR\x0fpartitionNumber\"9\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\rR\x04line\"_\n" +
@@ -991,7 +1077,7 @@ func file_internal_api_bulkpb_bulk_proto_rawDescGZIP() []byte {
 	return file_internal_api_bulkpb_bulk_proto_rawDescData
 }
 
-var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*ImportDefinition)(nil),  // 0: ordex.bulk.ImportDefinition
 	(*Shard)(nil),             // 1: ordex.bulk.Shard
@@ -1006,18 +1092,19 @@ var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*CountRunsRequest)(nil),  // 10: ordex.bulk.CountRunsRequest
 	(*CountRunsReply)(nil),    // 11: ordex.bulk.CountRunsReply
 	(*BuildRequest)(nil),      // 12: ordex.bulk.BuildRequest
-	(*Origin)(nil),            // 13: ordex.bulk.Origin
-	(*BuildReply)(nil),        // 14: ordex.bulk.BuildReply
-	nil,                       // 15: ordex.bulk.Part.IdentityMaximumsEntry
-	(*storepb.Span)(nil),      // 16: ordex.store.Span
+	(*ReadRunsRequest)(nil),   // 13: ordex.bulk.ReadRunsRequest
+	(*Origin)(nil),            // 14: ordex.bulk.Origin
+	(*BuildReply)(nil),        // 15: ordex.bulk.BuildReply
+	nil,                       // 16: ordex.bulk.Part.IdentityMaximumsEntry
+	(*storepb.Span)(nil),      // 17: ordex.store.Span
 }
 var file_internal_api_bulkpb_bulk_proto_depIdxs = []int32{
 	3,  // 0: ordex.bulk.Plan.partitions:type_name -> ordex.bulk.Partition
-	15, // 1: ordex.bulk.Part.identity_maximums:type_name -> ordex.bulk.Part.IdentityMaximumsEntry
+	16, // 1: ordex.bulk.Part.identity_maximums:type_name -> ordex.bulk.Part.IdentityMaximumsEntry
 	5,  // 2: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
 	7,  // 3: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
-	16, // 4: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
-	13, // 5: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
+	17, // 4: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
+	14, // 5: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1036,7 +1123,7 @@ func file_internal_api_bulkpb_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_bulkpb_bulk_proto_rawDesc), len(file_internal_api_bulkpb_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,4 +12,5 @@ const (
 	MethodDerive     transport.Method = 174 // DeriveRequest; Part
 	MethodExport     transport.Method = 175 // ExportRequest; ExportReply
 	MethodRestore    transport.Method = 176 // RestoreRequest; RestoreReply
+	MethodReadRuns   transport.Method = 177 // a stream: ReadRunsRequest; bytes
 )

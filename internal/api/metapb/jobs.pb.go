@@ -308,8 +308,10 @@ type Job struct {
 	FinishedStepCount uint64      `protobuf:"varint,12,opt,name=finished_step_count,json=finishedStepCount,proto3" json:"finished_step_count,omitempty"`
 	EndTimestamp      uint64      `protobuf:"varint,13,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	Failure           *JobFailure `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// claim_count numbers the claims, with which clients divide parts that any of them can send.
+	ClaimCount    uint64 `protobuf:"varint,15,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -438,6 +440,13 @@ func (x *Job) GetFailure() *JobFailure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Job) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
 }
 
 // JobItem is a piece of an open job's progress.
@@ -586,11 +595,12 @@ type UpdateJobRequest struct {
 	// positions become required. One of an old epoch refuses the update.
 	Positions []*Position `protobuf:"bytes,7,rep,name=positions,proto3" json:"positions,omitempty"`
 	// commit is decided with the update, which applies only if it commits.
-	Commit        *Commit     `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	StepCount     uint64      `protobuf:"varint,9,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	Failure       *JobFailure `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commit          *Commit     `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	StepCount       uint64      `protobuf:"varint,9,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	Failure         *JobFailure `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
+	AddedClaimCount uint64      `protobuf:"varint,11,opt,name=added_claim_count,json=addedClaimCount,proto3" json:"added_claim_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
@@ -691,6 +701,13 @@ func (x *UpdateJobRequest) GetFailure() *JobFailure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *UpdateJobRequest) GetAddedClaimCount() uint64 {
+	if x != nil {
+		return x.AddedClaimCount
+	}
+	return 0
 }
 
 // GetJobRequest selects a job, and its items of one kind from first_number up to last_number.
@@ -958,7 +975,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x12\n" +
 	"\x04hint\x18\x04 \x01(\tR\x04hint\x12\x14\n" +
-	"\x05where\x18\x05 \x01(\tR\x05where\"\xe2\x03\n" +
+	"\x05where\x18\x05 \x01(\tR\x05where\"\x83\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.ordex.meta.JobKindR\x04kind\x12\x10\n" +
@@ -976,7 +993,9 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"step_count\x18\v \x01(\x04R\tstepCount\x12.\n" +
 	"\x13finished_step_count\x18\f \x01(\x04R\x11finishedStepCount\x12#\n" +
 	"\rend_timestamp\x18\r \x01(\x04R\fendTimestamp\x120\n" +
-	"\afailure\x18\x0e \x01(\v2\x16.ordex.meta.JobFailureR\afailure\"\xa0\x01\n" +
+	"\afailure\x18\x0e \x01(\v2\x16.ordex.meta.JobFailureR\afailure\x12\x1f\n" +
+	"\vclaim_count\x18\x0f \x01(\x04R\n" +
+	"claimCount\"\xa0\x01\n" +
 	"\aJobItem\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.ordex.meta.JobItemKindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -986,7 +1005,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"_\n" +
 	"\x0fBeginJobRequest\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.ordex.meta.JobR\x03job\x12)\n" +
-	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xd2\x03\n" +
+	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xfe\x03\n" +
 	"\x10UpdateJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12;\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x14.ordex.meta.JobStateR\rexpectedState\x12*\n" +
@@ -1001,7 +1020,8 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\n" +
 	"step_count\x18\t \x01(\x04R\tstepCount\x120\n" +
 	"\afailure\x18\n" +
-	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\"\xc3\x01\n" +
+	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\x12*\n" +
+	"\x11added_claim_count\x18\v \x01(\x04R\x0faddedClaimCount\"\xc3\x01\n" +
 	"\rGetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x124\n" +
 	"\titem_kind\x18\x02 \x01(\x0e2\x17.ordex.meta.JobItemKindR\bitemKind\x12!\n" +

@@ -13,9 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
-// requestsPerStore lets a store sort partitions while the files of others are copied and attached.
-const requestsPerStore = 6
-
 // Seal takes a loading job to the building state, unless some parts have lost entries. It returns their indexes.
 func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part) (lostPartIndexes []int, err error) {
 	plan, err := j.GetPlan(ctx)
@@ -36,7 +33,7 @@ func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part) (lostPartIndexes []
 	}
 	update := &metapb.UpdateJobRequest{
 		ExpectedState: job.StateLoading, State: job.StateBuilding,
-		AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSeal, 0, &bulkpb.Seal{Parts: parts, EntryCounts: counts.PartitionEntryCounts})},
+		AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSeal, 0, &bulkpb.Seal{Parts: parts, EntryCounts: counts.PartitionEntryCounts, WorkerCount: counts.WorkerCount})},
 	}
 	for _, entryCount := range counts.PartitionEntryCounts {
 		update.StepCount += min(entryCount, 1)
@@ -60,6 +57,7 @@ func (j Job) countRuns(ctx context.Context, plan *job.Plan, parts []*bulkpb.Part
 			err := job.CallStore(ctx, j.cluster.Node, address, bulkpb.MethodCountRuns, request, reply)
 			mutex.Lock()
 			defer mutex.Unlock()
+			totals.WorkerCount = max(totals.WorkerCount, reply.WorkerCount)
 			for i, entryCount := range reply.PartitionEntryCounts {
 				totals.PartitionEntryCounts[numbers[i]-1] = entryCount
 			}
@@ -133,16 +131,15 @@ func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []b
 	for _, step := range steps {
 		delete(remainingSpans, uint32(step.Number))
 	}
+	queue := newBuildQueue(plan, func(number uint32) bool { return remainingSpans[number] != nil })
 	var duplicate atomic.Pointer[bulkpb.BuildReply]
-	err = runOnStores(ctx, listPartitionsByStore(plan), func(ctx context.Context, address string, number uint32) error {
-		if remainingSpans[number] == nil {
-			return nil
-		}
-		reply := &bulkpb.BuildReply{}
-		err := job.CallStore(ctx, j.cluster.Node, address, bulkpb.MethodBuild, &bulkpb.BuildRequest{
-			JobId: j.ID, PartitionNumber: number, GroupId: plan.Partitions[number-1].GroupId,
-			Spans: remainingSpans[number], AllowsDuplicates: allowsDuplicates,
-		}, reply)
+	// The extra requests let a store sort while the files of other partitions are copied and attached.
+	const extraRequestCount = 2
+	err = queue.run(ctx, int(seal.WorkerCount)+extraRequestCount, func(ctx context.Context, task buildTask) error {
+		reply, err := j.buildPartition(ctx, queue, task, &bulkpb.BuildRequest{
+			JobId: j.ID, PartitionNumber: task.number, GroupId: plan.Partitions[task.number-1].GroupId,
+			Spans: remainingSpans[task.number], AllowsDuplicates: allowsDuplicates,
+		})
 		if err != nil || reply.DuplicateKey == nil {
 			return err
 		}
@@ -155,21 +152,20 @@ func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []b
 	return duplicate.Load().GetDuplicateKey(), err
 }
 
-// runOnStores runs the tasks of all stores, requestsPerStore at a time for each, until one fails.
-func runOnStores[Task any](ctx context.Context, tasksByAddress map[string][]Task, run func(ctx context.Context, address string, task Task) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for address, tasks := range tasksByAddress {
-		var startedCount atomic.Int64
-		for range min(requestsPerStore, len(tasks)) {
-			group.Go(func() error {
-				for next := startedCount.Add(1); next <= int64(len(tasks)); next = startedCount.Add(1) {
-					if err := run(ctx, address, tasks[next-1]); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
+// buildPartition always ends with a request to the partition's own store. If another store has built the
+// partition, that only frees the runs.
+func (j Job) buildPartition(ctx context.Context, queue *buildQueue, task buildTask, request *bulkpb.BuildRequest) (*bulkpb.BuildReply, error) {
+	stolenReply, reply := &bulkpb.BuildReply{}, &bulkpb.BuildReply{}
+	if task.builder != task.owner {
+		request.RunStoreAddress = task.owner.address
+		if err := j.callOnce(ctx, task.builder.address, bulkpb.MethodBuild, request, stolenReply); err != nil {
+			queue.stopStealing(task.builder)
 		}
+		request.RunStoreAddress = ""
 	}
-	return group.Wait()
+	err := job.CallStore(ctx, j.cluster.Node, task.owner.address, bulkpb.MethodBuild, request, reply)
+	if stolenReply.DuplicateKey != nil {
+		return stolenReply, err
+	}
+	return reply, err
 }

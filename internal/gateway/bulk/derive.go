@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
@@ -22,6 +23,19 @@ const (
 func (c *Client) CountEntries(ctx context.Context, indexID uint32, timestamp uint64) (uint64, error) {
 	entryCount, _, err := c.sampleIndex(ctx, indexID, timestamp, nil)
 	return entryCount, err
+}
+
+// HasEntries reports whether an index has an entry at a pinned timestamp. It is fast if there is none, even in many ranges.
+func (c *Client) HasEntries(ctx context.Context, indexID uint32, timestamp uint64) (bool, error) {
+	const rangesPerTask = 1024
+	var hasEntries atomic.Bool
+	err := scan{Client: c, timestamp: timestamp, rangesPerTask: rangesPerTask, runTask: func(ctx context.Context, address string, source *bulkpb.Source) error {
+		reply := &bulkpb.SampleReply{}
+		err := c.callOnce(ctx, address, bulkpb.MethodSample, &bulkpb.SampleRequest{Source: source}, reply)
+		hasEntries.CompareAndSwap(false, reply.EntryCount > 0)
+		return err
+	}}.run(ctx, []*storepb.Span{GetIndexSpan(indexID)})
+	return hasEntries.Load(), err
 }
 
 // countRanges returns 1 for an index that was dropped.

@@ -2,10 +2,12 @@ package bulk
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -119,4 +121,24 @@ func TestOnlyJobWithoutUpdatesIsAbandoned(t *testing.T) {
 		active.Revision++
 	}
 	require.Equal(t, []*metapb.Job{idle}, tracker.findAbandonedJobs(jobs, time.Second))
+}
+
+func TestFastStoresBuildPartitionsOfSlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := &job.Plan{StoreAddresses: []string{"slow", "a", "b", "c"}}
+		for i := range uint32(400) {
+			plan.Partitions = append(plan.Partitions, &bulkpb.Partition{GroupId: i % 7, StoreIndex: i % 4})
+		}
+		buildCounts, startTime := make([]int, len(plan.Partitions)), time.Now()
+		require.NoError(t, newBuildQueue(plan, func(uint32) bool { return true }).run(t.Context(), 1, func(_ context.Context, task buildTask) error {
+			buildCounts[task.number-1]++
+			time.Sleep(time.Second)
+			if task.builder.address == "slow" {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		}))
+		require.Equal(t, slices.Repeat([]int{1}, len(buildCounts)), buildCounts)
+		require.Less(t, time.Since(startTime), 125*time.Second, "the slow store alone needs 300 simulated seconds")
+	})
 }

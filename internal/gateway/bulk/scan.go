@@ -9,9 +9,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
@@ -25,8 +27,8 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// rangesPerTask keeps a task to seconds, since it pins its store's memtables and is repeated as a whole.
-const rangesPerTask = 16
+// defaultRangesPerTask keeps a task to seconds, since it pins its store's memtables and is repeated as a whole.
+const defaultRangesPerTask = 16
 
 var errRangeMoved = errors.New("a range has moved")
 
@@ -42,6 +44,7 @@ type scan struct {
 	timestamp uint64
 	// preferredAddresses maps the ID of a group to the store that should serve it. It is optional.
 	preferredAddresses map[uint32]string
+	rangesPerTask      int
 	// runTask may be called concurrently. Unless it succeeds, it must have no effect on the result.
 	runTask func(ctx context.Context, address string, source *bulkpb.Source) error
 }
@@ -102,7 +105,7 @@ func (s scan) listTasks(view *feed.View, spans []*storepb.Span, isRetry bool) ma
 			candidates = candidates[index:][:1]
 		}
 		address := loads.assign(candidates, float64(len(spansByGroup[groupID]))).Address
-		for chunk := range slices.Chunk(spansByGroup[groupID], rangesPerTask) {
+		for chunk := range slices.Chunk(spansByGroup[groupID], cmp.Or(s.rangesPerTask, defaultRangesPerTask)) {
 			tasks[address] = append(tasks[address], &bulkpb.Source{Snapshot: &storepb.SnapshotRef{GroupId: groupID}, Spans: chunk})
 		}
 	}
@@ -149,4 +152,24 @@ func isStoreFailure(ctx context.Context, err error) bool {
 
 func newUnavailableError(lastErr error) error {
 	return sqlerror.New(pgerrcode.SystemError, "no replica serves some ranges of the job").WithDetail("The last attempt failed with: " + lastErr.Error() + ".")
+}
+
+// runOnStores runs the tasks of all stores, a few at a time for each, until one fails.
+func runOnStores[Task any](ctx context.Context, tasksByAddress map[string][]Task, run func(ctx context.Context, address string, task Task) error) error {
+	const requestsPerStore = 6
+	group, ctx := errgroup.WithContext(ctx)
+	for address, tasks := range tasksByAddress {
+		var startedCount atomic.Int64
+		for range min(requestsPerStore, len(tasks)) {
+			group.Go(func() error {
+				for next := startedCount.Add(1); next <= int64(len(tasks)); next = startedCount.Add(1) {
+					if err := run(ctx, address, tasks[next-1]); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
 }

@@ -74,6 +74,7 @@ func (s *state) updateJob(request *metapb.UpdateJobRequest) (*metapb.JobReply, e
 	job.removeItems(request.RemovedItems)
 	job.addItems(request.AddedItems)
 	job.Revision++
+	job.ClaimCount += request.AddedClaimCount
 	job.StepCount = max(job.StepCount, request.StepCount)
 	job.State = max(job.State, request.State)
 	if !job.IsOpen() {

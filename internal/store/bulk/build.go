@@ -40,10 +40,10 @@ func (j *jobRuns) getSeal(ctx context.Context, record job.Record) (*seal, error)
 // partitionBuild is one attempt at a bulkpb.BuildRequest.
 type partitionBuild struct {
 	*Service
-	request *bulkpb.BuildRequest
-	reply   *bulkpb.BuildReply
-	runs    *runFile
-	seal    *seal
+	request     *bulkpb.BuildRequest
+	reply       *bulkpb.BuildReply
+	visitFrames func(visit func(frame) error) error
+	seal        *seal
 }
 
 func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildRequest) (*bulkpb.BuildReply, error) {
@@ -51,11 +51,17 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	built := runs.getPartition(request.PartitionNumber)
 	built.buildMutex.Lock()
 	defer built.buildMutex.Unlock()
-	build := &partitionBuild{Service: s, request: request, reply: &bulkpb.BuildReply{}, runs: &built.runs}
+	build := &partitionBuild{Service: s, request: request, reply: &bulkpb.BuildReply{}, visitFrames: built.runs.visitFrames}
+	if request.RunStoreAddress != "" {
+		build.visitFrames = func(visit func(frame) error) error { return s.visitRemoteFrames(ctx, request, visit) }
+	}
 	step := s.newStep(request.JobId, uint64(request.PartitionNumber), request.GroupId)
 	_, isFinished, err := step.getStatus(ctx)
-	if isFinished || err != nil {
-		return build.reply, err
+	if err != nil {
+		return nil, err
+	}
+	if isFinished {
+		return build.reply, built.runs.remove()
 	}
 	build.seal, err = runs.getSeal(ctx, step.record)
 	if err != nil {
@@ -103,7 +109,7 @@ func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentW
 func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedrun.Entry) error) error {
 	var reader sortedrun.BlockReader
 	var entryCount uint64
-	err := b.runs.visitFrames(func(stored frame) error {
+	err := b.visitFrames(func(stored frame) error {
 		if !b.seal.isFinishedUpload[stored.uploadID] {
 			return nil
 		}

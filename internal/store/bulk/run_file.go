@@ -20,6 +20,8 @@ import (
 // the block's sequence number and entry count (4 bytes each), the upload ID (8 bytes), and the block.
 const frameHeaderBytes = 24
 
+const readBufferBytes = 256 << 10
+
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
 type frame struct {
@@ -40,8 +42,7 @@ func (f frame) appendTo(buffer []byte) []byte {
 
 // readFrames visits the frames up to the first that is incomplete or damaged. Entry counts reveal that loss.
 func readFrames(source io.Reader, visit func(frame) error) error {
-	const bufferBytes = 256 << 10
-	input := bufio.NewReaderSize(source, bufferBytes)
+	input := bufio.NewReaderSize(source, readBufferBytes)
 	var data []byte
 	for {
 		header, err := input.Peek(frameHeaderBytes)

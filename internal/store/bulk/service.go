@@ -93,6 +93,7 @@ func NewService(store Store) *Service {
 	transport.HandleProto(s.Node, bulkpb.MethodDigest, s.digestEntries)
 	transport.HandleProto(s.Node, bulkpb.MethodExport, s.exportSpans)
 	transport.HandleProto(s.Node, bulkpb.MethodRestore, s.restoreExtents)
+	s.Node.HandleStream(bulkpb.MethodReadRuns, s.serveRuns)
 	return s
 }
 
@@ -132,6 +133,7 @@ func (s *Service) appendRuns(_ context.Context, request *bulkpb.AppendRunsReques
 func (s *Service) countRuns(_ context.Context, request *bulkpb.CountRunsRequest) (*bulkpb.CountRunsReply, error) {
 	reply := &bulkpb.CountRunsReply{
 		PartitionEntryCounts: make([]uint64, len(request.PartitionNumbers)), UploadEntryCounts: make([]uint64, len(request.UploadIds)),
+		WorkerCount: uint32(cap(s.workers.idle)),
 	}
 	for partitionIndex, number := range request.PartitionNumbers {
 		runs := &s.getJobRuns(request.JobId).getPartition(number).runs

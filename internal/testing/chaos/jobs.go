@@ -51,7 +51,7 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 	if err != nil {
 		return err
 	}
-	var input importer.Input
+	input := importer.Input{GetSample: func() []byte { return nil }}
 	for part := range int64(importPartCount) {
 		var data strings.Builder
 		for number := part; number < importRowCount; number += importPartCount {

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -30,6 +28,8 @@ const (
 	// maxJobCount bounds the attempts at an import whose stores lose its sorted runs.
 	maxJobCount      = 4
 	progressInterval = 500 * time.Millisecond
+	// After each takeoverDelay in which a job with claims makes no progress, a client acts for one more shard.
+	takeoverDelay = 15 * time.Second
 )
 
 // The phases that Options.OnProgress reports. The first two count bytes, and the last partitions.
@@ -52,6 +52,8 @@ type Options struct {
 	ConnectionCount int
 	// RetryTimeout is how long failing steps are retried, 5 minutes by default.
 	RetryTimeout time.Duration
+	// SendLock, unless nil, is held while parts are sent, so that several imports share ConnectionCount.
+	SendLock sync.Locker
 	// OnProgress may be called concurrently.
 	OnProgress func(phase string, finished, total int64)
 }
@@ -74,10 +76,13 @@ func (o Options) reportProgress(phase string, finished, total int64) {
 type Input struct {
 	// Fingerprint differs between inputs with other parts.
 	Fingerprint string
-	// Sample is COPY data, without a header line, with rows drawn evenly from about RowCount.
-	Sample   []byte
-	RowCount int64
-	Parts    []Part
+	// GetSample returns COPY data, without a header line, with rows drawn evenly from about RowCount.
+	GetSample func() []byte
+	RowCount  int64
+	Parts     []Part
+	// GetShard, unless nil, returns the input of any shard, all with the same part count. Clients then
+	// claim parts one at a time, so that a slow or lost client does not delay the others.
+	GetShard func(shardIndex int) Input
 }
 
 // Part is COPY data that is sent as a whole, and again after a failure.
@@ -104,8 +109,10 @@ type importer struct {
 	sentRowCount atomic.Int64
 	// firstDSNIndex rotates, so that a retry uses another gateway.
 	firstDSNIndex int
-	// status is the latest of the job.
-	status status
+	// status is the latest of the job, which last made progress at progressTime.
+	status       status
+	progressTime time.Time
+	claims       partQueue
 }
 
 // Run imports input, or resumes its import, and returns when the whole table is published.
@@ -155,27 +162,31 @@ func Run(ctx context.Context, options Options, input Input) (result Result, err 
 	}
 }
 
-// runStep gives the job what it needs from this shard.
+// runStep gives the job what it needs from this client.
 func (i *importer) runStep(ctx context.Context) (err error) {
 	if i.jobID == 0 {
-		i.jobID, err = i.control.join(ctx, i.Options, i.input)
+		i.jobID, err = i.control.join(ctx, i.Options, i.ShardIndex, i.input)
 		if err != nil {
 			return err
 		}
+		i.status, i.claims = status{}, partQueue{claimsMore: true}
 	}
-	i.status, err = i.control.getStatus(ctx, i.jobID, i.ShardIndex)
+	current, err := i.control.getStatus(ctx, i.jobID, i.ShardIndex)
 	if err != nil {
 		return err
 	}
-	i.reportBuildProgress(i.status)
-	if i.status.needsSample {
-		_, err = i.control.copyFrom(ctx, bytes.NewReader(i.input.Sample), i.formatCopy("import_sample_of %d", i.input.RowCount))
+	if current.progress != i.status.progress {
+		i.progressTime = time.Now()
 	}
-	if err == nil {
-		err = i.sendParts(ctx, i.status.neededParts)
+	i.status = current
+	i.reportBuildProgress(current)
+	if current.state == stateSucceeded {
+		return nil
 	}
-	if err == nil && i.ShardIndex == 0 && i.status.state != stateSucceeded {
-		err = i.advance(ctx)
+	if i.input.GetShard == nil {
+		err = i.serveShard(ctx, i.ShardIndex, i.input, current)
+	} else {
+		err = i.serveSharedInput(ctx)
 	}
 	if sqlclient.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
 		return nil // The job has left its state, and its next status says how.
@@ -183,52 +194,52 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 	return err
 }
 
-func (i *importer) sendParts(ctx context.Context, partIndexes []int) error {
-	var totalBytes int64
-	for _, index := range partIndexes {
-		totalBytes += i.input.Parts[index].SizeBytes
+func (i *importer) serveShard(ctx context.Context, shardIndex int, input Input, current status) (err error) {
+	if current.needsSample {
+		_, err = i.control.copyFrom(ctx, bytes.NewReader(input.GetSample()), i.formatCopy(shardIndex, "import_sample_of %d", input.RowCount))
 	}
-	var startedCount, sentBytes atomic.Int64
-	onRead := func(byteCount int) { i.reportProgress(PhaseSending, sentBytes.Add(int64(byteCount)), totalBytes) }
-	// One gateway's failure must not discard the parts in progress on the others.
-	var transientErr atomic.Pointer[error]
-	group, ctx := errgroup.WithContext(ctx)
-	i.firstDSNIndex++
-	for worker := range min(i.GetConnectionCount(), len(partIndexes)) {
-		group.Go(func() error {
-			sender := &session{dsns: i.DSNs, dsnIndex: i.firstDSNIndex + i.ShardIndex + worker}
-			defer sender.close()
-			for next := startedCount.Add(1); next <= int64(len(partIndexes)); next = startedCount.Add(1) {
-				err := i.sendPart(ctx, sender, partIndexes[next-1], onRead)
-				if isTransient(err) {
-					transientErr.Store(&err)
-					return nil
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	if err == nil && len(current.neededParts) > 0 {
+		var queue partQueue
+		for _, index := range current.neededParts {
+			queue.add(queuedPart{input.Parts[index], shardIndex, index})
+		}
+		err = i.sendParts(ctx, &queue)
 	}
-	if err := group.Wait(); err != nil || transientErr.Load() == nil {
-		return err
+	if err == nil && shardIndex == 0 {
+		err = i.advance(ctx)
 	}
-	return *transientErr.Load()
+	return err
 }
 
-func (i *importer) sendPart(ctx context.Context, sender *session, index int, onRead func(byteCount int)) error {
-	part := i.input.Parts[index]
-	file, err := part.Open(ctx)
-	if err != nil {
-		return err
+// serveSharedInput sends the parts that it can claim. A part that is still missing afterwards is probably
+// being sent by another client, so it is left alone until the job stalls.
+func (i *importer) serveSharedInput(ctx context.Context) error {
+	if i.status.state == stateLoading && !i.claims.isEmpty() {
+		defer func() { i.progressTime = time.Now() }()
+		return i.sendParts(ctx, &i.claims)
 	}
-	defer file.Close()
-	source := &observedReader{source: file, onRead: onRead}
-	rowCount, err := sender.copyFrom(ctx, source,
-		i.formatCopy("import_part %d, import_file %s, import_line_offset %d", index, sqlclient.QuoteText(part.FileName), part.LineOffset))
-	i.sentRowCount.Add(rowCount)
-	return cmp.Or(source.err, err)
+	stalledShardCount := min(int(time.Since(i.progressTime)/takeoverDelay), i.ShardCount)
+	if stalledShardCount == 0 {
+		return i.serveShard(ctx, i.ShardIndex, i.input, status{needsSample: i.status.needsSample})
+	}
+	for offset := range stalledShardCount {
+		shardIndex := (i.ShardIndex + offset) % i.ShardCount
+		input := i.input.GetShard(shardIndex)
+		current, err := i.control.getStatus(ctx, i.jobID, shardIndex)
+		if err != nil || current.state != i.status.state {
+			return err
+		}
+		if current.needsSample {
+			_, err = i.control.join(ctx, i.Options, shardIndex, input)
+		}
+		if err == nil {
+			err = i.serveShard(ctx, shardIndex, input, current)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // advance runs the job's next step on the gateway, and meanwhile reports its progress.
@@ -258,20 +269,4 @@ func (i *importer) reportBuildProgress(current status) {
 		current.finishedStepCount = min(current.finishedStepCount, current.stepCount-1)
 	}
 	i.reportProgress(PhaseBuilding, current.finishedStepCount, current.stepCount)
-}
-
-// observedReader reports each read, and keeps the error that the driver would only send to the server.
-type observedReader struct {
-	source io.Reader
-	onRead func(byteCount int)
-	err    error
-}
-
-func (r *observedReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.source.Read(buffer)
-	r.onRead(byteCount)
-	if !errors.Is(err, io.EOF) {
-		r.err = err
-	}
-	return byteCount, err
 }

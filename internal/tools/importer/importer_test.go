@@ -252,3 +252,39 @@ func testConcurrentChange(t *testing.T, c *cluster.Cluster) {
 	}
 	f.expect("SELECT note FROM @", "kept")
 }
+
+func TestClientFinishesSharedInputOfLostClient(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sqltest.StartCluster(t), notesDefinition)
+	f.options.ShardCount, f.options.ConnectionCount = 2, 1
+	isLost := make(chan struct{})
+	var clients [2]errgroup.Group
+	for index := range clients {
+		var shards [2]Input
+		for shard := range shards {
+			var err error
+			shards[shard], err = f.scanContents(formatRows(200*shard, 200*shard+100), formatRows(200*shard+100, 200*shard+200))
+			require.NoError(t, err)
+			for part := range shards[shard].Parts {
+				interceptPart(shards[shard], part, func() error {
+					if index == 1 {
+						close(isLost)
+						return io.ErrClosedPipe
+					}
+					<-isLost
+					return nil
+				})
+			}
+		}
+		options, input := f.options, shards[index]
+		options.ShardIndex = index
+		input.GetShard = func(shard int) Input { return shards[shard] }
+		clients[index].Go(func() error {
+			_, err := Run(t.Context(), options, input)
+			return err
+		})
+	}
+	require.ErrorIs(t, clients[1].Wait(), io.ErrClosedPipe)
+	require.NoError(t, clients[0].Wait())
+	f.expectRows(400)
+}

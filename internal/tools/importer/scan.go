@@ -64,7 +64,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	if err := group.Wait(); err != nil {
 		return Input{}, sqlclient.ExplainError(err)
 	}
-	input := Input{Sample: sample.format(config.IsBinary())}
+	input := Input{GetSample: func() []byte { return sample.format(config.IsBinary()) }}
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, options.Columns, options.CopyOptions)
 	for _, scan := range scans {

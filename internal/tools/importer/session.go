@@ -19,6 +19,7 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
+	stateLoading   = "loading"
 	stateSucceeded = "succeeded"
 )
 
@@ -82,21 +83,25 @@ func (s *session) copyFrom(ctx context.Context, source io.Reader, statement stri
 	return rowCount, err
 }
 
-func (s *session) join(ctx context.Context, options Options, input Input) (jobID uint64, err error) {
+func (s *session) join(ctx context.Context, options Options, shardIndex int, input Input) (jobID uint64, err error) {
 	row, err := s.call(ctx, "ordex_join_import(%s, %d, %d, %d, %s)",
-		sqlclient.QuoteText(options.Table), options.ShardIndex, options.ShardCount, len(input.Parts), sqlclient.QuoteText(input.Fingerprint))
+		sqlclient.QuoteText(options.Table), shardIndex, options.ShardCount, len(input.Parts), sqlclient.QuoteText(input.Fingerprint))
 	if err != nil {
 		return 0, err
 	}
 	return strconv.ParseUint(row[0], 10, 64)
 }
 
-// status is the state of a job, and what it needs from one shard.
-type status struct {
+type progress struct {
 	state                                  string
 	rowCount, finishedStepCount, stepCount int64
-	needsSample                            bool
-	neededParts                            []int
+}
+
+// status is the progress of a job, and what it needs from one shard.
+type status struct {
+	progress
+	needsSample bool
+	neededParts []int
 }
 
 func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (result status, err error) {
@@ -133,12 +138,12 @@ func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
 }
 
 // formatCopy returns a COPY into the job, with further options.
-func (i *importer) formatCopy(format string, arguments ...any) string {
+func (i *importer) formatCopy(shardIndex int, format string, arguments ...any) string {
 	target := quoteNames([]string{i.Table})
 	if len(i.Columns) > 0 {
 		target += " (" + quoteNames(i.Columns) + ")"
 	}
-	options := []string{fmt.Sprintf("import_job %d, import_shard %d", i.jobID, i.ShardIndex), fmt.Sprintf(format, arguments...)}
+	options := []string{fmt.Sprintf("import_job %d, import_shard %d", i.jobID, shardIndex), fmt.Sprintf(format, arguments...)}
 	for _, option := range i.CopyOptions {
 		value := sqlclient.QuoteText(option.Value)
 		if option.Columns != nil {

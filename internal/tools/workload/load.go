@@ -36,7 +36,7 @@ type LoadOptions struct {
 	BatchSize int64
 	// ConnectionCount is by default 16 for COPY, and that of package importer otherwise.
 	ConnectionCount int
-	// Shard 0 creates the schema, and the others wait for it. An import needs all shards to run at once.
+	// Shard 0 creates the schema, and the others wait for it. In an import, faster shards do more of the work.
 	Shard Shard
 	// DeferIndexes creates the secondary indexes after the rows. With several shards that takes
 	// one more Load, as the only shard.

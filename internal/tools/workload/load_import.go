@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 const (
-	// A shard's keys are divided into about partsPerShard parts, whatever its connection count, so that it can be resumed.
-	partsPerShard   = 8
+	// With partsPerShard parts, drivers of any speed finish within a few percent of each other.
+	partsPerShard   = 32
 	minPartKeyCount = 100_000
-	maxPartKeyCount = 50_000_000
 	// maxSampleKeyCount is the size of a shard's sample, which has at most one in minSampleInterval keys.
 	maxSampleKeyCount = 32_000
 	minSampleInterval = 100
@@ -22,59 +25,92 @@ const (
 	keysPerRead = 512
 )
 
-// importTables fills Ordex's tables one after the other, together with the other shards.
-func (s *loadSession) importTables(ctx context.Context) error {
-	var shares []batch
+// importTables fills Ordex's tables, together with the other shards. It sends one table at a time, but
+// does not wait for its build, so that no core idles between two phases.
+func (l *loader) importTables(ctx context.Context) error {
+	sources := listTableSources(l.shop)
 	var totalRowCount int64
-	for _, source := range listTableSources(s.shop) {
-		share := batch{source, 1, source.keyCount + 1}.divide(int64(s.options.Shard.Count))[s.options.Shard.Index]
-		shares = append(shares, share)
-		totalRowCount += share.estimateRowCount()
+	for _, source := range sources {
+		totalRowCount += source.keyCount * source.rowsPerKey
 	}
-	addProgress := s.newProgressCounter(totalRowCount)
-	for _, share := range shares {
-		var isLoaded bool
-		err := s.retry(ctx, "probe "+share.source.name, func() error {
-			rows, err := queryRows(ctx, s.connection, batch{source: share.source, firstKey: 1}.formatProbe())
-			isLoaded = len(rows) > 0
-			return err
+	addProgress := l.newProgressCounter(totalRowCount / int64(l.options.Shard.Count))
+	options := importer.Options{
+		DSNs: l.options.DSNs, CopyOptions: []copyformat.Option{{Name: "format", Value: "binary"}},
+		ShardIndex: l.options.Shard.Index, ShardCount: l.options.Shard.Count,
+		ConnectionCount: l.options.ConnectionCount, RetryTimeout: l.options.RetryTimeout, SendLock: new(sync.Mutex),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, source := range sources {
+		group.Go(func() error {
+			if err := l.importTable(ctx, options, source, addProgress); err != nil {
+				return fmt.Errorf("import %s: %w", source.name, err)
+			}
+			return nil
 		})
-		if isLoaded {
-			addProgress(share.estimateRowCount())
-		} else if err == nil {
-			err = s.importShare(ctx, share, addProgress)
-		}
-		if err != nil {
-			return fmt.Errorf("import %s: %w", share.source.name, err)
-		}
 	}
-	return nil
+	err := group.Wait()
+	if err == nil {
+		addProgress(totalRowCount)
+	}
+	return err
 }
 
-func (l *loader) importShare(ctx context.Context, share batch, addProgress func(rowCount int64)) error {
-	keyCount := share.endKey - share.firstKey
-	input := importer.Input{Fingerprint: fmt.Sprintf("%+v", l.shop.Parameters), Sample: []byte(copyformat.BinaryHeader), RowCount: share.estimateRowCount()}
-	random := rand.New(rand.NewPCG(uint64(share.firstKey), 0))
-	for _, stratum := range share.divide(min(keyCount/minSampleInterval, maxSampleKeyCount)) {
-		key := stratum.firstKey + random.Int64N(stratum.endKey-stratum.firstKey)
-		input.Sample, _ = batch{share.source, key, key + 1}.appendRows(input.Sample)
+func (l *loader) importTable(ctx context.Context, options importer.Options, source *tableSource, addProgress func(rowCount int64)) error {
+	if isLoaded, err := l.isTableLoaded(ctx, source); isLoaded || err != nil {
+		return err
 	}
-	for _, part := range share.divide(max(min(keyCount/minPartKeyCount, partsPerShard), keyCount/maxPartKeyCount+1)) {
+	options.Table = source.name
+	getShard := func(shardIndex int) importer.Input { return l.newImportInput(source, shardIndex, addProgress) }
+	input := getShard(options.ShardIndex)
+	if options.ShardCount > 1 {
+		input.GetShard = getShard
+	}
+	result, err := importer.Run(ctx, options, input)
+	l.rowCount.Add(result.SentRowCount)
+	l.retryCount.Add(result.RetryCount)
+	if getSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+		// The other shards may have finished the table without this one.
+		if isLoaded, _ := l.isTableLoaded(ctx, source); isLoaded {
+			return nil
+		}
+	}
+	return err
+}
+
+func (l *loader) isTableLoaded(ctx context.Context, source *tableSource) (isLoaded bool, err error) {
+	session := &loadSession{loader: l, dsnIndex: l.options.Shard.Index}
+	defer session.disconnect()
+	err = session.retry(ctx, "probe "+source.name, func() error {
+		rows, err := queryRows(ctx, session.connection, batch{source: source, firstKey: 1}.formatProbe())
+		isLoaded = len(rows) > 0
+		return err
+	})
+	return isLoaded, err
+}
+
+func (l *loader) newImportInput(source *tableSource, shardIndex int, addProgress func(rowCount int64)) importer.Input {
+	shardCount := int64(l.options.Shard.Count)
+	share := batch{source, 1, source.keyCount + 1}.divide(shardCount)[shardIndex]
+	input := importer.Input{Fingerprint: fmt.Sprintf("%+v", l.shop.Parameters), GetSample: share.buildSample, RowCount: share.estimateRowCount()}
+	for _, part := range share.divide(min(source.keyCount/shardCount/minPartKeyCount+1, partsPerShard)) {
 		input.Parts = append(input.Parts, importer.Part{
-			FileName: fmt.Sprintf("%s from key %d", part.source.name, part.firstKey),
+			FileName: fmt.Sprintf("%s from key %d", source.name, part.firstKey),
 			Open: func(context.Context) (io.ReadCloser, error) {
 				return io.NopCloser(&rowGenerator{remaining: part, unread: []byte(copyformat.BinaryHeader), addProgress: addProgress}), nil
 			},
 		})
 	}
-	result, err := importer.Run(ctx, importer.Options{
-		DSNs: l.options.DSNs, Table: share.source.name, CopyOptions: []copyformat.Option{{Name: "format", Value: "binary"}},
-		ShardIndex: l.options.Shard.Index, ShardCount: l.options.Shard.Count,
-		ConnectionCount: l.options.ConnectionCount, RetryTimeout: l.options.RetryTimeout,
-	}, input)
-	l.rowCount.Add(result.SentRowCount)
-	l.retryCount.Add(result.RetryCount)
-	return err
+	return input
+}
+
+// buildSample returns COPY data with the rows of one random key in each of many equal intervals.
+func (b batch) buildSample() []byte {
+	sample, random := []byte(copyformat.BinaryHeader), rand.New(rand.NewPCG(uint64(b.firstKey), 0))
+	for _, interval := range b.divide(min((b.endKey-b.firstKey)/minSampleInterval, maxSampleKeyCount)) {
+		key := interval.firstKey + random.Int64N(interval.endKey-interval.firstKey)
+		sample, _ = batch{b.source, key, key + 1}.appendRows(sample)
+	}
+	return sample
 }
 
 // rowGenerator is the COPY data of a batch that is too large for memory.

@@ -189,3 +189,15 @@ func (i *Import) ListNeededParts(ctx context.Context, shardIndex uint32) (partIn
 	}
 	return partIndexes, nil
 }
+
+// Claim returns 0, 1, 2 and so on, each to one caller. Clients that can send any part use it to divide them.
+func (i *Import) Claim(ctx context.Context) (uint64, error) {
+	reply, err := i.job.Update(ctx, &metapb.UpdateJobRequest{ExpectedState: job.StateLoading, AddedClaimCount: 1})
+	if err != nil {
+		return 0, err
+	}
+	if !reply.Applied {
+		return 0, job.NewStateError(reply.Job)
+	}
+	return reply.Job.ClaimCount - 1, nil
+}

@@ -12,13 +12,9 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
-	"ordex.invalid/ordex.git/internal/data/sortedrun"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 )
-
-// minSenderBytes is the memory with which a part is sent when the gateway has none to spare.
-const minSenderBytes = 4 << 20
 
 // RowSource yields the checked rows of a sample or a part.
 type RowSource interface {
@@ -123,17 +119,12 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 	if err != nil {
 		return nil, err
 	}
-	memoryBytes, err := i.manager.reserveSenderMemory(ctx, plan.GetBatchBytes()*3/2)
+	buffer, err := i.manager.buffers.acquire(ctx, i.manager.pool, plan.GetBatchBytes())
 	if err != nil {
 		return nil, err
 	}
-	defer i.manager.pool.Release(memoryBytes)
-	buffer, err := sortedrun.NewBuffer(memoryBytes * 2 / 3)
-	if err != nil {
-		return nil, err
-	}
-	defer buffer.Close()
-	sender := job.NewSender(ctx, i.manager.client.Node, plan, buffer)
+	defer i.manager.buffers.release(buffer)
+	sender := job.NewSender(ctx, i.manager.client.Node, plan, buffer.Buffer)
 	defer sender.Close()
 	var entry encoding.Entry
 	maximums := make([]int64, len(input.IdentityPositions))
@@ -167,14 +158,4 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 		part.IdentityMaximums[uint32(position)] = maximums[k]
 	}
 	return part, nil
-}
-
-// reserveSenderMemory takes up to preferredBytes from what queries leave of the pool.
-func (m *Manager) reserveSenderMemory(ctx context.Context, preferredBytes int) (int, error) {
-	for byteCount := preferredBytes; byteCount > minSenderBytes; byteCount -= byteCount / 4 {
-		if m.pool.TryReserveSpare(byteCount) {
-			return byteCount, nil
-		}
-	}
-	return minSenderBytes, m.pool.Reserve(ctx, minSenderBytes)
 }

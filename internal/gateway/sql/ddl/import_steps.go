@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,9 @@ func (i *Import) sealIfLoaded(ctx context.Context) error {
 	for _, shard := range shards {
 		partCount += int(shard.PartCount)
 	}
+	if count, err := i.job.CountItems(ctx, job.ItemPart, 0, math.MaxUint64); err != nil || count < partCount {
+		return err
+	}
 	parts, items, err := job.ReadItems[bulkpb.Part](ctx, i.job.Record, job.ItemPart)
 	if err != nil || len(parts) < partCount {
 		return err
@@ -122,8 +126,8 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 	if !bytes.Equal(descriptor, i.definition.TableDescriptor) {
 		return nil, newImportTableChangedError(i.Table.Name)
 	}
-	if err := i.manager.checkEmpty(ctx, reader, current, keySpan{}); err != nil {
-		return nil, err
+	if hasRows, err := i.job.HasEntries(ctx, current.GetPrimaryIndex().ID, reader.Snapshot().Timestamp); hasRows || err != nil {
+		return nil, cmp.Or(err, newNotEmptyError(current))
 	}
 	s := &statement{Transaction: &Transaction{manager: i.manager}, ctx: ctx}
 	next := i.Table.Clone()
@@ -156,9 +160,13 @@ func (s *statement) restartSequenceAfter(restarted *catalog.Sequence, value int6
 func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *catalog.Table, span keySpan) error {
 	s := &statement{Transaction: &Transaction{manager: m}, ctx: ctx, evaluation: &expr.Context{}}
 	return s.scanIndex(reader, table, table.GetPrimaryIndex(), nil, span, func([]types.Datum) error {
-		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `cannot import into table "%s" because it is not empty`, table.Name).
-			WithHint("Use COPY to add rows to it, or TRUNCATE it first.")
+		return newNotEmptyError(table)
 	})
+}
+
+func newNotEmptyError(table *catalog.Table) error {
+	return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `cannot import into table "%s" because it is not empty`, table.Name).
+		WithHint("Use COPY to add rows to it, or TRUNCATE it first.")
 }
 
 func newImportTableChangedError(tableName string) error {

@@ -40,10 +40,11 @@ const idCounterName = "catalog_id"
 
 // Manager decodes and changes the catalog for all sessions of a gateway.
 type Manager struct {
-	client *kv.Client
-	pool   *exec.MemoryPool
-	jobs   *bulk.Client
-	latest atomic.Pointer[catalog.Catalog]
+	client  *kv.Client
+	pool    *exec.MemoryPool
+	jobs    *bulk.Client
+	buffers batchBuffers
+	latest  atomic.Pointer[catalog.Catalog]
 	// privateVersionCount numbers the catalogs that hold uncommitted changes.
 	privateVersionCount atomic.Uint64
 }

@@ -40,6 +40,16 @@ func (p *portal) getImportStatus(arguments []types.Datum) ([][]string, error) {
 		needsSample, strings.Trim(fmt.Sprint(partIndexes), "[]")), err
 }
 
+// claimImportPart takes a job ID.
+func (p *portal) claimImportPart(arguments []types.Datum) ([][]string, error) {
+	job, err := p.engine.services.Schemas.OpenImport(p.getContext(), uint64(arguments[0].Int()))
+	if err != nil {
+		return nil, err
+	}
+	number, err := job.Claim(p.getContext())
+	return formatRow(number), err
+}
+
 // advanceImport takes a job ID.
 func (p *portal) advanceImport(arguments []types.Datum) ([][]string, error) {
 	job, err := p.engine.services.Schemas.OpenImport(p.getContext(), uint64(arguments[0].Int()))
