@@ -1,11 +1,9 @@
 package pushdown
 
 import (
-	"bytes"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
+	"ordex.invalid/ordex.git/internal/base/keytable"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -27,19 +25,16 @@ type Combiner struct {
 	context     *expr.Context
 	top         topKeys
 	groups      []group
-	// indexes finds a group by the hash of its key. lastIndex, the group of the last entry, is tried first.
-	indexes   map[uint64]int
-	lastIndex int
-	// keys holds the keys of the groups, and key that of the last entry.
-	keys, key []byte
-	hasKey    bool
+	// keys numbers the keys of the groups, and key is that of the last entry.
+	keys   keytable.Table
+	key    []byte
+	hasKey bool
 	// counts has the number of values that each accumulator has taken.
 	counts  []int64
 	scratch []byte
 }
 
 type group struct {
-	keyStart, keyEnd int
 	// offset is the argument of AddGroup.
 	offset int
 	// firstAccumulator is negative until an entry is combined.
@@ -52,9 +47,10 @@ func (c *Combiner) Reset(evaluator *Evaluator) {
 		if len(c.groups) > maxRetainedCount || len(c.counts) > maxRetainedCount {
 			c.aggregation.accumulators, *c = nil, Combiner{}
 		}
-		clear(c.indexes)
+		c.keys.Reset()
 		c.top = topKeys{}
-		c.aggregation, c.groups, c.keys, c.counts = nil, c.groups[:0], c.keys[:0], c.counts[:0]
+		c.groups, c.counts = c.groups[:0], c.counts[:0]
+		c.aggregation = nil
 	}
 	if evaluator.current != nil {
 		c.aggregation, c.context = evaluator.current.aggregation, &evaluator.context
@@ -88,10 +84,11 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 		c.key = keyValue.AppendPacked(c.key)
 	}
 	c.hasKey = true
-	if !c.findGroup() || !c.evaluateArguments() {
+	groupIndex, isFound := c.keys.Find(c.key)
+	if !isFound || !c.evaluateArguments() {
 		return false, nil
 	}
-	current := &c.groups[c.lastIndex]
+	current := &c.groups[groupIndex]
 	if current.firstAccumulator < 0 && len(a.Calls) > 0 {
 		if len(c.counts) >= maxAccumulatorCount || !reserve(a.maxPartialBytes) {
 			return false, nil
@@ -128,26 +125,6 @@ func (c *Combiner) evaluateArguments() bool {
 	return true
 }
 
-// findGroup sets lastIndex to the group of c.key, and reports whether there is one.
-func (c *Combiner) findGroup() bool {
-	if len(c.groups) == 0 {
-		return false
-	}
-	if c.hasCurrentKey(c.lastIndex) {
-		return true
-	}
-	index, found := c.indexes[xxhash.Sum64(c.key)]
-	found = found && c.hasCurrentKey(index)
-	if found {
-		c.lastIndex = index
-	}
-	return found
-}
-
-func (c *Combiner) hasCurrentKey(index int) bool {
-	return bytes.Equal(c.keys[c.groups[index].keyStart:c.groups[index].keyEnd], c.key)
-}
-
 // addAccumulators starts the accumulators of a group, and returns the index of the first.
 func (c *Combiner) addAccumulators() int {
 	a, first := c.aggregation, len(c.counts)
@@ -162,21 +139,14 @@ func (c *Combiner) addAccumulators() int {
 	return first
 }
 
-// AddGroup makes the entry that Combine has just refused the first of a group, if there is capacity.
+// AddGroup makes the entry that Combine has just refused the first of a group, unless its key has one or there are too many.
 func (c *Combiner) AddGroup(offset int) {
 	if !c.hasKey || len(c.groups) == maxGroupCount {
 		return
 	}
-	c.lastIndex = len(c.groups)
-	c.groups = append(c.groups, group{keyStart: len(c.keys), keyEnd: len(c.keys) + len(c.key), offset: offset, firstAccumulator: -1})
-	c.keys = append(c.keys, c.key...)
-	if len(c.key) == 0 {
-		return
+	if _, isAdded := c.keys.Add(c.key); isAdded {
+		c.groups = append(c.groups, group{offset: offset, firstAccumulator: -1})
 	}
-	if c.indexes == nil {
-		c.indexes = map[uint64]int{}
-	}
-	c.indexes[xxhash.Sum64(c.key)] = c.lastIndex
 }
 
 // VisitPartials calls visit for each group with a partial result, in order, with its offset.

@@ -161,8 +161,8 @@ func (a *aggregator) emit(index int) (err error) {
 }
 
 func (a *aggregator) reset() {
-	a.groups.reset()
-	a.distinctValues.reset()
+	a.groups.Reset()
+	a.distinctValues.Reset()
 	a.firstRows.close()
 	a.accumulators = a.accumulators[:0]
 	if a.account.usedBytes > a.account.shareBytes {

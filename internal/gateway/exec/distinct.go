@@ -32,6 +32,6 @@ func (d *distinct) next(isRequired bool) (event, error) {
 }
 
 func (d *distinct) close() {
-	d.seen.reset()
+	d.seen.Reset()
 	d.account.releaseAll()
 }

@@ -58,7 +58,7 @@ func (h *hashTable) discardReadAhead() {
 
 func (h *hashTable) close() {
 	h.build.close()
-	h.keys.reset()
+	h.keys.Reset()
 	h.rows.close()
 	h.chains, h.nextRows = resetSlice(h.chains), resetSlice(h.nextRows)
 	h.isBuilt = false
@@ -96,7 +96,7 @@ func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
 	row := t.query.row
 	if !h.isProbed {
 		h.isProbed, h.matchRow = true, endOfChain
-		if index, found := t.keys.find(h.probeKey.encode(row)); found {
+		if index, found := t.keys.Find(h.probeKey.encode(row)); found {
 			h.matchRow = t.chains[index].first
 		}
 	}

@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 
+	"ordex.invalid/ordex.git/internal/base/keytable"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -47,47 +48,14 @@ func (d *runDetector) startsRun(row []types.Datum) bool {
 	return true
 }
 
-// keyOverheadBytes is the memory of a keyTable entry besides its key, at the map's lowest load.
-const keyOverheadBytes = 64
-
 // keyTable numbers distinct keys in order of first appearance.
-type keyTable struct {
-	indexes map[string]int
-	// hasEmptyKey spares the map when there are no key columns, so that the only key is empty.
-	hasEmptyKey bool
-}
-
-// find returns the number of key.
-func (t *keyTable) find(key []byte) (index int, found bool) {
-	if len(key) == 0 {
-		return 0, t.hasEmptyKey
-	}
-	index, found = t.indexes[string(key)]
-	return index, found
-}
+type keyTable struct{ keytable.Table }
 
 // add returns the number of key, and the bytes that adding it took: zero if it was present.
 func (t *keyTable) add(key []byte) (index, byteCount int) {
-	index, found := t.find(key)
-	switch {
-	case found:
-		return index, 0
-	case len(key) == 0:
-		t.hasEmptyKey = true
-		return 0, keyOverheadBytes
-	case t.indexes == nil:
-		t.indexes = map[string]int{}
+	index, isAdded := t.Add(key)
+	if isAdded {
+		byteCount = len(key) + keytable.SlotBytes
 	}
-	index = len(t.indexes)
-	t.indexes[string(key)] = index
-	return index, len(key) + keyOverheadBytes
-}
-
-func (t *keyTable) reset() {
-	// Clearing costs as much as the map's capacity, which never shrinks.
-	if len(t.indexes) > 64 {
-		t.indexes = nil
-	}
-	clear(t.indexes)
-	t.hasEmptyKey = false
+	return index, byteCount
 }

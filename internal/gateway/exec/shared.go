@@ -69,7 +69,7 @@ func (r *sharedResult) close() {
 	r.pipeline.close()
 	clear(r.inputRow.values)
 	r.err = nil
-	r.keys.reset()
+	r.keys.Reset()
 	r.inputs.close()
 	r.rows.close()
 	r.rowStarts = append(resetSlice(r.rowStarts), 0)
@@ -96,7 +96,7 @@ func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 	r := s.result
 	if s.inputIndex < 0 {
 		// Every input is evaluated, so a speculative task may not add one.
-		if _, isFound := r.keys.find(r.key.encode(r.query.row)); !isFound && r.query.budget.isSpeculative {
+		if _, isFound := r.keys.Find(r.key.encode(r.query.row)); !isFound && r.query.budget.isSpeculative {
 			return eventPending, nil
 		}
 		s.inputIndex, err = r.addInput()

@@ -14,6 +14,7 @@ type Scan struct {
 	PageBytes int
 	// RowLimit, unless 0, caps the entries of a page.
 	RowLimit int
+	Reverse  bool
 }
 
 // ReadPage visits the next entries of scan that program passes, which may be none, and advances scan.
@@ -21,7 +22,7 @@ func (r *Reader) ReadPage(ctx context.Context, scan *Scan, program []byte, visit
 	batch := r.NewBatch(1)
 	defer batch.Release()
 	batch.AddSpan(scan.Start, scan.End, scan.RowLimit)
-	batch.Start(Options{Program: program, MaxBytes: scan.PageBytes, Bulk: true})
+	batch.Start(Options{Program: program, MaxBytes: scan.PageBytes, Reverse: scan.Reverse, Bulk: true})
 	if err := batch.Wait(ctx); err != nil {
 		return false, err
 	}
@@ -31,7 +32,10 @@ func (r *Reader) ReadPage(ctx context.Context, scan *Scan, program []byte, visit
 			return false, err
 		}
 	}
-	if scan.PageBytes = max(scan.PageBytes, result.NeededBytes); len(result.ResumeKey) > 0 {
+	scan.PageBytes = max(scan.PageBytes, result.NeededBytes)
+	if len(result.ResumeKey) > 0 && scan.Reverse {
+		scan.End = bytes.Clone(result.ResumeKey)
+	} else if len(result.ResumeKey) > 0 {
 		scan.Start = bytes.Clone(result.ResumeKey)
 	}
 	return result.Status == Complete, nil

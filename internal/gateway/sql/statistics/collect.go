@@ -44,10 +44,11 @@ func Collect(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, read
 	bounds := append(client.ListRangeStarts(indexID), encoding.AppendKeyEnd(encoding.AppendIndexID(nil, indexID)))
 	rangeCount, readRangeCount := len(bounds)-1, 0
 	for _, i := range rand.Perm(rangeCount) {
-		if err := sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1], 0); err != nil {
+		if err := sampleSpan(ctx, reader, rows, kv.Scan{Start: bounds[i], End: bounds[i+1]}); err != nil {
 			return nil, err
 		}
-		if readRangeCount++; rows.estimateScannedCount() >= maxScannedRowCount {
+		readRangeCount++
+		if rows.estimateScannedCount() >= maxScannedRowCount {
 			break
 		}
 	}
@@ -70,24 +71,29 @@ func Collect(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, read
 	return result, nil
 }
 
-// sampleRangeStarts returns the first rows of evenly spaced ranges.
+// sampleRangeStarts returns the first rows of evenly spaced ranges, and the last rows of the table.
 func sampleRangeStarts(ctx context.Context, reader *kv.Reader, table *catalog.Table, bounds [][]byte) (*sample, error) {
 	const maxRangeCount, rowsPerRange = 64, 64
 	rows, err := newSample(table)
 	rangeCount := len(bounds) - 1
 	for step, stepCount := 0, min(rangeCount, maxRangeCount); step < stepCount && err == nil; step++ {
 		i := step * (rangeCount - 1) / (stepCount - 1)
-		err = sampleSpan(ctx, reader, rows, bounds[i], bounds[i+1], rowsPerRange)
+		err = sampleSpan(ctx, reader, rows, kv.Scan{Start: bounds[i], End: bounds[i+1], RowLimit: rowsPerRange})
+		rows.endCluster()
+	}
+	if err == nil {
+		err = sampleSpan(ctx, reader, rows, kv.Scan{Start: bounds[rangeCount-1], End: bounds[rangeCount], RowLimit: rowsPerRange, Reverse: true})
+		rows.endCluster()
 	}
 	return rows, err
 }
 
-// sampleSpan adds the entries from start up to end to rows. The stores send only those that it may keep.
-// With a rowLimit other than 0 it reads one reply.
-func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, start, end []byte, rowLimit int) error {
-	scan := kv.Scan{Start: start, End: end, PageBytes: pageBytes, RowLimit: rowLimit}
+// sampleSpan adds the entries of scan to rows. The stores send only those that it may keep.
+// With a RowLimit other than 0 it reads one reply.
+func sampleSpan(ctx context.Context, reader *kv.Reader, rows *sample, scan kv.Scan) error {
+	scan.PageBytes = pageBytes
 	for {
-		if isComplete, err := reader.ReadPage(ctx, &scan, pushdown.NewSampleProgram(rows.level), rows.addEntry); isComplete || err != nil || rowLimit > 0 {
+		if isComplete, err := reader.ReadPage(ctx, &scan, pushdown.NewSampleProgram(rows.level), rows.addEntry); isComplete || err != nil || scan.RowLimit > 0 {
 			return err
 		}
 	}

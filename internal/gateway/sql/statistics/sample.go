@@ -36,9 +36,11 @@ type sample struct {
 	levels []uint8
 	hashes []uint64
 	// scaled parallels hashes. It has catalog.ConvertToScale of each value, or NaN.
-	scaled  []float64
-	row     []types.Datum
-	scratch []byte
+	scaled []float64
+	// clusterEnds has the length of scaled after each run of adjacent rows, if the sample consists of such runs.
+	clusterEnds []int
+	row         []types.Datum
+	scratch     []byte
 }
 
 func newSample(table *catalog.Table) (*sample, error) {
@@ -109,20 +111,6 @@ func (s *sample) estimateTable(scannedFraction float64) *catalog.Statistics {
 	return result
 }
 
-func (s *sample) buildHistogram(position int) (bounds []float64) {
-	var values []float64
-	for index := position; index < len(s.scaled); index += len(s.row) {
-		if value := s.scaled[index]; !math.IsNaN(value) && !math.IsInf(value, 0) {
-			values = append(values, value)
-		}
-	}
-	slices.Sort(values)
-	for part := 0; part <= histogramPartCount && len(values) > histogramPartCount; part++ {
-		bounds = append(bounds, values[part*(len(values)-1)/histogramPartCount])
-	}
-	return bounds
-}
-
 // estimateColumn applies the Duj1 estimator of Haas and Stokes to a sample of a column of rowCount rows.
 func estimateColumn(hashes []uint64, rowCount float64) (result catalog.ColumnStatistics) {
 	counts := map[uint64]int{}
@@ -131,7 +119,8 @@ func estimateColumn(hashes []uint64, rowCount float64) (result catalog.ColumnSta
 	}
 	result.NullFraction = float64(counts[nullHash]) / float64(max(len(hashes), 1))
 	sampledCount := float64(len(hashes) - counts[nullHash])
-	if delete(counts, nullHash); sampledCount == 0 {
+	delete(counts, nullHash)
+	if sampledCount == 0 {
 		return result
 	}
 	singletonCount := 0.0

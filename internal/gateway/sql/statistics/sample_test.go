@@ -58,3 +58,21 @@ func TestSampleEstimatesASkewedTable(t *testing.T) {
 	require.InEpsilon(t, 10*rowCount, extrapolated.Columns[0].DistinctCount, 0.03)
 	require.InDelta(t, 10, extrapolated.Columns[2].DistinctCount, 0.01)
 }
+
+func TestHistogramInterpolatesBetweenTheRangesOfAGrowingColumn(t *testing.T) {
+	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE events (id bigint PRIMARY KEY, shard int)").GetTable("events")
+	rows, err := newSample(table)
+	require.NoError(t, err)
+	layout := table.GetPrimaryIndex().Layout
+	for start := int64(0); start <= 4e6; start += 1e6 {
+		for offset := range int64(64) {
+			row := []types.Datum{types.NewInt(start + offset), types.NewInt(offset)}
+			key, _ := layout.AppendKey(nil, row)
+			require.NoError(t, rows.addEntry(key, layout.AppendValue(nil, row)))
+		}
+		rows.endCluster()
+	}
+	ids, shards := catalog.ColumnStatistics{Histogram: rows.buildHistogram(0)}, catalog.ColumnStatistics{Histogram: rows.buildHistogram(1)}
+	require.InDelta(t, 0.9, ids.GetFractionBelow(3.6e6), 0.01)
+	require.InDelta(t, 0.25, shards.GetFractionBelow(16), 0.03)
+}

@@ -43,6 +43,8 @@ type driverFacts struct {
 	keySlots, filterSlots logical.SlotSet
 	// orderLevel is 0 if the plan reads all matches before its first row, and grows with the part of the order that it gives.
 	orderLevel int
+	// isChildScan reports that the driver has no filter but the join with its parent table.
+	isChildScan bool
 }
 
 func (p *queryPlan) describeDriver() driverFacts {
@@ -74,7 +76,7 @@ func (p *queryPlan) describeDriver() driverFacts {
 	facts.keySlots.KeepOnly(node.outputs)
 	facts.filterSlots.KeepOnly(node.outputs)
 	if facts.filterSlots.IsEmpty() && g.isChildTable(node) {
-		facts.filterSlots = node.outputs
+		facts.filterSlots, facts.isChildScan = node.outputs, true
 	}
 	return facts
 }
@@ -150,6 +152,13 @@ func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
 		(usage.executionCount > maxScanCount || p.describeDriver().orderLevel < 2) {
 		return false
 	}
+	// The preferred plan reads that driver whole too.
+	if best.hasChoice(func(choice *joinChoice) bool {
+		return choice.isHashed && p.joins.driver != nil && choice.node == p.joins.driver.node
+	}) &&
+		p.graph.query.IsGrouped {
+		return false
+	}
 	return !p.hasRepeatedScan && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
 }
 
@@ -206,6 +215,12 @@ func limitCompetitors(chosen []driverFacts) []driverFacts {
 	isOrdered := func(facts driverFacts) bool { return facts.orderLevel > 1 }
 	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
 		if isOrdered(chosen[index]) && chosen[index].keySlots.IsEmpty() && slices.ContainsFunc(chosen[:index], isOrdered) {
+			chosen = slices.Delete(chosen, index, index+1)
+		}
+	}
+	isChildScan := func(facts driverFacts) bool { return facts.isChildScan }
+	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
+		if isChildScan(chosen[index]) && !isOrdered(chosen[index]) && hasStatistics(chosen[index].table) && slices.ContainsFunc(chosen[:index], isChildScan) {
 			chosen = slices.Delete(chosen, index, index+1)
 		}
 	}
