@@ -12,6 +12,9 @@ import (
 func (s *server) registerLockHandlers() {
 	s.handleBlocking(metapb.MethodWaitForLock, newLeaderHandler(s, (*leader).waitForLock))
 	s.handleInline(metapb.MethodReleaseLocks, newLeaderHandler(s, (*leader).releaseLocks))
+	s.handleInline(metapb.MethodGetLastWrite, newHandler(func(_ context.Context, request *metapb.LastWriteRequest) (*metapb.LastWriteReply, error) {
+		return s.machine.GetLastWrite(request)
+	}))
 }
 
 func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {

@@ -19,3 +19,10 @@ func (c *Client) ReleaseLocks(ctx context.Context, request *metapb.LockReleaseRe
 
 // Retain adds a pin, for a caller that already holds one.
 func (s *Snapshot) Retain() { s.pinCount.Add(1) }
+
+// GetLastWrite returns the timestamp of the last commit that used one of the tables, or 0.
+func (c *Client) GetLastWrite(ctx context.Context, request *metapb.LastWriteRequest) (uint64, error) {
+	reply := &metapb.LastWriteReply{}
+	err := c.callProto(ctx, metapb.MethodGetLastWrite, urgentProbeDelay, request, reply)
+	return reply.Timestamp, err
+}

@@ -16,6 +16,9 @@ const (
 	MethodReleaseLocks transport.Method = 122 // LockReleaseRequest; Empty
 )
 
+// MethodGetLastWrite stands in for a table lock: LastWriteRequest; LastWriteReply.
+const MethodGetLastWrite transport.Method = 123
+
 // NewTransactionRef returns the reference to the owner of intents.
 func NewTransactionRef(record *storepb.Transaction) *TransactionRef {
 	return &TransactionRef{Id: record.GetId(), GatewayId: record.GetGatewayId(), Snapshot: record.GetSnapshot()}

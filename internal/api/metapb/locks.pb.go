@@ -356,6 +356,103 @@ func (x *LockWaitReply) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+// LastWriteRequest asks for the last commit that used one of some tables, as of timestamp or later.
+type LastWriteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableIds      []uint32               `protobuf:"varint,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastWriteRequest) Reset() {
+	*x = LastWriteRequest{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastWriteRequest) ProtoMessage() {}
+
+func (x *LastWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastWriteRequest.ProtoReflect.Descriptor instead.
+func (*LastWriteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LastWriteRequest) GetTableIds() []uint32 {
+	if x != nil {
+		return x.TableIds
+	}
+	return nil
+}
+
+func (x *LastWriteRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type LastWriteReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastWriteReply) Reset() {
+	*x = LastWriteReply{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastWriteReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastWriteReply) ProtoMessage() {}
+
+func (x *LastWriteReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastWriteReply.ProtoReflect.Descriptor instead.
+func (*LastWriteReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastWriteReply) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_internal_api_metapb_locks_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_locks_proto_rawDesc = "" +
@@ -381,7 +478,12 @@ const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\rLockWaitReply\x122\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x1a.ordex.meta.LockWaitResultR\x06result\x129\n" +
 	"\vresolutions\x18\x02 \x03(\v2\x17.ordex.store.ResolutionR\vresolutions\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp*\xa8\x01\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"M\n" +
+	"\x10LastWriteRequest\x12\x1b\n" +
+	"\ttable_ids\x18\x01 \x03(\rR\btableIds\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\".\n" +
+	"\x0eLastWriteReply\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp*\xa8\x01\n" +
 	"\x0eLockWaitResult\x12\x1d\n" +
 	"\x19LOCK_WAIT_RESULT_CONTINUE\x10\x00\x12\x1c\n" +
 	"\x18LOCK_WAIT_RESULT_GRANTED\x10\x01\x12\x1c\n" +
@@ -402,32 +504,34 @@ func file_internal_api_metapb_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_api_metapb_locks_proto_goTypes = []any{
 	(LockWaitResult)(0),         // 0: ordex.meta.LockWaitResult
 	(*LockWaitRequest)(nil),     // 1: ordex.meta.LockWaitRequest
 	(*LockReleaseRequest)(nil),  // 2: ordex.meta.LockReleaseRequest
 	(*SequenceRange)(nil),       // 3: ordex.meta.SequenceRange
 	(*LockWaitReply)(nil),       // 4: ordex.meta.LockWaitReply
-	(*storepb.Transaction)(nil), // 5: ordex.store.Transaction
-	(storepb.LockMode)(0),       // 6: ordex.store.LockMode
-	(*storepb.LockHolder)(nil),  // 7: ordex.store.LockHolder
-	(*storepb.Resolution)(nil),  // 8: ordex.store.Resolution
+	(*LastWriteRequest)(nil),    // 5: ordex.meta.LastWriteRequest
+	(*LastWriteReply)(nil),      // 6: ordex.meta.LastWriteReply
+	(*storepb.Transaction)(nil), // 7: ordex.store.Transaction
+	(storepb.LockMode)(0),       // 8: ordex.store.LockMode
+	(*storepb.LockHolder)(nil),  // 9: ordex.store.LockHolder
+	(*storepb.Resolution)(nil),  // 10: ordex.store.Resolution
 }
 var file_internal_api_metapb_locks_proto_depIdxs = []int32{
-	5, // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
-	6, // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
-	7, // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
-	5, // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
-	3, // 4: ordex.meta.LockWaitRequest.released:type_name -> ordex.meta.SequenceRange
-	3, // 5: ordex.meta.LockReleaseRequest.released:type_name -> ordex.meta.SequenceRange
-	0, // 6: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
-	8, // 7: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7,  // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
+	8,  // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
+	9,  // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
+	7,  // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
+	3,  // 4: ordex.meta.LockWaitRequest.released:type_name -> ordex.meta.SequenceRange
+	3,  // 5: ordex.meta.LockReleaseRequest.released:type_name -> ordex.meta.SequenceRange
+	0,  // 6: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
+	10, // 7: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_locks_proto_init() }
@@ -441,7 +545,7 @@ func file_internal_api_metapb_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_locks_proto_rawDesc), len(file_internal_api_metapb_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,3 +136,17 @@ func (m *Machine) GetStatuses(transactions []*metapb.TransactionRef) *metapb.Sta
 	defer m.mutex.RUnlock()
 	return m.state.getStatuses(transactions)
 }
+
+// GetLastWrite answers request if the machine has applied its timestamp.
+func (m *Machine) GetLastWrite(request *metapb.LastWriteRequest) (*metapb.LastWriteReply, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if m.state.view.Timestamp < request.Timestamp {
+		return nil, metapb.ErrRetry
+	}
+	reply := &metapb.LastWriteReply{}
+	for _, tableID := range request.TableIds {
+		reply.Timestamp = max(reply.Timestamp, m.state.lastWrites[tableID])
+	}
+	return reply, nil
+}

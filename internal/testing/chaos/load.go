@@ -56,6 +56,7 @@ var clientKinds = []clientKind{
 	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction, probeBatchAction}, 20 * time.Millisecond, 2},
 	{"writer", []action{advanceAction, advanceLockedAction}, 40 * time.Millisecond, 2},
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
+	{"referrer", []action{changeReferenceAction, changeReferenceAction, findOrphansAction}, 20 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
 	{"subscriber", []action{readFeedsAction}, 500 * time.Millisecond, 1},
@@ -69,8 +70,8 @@ var clientKinds = []clientKind{
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction}
-	finalReads  = []action{pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
+	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction}
+	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
 )
 
 // load holds what the clients of a run share.

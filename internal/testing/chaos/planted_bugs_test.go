@@ -39,6 +39,21 @@ var frequentMerges = []string{"--settle-delay=1ms", "--delta-size=4KiB"}
 
 var plantedBugs = []plantedBug{
 	{
+		name: "find_children_at_old_snapshot", path: "internal/gateway/sql/transaction/foreign_keys.go",
+		old: "if statement.NeedsNewSnapshot && h.HasSnapshot() {", new: "if false {",
+		promise: history.Snapshot,
+	},
+	{
+		name: "ignore_shared_locks", path: "internal/store/intents/holders.go",
+		old: "if mode.ConflictsWith(", new: "if mode > storepb.LockMode_LOCK_MODE_SHARE && mode.ConflictsWith(",
+		promise: history.Snapshot,
+	},
+	{
+		name: "undo_only_answered_prepares", path: "internal/gateway/kv/transaction/groups.go",
+		old: "if group.sequence > sequence || group.unansweredCount > 0 {", new: "if group.sequence > sequence {",
+		promise: history.Snapshot,
+	},
+	{
 		name: "insert_ignores_files", path: "internal/store/mvcc/lookup.go", // I19
 		old: "	if c.insertCheck == nil {", new: "	if c.insertCheck = new(storepb.InsertCheck); false {",
 		storeFlags: frequentMerges, promise: history.Snapshot,

@@ -24,6 +24,8 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_claims", "CREATE TABLE chaos_claims (id bigint PRIMARY KEY, name bigint NOT NULL, serial_number bigserial)", keySpace},
 	{"", "CREATE UNIQUE INDEX chaos_claims_by_name ON chaos_claims (name)", keySpace},
 	{"chaos_batches", "CREATE TABLE chaos_batches (id bigint PRIMARY KEY, batch bigint NOT NULL, payload text NOT NULL)", keySpace},
+	{"chaos_parents", "CREATE TABLE chaos_parents (id bigint PRIMARY KEY)", keySpace},
+	{"chaos_references", "CREATE TABLE chaos_references (id bigint PRIMARY KEY, parent_id bigint NOT NULL REFERENCES chaos_parents ON DELETE CASCADE)", keySpace},
 	// It starts in one range, which is long enough for a scan to need several steps.
 	{"chaos_feeds", "CREATE TABLE chaos_feeds (feed_id bigint, position bigint, PRIMARY KEY (feed_id, position))", keySpace},
 }
@@ -45,7 +47,7 @@ func listTableNames() []string {
 // createSchema replaces the chaos tables with new ones that hold version 0 of every stream.
 func (c *client) createSchema(ctx context.Context) error {
 	for _, name := range listTableNames() {
-		if _, err := c.execute(ctx, "DROP TABLE IF EXISTS "+name); err != nil {
+		if _, err := c.execute(ctx, "DROP TABLE IF EXISTS "+name+" CASCADE"); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,9 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		}
 		rowCount += tableRowCount
 	}
+	if err := writeForeignKeys(ctx, connection, output); err != nil {
+		return 0, fmt.Errorf("dump foreign keys: %w", err)
+	}
 	fmt.Fprintf(output, "\n"+trailerFormat, rowCount)
 	return rowCount, output.Flush()
 }
@@ -73,7 +76,7 @@ func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, tab
 	}
 	fmt.Fprint(output, endOfDataLine)
 	indexes, err := queryPairs(ctx, connection, `SELECT indexname, indexdef FROM pg_indexes WHERE tablename = $1
-		AND NOT EXISTS (SELECT 1 FROM pg_constraint WHERE conname = indexname AND contype <> 'c') ORDER BY 1`, table.Name)
+		AND NOT EXISTS (SELECT 1 FROM pg_constraint WHERE conname = indexname AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
 	if err != nil {
 		return 0, err
 	}
@@ -102,4 +105,15 @@ func writeIdentityRestarts(ctx context.Context, connection *pgx.Conn, output io.
 		fmt.Fprintf(output, "ALTER TABLE %s ALTER COLUMN %s RESTART WITH %d;\n", table, name, next)
 	}
 	return nil
+}
+
+// writeForeignKeys follows all tables, so that their order does not matter.
+func writeForeignKeys(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
+	rows, _ := connection.Query(ctx, `SELECT relname, conname, pg_get_constraintdef(k.oid)
+		FROM pg_constraint k JOIN pg_class t ON t.oid = conrelid WHERE contype = 'f' ORDER BY 1, 2`)
+	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ TableName, Name, Definition string }])
+	for _, key := range keys {
+		fmt.Fprintf(output, "ALTER TABLE %s ADD CONSTRAINT %s %s;\n", pgx.Identifier{key.TableName}.Sanitize(), pgx.Identifier{key.Name}.Sanitize(), key.Definition)
+	}
+	return err
 }

@@ -20,7 +20,8 @@ CREATE INDEX odd_by_time ON "odd;
 name" (at DESC NULLS LAST) INCLUDE (amount);
 INSERT INTO "odd;
 name" (note, amount, data, ratio, at) VALUES (DEFAULT, 1.5, '\x00ff', 0.1, now()), ('\.', NULL, '', 'NaN', 'infinity');
-CREATE TABLE debits (amount int, padding text);
+CREATE TABLE debits (amount int, padding text REFERENCES "odd;
+name" (note) ON DELETE SET NULL);
 CREATE TABLE credits (amount int, padding text);
 INSERT INTO credits SELECT 0, repeat('x', 1000) FROM generate_series(1, 5000)`
 
@@ -47,7 +48,7 @@ func TestDumpAndRestore(t *testing.T) {
 	require.NoError(t, err)
 
 	restore := func(dsn, text string) (int64, error) { return Restore(t.Context(), dsn, strings.NewReader(text), 3) }
-	client.MustRun("DROP TABLE credits, \"odd;\nname\"")
+	client.MustRun("DROP TABLE credits, \"odd;\nname\" CASCADE")
 	_, err = restore(dsn, dump.String())
 	require.Equal(t, "42P07", sqltest.GetCode(err))
 	client.Expect("SELECT name FROM ordex_tables; DROP TABLE debits", "debits\nDROP TABLE")
@@ -67,6 +68,7 @@ func TestDumpAndRestore(t *testing.T) {
 		// The gateway may have reserved 21, and a dump cannot tell that from a deleted row.
 		client.Expect("INSERT INTO \"odd;\nname\" (note) VALUES ('next') RETURNING id IN (21, 31)", "t\nINSERT 0 1")
 		client.Expect("INSERT INTO \"odd;\nname\" (note, amount) VALUES ('bad', -1)", "ERROR 23514")
+		client.Expect("INSERT INTO debits VALUES (0, 'absent')", "ERROR 23503")
 	}
 	t.Run("into Ordex", func(t *testing.T) { verifyRestore(t, dsn) })
 	t.Run("into PostgreSQL", func(t *testing.T) { verifyRestore(t, clustertest.StartPostgres(t, "timezone=UTC").DSN) })

@@ -143,3 +143,18 @@ func (t *Transaction) resolve(commitTimestamp uint64) {
 	resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
 	t.client.resolver.add(t.groups.listIDs(), queuedResolution{resolution, t.footprint.getSample()})
 }
+
+// CheckNoWrites fails if a change with RequiresNoWrites of these tables could not commit as of the reader's snapshot.
+func (t *Transaction) CheckNoWrites(ctx context.Context, tableIDs []uint32) error {
+	timestamp := t.reader.Snapshot().Timestamp
+	if len(tableIDs) == 0 || timestamp == t.identity.Snapshot {
+		return nil
+	}
+	callContext, cancel := context.WithTimeout(ctx, t.client.UnavailableTimeout)
+	defer cancel()
+	lastWrite, err := t.client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: tableIDs, Timestamp: timestamp})
+	if lastWrite > t.identity.Snapshot {
+		return errTableWritten
+	}
+	return route.ConvertMetaError(ctx, err)
+}

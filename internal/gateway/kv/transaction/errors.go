@@ -29,6 +29,7 @@ var (
 	errAborted       = errConflict.WithDetail("The transaction was aborted for a range move, or because meta had lost contact with its gateway.")
 	errEpochChanged  = newRetryError("A replication group that held its writes was re-formed.")
 	errTableChanged  = newRetryError("A table that it used was altered or dropped.")
+	errTableWritten  = newRetryError("Another transaction wrote to a table from whose rows it has derived an index or a constraint.")
 	errRangeFrozen   = newRetryError("A range that it writes stayed frozen for a move.")
 	errCommitUnknown = sqlerror.New(pgerrcode.StatementCompletionUnknown, "the outcome of the commit is unknown").
 				WithHint("Read the data to learn whether the transaction committed.")

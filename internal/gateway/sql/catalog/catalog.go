@@ -34,6 +34,8 @@ func CheckDatabase(name string) error {
 type Catalog struct {
 	Version uint64
 	tables  map[string]*Table
+	// references has the foreign keys by the names of both their tables.
+	references map[string][]*Reference
 }
 
 // New returns a catalog of tables whose layouts are built.
@@ -42,6 +44,7 @@ func New(version uint64, tables []*Table) *Catalog {
 	for _, table := range tables {
 		result.tables[table.Name] = table
 	}
+	result.collectReferences(tables)
 	return result
 }
 

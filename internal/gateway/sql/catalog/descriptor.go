@@ -14,6 +14,8 @@ const (
 	baseFormatVersion = 1
 	// bucketFormatVersion marks a table with hash buckets, so that a gateway that would ignore them refuses it.
 	bucketFormatVersion = 2
+	// foreignKeyFormatVersion does the same for foreign keys.
+	foreignKeyFormatVersion = 3
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -26,13 +28,16 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index.BucketCount > 0 }) {
 		version = bucketFormatVersion
 	}
+	if len(t.ForeignKeys) > 0 {
+		version = foreignKeyFormatVersion
+	}
 	return append([]byte{version}, body...), nil
 }
 
 // DecodeDescriptor returns the table that descriptor describes, with its layouts built.
 func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, error) {
-	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > bucketFormatVersion {
-		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, bucketFormatVersion)
+	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > foreignKeyFormatVersion {
+		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, foreignKeyFormatVersion)
 	}
 	table := &Table{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], table); err != nil {

@@ -16,8 +16,9 @@ type Table struct {
 	// Columns is in row order. A column's position never changes.
 	Columns []Column `json:"columns"`
 	// Indexes starts with the primary index.
-	Indexes []*Index `json:"indexes"`
-	Checks  []Check  `json:"checks,omitempty"`
+	Indexes     []*Index     `json:"indexes"`
+	Checks      []Check      `json:"checks,omitempty"`
+	ForeignKeys []ForeignKey `json:"foreign_keys,omitempty"`
 	// Statistics is nil until ANALYZE has run.
 	Statistics *Statistics `json:"statistics,omitempty"`
 }
@@ -158,11 +159,12 @@ func (t *Table) ListVisibleColumns() []int {
 	return positions
 }
 
-// Clone returns a copy of t whose columns, indexes and checks the caller may change.
+// Clone returns a copy of t whose columns, indexes and constraints the caller may change.
 func (t *Table) Clone() *Table {
 	clone := *t
 	clone.Columns = slices.Clone(t.Columns)
 	clone.Checks = slices.Clone(t.Checks)
+	clone.ForeignKeys = slices.Clone(t.ForeignKeys)
 	clone.Indexes = make([]*Index, len(t.Indexes))
 	for i, index := range t.Indexes {
 		clone.Indexes[i] = new(*index)

@@ -42,6 +42,8 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		err = s.restartIdentity(next, command.Name, command.Def.GetList().Items)
 	case pg.AlterTableType_AT_DropConstraint:
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
+	case pg.AlterTableType_AT_ValidateConstraint:
+		return s.validateConstraint(table, command.Name)
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
 		return s.addConstraintToRows(table, tableConstraint{constraint, listNames(constraint.Keys)})
@@ -50,10 +52,11 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	default:
 		return sqlerror.NewUnsupported("the ALTER TABLE action " + strings.TrimPrefix(command.Subtype.String(), "AT_"))
 	}
-	if err == nil {
-		s.replaceTable(table, next, false)
+	if err != nil {
+		return err
 	}
-	return err
+	s.replaceTable(table, next, false)
+	return s.dropDanglingForeignKeys(command.Behavior)
 }
 
 // addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value.
@@ -177,6 +180,8 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
 	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
 		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
+	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:
+		return s.addForeignKey(table.Name, constraint)
 	case constraint.SkipValidation:
 		return sqlerror.NewUnsupported("NOT VALID")
 	}
@@ -189,16 +194,16 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 }
 
 func (s *statement) dropConstraint(table *catalog.Table, name string, isOptional bool) error {
-	index, checkCount := table.FindIndex(name), len(table.Checks)
+	index, previousCount := table.FindIndex(name), len(table.Checks)+len(table.ForeignKeys)
+	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Name == name })
 	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
 	switch {
 	case index == table.GetPrimaryIndex():
 		return sqlerror.NewUnsupported("dropping a primary key")
 	case index != nil && index.IsConstraint:
 		removeIndex(table, index.ID)
-	case len(table.Checks) == checkCount:
-		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedObject,
-			`constraint "%s" of relation "%s" does not exist`, name, table.Name), isOptional)
+	case len(table.Checks)+len(table.ForeignKeys) == previousCount:
+		return s.skipOrFail(newUndefinedConstraintError(table, name), isOptional)
 	}
 	return nil
 }

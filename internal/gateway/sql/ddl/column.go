@@ -34,8 +34,7 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 		return nil, err
 	}
 	isDeclaredNullable := false
-	for _, element := range node.Constraints {
-		constraint := element.GetConstraint()
+	for _, constraint := range listColumnConstraints(node) {
 		if err := checkConstraintClauses(constraint); err != nil {
 			return nil, err
 		}
@@ -46,7 +45,7 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 			column.NotNull = true
 		case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
 			err = s.addDefault(&column, constraint)
-		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK:
+		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_FOREIGN:
 			constraints = append(constraints, tableConstraint{constraint, []string{column.Name}})
 		}
 		if err != nil {

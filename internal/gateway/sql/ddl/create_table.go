@@ -18,7 +18,7 @@ import (
 // hiddenKeyName is the name of the key column of a table without a primary key.
 const hiddenKeyName = "rowid"
 
-// tableConstraint is a PRIMARY KEY, UNIQUE or CHECK constraint, declared on a column or on the table.
+// tableConstraint is a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint, declared on a column or on the table.
 type tableConstraint struct {
 	*pg.Constraint
 	keyNames []string
@@ -71,6 +71,14 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		}
 	}
 	s.replaceTable(nil, table, false)
+	for _, constraint := range constraints {
+		if constraint.Contype != pg.ConstrType_CONSTR_FOREIGN {
+			continue
+		}
+		if err := s.addForeignKey(table.Name, constraint); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -100,7 +108,6 @@ func (s *statement) addElements(table *catalog.Table, elements []*pg.Node) (cons
 func checkConstraintClauses(constraint *pg.Constraint) error {
 	switch kind := constraint.Contype; {
 	case kind == pg.ConstrType_CONSTR_FOREIGN:
-		return sqlerror.NewUnsupported("a foreign key constraint")
 	case kind == pg.ConstrType_CONSTR_EXCLUSION:
 		return sqlerror.NewUnsupported("an exclusion constraint")
 	case kind == pg.ConstrType_CONSTR_GENERATED:
@@ -202,9 +209,7 @@ func addCheck(table *catalog.Table, constraint *pg.Constraint) error {
 	if err != nil {
 		return err
 	}
-	isTaken := func(name string) bool {
-		return table.FindIndex(name) != nil || slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
-	}
+	isTaken := func(name string) bool { return isConstraintNameTaken(table, name) }
 	name := constraint.Conname
 	if name == "" {
 		parts := []string{table.Name}
@@ -213,7 +218,7 @@ func addCheck(table *catalog.Table, constraint *pg.Constraint) error {
 		}
 		name = chooseName(parts, "check", isTaken)
 	} else if isTaken(name) {
-		return sqlerror.Newf(pgerrcode.DuplicateObject, `constraint "%s" for relation "%s" already exists`, name, table.Name)
+		return newDuplicateConstraintError(table, name)
 	}
 	// PostgreSQL tests the constraints in name order.
 	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text})

@@ -64,8 +64,6 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	client.MustRun("CREATE TABLE parent (id int PRIMARY KEY, a int)")
 	for _, text := range []string{
-		"CREATE TABLE child (id int REFERENCES parent)",
-		"CREATE TABLE child (id int, FOREIGN KEY (id) REFERENCES parent)",
 		"CREATE TABLE child (id int UNIQUE DEFERRABLE)",
 		"CREATE TABLE child (id int UNIQUE NULLS NOT DISTINCT)",
 		"CREATE TABLE child (id int, EXCLUDE (id WITH =))",
@@ -75,7 +73,6 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		"CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
 		"CREATE INDEX ON parent ((a + 1))",
 		"ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
-		"ALTER TABLE parent ADD COLUMN b int REFERENCES parent",
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
 		"ALTER TABLE parent DROP COLUMN a",
 		"CREATE VIEW everything AS SELECT 1",

@@ -39,7 +39,7 @@ func (s *statement) dropObjects(node *pg.DropStmt) error {
 			return err
 		}
 	}
-	return nil
+	return s.dropDanglingForeignKeys(node.Behavior)
 }
 
 func (s *statement) dropTable(name string, isOptional bool) error {
@@ -82,11 +82,11 @@ func removeIndex(table *catalog.Table, id uint32) {
 
 // truncateTables gives every index a new ID. Older snapshots still read the old ones.
 func (s *statement) truncateTables(node *pg.TruncateStmt) error {
-	for _, relation := range node.Relations {
-		table, err := s.resolveTable(relation.GetRangeVar())
-		if err != nil {
-			return err
-		}
+	tables, err := s.listTruncatedTables(node)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
 		next := table.Clone()
 		next.Statistics = nil
 		next.Indexes = slices.DeleteFunc(next.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })

@@ -30,3 +30,13 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	}
 	return t.schema, nil
 }
+
+// ListScannedTableIDs returns the tables whose changes hold only for as long as no other transaction writes to them.
+func (t *Transaction) ListScannedTableIDs() (tableIDs []uint32) {
+	for id, change := range t.changes {
+		if change.requiresNoWrites && change.working != nil {
+			tableIDs = append(tableIDs, id)
+		}
+	}
+	return tableIDs
+}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -74,6 +75,9 @@ func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Man
 		}
 		if tableName != "" && table.Name != tableName {
 			continue
+		}
+		if tableName != "" {
+			keepOwnForeignKeys(table, cmp.Or(newTableName, tableName))
 		}
 		if newTableName != "" {
 			renameRestoredTable(table, newTableName)

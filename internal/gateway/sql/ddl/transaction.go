@@ -33,6 +33,8 @@ type Host interface {
 	// UnpinSnapshot ends all reads and writes. The current statement must be the only one of the transaction.
 	UnpinSnapshot()
 	SendNotice(notice *sqlerror.Error)
+	// ValidateForeignKey checks the existing rows, under the catalog with the changes so far.
+	ValidateForeignKey(reference *catalog.Reference) error
 }
 
 // Transaction holds the uncommitted schema changes of one SQL transaction.

@@ -38,7 +38,9 @@ func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table,
 // End drops the references to the statement, and all buffers that have grown large.
 func (e *Execution) End() {
 	writer := e.Writer
-	if writer.Sink, writer.writtenBytes = nil, 0; cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
+	writer.Sink, writer.Observer = nil, nil
+	writer.writtenBytes = 0
+	if cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
 		writer = Writer{}
 	}
 	*e = Execution{Writer: writer}

@@ -94,10 +94,11 @@ func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 }
 
 func (t *Table) describeFailingRow(row []types.Datum) string {
-	return "Failing row contains (" + formatValues(t.Table, t.ListVisibleColumns(), row) + ")."
+	return "Failing row contains (" + FormatValues(t.Table, t.ListVisibleColumns(), row) + ")."
 }
 
-func formatValues(table *catalog.Table, positions []int, row []types.Datum) string {
+// FormatValues returns the values of row at positions, for the detail of an error.
+func FormatValues(table *catalog.Table, positions []int, row []types.Datum) string {
 	values := make([]string, len(positions))
 	for i, position := range positions {
 		values[i] = types.FormatText(table.Columns[position].Type, row[position])
@@ -130,5 +131,5 @@ func DescribeKey(table *catalog.Table, index *catalog.Index, key []byte) string 
 	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, nil, row, new([]byte)) != nil {
 		return description
 	}
-	return description + "=(" + formatValues(table, positions, row) + ")"
+	return description + "=(" + FormatValues(table, positions, row) + ")"
 }

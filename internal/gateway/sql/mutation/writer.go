@@ -25,9 +25,16 @@ type Sink interface {
 	Lock(key []byte, mode storepb.LockMode)
 }
 
+// RowObserver learns of each changed row. oldRow is nil for an insert, and newRow for a deletion.
+type RowObserver interface {
+	ObserveRow(oldRow, newRow []types.Datum)
+}
+
 // Writer encodes index entries into Sink. It checks no constraint other than the size limits.
 type Writer struct {
 	Sink Sink
+	// Observer may be nil.
+	Observer RowObserver
 	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
 	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
@@ -41,6 +48,7 @@ func (w *Writer) TakeWrittenBytes() (byteCount int) {
 
 // InsertRow writes the entries of a new row.
 func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
+	w.observeRow(nil, row)
 	for _, index := range table.Indexes {
 		if err := w.InsertEntry(index, row); err != nil {
 			return err
@@ -61,6 +69,7 @@ func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
 // UpdateRow replaces the entries that differ between oldRow and newRow. It always writes the primary
 // entry, so that two updates of a row conflict. A change of a unique key also conflicts with KEY SHARE.
 func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) error {
+	w.observeRow(oldRow, newRow)
 	changesKey := false
 	for i, index := range table.Indexes {
 		isUnique, err := w.encodeEntry(index, newRow)
@@ -91,10 +100,17 @@ func (w *Writer) lockTableRow(table *catalog.Table, row []types.Datum, mode stor
 
 // DeleteRow deletes the entries of row.
 func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
+	w.observeRow(row, nil)
 	for _, index := range table.Indexes {
 		w.key, _ = index.Layout.AppendKey(w.key[:0], row)
 		w.writtenBytes += len(w.key)
 		w.Sink.Delete(w.key)
+	}
+}
+
+func (w *Writer) observeRow(oldRow, newRow []types.Datum) {
+	if w.Observer != nil {
+		w.Observer.ObserveRow(oldRow, newRow)
 	}
 }
 

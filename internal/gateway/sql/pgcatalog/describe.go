@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -106,7 +107,25 @@ func describeConstraint(c constraint) row {
 	if c.index != nil {
 		result["conindid"], result["conkey"] = newInt(c.getOID()), newIntArray(c.listColumnNumbers(c.index.ListKeyPositions()))
 	}
+	for _, key := range c.table.references {
+		if c.kind == "f" && key.Name == c.name {
+			maps.Copy(result, describeForeignKey(c.object, key))
+		}
+	}
 	return result
+}
+
+func describeForeignKey(child object, key *catalog.Reference) row {
+	parent, matchType := object{&numberedTable{Table: key.Parent}, key.Parent.FindUniqueIndex(key.ParentColumns)}, "s"
+	if key.IsMatchFull {
+		matchType = "f"
+	}
+	return row{
+		"conkey": newIntArray(child.listColumnNumbers(key.Columns)), "confkey": newIntArray(parent.listColumnNumbers(key.ParentColumns)),
+		"confrelid": newInt(parent.getTableOID()), "conindid": newInt(parent.getOID()), "confmatchtype": types.NewText(matchType),
+		"confupdtype": types.NewText(catalog.ActionCodes[key.OnUpdate]), "confdeltype": types.NewText(catalog.ActionCodes[key.OnDelete]),
+		"condeferrable": types.NewBool(key.IsDeferrable), "condeferred": types.NewBool(key.IsInitiallyDeferred), "convalidated": types.NewBool(!key.IsNotValid),
+	}
 }
 
 func describeSession(s *metapb.Session) row {

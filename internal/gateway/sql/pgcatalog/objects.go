@@ -8,7 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, and CHECK constraints firstCheckOID.
+// The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, and other constraints firstCheckOID.
 const (
 	systemSchemaOID = 11
 	btreeOID        = 403
@@ -24,6 +24,8 @@ const SchemaName = "pg_catalog"
 type numberedTable struct {
 	*catalog.Table
 	firstCheckOID uint32
+	// references has its foreign keys, whose OIDs follow.
+	references []*catalog.Reference
 }
 
 // object is a table, or one of its indexes.
@@ -73,8 +75,8 @@ type Objects struct {
 	tables  []*numberedTable
 	byOID   map[int64]object
 	byName  map[string]object
-	// checks has the CHECK constraints, from firstCheckOID on.
-	checks []catalog.Check
+	// checks has the CHECK constraints and foreign keys, from firstCheckOID on.
+	checks []interface{ FormatConstraint() string }
 }
 
 // latestObjects spares each statement of a client that inspects the catalog from indexing it again.
@@ -87,8 +89,16 @@ func GetObjects(schema *catalog.Catalog) *Objects {
 	}
 	o := &Objects{catalog: schema, byOID: map[int64]object{}, byName: map[string]object{}}
 	for _, descriptor := range schema.ListTables() {
-		table := &numberedTable{descriptor, firstCheckOID + uint32(len(o.checks))}
-		o.tables, o.checks = append(o.tables, table), append(o.checks, table.Checks...)
+		table := &numberedTable{Table: descriptor, firstCheckOID: firstCheckOID + uint32(len(o.checks))}
+		o.tables = append(o.tables, table)
+		for i := range table.Checks {
+			o.checks = append(o.checks, &table.Checks[i])
+		}
+		for _, reference := range schema.ListReferences(table.Name) {
+			if reference.Child == descriptor {
+				o.checks, table.references = append(o.checks, reference), append(table.references, reference)
+			}
+		}
 		for _, member := range listTableAndIndexes(table) {
 			o.byOID[int64(member.getOID())], o.byName[member.getName()] = member, member
 		}
@@ -116,7 +126,7 @@ func listTableAndIndexes(table *numberedTable) []object {
 	return append(listTable(table), listIndexes(table)...)
 }
 
-// constraint is a key, whose object is its index, or a CHECK, whose object is its table.
+// constraint is a key, whose object is its index, or another, whose object is its table.
 type constraint struct {
 	object
 	oid                    uint32
@@ -135,6 +145,10 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 	}
 	for i, check := range table.Checks {
 		constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.FormatConstraint()})
+	}
+	for i, key := range table.references {
+		oid := table.firstCheckOID + uint32(len(table.Checks)+i)
+		constraints = append(constraints, constraint{object{table: table}, oid, key.Name, "f", key.FormatConstraint()})
 	}
 	return constraints
 }

@@ -144,6 +144,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 // insertCopyRows writes and prepares every row of the tracker's reader.
 func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error {
 	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker}
+	writer.Observer = p.transaction.ObserveRows(target.table.Table)
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {

@@ -72,9 +72,7 @@ func (p *portal) startAdmitted(isLast bool) error {
 // start runs the statement up to its first row, which includes all of its writes, and retries a
 // transaction that it began. isLast reports that it ends an implicit transaction.
 func (p *portal) start(isLast bool) error {
-	p.isStarted = true
-	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
-	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(p.backend.GetStartTime()))
+	p.markStarted()
 	isFirst := !p.transaction.IsSnapshotUsed()
 	for attemptCount := 1; ; attemptCount++ {
 		err := p.startWithRestarts(isLast)
@@ -96,12 +94,21 @@ func (p *portal) start(isLast bool) error {
 	}
 }
 
+func (p *portal) markStarted() {
+	p.isStarted = true
+	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
+	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(p.backend.GetStartTime()))
+}
+
 // startWithRestarts repeats the statement, within its transaction, for as long as its writes ask for that.
 // Each restart follows another transaction's progress, so their number needs no limit.
 func (p *portal) startWithRestarts(isLast bool) error {
 	for {
 		p.result = result{rowCount: NoRowCount}
 		err := p.startStatement(p.prepared, isLast)
+		if err == nil && !p.isInternal {
+			err = p.transaction.EnforceForeignKeys()
+		}
 		if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
 			p.portals.closeOthers(p)
 			err = p.transaction.CommitChanges(p.getContext())

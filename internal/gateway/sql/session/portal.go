@@ -29,12 +29,14 @@ type portal struct {
 	// number orders the portals of a session by the time of their opening.
 	number uint64
 	// context starts with the parameterCount parameters of the client, whose bytes are in parameterData.
-	context                 expr.Context
-	parameterCount          int
-	parameterData           []byte
-	parameterMemory         exec.Reservation
-	resultFormats           []types.Format
-	isStarted               bool
+	context         expr.Context
+	parameterCount  int
+	parameterData   []byte
+	parameterMemory exec.Reservation
+	resultFormats   []types.Format
+	isStarted       bool
+	// isInternal marks a statement that enforces a foreign key. Its own changes join those of the client's.
+	isInternal              bool
 	planMemory, valueMemory statementMemory
 	// sizeBytes is the part of the session's state that a named portal is charged.
 	sizeBytes int

@@ -89,6 +89,8 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 		return nil
 	case *pg.Node_TransactionStmt:
 		return p.runTransactionStatement(node.TransactionStmt)
+	case *pg.Node_ConstraintsSetStmt:
+		return p.runSetConstraints(node.ConstraintsSetStmt, isLast)
 	case *pg.Node_VariableSetStmt:
 		return p.runSet(node.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:

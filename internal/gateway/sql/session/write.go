@@ -14,7 +14,7 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if plan.Mutation != nil {
 		command, _, _ = strings.Cut(queryCommands[plan.Kind], " ")
 	}
-	if err := p.transaction.CheckWritable(command); err != nil {
+	if err := p.transaction.CheckWritable(command); err != nil && !p.isInternal {
 		return err
 	}
 	options := kv.Statement{IsRestartable: !p.isFinal}
@@ -42,6 +42,9 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	execution := &p.execution
 	execution.Begin(p.transaction.GetWrites(), plan.Statement, plan.Compiled.target, &p.context)
 	defer execution.End()
+	if plan.Mutation != nil {
+		execution.Observer = p.transaction.ObserveRows(plan.Mutation.Table)
+	}
 	for p.rowCount = 0; ; {
 		row, err := p.query.Next(p.getContext())
 		if err != nil {
@@ -78,7 +81,7 @@ func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, hold
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
 func (p *portal) endWrites(isLast bool) error {
-	if isLast {
+	if isLast && !p.transaction.HasKeyChanges() {
 		return nil
 	}
 	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))

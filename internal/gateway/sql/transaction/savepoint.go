@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
@@ -29,7 +30,8 @@ type savepoint struct {
 	writes                          kv.Savepoint
 	writtenTableCount, writtenBytes int
 	// totalBytes is the memory of this savepoint and the earlier ones.
-	totalBytes int
+	totalBytes  int
+	foreignKeys foreignkey.Queue
 	// schemaChanges is nil if the transaction had none.
 	schemaChanges *ddl.Savepoint
 }
@@ -41,7 +43,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	}
 	added := savepoint{
 		name: name, lastPortalNumber: t.portals.GetLastNumber(), settings: t.settings.GetSavepoint(),
-		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes,
+		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes, foreignKeys: t.foreignKeys,
 	}
 	if t.writes != nil {
 		added.writes = t.writes.GetSavepoint()
@@ -93,7 +95,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 		return err
 	}
 	target := t.savepoints[index]
-	t.savepoints = t.savepoints[:index+1]
+	t.savepoints, t.foreignKeys = t.savepoints[:index+1], target.foreignKeys
 	t.restorePortalsAndSettings(target)
 	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
 	if t.writes != nil {

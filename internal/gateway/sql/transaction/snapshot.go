@@ -61,6 +61,9 @@ func (t *Transaction) UseSnapshot(ctx context.Context) error {
 	if t.schemaChanges == nil {
 		return nil
 	}
+	if err := t.GetWrites().CheckNoWrites(ctx, t.schemaChanges.ListScannedTableIDs()); err != nil {
+		return err
+	}
 	return t.schemaChanges.StageIndexes(ctx)
 }
 
@@ -92,7 +95,8 @@ func (t *Transaction) ReleaseSnapshot() {
 		t.schemaChanges = nil
 	}
 	t.dropSnapshot()
-	t.isSnapshotUsed = false
+	t.isSnapshotUsed, t.keyChanges = false, nil
+	t.foreignKeys.DiscardChecks()
 }
 
 // BeginTentative pins the gateway's latest timestamp while the snapshot call is in flight. EndTentative

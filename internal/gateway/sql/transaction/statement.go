@@ -16,6 +16,7 @@ type statementStart struct {
 // BeginStatement precedes the first attempt of a statement.
 func (t *Transaction) BeginStatement() {
 	t.statement = statementStart{!t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount}
+	t.keyChanges = nil
 }
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
@@ -25,11 +26,7 @@ func (t *Transaction) EndStatement() {
 	}
 }
 
-// hasSnapshotPerStatement is true at READ COMMITTED, unless a new index or constraint was derived from
-// the rows of the current snapshot.
-func (t *Transaction) hasSnapshotPerStatement() bool {
-	return t.settings.Current.IsReadCommitted() && (t.schemaChanges == nil || !t.schemaChanges.RequiresNoWrites())
-}
+func (t *Transaction) hasSnapshotPerStatement() bool { return t.settings.Current.IsReadCommitted() }
 
 // mayChangeSnapshot reports whether the current statement can run again at a later snapshot.
 func (t *Transaction) mayChangeSnapshot() bool {

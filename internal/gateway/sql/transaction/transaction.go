@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 )
@@ -43,6 +44,8 @@ type Portals interface {
 	GetLastNumber() uint64
 	// CloseAfter closes the portals with higher numbers.
 	CloseAfter(number uint64)
+	// RunStatement returns the rows of a statement that enforces a foreign key.
+	RunStatement(statement foreignkey.Statement) ([][]types.Datum, error)
 }
 
 // Transaction is the state of a session's current transaction, implicit or not. One value serves all
@@ -75,6 +78,9 @@ type Transaction struct {
 	// writeMemory covers the buffers of writes.
 	writeMemory                   exec.Reservation
 	writtenBytes, writtenRowCount int
+	// keyChanges are those of the running statement, or nil.
+	keyChanges  *foreignkey.Recorder
+	foreignKeys foreignkey.Queue
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 }
@@ -135,5 +141,6 @@ func (t *Transaction) end(isCommitted bool) {
 	t.ReleaseSnapshot()
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
+	t.foreignKeys = foreignkey.Queue{}
 	t.setStatus(StatusIdle)
 }

@@ -50,7 +50,7 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", t.settings.Current.MaxTransactionBytes).
 			WithHint("Use several transactions, or raise the setting.")
 	}
-	if err := t.writeMemory.GrowTo(ctx, t.services.Pool, t.writes.GetSizeBytes()); err != nil {
+	if err := t.writeMemory.GrowTo(ctx, t.services.Pool, t.writes.GetSizeBytes()+t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()); err != nil {
 		return err
 	}
 	if t.writes.NeedsLargerBuffer() && t.services.Pool.GetReservedBytes() < t.services.Pool.GetLimitBytes()/4 {
@@ -86,6 +86,11 @@ func (t *Transaction) HasChanges() bool { return t.writes != nil || t.schemaChan
 
 // CommitChanges makes the writes and schema changes durable, and releases the snapshot. No query is open.
 func (t *Transaction) CommitChanges(ctx context.Context) error {
+	if t.foreignKeys.HasDeferredChecks() {
+		if err := t.checkDeferredConstraints(ctx); err != nil {
+			return err
+		}
+	}
 	if t.schemaChanges != nil {
 		if err := t.schemaChanges.PrepareCommit(); err != nil {
 			return err

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+)
+
+// Action is what a foreign key does when a referenced key is deleted or changed. Its value is its SQL.
+type Action string
+
+// The actions.
+const (
+	NoAction   Action = ""
+	Restrict   Action = "RESTRICT"
+	Cascade    Action = "CASCADE"
+	SetNull    Action = "SET NULL"
+	SetDefault Action = "SET DEFAULT"
+)
+
+// ActionCodes has the letters by which PostgreSQL's parser and catalogs name the actions.
+var ActionCodes = map[Action]string{NoAction: "a", Restrict: "r", Cascade: "c", SetNull: "n", SetDefault: "d"}
+
+// ForeignKey is a constraint of the referencing table, its child. The parent does not list it.
+type ForeignKey struct {
+	Name string `json:"name"`
+	// Columns and ParentColumns are parallel lists of positions.
+	Columns       []int  `json:"columns"`
+	ParentName    string `json:"parent"`
+	ParentColumns []int  `json:"parent_columns"`
+	OnDelete      Action `json:"on_delete,omitempty"`
+	OnUpdate      Action `json:"on_update,omitempty"`
+	// IsMatchFull refuses a key that is only partly NULL.
+	IsMatchFull         bool `json:"match_full,omitempty"`
+	IsDeferrable        bool `json:"deferrable,omitempty"`
+	IsInitiallyDeferred bool `json:"initially_deferred,omitempty"`
+	// IsNotValid reports that the rows which predate the constraint were not checked.
+	IsNotValid bool `json:"not_valid,omitempty"`
+}
+
+// Reference is a foreign key with its tables in one catalog.
+type Reference struct {
+	*ForeignKey
+	Child, Parent *Table
+}
+
+// FindForeignKey returns the foreign key with the given name, or nil.
+func (t *Table) FindForeignKey(name string) *ForeignKey {
+	for i := range t.ForeignKeys {
+		if t.ForeignKeys[i].Name == name {
+			return &t.ForeignKeys[i]
+		}
+	}
+	return nil
+}
+
+// FindUniqueIndex returns a public unique index on exactly the columns at positions, in any order, or nil.
+func (t *Table) FindUniqueIndex(positions []int) *Index {
+	positions = slices.Sorted(slices.Values(positions))
+	for _, index := range t.ListVisibleIndexes() {
+		if index.Unique && slices.Equal(positions, slices.Sorted(slices.Values(index.ListKeyPositions()))) {
+			return index
+		}
+	}
+	return nil
+}
+
+// ListReferences returns the foreign keys from or to the named table. In the middle of a DROP TABLE, their
+// Parent may be nil.
+func (c *Catalog) ListReferences(tableName string) []*Reference { return c.references[tableName] }
+
+func (c *Catalog) collectReferences(tables []*Table) {
+	c.references = map[string][]*Reference{}
+	for _, child := range tables {
+		for i, key := range child.ForeignKeys {
+			reference := &Reference{&child.ForeignKeys[i], child, c.tables[key.ParentName]}
+			for _, name := range slices.Compact([]string{child.Name, key.ParentName}) {
+				c.references[name] = append(c.references[name], reference)
+			}
+		}
+	}
+}
+
+// FormatColumns returns the quoted names of the columns at positions, with commas between them.
+func (t *Table) FormatColumns(positions []int) string {
+	names := make([]string, len(positions))
+	for i, position := range positions {
+		names[i] = QuoteName(t.Columns[position].Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// FormatConstraint returns the FOREIGN KEY clause.
+func (r *Reference) FormatConstraint() string {
+	text := "FOREIGN KEY (" + r.Child.FormatColumns(r.Columns) + ") REFERENCES " + QuoteName(r.ParentName) + "(" + r.Parent.FormatColumns(r.ParentColumns) + ")"
+	for _, clause := range []struct {
+		isPresent bool
+		text      Action
+	}{
+		{r.IsMatchFull, "MATCH FULL"}, {r.OnUpdate != NoAction, "ON UPDATE " + r.OnUpdate}, {r.OnDelete != NoAction, "ON DELETE " + r.OnDelete},
+		{r.IsDeferrable, "DEFERRABLE"}, {r.IsInitiallyDeferred, "INITIALLY DEFERRED"}, {r.IsNotValid, "NOT VALID"},
+	} {
+		if clause.isPresent {
+			text += " " + string(clause.text)
+		}
+	}
+	return text
+}

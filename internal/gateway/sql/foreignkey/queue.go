@@ -1,0 +1,148 @@
+package foreignkey
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// allConstraints stands for ALL among the names of SET CONSTRAINTS.
+const allConstraints = ""
+
+// Queue holds the deferred checks of a transaction. A copy is a savepoint, since nothing is changed in place.
+type Queue struct {
+	deferred  []*batch
+	sizeBytes int
+	// isDeferredByName has the effects of SET CONSTRAINTS.
+	isDeferredByName map[string]bool
+}
+
+// GetSizeBytes returns the memory of the keys that await a check or an action.
+func (q *Queue) GetSizeBytes() int { return q.sizeBytes }
+
+func (b *batch) getAction() catalog.Action {
+	return [changeCount]catalog.Action{parentDeleted: b.OnDelete, parentUpdated: b.OnUpdate}[b.change]
+}
+
+func (q *Queue) isDeferred(b *batch) bool {
+	if !b.IsDeferrable || b.getAction() != catalog.NoAction {
+		return false
+	}
+	for _, name := range []string{b.Name, allConstraints} {
+		if isDeferred, isSet := q.isDeferredByName[name]; isSet {
+			return isDeferred
+		}
+	}
+	return b.IsInitiallyDeferred
+}
+
+// Enforce follows a statement whose writes are prepared. It runs the actions of its changes, and theirs in turn,
+// and then makes or defers the checks.
+func (q *Queue) Enforce(host Host, changes *Recorder) error {
+	q.sizeBytes += changes.sizeBytes
+	var checks []*batch
+	hasRunAction := false
+	for pending := changes.batches; len(pending) > 0; pending = pending[1:] {
+		b := pending[0]
+		if b.getAction() == catalog.NoAction {
+			checks = append(checks, b)
+			continue
+		}
+		further, err := b.runAction(host)
+		if err != nil {
+			return err
+		}
+		hasRunAction = hasRunAction || b.getAction() != catalog.Restrict
+		q.sizeBytes += further.GetSizeBytes() - b.sizeBytes
+		b.columns = nil
+		pending = append(pending, cmp.Or(further, &Recorder{}).batches...)
+	}
+	return q.checkOrDefer(host, checks, hasRunAction)
+}
+
+// checkOrDefer makes the checks that are due. mayBeOutdated reports that rows may have changed again since their batch.
+func (q *Queue) checkOrDefer(host Host, checks []*batch, mayBeOutdated bool) error {
+	for _, b := range checks {
+		if q.isDeferred(b) {
+			q.deferred = append(q.deferred, b)
+			continue
+		}
+		if err := b.check(host, mayBeOutdated); err != nil {
+			return err
+		}
+		q.sizeBytes -= b.sizeBytes
+	}
+	return nil
+}
+
+// DiscardChecks follows the end of all writes. The effects of SET CONSTRAINTS stay, for a retry.
+func (q *Queue) DiscardChecks() { q.deferred, q.sizeBytes = nil, 0 }
+
+// HasDeferredChecks reports whether a commit must be preceded by SetConstraints.
+func (q *Queue) HasDeferredChecks() bool { return len(q.deferred) > 0 }
+
+// SetConstraints runs SET CONSTRAINTS. No names means ALL.
+func (q *Queue) SetConstraints(host Host, schema *catalog.Catalog, names []string, isDeferred bool) error {
+	modes := map[string]bool{allConstraints: isDeferred}
+	if len(names) > 0 {
+		clear(modes)
+		maps.Copy(modes, q.isDeferredByName)
+	}
+	for _, name := range names {
+		if err := checkDeferrable(schema, name); err != nil {
+			return err
+		}
+		modes[name] = isDeferred
+	}
+	checks := mergeBatches(schema, q.deferred)
+	q.isDeferredByName, q.deferred = modes, nil
+	return q.checkOrDefer(host, checks, true)
+}
+
+func checkDeferrable(schema *catalog.Catalog, name string) error {
+	err := sqlerror.Newf(pgerrcode.UndefinedObject, `constraint "%s" does not exist`, name)
+	for _, table := range schema.ListTables() {
+		if key := table.FindForeignKey(name); key != nil && key.IsDeferrable {
+			return nil
+		} else if key != nil || table.FindIndex(name) != nil {
+			err = sqlerror.Newf(pgerrcode.WrongObjectType, `constraint "%s" is not deferrable`, name)
+		}
+	}
+	return err
+}
+
+// mergeBatches combines the small batches of many statements, and omits those of dropped constraints.
+func mergeBatches(schema *catalog.Catalog, batches []*batch) (merged []*batch) {
+	type batchKind struct {
+		key    *catalog.ForeignKey
+		change change
+	}
+	openBatches := map[batchKind]*batch{}
+	for _, b := range batches {
+		if child, isFound := schema.GetTable(b.Child.Name); !isFound || child.ID != b.Child.ID || child.FindForeignKey(b.Name) == nil {
+			continue
+		}
+		kind := batchKind{b.ForeignKey, b.change}
+		target := openBatches[kind]
+		if target == nil || len(target.columns[0])+len(b.columns[0]) > maxBatchKeyCount || target.sizeBytes >= maxBatchBytes {
+			target = &batch{Reference: b.Reference, change: b.change, columns: make([][]types.Datum, len(b.columns))}
+			openBatches[kind] = target
+			merged = append(merged, target)
+		}
+		for i, values := range b.columns {
+			if target.columns[i] == nil {
+				target.columns[i] = slices.Clip(values)
+			} else {
+				target.columns[i] = append(target.columns[i], values...)
+			}
+		}
+		target.sizeBytes += b.sizeBytes
+	}
+	return merged
+}

@@ -1,0 +1,144 @@
+// Package foreignkey enforces foreign keys.
+//
+// A Recorder collects the keys that a statement's rows add or remove. Once the statement holds its locks,
+// a Queue checks them, and runs their actions, in batches. Each batch is an ordinary statement of the
+// same transaction, so it has the planner's lookup joins and the restarts of READ COMMITTED.
+//
+// A child locks its parent in mode KEY SHARE, so children of one parent wait neither for each other nor
+// for updates of it. Removing a key conflicts with that lock, and looks for children at a snapshot that
+// was taken afterwards, at every isolation level. So one of two such transactions always sees the other.
+package foreignkey
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	maxBatchKeyCount = 1024
+	maxBatchBytes    = 256 << 10
+	// batchOverheadBytes approximates the memory of an empty batch.
+	batchOverheadBytes = 128
+)
+
+type change uint8
+
+const (
+	childWritten change = iota
+	parentDeleted
+	parentUpdated
+	changeCount
+)
+
+// batch holds the keys of one kind of change under one constraint.
+type batch struct {
+	*catalog.Reference
+	change change
+	// columns has the values of each key column. For parentUpdated, those of the new keys follow the old.
+	columns   [][]types.Datum
+	sizeBytes int
+}
+
+// Recorder collects the changes of one attempt of a statement. It implements mutation.RowObserver.
+type Recorder struct {
+	table      *catalog.Table
+	references []*catalog.Reference
+	// openBatches is parallel to references.
+	openBatches [][changeCount]*batch
+	batches     []*batch
+	sizeBytes   int
+}
+
+// NewRecorder returns a recorder of the rows of table, or nil if no foreign key concerns it.
+func NewRecorder(schema *catalog.Catalog, table *catalog.Table) *Recorder {
+	references := schema.ListReferences(table.Name)
+	if len(references) == 0 {
+		return nil
+	}
+	return &Recorder{table: table, references: references, openBatches: make([][changeCount]*batch, len(references))}
+}
+
+// GetSizeBytes returns the memory of the keys. It is 0 if there are none, or r is nil.
+func (r *Recorder) GetSizeBytes() int {
+	if r == nil {
+		return 0
+	}
+	return r.sizeBytes
+}
+
+// ObserveRow records a change. oldRow is nil for an insert, and newRow for a deletion.
+func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
+	for index, reference := range r.references {
+		if positions := reference.ParentColumns; reference.ParentName == r.table.Name && oldRow != nil && countNulls(oldRow, positions) == 0 {
+			if newRow == nil {
+				r.addKey(index, parentDeleted, positions, oldRow)
+			} else if r.isKeyChanged(oldRow, newRow, positions) {
+				r.addKey(index, parentUpdated, positions, oldRow, newRow)
+			}
+		}
+		if positions := reference.Columns; reference.Child.Name == r.table.Name && newRow != nil {
+			// A partly NULL key matches no parent.
+			nullCount := countNulls(newRow, positions)
+			needsParent := nullCount == 0 || reference.IsMatchFull && nullCount < len(positions)
+			if needsParent && (oldRow == nil || r.isKeyChanged(oldRow, newRow, positions)) {
+				r.addKey(index, childWritten, positions, newRow)
+			}
+		}
+	}
+}
+
+func countNulls(row []types.Datum, positions []int) (count int) {
+	for _, position := range positions {
+		if row[position].IsNull() {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Recorder) isDistinct(position int, left, right types.Datum) bool {
+	if left.IsNull() || right.IsNull() {
+		return left.IsNull() != right.IsNull()
+	}
+	return types.GetComparator(r.table.Columns[position].Type)(left, right) != 0
+}
+
+func (r *Recorder) isKeyChanged(oldRow, newRow []types.Datum, positions []int) bool {
+	return slices.ContainsFunc(positions, func(position int) bool { return r.isDistinct(position, oldRow[position], newRow[position]) })
+}
+
+func (r *Recorder) isLastKey(b *batch, row []types.Datum, positions []int) bool {
+	for i, position := range positions {
+		if values := b.columns[i]; r.isDistinct(position, values[len(values)-1], row[position]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Recorder) addKey(referenceIndex int, kind change, positions []int, rows ...[]types.Datum) {
+	b := r.openBatches[referenceIndex][kind]
+	// The children of one parent are often adjacent.
+	if b != nil && r.isLastKey(b, rows[0], positions) {
+		return
+	}
+	sizeBytes := 0
+	if b == nil || len(b.columns[0]) == maxBatchKeyCount || b.sizeBytes >= maxBatchBytes {
+		b = &batch{Reference: r.references[referenceIndex], change: kind, columns: make([][]types.Datum, len(rows)*len(positions))}
+		r.openBatches[referenceIndex][kind] = b
+		r.batches = append(r.batches, b)
+		sizeBytes = batchOverheadBytes
+	}
+	for i := range b.columns {
+		value := rows[i/len(positions)][positions[i%len(positions)]].Clone()
+		b.columns[i] = append(b.columns[i], value)
+		sizeBytes += types.DatumSize
+		if value.IsBytes() {
+			sizeBytes += len(value.Bytes())
+		}
+	}
+	b.sizeBytes += sizeBytes
+	r.sizeBytes += sizeBytes
+}

@@ -1,0 +1,234 @@
+package foreignkey
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// Statement is a statement that enforces a foreign key.
+type Statement struct {
+	Text           string
+	ParameterTypes []types.Type
+	Parameters     []types.Datum
+	// NeedsNewSnapshot makes it see all earlier commits, also at REPEATABLE READ.
+	NeedsNewSnapshot bool
+	// KeepsSnapshot makes it part of the client's statement, also at READ COMMITTED.
+	KeepsSnapshot bool
+}
+
+// Host is the transaction in which foreign keys are enforced.
+type Host interface {
+	// RunStatement returns the rows of statement, and its changes, which may be nil.
+	RunStatement(statement Statement) (rows [][]types.Datum, changes *Recorder, err error)
+	// IsReadCommitted reports whether every statement has a new snapshot.
+	IsReadCommitted() bool
+}
+
+var errConcurrentChange = sqlerror.New(pgerrcode.SerializationFailure, "could not serialize access due to concurrent update").
+	WithDetail("A row that a foreign key depends on has changed since the transaction's snapshot.")
+
+// In the statements, k is the batch's keys, c the child and p the parent.
+
+func quoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+// formatEach joins format, applied to the name and the index of each column at positions.
+func formatEach(table *catalog.Table, positions []int, format, separator string) string {
+	parts := make([]string, len(positions))
+	for i, position := range positions {
+		parts[i] = fmt.Sprintf(format, quoteName(table.Columns[position].Name), i)
+	}
+	return strings.Join(parts, separator)
+}
+
+func (b *batch) formatChildMatch() string {
+	return formatEach(b.Child, b.Columns, "c.%s = k.key%d", " AND ")
+}
+
+func (b *batch) formatParentMatch() string {
+	return formatEach(b.Parent, b.ParentColumns, "p.%s = k.key%d", " AND ")
+}
+
+// getSource returns the table and the columns from which the keys come.
+func (b *batch) getSource() (*catalog.Table, []int) {
+	if b.change == childWritten {
+		return b.Child, b.Columns
+	}
+	return b.Parent, b.ParentColumns
+}
+
+// newStatement returns the statement that has the relation k between prefix and suffix.
+func (b *batch) newStatement(prefix, suffix string) Statement {
+	table, positions := b.getSource()
+	indexes := make([]types.Datum, len(b.columns[0]))
+	for index := range indexes {
+		indexes[index] = types.NewInt(int64(index))
+	}
+	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}}
+	arguments, names := "$1", "index"
+	for i, values := range b.columns {
+		statement.ParameterTypes = append(statement.ParameterTypes, table.Columns[positions[i%len(positions)]].Type.Base().Array())
+		statement.Parameters = append(statement.Parameters, types.NewArray(values))
+		arguments += fmt.Sprintf(", $%d", i+2)
+		names += fmt.Sprintf(", %s%d", []string{"key", "new_key"}[i/len(positions)], i%len(positions))
+	}
+	statement.Text = prefix + " unnest(" + arguments + ") k (" + names + ") " + suffix
+	return statement
+}
+
+func (b *batch) check(host Host, mayBeOutdated bool) error {
+	if b.change == childWritten {
+		return b.lockParents(host, mayBeOutdated)
+	}
+	return b.checkNoChild(host)
+}
+
+// listOrphans returns the indexes of the keys that have no parent.
+func (b *batch) listOrphans(host Host, lockingClause string, needsNewSnapshot bool) (indexes []int, err error) {
+	statement := b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.ParentName)+" p ON "+b.formatParentMatch()+lockingClause)
+	statement.NeedsNewSnapshot = needsNewSnapshot
+	rows, _, err := host.RunStatement(statement)
+	hasParent := make([]bool, len(b.columns[0]))
+	for _, row := range rows {
+		hasParent[row[0].Int()] = true
+	}
+	for index, isFound := range hasParent {
+		if !isFound {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, err
+}
+
+func (b *batch) lockParents(host Host, mayBeOutdated bool) error {
+	orphans, err := b.listOrphans(host, " FOR KEY SHARE OF p", false)
+	if err != nil {
+		return err
+	}
+	// The lock proves that the row still exists, but not that its other unique keys are still those of the snapshot.
+	if !host.IsReadCommitted() && b.Parent.FindUniqueIndex(b.ParentColumns) != b.Parent.GetPrimaryIndex() {
+		current, err := b.listOrphans(host, "", true)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(current, func(index int) bool { return !slices.Contains(orphans, index) }) {
+			return errConcurrentChange
+		}
+	}
+	if len(orphans) == 0 {
+		return nil
+	}
+	if !mayBeOutdated {
+		return b.newViolation(orphans[0])
+	}
+	return b.selectKeys(orphans).checkChildrenAreGone(host)
+}
+
+func (b *batch) selectKeys(indexes []int) *batch {
+	selected := &batch{Reference: b.Reference, change: b.change, columns: make([][]types.Datum, len(b.columns))}
+	for i, values := range b.columns {
+		for _, index := range indexes {
+			selected.columns[i] = append(selected.columns[i], values[index])
+		}
+	}
+	return selected
+}
+
+func (b *batch) checkChildrenAreGone(host Host) error {
+	match := b.formatChildMatch()
+	if b.IsMatchFull {
+		match = formatEach(b.Child, b.Columns, "c.%s IS NOT DISTINCT FROM k.key%d", " AND ")
+	}
+	return b.requireNoRow(host, b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.Child.Name)+" c ON "+match+" LIMIT 1"))
+}
+
+// checkNoChild locks the child that it finds, and so waits for a transaction that is deleting it.
+func (b *batch) checkNoChild(host Host) error {
+	suffix := "JOIN " + quoteName(b.Child.Name) + " c ON " + b.formatChildMatch()
+	if b.getAction() != catalog.Restrict {
+		suffix += " WHERE NOT EXISTS (SELECT FROM " + quoteName(b.ParentName) + " p WHERE " + b.formatParentMatch() + ")"
+	}
+	statement := b.newStatement("SELECT k.index FROM", suffix+" LIMIT 1 FOR KEY SHARE OF c")
+	statement.NeedsNewSnapshot = true
+	return b.requireNoRow(host, statement)
+}
+
+func (b *batch) requireNoRow(host Host, statement Statement) error {
+	rows, _, err := host.RunStatement(statement)
+	if len(rows) > 0 {
+		return b.newViolation(int(rows[0][0].Int()))
+	}
+	return err
+}
+
+// runAction returns the changes that it has made to the child.
+func (b *batch) runAction(host Host) (*Recorder, error) {
+	action, child := b.getAction(), quoteName(b.Child.Name)
+	if action == catalog.Restrict {
+		return nil, b.checkNoChild(host)
+	}
+	prefix := "DELETE FROM " + child + " c USING"
+	if action != catalog.Cascade || b.change == parentUpdated {
+		format := map[catalog.Action]string{catalog.Cascade: "%s = k.new_key%d", catalog.SetNull: "%[1]s = NULL", catalog.SetDefault: "%[1]s = DEFAULT"}[action]
+		prefix = "UPDATE " + child + " c SET " + formatEach(b.Child, b.Columns, format, ", ") + " FROM"
+	}
+	_, changes, err := host.RunStatement(b.newStatement(prefix, "WHERE "+b.formatChildMatch()))
+	// A default can be the removed key itself, and an old snapshot can lack children.
+	if err != nil || action != catalog.SetDefault && host.IsReadCommitted() {
+		return changes, err
+	}
+	err = b.checkNoChild(host)
+	if action != catalog.SetDefault && sqlerror.HasCode(err, pgerrcode.ForeignKeyViolation) {
+		return nil, errConcurrentChange
+	}
+	return changes, err
+}
+
+// Validate checks all rows of a constraint's child.
+func Validate(host Host, reference *catalog.Reference) error {
+	b := &batch{Reference: reference}
+	separator := " AND "
+	if b.IsMatchFull {
+		separator = " OR "
+	}
+	text := fmt.Sprintf("SELECT * FROM (SELECT %s FROM %s WHERE %s) k WHERE NOT EXISTS (SELECT FROM %s p WHERE %s) LIMIT 1",
+		formatEach(b.Child, b.Columns, "%s AS key%d", ", "), quoteName(b.Child.Name), formatEach(b.Child, b.Columns, "%[1]s IS NOT NULL", separator),
+		quoteName(b.ParentName), b.formatParentMatch())
+	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true})
+	if len(rows) == 0 {
+		return err
+	}
+	for _, value := range rows[0] {
+		b.columns = append(b.columns, []types.Datum{value})
+	}
+	return b.newViolation(0)
+}
+
+func (b *batch) newViolation(keyIndex int) error {
+	table, positions := b.getSource()
+	row := make([]types.Datum, len(table.Columns))
+	for i, position := range positions {
+		row[position] = b.columns[i][keyIndex]
+	}
+	key := "Key (" + table.FormatColumns(positions) + ")=(" + mutation.FormatValues(table, positions, row) + ")"
+	result := &sqlerror.Error{
+		Code: pgerrcode.ForeignKeyViolation, TableName: b.Child.Name, ConstraintName: b.Name,
+		Message: fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, b.ParentName, b.Name, b.Child.Name),
+		Detail:  fmt.Sprintf(`%s is still referenced from table "%s".`, key, b.Child.Name),
+	}
+	if b.change == childWritten {
+		result.Message = fmt.Sprintf(`insert or update on table "%s" violates foreign key constraint "%s"`, b.Child.Name, b.Name)
+		result.Detail = fmt.Sprintf(`%s is not present in table "%s".`, key, b.ParentName)
+	} else if b.getAction() == catalog.Restrict {
+		result.Code = pgerrcode.RestrictViolation
+	}
+	return result
+}

@@ -1,0 +1,83 @@
+package transaction
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// ObserveRows follows BeginWrites, and returns the observer of the statement's changes to table, or nil.
+func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
+	t.keyChanges = foreignkey.NewRecorder(t.schema, table)
+	if t.keyChanges == nil {
+		return nil
+	}
+	return t.keyChanges
+}
+
+// HasKeyChanges reports whether EnforceForeignKeys has work to do.
+func (t *Transaction) HasKeyChanges() bool { return t.keyChanges.GetSizeBytes() > 0 }
+
+// EnforceForeignKeys follows a client's statement, whose query is closed and whose writes are prepared.
+func (t *Transaction) EnforceForeignKeys() error {
+	if !t.HasKeyChanges() {
+		return nil
+	}
+	return t.foreignKeys.Enforce(foreignKeyHost{t}, t.takeKeyChanges())
+}
+
+func (t *Transaction) takeKeyChanges() *foreignkey.Recorder {
+	changes := t.keyChanges
+	t.keyChanges = nil
+	return changes
+}
+
+// SetConstraints runs SET CONSTRAINTS. No names means ALL.
+func (t *Transaction) SetConstraints(ctx context.Context, names []string, isDeferred bool) error {
+	schema, err := t.GetCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	return t.foreignKeys.SetConstraints(foreignKeyHost{t}, schema, names, isDeferred)
+}
+
+// checkDeferredConstraints works on a copy of the queue, so that a retry of the transaction defers the same checks.
+func (t *Transaction) checkDeferredConstraints(ctx context.Context) error {
+	defer func(saved foreignkey.Queue) { t.foreignKeys = saved }(t.foreignKeys)
+	return t.SetConstraints(ctx, nil, false)
+}
+
+// ValidateForeignKey implements ddl.Host.
+func (t *Transaction) ValidateForeignKey(reference *catalog.Reference) error {
+	t.schema = t.schemaChanges.GetCatalog()
+	return foreignkey.Validate(foreignKeyHost{t}, reference)
+}
+
+// foreignKeyHost implements foreignkey.Host.
+type foreignKeyHost struct{ *Transaction }
+
+func (h foreignKeyHost) IsReadCommitted() bool { return h.hasSnapshotPerStatement() }
+
+func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) ([][]types.Datum, *foreignkey.Recorder, error) {
+	if !statement.KeepsSnapshot {
+		h.EndStatement()
+	}
+	h.BeginStatement()
+	if statement.NeedsNewSnapshot && h.HasSnapshot() {
+		defer h.restoreSnapshot(h.schema, h.DetachReader())
+		h.dropSnapshot()
+	}
+	rows, err := h.portals.RunStatement(statement)
+	return rows, h.takeKeyChanges(), err
+}
+
+// restoreSnapshot returns to the snapshot of a detached reader.
+func (t *Transaction) restoreSnapshot(schema *catalog.Catalog, detached *kv.Reader) {
+	t.dropSnapshot()
+	t.writes.MoveTo(detached)
+	t.reader, t.schema = detached, schema
+}
