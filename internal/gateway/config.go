@@ -27,6 +27,8 @@ const (
 type Config struct {
 	transport.Config
 	KV kv.Config
+	// AgentAddress, if set, is the HOST:PORT at which load balancers read the weight of the gateway.
+	AgentAddress string
 	// PasswordFile holds the password of the user "ordex". Without it, clients need no password,
 	// which is allowed only on loopback or with Insecure.
 	PasswordFile string
@@ -60,6 +62,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.applyDefaults()
 	c.Config.RegisterFlags(flags)
 	c.KV.RegisterFlags(flags)
+	flags.StringVar(&c.AgentAddress, "agent-listen", c.AgentAddress, "HOST:PORT that answers HAProxy's agent-check with a weight that follows the latency (default: none)")
 	flags.StringVar(&c.PasswordFile, "password-file", c.PasswordFile, `file that holds the password of the user "ordex"`)
 	flags.StringVar(&c.MemoryLimit, "memory-limit", c.MemoryLimit, "limit on the memory of the process, such as 2GiB (default: a quarter of the machine's, at most 8GiB)")
 	flags.IntVar(&c.MaxConnectionCount, "max-connections", c.MaxConnectionCount, "limit on client connections")

@@ -56,6 +56,11 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	defer client.Close()
+	stopAgent, err := startAgent(ctx, config, client)
+	if err != nil {
+		return err
+	}
+	defer stopAgent()
 
 	engine := session.NewEngine(client, session.Config{
 		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes,

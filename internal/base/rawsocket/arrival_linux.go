@@ -6,14 +6,14 @@ import (
 	"unsafe"
 )
 
-// EnableArrivalTimes makes the kernel record when each packet of a socket arrives.
-func EnableArrivalTimes(descriptor uintptr) error {
+// enableArrivalTimes makes the kernel record when each packet of a socket arrives.
+func enableArrivalTimes(descriptor uintptr) error {
 	return syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 }
 
-// ReadWithArrivalTime is Read that also returns when the last byte arrived, or the zero time if the
+// readWithArrivalTime is read that also returns when the last byte arrived, or the zero time if the
 // kernel did not record that.
-func ReadWithArrivalTime(descriptor uintptr, data []byte) (count int, arrivedAt time.Time, err error) {
+func readWithArrivalTime(descriptor uintptr, data []byte) (count int, arrivedAt time.Time, err error) {
 	var control struct {
 		header    syscall.Cmsghdr
 		timestamp syscall.Timespec

@@ -28,9 +28,9 @@ func (r *Reader) Read(data []byte) (count int, err error) {
 		return 0, syscall.EAGAIN
 	}
 	if r.hasArrivalTimes {
-		count, r.arrivedAt, err = ReadWithArrivalTime(r.Descriptor, data)
+		count, r.arrivedAt, err = readWithArrivalTime(r.Descriptor, data)
 	} else {
-		count, err = Read(r.Descriptor, data)
+		count, err = read(r.Descriptor, data)
 	}
 	if count == 0 && err == nil {
 		return 0, io.EOF
@@ -44,7 +44,7 @@ func (r *Reader) Read(data []byte) (count int, err error) {
 func (r *Reader) GetArrivalTime() time.Time {
 	if !r.hasArrivalTimes {
 		r.hasArrivalTimes = true
-		_ = EnableArrivalTimes(r.Descriptor) // After a failure, arrivedAt stays zero.
+		_ = enableArrivalTimes(r.Descriptor) // After a failure, arrivedAt stays zero.
 	}
 	if r.arrivedAt.IsZero() {
 		return time.Now()

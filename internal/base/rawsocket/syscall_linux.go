@@ -5,8 +5,8 @@ import (
 	"unsafe"
 )
 
-// Read reads what has arrived, or fails with EAGAIN. It returns 0 and no error at the end of the stream.
-func Read(descriptor uintptr, data []byte) (int, error) {
+// read reads what has arrived, or fails with EAGAIN. It returns 0 and no error at the end of the stream.
+func read(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_RECVFROM, descriptor, data, 0)
 }
 

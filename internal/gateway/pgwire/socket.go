@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"errors"
-	"io"
 	"iter"
 	"net"
 	"os"
@@ -29,15 +28,15 @@ var expiredDeadline = time.Unix(1, 0)
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
-	// descriptor stays open until release, since only release closes it.
-	descriptor uintptr
+	// The descriptor of reader stays open until release, since only release closes it.
+	reader rawsocket.Reader
 	// waitForInput blocks until the socket may be readable.
 	waitForInput func() (error, bool)
 	stopWaiting  func()
-	// isDrained reports that the last read emptied the kernel's buffer. The end of the stream may have
-	// arrived with those bytes and raises no further notification. After a full close a write does, so
-	// hasWritten must hold as well before a read is skipped. detectHalfClose covers the other case.
-	isDrained, hasWritten bool
+	// The end of the stream may have arrived with the bytes of the last read,
+	// and then raises no further notification. After a full close a write does, so
+	// hasWritten must hold before a read is skipped. detectHalfClose covers the other case.
+	hasWritten bool
 	// skippedReadAge is 0 unless Read is waiting without having read. It then counts from 1 the monitor's ticks.
 	skippedReadAge atomic.Int32
 	unsent         []byte
@@ -59,7 +58,7 @@ func (s *socket) open() (err error) {
 			isStopped = isStopped || !yield(err)
 		}
 	})
-	return s.raw.Control(func(descriptor uintptr) { s.descriptor = descriptor })
+	return s.raw.Control(func(descriptor uintptr) { s.reader.Descriptor = descriptor })
 }
 
 // release closes the socket. Only the connection's goroutine may call it.
@@ -74,26 +73,22 @@ func (s *socket) release() {
 func (s *socket) shutDown() { _, _ = s.CloseRead(), s.CloseWrite() }
 
 func (s *socket) Read(data []byte) (int, error) {
-	isEmpty := s.isDrained && s.hasWritten
-	if isEmpty {
+	if s.hasWritten && s.reader.IsDrained() {
 		s.skippedReadAge.Store(1)
 		defer s.skippedReadAge.Store(0)
+	} else {
+		s.reader.MarkReadable()
 	}
-	for ; ; isEmpty = true {
-		if isEmpty {
-			if err, _ := s.waitForInput(); err != nil {
-				return 0, err
-			}
+	s.hasWritten = false
+	for {
+		byteCount, err := s.reader.Read(data)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return byteCount, err
 		}
-		byteCount, err := rawsocket.Read(s.descriptor, data)
-		if errors.Is(err, syscall.EAGAIN) {
-			continue
+		if err, _ := s.waitForInput(); err != nil {
+			return 0, err
 		}
-		s.isDrained, s.hasWritten = byteCount < len(data), false
-		if byteCount == 0 && err == nil {
-			return 0, io.EOF
-		}
-		return byteCount, err
+		s.reader.MarkReadable()
 	}
 }
 
@@ -111,7 +106,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		remaining = append(s.unsent, data...)
 	}
 	s.hasWritten, s.unsent = true, nil
-	byteCount, err := rawsocket.Write(s.descriptor, remaining)
+	byteCount, err := rawsocket.Write(s.reader.Descriptor, remaining)
 	remaining = remaining[byteCount:]
 	if len(remaining) > 0 && (err == nil || errors.Is(err, syscall.EAGAIN)) {
 		err = os.ErrDeadlineExceeded

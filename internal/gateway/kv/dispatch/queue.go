@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
@@ -76,6 +77,7 @@ type readQueue struct {
 
 func newReadQueue(dispatcher *Dispatcher, fixedInterval time.Duration) *readQueue {
 	q := &readQueue{dispatcher: dispatcher}
+	q.limiter.coreCount = machine.GetCoreCount()
 	q.pacer = NewPacer(PacingPolicy{MaxInterval: maxReadInterval, FixedInterval: fixedInterval}, q)
 	return q
 }

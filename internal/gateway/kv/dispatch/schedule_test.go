@@ -126,7 +126,7 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 				link := newSimulatedLink(100, test.timePerWrite)
 				link.roundTrip = test.roundTrip
 				link.runPages(t, test.maxNarrowLatency, test.maxWideLatency)
-				require.Less(t, time.Duration(link.writeCount)*simulatedWriteTime, 1100*millisecond/writeTimeDivisor)
+				require.Less(t, time.Duration(link.writeCount)*simulatedWriteTime, 1100*millisecond*minCoreCount/writeTimeDivisor)
 			})
 		})
 	}

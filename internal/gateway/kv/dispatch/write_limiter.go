@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// Writes may take 1/writeTimeDivisor of a core. Their replies and the stores cost several times more.
-	writeTimeDivisor = 4
+	// Writes may take 1/writeTimeDivisor of the cores, which are counted within minCoreCount and writeTimeDivisor,
+	// since one goroutine flushes at a time. Their replies and the stores cost several times more.
+	writeTimeDivisor, minCoreCount = 16, 4
 	// maxQueuedWrites of a gateway's writes may wait in the network at once. A flush may always make minWriteLimit.
 	maxQueuedWrites, minWriteLimit = 48, 8
 	// medianStepDivisor sets the relative step of a runningMedian.
@@ -39,6 +40,7 @@ func (m *runningMedian) addSample(sample time.Duration) {
 type writeLimiter struct {
 	// writeTime is the duration of the system call, and serviceTime the part of a round trip that stores report as theirs.
 	writeTime, serviceTime runningMedian
+	coreCount              int
 	// unanswered belongs to the flush.
 	unanswered []sentWrite
 }
@@ -50,7 +52,8 @@ type sentWrite struct {
 
 // getSpacing returns the least mean time between two writes.
 func (l *writeLimiter) getSpacing() time.Duration {
-	return max(writeTimeDivisor*l.writeTime.get(), time.Microsecond)
+	coreCount := min(max(l.coreCount, minCoreCount), writeTimeDivisor)
+	return max(l.writeTime.get()*writeTimeDivisor/time.Duration(coreCount), time.Microsecond)
 }
 
 func (l *writeLimiter) recordWrite(write sentWrite, duration time.Duration) {

@@ -11,6 +11,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 )
 
+// minWideRequestCount stores are unlikely to share one flush of a loaded gateway.
+const minWideRequestCount = 16
+
 var errNothingToWaitFor = errors.New("kv: Wait was called with no batch in progress")
 
 // Catalog is an immutable set of table descriptors.
@@ -81,8 +84,12 @@ func (r *Reader) waitForSnapshot(ctx context.Context) (*metaclient.View, error) 
 	if !r.isSnapshotSubmitted {
 		r.submitPageRequests(nil)
 	}
-	r.client.dispatcher.BeginWait()
-	defer r.client.dispatcher.EndWait()
+	select {
+	case <-r.pin.Done():
+	default:
+		r.client.dispatcher.BeginWait()
+		defer r.client.dispatcher.EndWait()
+	}
 	return r.pin.Wait(ctx)
 }
 
@@ -143,12 +150,17 @@ func (r *Reader) Wait(ctx context.Context) error {
 func (r *Reader) waitForEvent(ctx context.Context) error {
 	var retryTime monotonic.Instant
 	isPaced := false
+	var snapshotDone <-chan struct{}
 	for _, b := range r.activeBatches {
 		if b.state == batchDeferred {
 			return r.resolveTentativeSnapshot(ctx)
 		}
 		if b.retryTime != 0 && (retryTime == 0 || b.retryTime < retryTime) {
 			retryTime = b.retryTime
+		}
+		// A wide batch takes longer than the snapshot call, and a query that must restart should not wait for it.
+		if r.isTentative && len(b.requests) >= minWideRequestCount {
+			snapshotDone = r.pin.Done()
 		}
 		isPaced = isPaced || !b.options.Bulk && b.retryTime == 0
 	}
@@ -163,6 +175,8 @@ func (r *Reader) waitForEvent(ctx context.Context) error {
 	select {
 	case <-r.wake:
 	case <-retryTimeout:
+	case <-snapshotDone:
+		return r.resolveTentativeSnapshot(ctx)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
