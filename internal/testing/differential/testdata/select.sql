@@ -135,7 +135,7 @@ SELECT city FROM people GROUP BY ROLLUP (city); -- unsupported
 WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; -- unsupported
 WITH gone AS (DELETE FROM people RETURNING id) SELECT * FROM gone; -- unsupported
 SELECT id FROM people ORDER BY city FETCH FIRST 1 ROW WITH TIES; -- unsupported
-SELECT * FROM people FOR UPDATE SKIP LOCKED; -- unsupported
+SELECT * FROM people FOR UPDATE SKIP LOCKED;
 SELECT * FROM people TABLESAMPLE SYSTEM (1); -- unsupported
 SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM people; -- unsupported
 SELECT people FROM people; -- unsupported
