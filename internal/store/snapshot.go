@@ -25,11 +25,11 @@ const (
 func (s *server) openSnapshot(ctx context.Context, reference *storepb.SnapshotRef) (*mvcc.Snapshot, error) {
 	waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	err := s.waitApplied(waitContext, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: max(reference.RequiredIndex, 1)})
+	err := s.waitApplied(waitContext, reference.GetGroupId(), replication.Position{Term: reference.GetRequiredTerm(), Index: max(reference.GetRequiredIndex(), 1)})
 	for backoff := wait.NewBackoff(minResolutionPoll, maxResolutionPoll); err == nil; {
 		var snapshot *mvcc.Snapshot
 		var unresolved []*intents.Transaction
-		snapshot, unresolved, err = s.engine.GetGroup(reference.GroupId).OpenSnapshotAt(ctx, reference)
+		snapshot, unresolved, err = s.engine.GetGroup(reference.GetGroupId()).OpenSnapshotAt(ctx, reference)
 		if snapshot != nil {
 			return snapshot, nil
 		}
@@ -37,5 +37,5 @@ func (s *server) openSnapshot(ctx context.Context, reference *storepb.SnapshotRe
 			err = errors.Join(s.statuses.fetch(ctx, unresolved, reference.Timestamp), backoff.Sleep(ctx))
 		}
 	}
-	return nil, fmt.Errorf("read group %d on store %d: %w", reference.GroupId, s.identity.StoreID, err)
+	return nil, fmt.Errorf("read group %d on store %d: %w", reference.GetGroupId(), s.identity.StoreID, err)
 }

@@ -6,8 +6,11 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
-// MethodDigest goes to any replica: DigestRequest; DigestReply.
-const MethodDigest transport.Method = 140
+// Calls that go to any replica.
+const (
+	MethodDigest       transport.Method = 140 // DigestRequest; DigestReply
+	MethodDigestLayout transport.Method = 141 // Source; Digest
+)
 
 // AddEntry adds one entry to the set.
 func (d *Digest) AddEntry(key, value []byte) {

@@ -2,9 +2,12 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
@@ -36,4 +39,26 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 		return nil
 	}
 	return reply, s.workers.run(ctx, func(*sortedrun.Buffer) error { return s.scanSource(ctx, request.Source, addEntry) })
+}
+
+// digestLayout reads no segment file. Two replicas with intact files and the same result have the same entries.
+func (s *Service) digestLayout(ctx context.Context, source *bulkpb.Source) (*bulkpb.Digest, error) {
+	snapshot, err := s.OpenSnapshot(ctx, source.GetSnapshot())
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	digest := &bulkpb.Digest{}
+	var stored []byte
+	for _, span := range source.Spans {
+		for _, extent := range snapshot.ListExtents(span.Start, span.End) {
+			digest.AddEntry(extent.File.Checksum[:], varint.AppendBytes(varint.AppendBytes(nil, extent.Start), extent.End))
+		}
+		err = errors.Join(err, snapshot.ScanDelta(span.Start, span.End, func(key, value []byte, isLive bool) bool {
+			stored = append(strconv.AppendBool(stored[:0], isLive), value...)
+			digest.AddEntry(key, stored)
+			return true
+		}))
+	}
+	return digest, err
 }

@@ -91,6 +91,7 @@ func NewService(store Store) *Service {
 	transport.HandleProto(s.Node, bulkpb.MethodSample, s.sampleEntries)
 	transport.HandleProto(s.Node, bulkpb.MethodDerive, s.deriveEntries)
 	transport.HandleProto(s.Node, bulkpb.MethodDigest, s.digestEntries)
+	transport.HandleProto(s.Node, bulkpb.MethodDigestLayout, s.digestLayout)
 	transport.HandleProto(s.Node, bulkpb.MethodExport, s.exportSpans)
 	transport.HandleProto(s.Node, bulkpb.MethodRestore, s.restoreExtents)
 	s.Node.HandleStream(bulkpb.MethodReadRuns, s.serveRuns)

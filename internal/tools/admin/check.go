@@ -36,7 +36,7 @@ func selectTables(view *feed.View, name string) ([]*metapb.Table, error) {
 
 // Check verifies a table, or if tableName is empty all tables and all files of the stores. At one snapshot, and
 // beside other traffic, it compares the replicas of each range, and each index with the entries that the rows give.
-// The stores compute the digests, in one scan of each replica.
+// The stores compute the digests, in at most one scan of each replica.
 func (c *Client) Check(ctx context.Context, tableName string, progress Progress) (CheckReport, error) {
 	view, err := c.getView(ctx)
 	if err == nil {
@@ -48,6 +48,7 @@ func (c *Client) Check(ctx context.Context, tableName string, progress Progress)
 	checker := newChecker(c, progress)
 	if tableName == "" {
 		checker.scrubStores(ctx, view)
+		checker.hasIntactFiles = len(checker.report.Problems) == 0
 	}
 	node, err := transport.NewNode(c.node.Config()) // A node serves one kv.Client.
 	if err != nil {
@@ -76,9 +77,13 @@ type checker struct {
 	// tables has the checked tables by the ID of their primary index. Only their public indexes are listed.
 	tables     map[uint32]*catalog.Table
 	totalCount int
+	// hasIntactFiles lets one scan stand for all replicas that have the same files and delta.
+	hasIntactFiles bool
 
 	mutex     sync.Mutex
 	doneCount int
+	// scanCounts has the number of spans that each store is scanning.
+	scanCounts map[uint32]int
 	// stored and derived have, by index ID, the digests of its entries and of those that the rows give.
 	stored, derived map[uint32]*bulkpb.Digest
 	report          CheckReport
@@ -86,7 +91,7 @@ type checker struct {
 
 func newChecker(client *Client, progress Progress) *checker {
 	return &checker{
-		client: client, progress: progress, tables: map[uint32]*catalog.Table{},
+		client: client, progress: progress, scanCounts: map[uint32]int{}, tables: map[uint32]*catalog.Table{},
 		stored: map[uint32]*bulkpb.Digest{}, derived: map[uint32]*bulkpb.Digest{},
 	}
 }

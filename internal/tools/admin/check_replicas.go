@@ -1,10 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -78,29 +78,73 @@ func buildSnapshotRef(view *feed.View, groupID uint32, timestamp uint64) *storep
 	return reference
 }
 
-// compareReplicas adds up the digests of one replica, drawn at random, which also derives the entries of rows.
-func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID uint32, spans []*storepb.Span) error {
-	storeIDs, indexID := view.Topology.GetGroup(groupID).StoreIds, encoding.GetIndexID(spans[0].Start)
-	source := &bulkpb.Source{Snapshot: buildSnapshotRef(view, groupID, c.timestamp), Spans: spans}
-	replies, chosen := make([]bulkpb.DigestReply, len(storeIDs)), rand.IntN(len(storeIDs))
+// callReplicas calls each of storeIDs in parallel, with the request and the reply that getMessages gives for its index.
+func (c *checker) callReplicas(ctx context.Context, view *feed.View, storeIDs []uint32, method transport.Method, getMessages func(int) (request, reply proto.Message)) error {
 	var calls errgroup.Group
 	for i, storeID := range storeIDs {
-		request := &bulkpb.DigestRequest{Source: source}
-		if table := c.tables[indexID]; table != nil && i == chosen {
-			request.Primary = bulkpb.EncodeLayout(table.GetPrimaryIndex().Layout)
-			for _, index := range table.Indexes[1:] {
-				request.Indexes = append(request.Indexes, bulkpb.EncodeLayout(index.Layout))
-			}
-		}
+		request, reply := getMessages(i)
 		calls.Go(func() error {
 			peer := c.client.node.GetPeer(view.Topology.GetStore(storeID).Address, transport.ClassBulk)
-			if err := peer.CallProto(ctx, bulkpb.MethodDigest, request, &replies[i]); err != nil {
+			if err := peer.CallProto(ctx, method, request, reply); err != nil {
 				return fmt.Errorf("store %d: %w", storeID, err)
 			}
 			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
+	return calls.Wait()
+}
+
+// beginScans returns the stores that must scan source, the least busy first. The caller passes them to endScans.
+func (c *checker) beginScans(ctx context.Context, view *feed.View, source *bulkpb.Source) ([]uint32, error) {
+	storeIDs, layouts := slices.Clone(view.Topology.GetGroup(source.Snapshot.GroupId).StoreIds), map[uint32]*bulkpb.Digest{}
+	err := c.callReplicas(ctx, view, storeIDs, bulkpb.MethodDigestLayout, func(i int) (proto.Message, proto.Message) {
+		layouts[storeIDs[i]] = &bulkpb.Digest{}
+		return source, layouts[storeIDs[i]]
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	slices.SortFunc(storeIDs, func(a, b uint32) int { return cmp.Compare(c.scanCounts[a], c.scanCounts[b]) })
+	var scanning []uint32
+	for _, storeID := range storeIDs {
+		if !c.hasIntactFiles || !slices.ContainsFunc(scanning, func(other uint32) bool { return proto.Equal(layouts[other], layouts[storeID]) }) {
+			scanning = append(scanning, storeID)
+			c.scanCounts[storeID] += len(source.Spans)
+		}
+	}
+	return scanning, nil
+}
+
+func (c *checker) endScans(storeIDs []uint32, source *bulkpb.Source) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, storeID := range storeIDs {
+		c.scanCounts[storeID] -= len(source.Spans)
+	}
+}
+
+// compareReplicas adds up the digests of the first replica, which also derives the entries of rows.
+func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID uint32, spans []*storepb.Span) error {
+	indexID, source := encoding.GetIndexID(spans[0].Start), &bulkpb.Source{Snapshot: buildSnapshotRef(view, groupID, c.timestamp), Spans: spans}
+	storeIDs, err := c.beginScans(ctx, view, source)
+	if err != nil {
+		return err
+	}
+	defer c.endScans(storeIDs, source)
+	replies := make([]bulkpb.DigestReply, len(storeIDs))
+	err = c.callReplicas(ctx, view, storeIDs, bulkpb.MethodDigest, func(i int) (proto.Message, proto.Message) {
+		request := &bulkpb.DigestRequest{Source: source}
+		if table := c.tables[indexID]; table != nil && i == 0 {
+			request.Primary = bulkpb.EncodeLayout(table.GetPrimaryIndex().Layout)
+			for _, index := range table.Indexes[1:] {
+				request.Indexes = append(request.Indexes, bulkpb.EncodeLayout(index.Layout))
+			}
+		}
+		return request, &replies[i]
+	})
+	if err != nil {
 		return err
 	}
 	isEqual, descriptions := true, make([]string, len(replies))
@@ -112,7 +156,7 @@ func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID 
 	if !isEqual {
 		c.addProblem("the replicas of group %d differ: %s", groupID, strings.Join(descriptions, ", "))
 	}
-	c.addDigests(indexID, &replies[chosen], len(spans))
+	c.addDigests(indexID, &replies[0], len(spans))
 	return nil
 }
 

@@ -79,6 +79,9 @@ func TestDifferingReplicaIsReported(t *testing.T) {
 		transport.HandleProto(node, bulkpb.MethodDigest, func(context.Context, *bulkpb.DigestRequest) (*bulkpb.DigestReply, error) {
 			return &bulkpb.DigestReply{Stored: &bulkpb.Digest{HashSum: checksum, EntryCount: 5}}, nil
 		})
+		transport.HandleProto(node, bulkpb.MethodDigestLayout, func(context.Context, *bulkpb.Source) (*bulkpb.Digest, error) {
+			return &bulkpb.Digest{HashSum: checksum}, nil
+		})
 		node.Serve()
 		addresses, client.node = append(addresses, node.Address()), node
 	}
@@ -88,6 +91,7 @@ func TestDifferingReplicaIsReported(t *testing.T) {
 		{Id: 1, Version: 2, StoreIds: []uint32{1, 2}}, {Id: 2, Version: 2, StoreIds: []uint32{2, 3}},
 	}}, nil)
 	view, checker := d.GetView(), newChecker(client, nil)
+	checker.hasIntactFiles = true
 	unchecked, _ := checker.compareSpans(t.Context(), &view, []*storepb.Span{checker.addIndex(1)})
 	require.Empty(t, unchecked)
 	require.Len(t, checker.report.Problems, 1)
