@@ -24,6 +24,15 @@ type Query struct {
 
 // NewQueryTrial returns a trial that runs query on ConnectionCount connections.
 func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
+	return s.newLoopTrial(name, server, min(s.ConnectionCount, cmp.Or(query.MaxConnectionCount, s.ConnectionCount)), query.prepare)
+}
+
+// prepareFunc returns the request that a closed loop repeats on connection.
+type prepareFunc func(ctx context.Context, connection *pgconn.PgConn) (executeFunc, error)
+
+type executeFunc func() (sendTime time.Time, err error)
+
+func (s *Suite) newLoopTrial(name string, server *Server, connectionCount int, prepare prepareFunc) Trial {
 	return Trial{Name: name, Run: func(ctx context.Context) (Sample, error) {
 		startTime := time.Now().Add(s.Warmup)
 		endTime := startTime.Add(s.Duration)
@@ -39,9 +48,9 @@ func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
 		group, groupContext := errgroup.WithContext(ctx)
 		// The connections stay open while the meter reads the server's processes.
 		metered := make(chan struct{})
-		for i := range min(s.ConnectionCount, cmp.Or(query.MaxConnectionCount, s.ConnectionCount)) {
+		for i := range connectionCount {
 			group.Go(func() error {
-				return query.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, metered, record)
+				return prepare.repeat(groupContext, server.DSNs[i%len(server.DSNs)], endTime, metered, record)
 			})
 		}
 		meter := cpuMeter{server: server}
@@ -59,29 +68,36 @@ func (s *Suite) NewQueryTrial(name string, server *Server, query Query) Trial {
 	}}
 }
 
-func (q Query) repeat(ctx context.Context, dsn string, endTime time.Time, metered <-chan struct{}, record func(sendTime, replyTime time.Time)) error {
+func (prepare prepareFunc) repeat(ctx context.Context, dsn string, endTime time.Time, metered <-chan struct{}, record func(sendTime, replyTime time.Time)) error {
 	connection, err := pgconn.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
 	defer connection.Close(ctx)
-	if _, err := connection.Prepare(ctx, "query", q.SQL, nil); err != nil {
+	execute, err := prepare(ctx, connection)
+	if err != nil {
 		return err
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for time.Now().Before(endTime) {
-		parameters, check := q.Draw(random)
-		sendTime := time.Now()
-		rows := connection.ExecPrepared(ctx, "query", parameters, nil, []int16{1})
-		checkError := check(rows)
-		if _, err := rows.Close(); err != nil {
+		sendTime, err := execute()
+		if err != nil {
 			return err
-		}
-		if checkError != nil {
-			return checkError
 		}
 		record(sendTime, time.Now())
 	}
 	<-metered
 	return nil
+}
+
+func (q Query) prepare(ctx context.Context, connection *pgconn.PgConn) (executeFunc, error) {
+	_, err := connection.Prepare(ctx, "query", q.SQL, nil)
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	return func() (time.Time, error) {
+		parameters, check := q.Draw(random)
+		sendTime := time.Now()
+		rows := connection.ExecPrepared(ctx, "query", parameters, nil, []int16{1})
+		checkError := check(rows)
+		_, err := rows.Close()
+		return sendTime, cmp.Or(err, checkError)
+	}, err
 }

@@ -73,6 +73,7 @@ var scenarios = []scenario{
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
 	{"load", (*Suite).measureLoad},
+	{"writes", (*Suite).measureWrites},
 	{"schemas", (*Suite).measureSchemas},
 	{"disk-schemas", (*Suite).measureSchemasFromDisk},
 	{"disk-queries", (*Suite).measureShopQueriesFromDisk},
