@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,8 +15,8 @@ import (
 )
 
 // A node that is slow to reach, or that is short of CPU, slows all writes of the groups that it leads. Each node
-// pings the nodes that it shares a group with. Its latency is its best round trip, which is high only if the
-// cause is on its own side.
+// pings the nodes that it shares a group with: one per round in turn, and in every round those that look slow.
+// Its latency is its best round trip, which is high only if the cause is on its own side.
 const (
 	// The interval is random, so that the pings do not keep one phase of a periodic stall.
 	minPingInterval         = 150 * time.Millisecond
@@ -42,7 +43,9 @@ func IsMuchSlower(latency, usualLatency time.Duration) bool {
 type nodeLatency struct {
 	samples     [roundTripSampleCount]time.Duration
 	sampleCount int
-	answeredAt  time.Time
+	pingedAt    time.Time
+	// unansweredSince is the first ping after the last answer, or zero.
+	unansweredSince time.Time
 	// reportedRoundTrip is the other node's measurement of the link. A stalled process sends only while it
 	// runs, so its own measurement can miss the stalls.
 	reportedRoundTrip, reportedLatency time.Duration
@@ -57,8 +60,16 @@ func (n *nodeLatency) getRoundTrip() time.Duration {
 	return sorted[roundTripSampleCount/2]
 }
 
+func (n *nodeLatency) isSilentFor(duration time.Duration) bool {
+	return !n.unansweredSince.IsZero() && time.Since(n.unansweredSince) > duration
+}
+
 func (n *nodeLatency) isCurrent() bool {
-	return n.sampleCount >= roundTripSampleCount && time.Since(n.answeredAt) < pingTimeout
+	return n.sampleCount >= roundTripSampleCount && !n.isSilentFor(pingTimeout)
+}
+
+func (n *nodeLatency) looksSlow() bool {
+	return n.isSilentFor(minSlowLatency) || max(slices.Max(n.samples[:]), n.reportedRoundTrip, n.reportedLatency) > minSlowLatency
 }
 
 type latencyTracker struct {
@@ -87,8 +98,8 @@ func (h *Host) runPinger() {
 		delete(links, h.self.ID)
 		h.latency.update(links)
 		relaySuggestions.Do(h.suggestRelays)
-		for nodeID, destination := range links {
-			sendNow(destination, methodPing, varint.Append(nil, uint64(h.self.ID), uint64(nodeID), uint64(time.Since(h.latency.startTime))))
+		for _, nodeID := range h.latency.choosePings() {
+			sendNow(links[nodeID], methodPing, varint.Append(nil, uint64(h.self.ID), uint64(nodeID), uint64(time.Since(h.latency.startTime))))
 		}
 	}
 }
@@ -119,6 +130,21 @@ func (t *latencyTracker) update(links map[uint32]link) {
 			node.slowAt = time.Now()
 		}
 	}
+}
+
+// choosePings returns the nodes of the next round, and records their pings.
+func (t *latencyTracker) choosePings() (chosenIDs []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	comparePingTimes := func(a, b uint32) int { return t.nodes[a].pingedAt.Compare(t.nodes[b].pingedAt) }
+	for rank, nodeID := range slices.SortedFunc(maps.Keys(t.nodes), comparePingTimes) {
+		if node := t.nodes[nodeID]; rank == 0 || !node.isCurrent() || node.looksSlow() {
+			node.pingedAt = time.Now()
+			node.unansweredSince = cmp.Or(node.unansweredSince, node.pingedAt)
+			chosenIDs = append(chosenIDs, nodeID)
+		}
+	}
+	return chosenIDs
 }
 
 // answerPing returns the ping, followed by this node's measurement of the link and its latency.
@@ -164,7 +190,7 @@ func (t *latencyTracker) isSilent(other *peer) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node := t.nodes[other.node.ID]
-	return node == nil || time.Since(node.answeredAt) > time.Second
+	return node == nil || node.isSilentFor(time.Second)
 }
 
 // suggestRelays lets a group replicate across a broken link, through a member that answers.
