@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -14,10 +15,20 @@ func (p *plan) balanceData(x *indexStatistics) {
 		// A move costs the source its row cache. A busy cluster does not pay that for a few megabytes.
 		tolerance = max(tolerance, float64(p.config.MaxRangeBytes))
 	}
+	splitTolerance := tolerance
+	if x.isFillingNewGroups {
+		tolerance, x.isBalancing = fillTolerance*fairBytes, true
+		decisionCount := p.decisionCount
+		defer func() { x.isFillingNewGroups = p.decisionCount > decisionCount || p.hasExhaustedGroup() }()
+	}
 	if x.totalBytes <= tolerance {
 		return
 	}
 	sizes := x.sumGroupBytes(len(p.budgets))
+	loads := make([]float64, len(sizes))
+	for i := range x.ranges {
+		loads[x.ranges[i].GroupID] += x.ranges[i].load
+	}
 	// The shuffle spreads the indexes that have fewer ranges than there are groups.
 	candidates := slices.Clone(p.groupIDs)
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
@@ -41,22 +52,35 @@ func (p *plan) balanceData(x *indexStatistics) {
 		}
 		if owned == nil {
 			owned = x.groupRanges(len(sizes))
+			// Among equal ranges a random one moves, so that neighbors, which get hot together, part.
+			for _, ranges := range owned {
+				p.random.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
+			}
 		}
 		r := p.chooseRange(x, owned[source], gap)
+		if x.isFillingNewGroups {
+			r = cmp.Or(p.chooseByLoad(x, owned[source], gap, loads[source]-loads[destination]), r)
+		}
 		isConfirmed := r != nil && p.confirmSizes(x, slices.Concat(owned[source], owned[destination]), r, gap)
 		if isConfirmed && canNarrowGap(x.getBytes(r), gap) {
 			sizes[source] -= x.getBytes(r)
 			sizes[destination] += x.getBytes(r)
+			loads[source] -= r.load
+			loads[destination] += r.load
 			p.move(x, r, destination)
 			continue
 		}
-		if isConfirmed && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
+		if isConfirmed && gap > splitTolerance && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
 			// The pieces are meant for this destination, so no other source splits for it.
 			p.measure(x, r, gap/4)
 			candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == destination })
 		}
 		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return id == source })
 	}
+}
+
+func (p *plan) hasExhaustedGroup() bool {
+	return slices.ContainsFunc(p.groupIDs, func(id uint32) bool { return p.budgets[id] <= 0 })
 }
 
 func (p *plan) removeExhaustedGroups(groupIDs []uint32) []uint32 {
@@ -107,6 +131,22 @@ func (p *plan) chooseRange(x *indexStatistics, candidates []*rangeStatistics, ga
 		return oversized
 	}
 	return fitting
+}
+
+// chooseByLoad returns a range that can narrow gap, or nil: the one whose load per byte comes closest to
+// closing loadGap too.
+func (p *plan) chooseByLoad(x *indexStatistics, candidates []*rangeStatistics, gap, loadGap float64) (chosen *rangeStatistics) {
+	minDistance := math.Inf(1)
+	for _, r := range candidates {
+		size := x.getBytes(r)
+		if size == 0 || p.now.Before(r.movableAt) || !canNarrowGap(size, gap) || r.load >= p.config.HotLoad/2 {
+			continue
+		}
+		if distance := math.Abs(r.load/size - loadGap/gap); distance < minDistance {
+			chosen, minDistance = r, distance
+		}
+	}
+	return chosen
 }
 
 // confirmSizes reports whether a gap rests on measurements, and otherwise asks for the missing ones.

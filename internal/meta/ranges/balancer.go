@@ -44,6 +44,8 @@ type Balancer struct {
 	// scrubBudget is in bytes, and is negative after a scan that exceeded it.
 	scrubBudget float64
 	surveys     map[uint32]*survey
+	// maxGroupCount is the highest number of groups that were all healthy.
+	maxGroupCount int
 	// settledGroupCount is the number of healthy groups if the last round found nothing to do, and otherwise 0.
 	settledGroupCount atomic.Int64
 
@@ -128,6 +130,7 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		return nil
 	}
 
+	b.detectGrowth(len(groupIDs), len(view.Topology.ListGroups()), indexes)
 	p := newPlan(b.config, now, b.random, groupIDs, len(view.Topology.Groups), indexes)
 	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
 	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
@@ -149,6 +152,18 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		b.settledGroupCount.Store(int64(len(groupIDs)))
 	}
 	return b.executePlan(ctx, p)
+}
+
+// detectGrowth makes every index give new groups their share, once those are all ready.
+func (b *Balancer) detectGrowth(healthyCount, groupCount int, indexes []*indexStatistics) {
+	b.maxGroupCount = cmp.Or(b.maxGroupCount, groupCount)
+	if healthyCount < groupCount || groupCount <= b.maxGroupCount {
+		return
+	}
+	b.maxGroupCount = groupCount
+	for _, x := range indexes {
+		x.isFillingNewGroups = true
+	}
 }
 
 // IsSettled reports whether the last round saw all groups healthy, and found no range to split or move.
@@ -220,6 +235,8 @@ func (b *Balancer) measureRanges(ctx context.Context, now time.Time, measurement
 		key := requestKey{m.target.GroupID, m.splitBytes}
 		batches[key] = append(batches[key], m.target)
 	}
+	topology := b.cluster.Machine.GetView().Topology
+	groupsPerStore := max(len(topology.Groups)/max(len(topology.ListStores()), 1), 1)
 	var calls errgroup.Group
 	var mutex sync.Mutex
 	calls.SetLimit(maxConcurrentMeasurements)
@@ -232,7 +249,7 @@ func (b *Balancer) measureRanges(ctx context.Context, now time.Time, measurement
 			sizes, duration, err := b.measure(ctx, request)
 			mutex.Lock()
 			defer mutex.Unlock()
-			b.surveys[key.groupID].recordDuration(now, duration, len(targets))
+			b.surveys[key.groupID].recordDuration(now, duration, len(targets), groupsPerStore)
 			for i, size := range sizes {
 				targets[i].setMeasurement(size)
 				if key.splitBytes > 0 && size.Bytes > 2*key.splitBytes {

@@ -98,7 +98,14 @@ func (c Cluster) watchLink(address string, replicaAddresses []string) (stop func
 // that topology requires.
 func MeasureSpans(ctx context.Context, node *transport.Node, topology *feed.Topology, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, err error) {
 	request.RequiredTerm, request.RequiredIndex = topology.GetGroup(request.GroupId).GetRequired()
-	addresses := listAddresses(topology, request.GroupId, 0)
+	// The groups of a copyset ask different stores.
+	var firstStoreID uint32
+	if storeIDs := topology.GetGroup(request.GroupId).StoreIds; len(storeIDs) > 0 {
+		if store := topology.GetStore(storeIDs[int(request.GroupId)%len(storeIDs)]); store.Live {
+			firstStoreID = store.Id
+		}
+	}
+	addresses := listAddresses(topology, request.GroupId, firstStoreID)
 	for _, address := range addresses {
 		reply := &storepb.MeasureReply{}
 		err = node.GetPeer(address, transport.ClassBulk).CallProto(ctx, storepb.MethodMeasure, request, reply)

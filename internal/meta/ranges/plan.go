@@ -13,6 +13,8 @@ const (
 	spreadDivisor = 16
 	// dataTolerance is the gap between two groups that is left alone, as a fraction of the fair share.
 	dataTolerance = 0.2
+	// fillTolerance replaces dataTolerance for moves of whole ranges into new groups.
+	fillTolerance = 0.04
 	// largeGapFactor gives the gap, in largest ranges, that starts balancing even if no group is an outlier.
 	largeGapFactor = 16
 	// minHotDuration is how long a group must stay hot before it is relieved.
@@ -57,6 +59,8 @@ type plan struct {
 	moves                []*storepb.Move
 	// hasPendingDecision is true if a split or a move waits for a measurement.
 	hasPendingDecision bool
+	// decisionCount counts the ranges to measure or move.
+	decisionCount int
 }
 
 func newPlan(config BalancerConfig, now time.Time, random *rand.Rand, groupIDs []uint32, groupIDLimit int, indexes []*indexStatistics) *plan {
@@ -96,6 +100,7 @@ func (p *plan) measure(x *indexStatistics, r *rangeStatistics, splitBytes float6
 	if p.budgets[r.GroupID] > 0 && !p.isRequested[r] {
 		p.budgets[r.GroupID] -= x.getBytes(r)
 		p.isRequested[r] = true
+		p.decisionCount++
 		p.hasPendingDecision = p.hasPendingDecision || splitBytes > 0
 		p.measurements = append(p.measurements, measurement{r, uint64(splitBytes)})
 	}
@@ -106,6 +111,7 @@ func (p *plan) move(x *indexStatistics, r *rangeStatistics, destinationID uint32
 	p.budgets[destinationID] -= x.getBytes(r)
 	p.groupLoads[r.GroupID] -= r.load
 	p.groupLoads[destinationID] += r.load
+	p.decisionCount++
 	r.movableAt = p.now.Add(moveDelay)
 	i := slices.IndexFunc(p.moves, func(move *storepb.Move) bool {
 		return move.SourceGroupId == r.GroupID && move.DestinationGroupId == destinationID

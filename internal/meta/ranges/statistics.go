@@ -54,8 +54,10 @@ type indexStatistics struct {
 	quietRoundCount int
 	// isBalancing is true from a large imbalance until only a small one is left.
 	isBalancing bool
-	isNamed     bool
-	counts      RangeCounts
+	// isFillingNewGroups is true from the addition of groups until they have their share.
+	isFillingNewGroups bool
+	isNamed            bool
+	counts             RangeCounts
 }
 
 // getBytes returns the estimated size of a range. Overwrites and deletions make it too high.

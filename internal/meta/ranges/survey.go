@@ -11,10 +11,11 @@ import (
 // from the indexes of their files, in microseconds, but others by a scan. So each group's batch grows while the
 // replies are quick, and the pause after it is proportional to its duration.
 const (
-	maxSurveyDuration  = 50 * time.Millisecond
+	maxSurveyDuration  = 100 * time.Millisecond
 	surveyGrowthFactor = 8
 	maxSurveyBatch     = 4096
-	surveyPauseFactor  = 50
+	// surveyPauseFactor limits the surveys of all groups to a tenth of a core per store.
+	surveyPauseFactor = 10
 )
 
 // survey paces the measurement of one group's unknown ranges.
@@ -23,8 +24,8 @@ type survey struct {
 	resumeAt  time.Time
 }
 
-func (s *survey) recordDuration(now time.Time, duration time.Duration, rangeCount int) {
-	s.resumeAt = now.Add(surveyPauseFactor * duration)
+func (s *survey) recordDuration(now time.Time, duration time.Duration, rangeCount, groupsPerStore int) {
+	s.resumeAt = now.Add(surveyPauseFactor * time.Duration(groupsPerStore) * duration)
 	affordableCount := int(maxSurveyDuration * time.Duration(rangeCount) / max(duration, 1))
 	s.batchSize = max(min(affordableCount, surveyGrowthFactor*rangeCount, maxSurveyBatch), 1)
 }

@@ -33,7 +33,7 @@ func TestSlowMeasurementsArePaced(t *testing.T) {
 	s := newImportedSimulation(t)
 	s.rangeScanDuration = 200 * time.Millisecond
 	s.run(100, nil)
-	require.EqualValues(t, 24*10*16*rowsPerMiB, s.scannedRows, "a group scans for 2 s in 100")
+	require.EqualValues(t, 24*34*16*rowsPerMiB, s.scannedRows, "a group scans in every third round")
 }
 
 func TestLoadedClusterFillsNewGroups(t *testing.T) {
@@ -49,4 +49,20 @@ func TestLoadedClusterFillsNewGroups(t *testing.T) {
 	for _, count := range s.countRows(0, rowCount) {
 		require.InEpsilon(t, rowCount/9, count, 0.25)
 	}
+}
+
+func TestNewGroupsGetTheirShareOfUnevenReads(t *testing.T) {
+	const rowCount, hotRowCount = 6 * rowsPerMiB, rowsPerMiB
+	s := newSimulation(t, 3, listEvenSplits(rowCount, 540)...)
+	s.end = rowCount
+	traffic := func() { s.sample(30_000, 0, s.pickBetween(0, hotRowCount)) }
+	s.run(60, traffic)
+	for i := range 6 {
+		s.AddGroup(fmt.Sprint("added-", i))
+	}
+	s.run(30, traffic)
+	for _, count := range s.countRows(0, hotRowCount) {
+		require.InEpsilon(t, hotRowCount/9, count, 0.25)
+	}
+	s.requireCalm(100, traffic)
 }
