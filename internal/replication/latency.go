@@ -162,7 +162,7 @@ func (t *latencyTracker) recordAnswer(answer []byte) error {
 	reader := varint.NewReader(answer)
 	reader.ReadUint32()
 	if node := t.nodes[reader.ReadUint32()]; node != nil {
-		node.answeredAt = time.Now()
+		node.unansweredSince = time.Time{}
 		node.samples[node.sampleCount%roundTripSampleCount] = time.Since(t.startTime) - time.Duration(reader.ReadUint64())
 		node.sampleCount++
 		node.reportedRoundTrip = time.Duration(reader.ReadUint64())
