@@ -55,7 +55,8 @@ func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 
 // apply limits the runtime and exports the use of pool. It returns the function that undoes both.
 func (m memoryPlan) apply(pool *exec.MemoryPool) (undo func()) {
-	previousLimitBytes := debug.SetMemoryLimit(m.runtimeBytes)
+	// The runtime overshoots its limit while a collection runs.
+	previousLimitBytes := debug.SetMemoryLimit(m.runtimeBytes - m.runtimeBytes/10)
 	gauge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ordex_gateway_reserved_bytes", Help: "Memory reserved by sessions and their statements.",
 	}, func() float64 { return float64(pool.GetReservedBytes()) })

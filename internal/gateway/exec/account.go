@@ -98,7 +98,7 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 	if b.capacityBytes+missingBytes > b.limitBytes {
 		return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
 	}
-	if err := b.pool.ReserveWith(ctx, b.getPriority(missingBytes), missingBytes); err != nil {
+	if err := b.pool.reserveMore(ctx, b.getPriority(missingBytes), missingBytes, b.capacityBytes); err != nil {
 		return err
 	}
 	m.addCapacity(missingBytes)

@@ -82,7 +82,7 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 		m.addCapacity(m.shareBytes)
 	}
 	b.updateReadAhead()
-	return pool.ReserveWith(ctx, b.getPriority(0), b.capacityBytes)
+	return pool.reserveMore(ctx, b.getPriority(0), b.capacityBytes, 0)
 }
 
 // getPriority returns the priority of a required reservation of byteCount more bytes.

@@ -14,7 +14,8 @@ import (
 
 const (
 	// memoryWaitTimeout is how long a reservation waits while no waiting reservation succeeds. It also ends
-	// a cycle of holders that wait for each other. While the queue moves, it waits up to maxMemoryWaitCount times.
+	// a cycle of holders that wait for each other. While the queue moves, one that holds little waits up
+	// to maxMemoryWaitCount times.
 	memoryWaitTimeout  = time.Second
 	maxMemoryWaitCount = 10
 )
@@ -26,7 +27,7 @@ type Priority int64
 const (
 	// PrioritySpare is for read-ahead.
 	PrioritySpare Priority = 4
-	// PriorityNewWork is for parsing a long text. It is checked before the reservation is added, and leaves
+	// PriorityNewWork is for parsing a long text. It leaves
 	// memory for the statements that have been parsed to finish.
 	PriorityNewWork Priority = 5
 	// PriorityOrdinary is for large buffers, and for the state of sessions.
@@ -51,10 +52,10 @@ type MemoryPool struct {
 }
 
 type memoryWaiter struct {
-	byteCount    int
-	priority     Priority
-	ceilingBytes int64
-	granted      chan struct{}
+	byteCount, heldBytes int
+	priority             Priority
+	ceilingBytes         int64
+	granted              chan struct{}
 }
 
 // NewMemoryPool returns a pool of limitBytes.
@@ -67,22 +68,22 @@ func (p *MemoryPool) getCeilingBytes(priority Priority) int64 {
 // GetBriefBytes returns how much one purpose of a statement may reserve with PriorityBrief.
 func (p *MemoryPool) GetBriefBytes() int { return max(1<<20, int(p.limitBytes/256)) }
 
-// Reserve is ReserveWith for PriorityOrdinary.
+// Reserve takes byteCount bytes with PriorityOrdinary. If they do not become free in time, it returns SQLSTATE 53000.
 func (p *MemoryPool) Reserve(ctx context.Context, byteCount int) error {
-	return p.ReserveWith(ctx, PriorityOrdinary, byteCount)
+	return p.reserveMore(ctx, PriorityOrdinary, byteCount, 0)
 }
 
-// ReserveWith takes byteCount bytes from the pool. If they do not become free in time, it returns SQLSTATE
-// 53000.
-func (p *MemoryPool) ReserveWith(ctx context.Context, priority Priority, byteCount int) error {
+// reserveMore is Reserve for a caller that already holds heldBytes.
+func (p *MemoryPool) reserveMore(ctx context.Context, priority Priority, byteCount, heldBytes int) error {
 	ceilingBytes := p.getCeilingBytes(priority)
 	if priority == PriorityNewWork {
-		ceilingBytes = min(ceilingBytes+int64(byteCount), p.getCeilingBytes(PriorityOrdinary))
+		// A text that needs most of the pool can still be parsed when little else runs.
+		ceilingBytes = min(max(ceilingBytes, int64(byteCount)+p.limitBytes/8), p.getCeilingBytes(PriorityOrdinary))
 	}
 	if p.tryReserveBelow(ceilingBytes, byteCount) {
 		return nil
 	}
-	if int64(byteCount) <= ceilingBytes && p.waitForGrant(ctx, &memoryWaiter{byteCount, priority, ceilingBytes, make(chan struct{})}) {
+	if int64(byteCount) <= ceilingBytes && p.waitForGrant(ctx, &memoryWaiter{byteCount, heldBytes, priority, ceilingBytes, make(chan struct{})}) {
 		return nil
 	}
 	if ctx.Err() != nil {
@@ -106,15 +107,34 @@ func (p *MemoryPool) CheckBelow(priority Priority) error {
 	return nil
 }
 
-func (p *MemoryPool) waitForGrant(ctx context.Context, waiter *memoryWaiter) bool {
+// addWaiter refuses a large holder if those that wait already hold so much that they probably wait for each other.
+func (p *MemoryPool) addWaiter(waiter *memoryWaiter) bool {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	heldBytes := 0
+	for _, other := range p.waiters {
+		heldBytes += other.heldBytes
+	}
+	if waiter.heldBytes > maxSmallBytes && waiter.priority <= PriorityOrdinary && int64(heldBytes) > p.limitBytes*3/8 {
+		return false
+	}
 	p.waiters = append(p.waiters, waiter)
 	p.hasWaiters.Store(true)
-	p.mutex.Unlock()
+	return true
+}
+
+func (p *MemoryPool) waitForGrant(ctx context.Context, waiter *memoryWaiter) bool {
+	if !p.addWaiter(waiter) {
+		return false
+	}
 	// A release may have missed the waiter.
 	p.grantWaiters()
 	grantCount := &p.grantCounts[waiter.priority]
-	for waitCount, seenCount := 0, int64(-1); waitCount < maxMemoryWaitCount && grantCount.Load() != seenCount && ctx.Err() == nil; waitCount++ {
+	maxWaitCount := maxMemoryWaitCount
+	if waiter.heldBytes > maxSmallBytes {
+		maxWaitCount = 1
+	}
+	for waitCount, seenCount := 0, int64(-1); waitCount < maxWaitCount && grantCount.Load() != seenCount && ctx.Err() == nil; waitCount++ {
 		seenCount = grantCount.Load()
 		select {
 		case <-waiter.granted:

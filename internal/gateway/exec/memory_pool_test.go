@@ -40,7 +40,7 @@ func TestReadAheadLeavesHalfOfThePool(t *testing.T) {
 	pool := NewMemoryPool(100)
 	require.True(t, pool.TryReserveSpare(50))
 	require.False(t, pool.TryReserveSpare(1))
-	require.NoError(t, pool.ReserveWith(t.Context(), PriorityBrief, 50))
+	require.NoError(t, pool.reserveMore(t.Context(), PriorityBrief, 50, 0))
 }
 
 func TestWaitingReservationDoesNotBlockBriefOnes(t *testing.T) {

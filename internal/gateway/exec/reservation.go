@@ -26,7 +26,7 @@ func (r *Reservation) GrowWith(ctx context.Context, pool *MemoryPool, priority P
 		return nil
 	}
 	stepBytes := max(sizeBytes-r.reservedBytes, ReservationStepBytes, r.reservedBytes/8)
-	err := pool.ReserveWith(ctx, priority, stepBytes)
+	err := pool.reserveMore(ctx, priority, stepBytes, r.reservedBytes)
 	if err == nil {
 		r.reservedBytes += stepBytes
 	}

@@ -36,7 +36,7 @@ const (
 type outputBlock [session.MaxOutputBytes + 8<<10]byte
 
 // freeOutputBytes is the size up to which an output buffer is part of the cost of a connection.
-const freeOutputBytes = 2 * session.MaxOutputBytes
+const freeOutputBytes = 3 * session.MaxOutputBytes
 
 var outputBlocks = sync.Pool{New: func() any { return new(outputBlock) }}
 

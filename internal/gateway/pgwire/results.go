@@ -36,7 +36,8 @@ func (c *connection) SendRow(row []types.Datum) (isFull bool, err error) {
 		if value.IsNull() {
 			continue
 		}
-		if neededBytes := cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes {
+		// Growing the buffer needs the old and the new one at once.
+		if neededBytes := 2*cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes {
 			if err := c.ReserveOutput(neededBytes); err != nil {
 				return false, err
 			}
