@@ -23,6 +23,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
@@ -45,6 +46,10 @@ type Manager struct {
 	jobs    *bulk.Client
 	buffers batchBuffers
 	latest  atomic.Pointer[catalog.Catalog]
+	// decodeMutex keeps the sessions that meet a new version together from each decoding a copy. It guards
+	// previous, the last catalog other than latest that was used.
+	decodeMutex sync.Mutex
+	previous    *catalog.Catalog
 	// privateVersionCount numbers the catalogs that hold uncommitted changes.
 	privateVersionCount atomic.Uint64
 }
@@ -62,6 +67,14 @@ func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
 	if latest.Version == snapshot.Catalog.Version {
 		return latest, nil
 	}
+	m.decodeMutex.Lock()
+	defer m.decodeMutex.Unlock()
+	latest = m.latest.Load()
+	for _, known := range []*catalog.Catalog{latest, m.previous} {
+		if known != nil && known.Version == snapshot.Catalog.Version {
+			return known, nil
+		}
+	}
 	var tables []*catalog.Table
 	for _, stored := range snapshot.Catalog.Tables {
 		if stored.Name == stagingTableName {
@@ -77,8 +90,9 @@ func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
 		tables = append(tables, table)
 	}
 	result := catalog.New(snapshot.Catalog.Version, tables)
+	m.previous = result
 	if result.Version > latest.Version {
-		m.latest.CompareAndSwap(latest, result)
+		m.previous = m.latest.Swap(result)
 	}
 	return result, nil
 }
