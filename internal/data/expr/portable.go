@@ -19,7 +19,9 @@ func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 	f := c.function
 	if f.syntax == castSyntax || f.syntax == relabelSyntax {
 		// A cast from text can read the clock, and a modifier is not part of a type's OID.
-		return 0, f.volatility == stable, f.name == f.result.Base().String() && (f.syntax == relabelSyntax || !c.Arguments[0].Type().IsText() && !f.result.IsText())
+		source := c.Arguments[0].Type().Element()
+		isPlain := f.syntax == relabelSyntax || source.IsInteger() || source == types.UUID || !source.IsText() && !f.result.Element().IsText()
+		return 0, f.volatility == stable, isPlain && f.name == f.result.Base().String()
 	}
 	id = slices.Index(portableFunctions, f.name)
 	return id, f.volatility == stable, id > 0 && len(c.Arguments) <= 2

@@ -224,15 +224,39 @@ func (a *alternativesExpansion) grantKeys() {
 		}
 	}
 	divisor := max(2*a.countBranches(branchRunning)-3, 1)
+	scan := a.findOnlyScan()
+	if scan != nil {
+		divisor = 2
+	}
 	grantedCount := max(max(a.sliceKeyCount, a.headStartKeyCount/2)/divisor, minSliceKeyCount)
 	if a.sliceKeyCount == 0 {
 		// The head start counts as the first slice of its branch.
 		a.branches[a.firstIndex].meter.limitKeyCount -= grantedCount
 	}
+	if scan != nil {
+		scan.meter.limitKeyCount += grantedCount
+	}
 	a.sliceKeyCount += grantedCount
 	for i := range a.branches {
 		a.branches[i].meter.limitKeyCount += grantedCount
 	}
+}
+
+// findOnlyScan returns the one of two running branches that reads sequentially, if the other does not. Its
+// keys are cheap, so it gets twice as many.
+func (a *alternativesExpansion) findOnlyScan() (scan *branch) {
+	if a.countBranches(branchRunning) != 2 || a.sliceKeyCount == 0 {
+		return nil
+	}
+	for i := range a.branches {
+		if b := &a.branches[i]; b.state == branchRunning && b.meter.isSequential() {
+			if scan != nil {
+				return nil
+			}
+			scan = b
+		}
+	}
+	return scan
 }
 
 // eliminateBranch replaces the only running branch. It returns cause if no other is left.

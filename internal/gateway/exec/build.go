@@ -72,7 +72,12 @@ func (q *Query) buildExpansion(s *stage) expansion {
 		return &valuesExpansion{query: q, step: step}
 	case *plan.Generate:
 		return &generatorExpansion{query: q, step: step}
+	case *plan.MergeUnion:
+		return q.buildMergeUnion(s, step)
 	case *plan.HashJoin:
+		if step.IsSorted {
+			return q.buildMergeJoin(s, step)
+		}
 		return &hashJoinExpansion{table: q.getHashTable(s, step), probeKey: rowKey{columns: step.ProbeKeys}}
 	case *plan.SharedScan:
 		result := q.getSharedResult(s, step.Source)

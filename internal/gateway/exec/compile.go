@@ -34,7 +34,7 @@ type stage struct {
 	sharedStages []*stage
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
 	outputSlots []int
-	// keptSlots lists the slots that an Aggregate or a HashJoin keeps of each row.
+	// keptSlots lists the slots that an Aggregate, a HashJoin or a MergeUnion keeps of each row.
 	keptSlots []int
 	estimates lookupEstimates
 	// prefetchSource is the earlier lookup that starts the first reads of this one, or nil.
@@ -86,7 +86,9 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 				s.children = c.compileSteps(step.Steps, append(slices.Clip(groupStarts), c.writtenCount), rootDepth)
 			}
 		case *plan.Alternatives:
-			writtenSlots = c.compileBranches(s, step)
+			writtenSlots = c.compileBranches(s, step.Branches)
+		case *plan.MergeUnion:
+			writtenSlots = c.compileBranches(s, step.Branches)
 		case *plan.Iterate:
 			c.writtenCount++
 			c.slotOrder[step.Previous], s.outputSlots = c.writtenCount, []int{step.Previous}
@@ -112,9 +114,9 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 }
 
 // compileBranches returns the slots that every branch writes.
-func (c *compiler) compileBranches(s *stage, step *plan.Alternatives) (commonSlots []int) {
+func (c *compiler) compileBranches(s *stage, branches [][]plan.Step) (commonSlots []int) {
 	outerOrder := c.slotOrder
-	for i, steps := range step.Branches {
+	for i, steps := range branches {
 		c.slotOrder = slices.Clone(outerOrder)
 		s.branches = append(s.branches, c.compileSteps(steps, []int{c.writtenCount}, 0))
 		var slots []int
@@ -147,6 +149,11 @@ func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
 		case *plan.Alternatives:
 			for _, branch := range s.branches {
 				read = append(read, c.analyzeLiveness(branch, s.outputSlots)...)
+			}
+		case *plan.MergeUnion:
+			s.keptSlots = append(appendColumnSlots(nil, getSortColumns(step.Keys)), s.outputSlots...)
+			for _, branch := range s.branches {
+				read = append(read, c.analyzeLiveness(branch, s.keptSlots)...)
 			}
 		case *plan.HashJoin:
 			s.keptSlots = s.slotOrder.sortSlots(s.outputSlots)

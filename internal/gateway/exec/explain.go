@@ -124,6 +124,11 @@ func (e *explainer) countShownBranches(s *stage) int {
 }
 
 func (e *explainer) explainBranches(s *stage) (branches []ExplainedStep) {
+	if _, isUnion := s.step.(*plan.MergeUnion); isUnion {
+		for i, stages := range s.branches {
+			branches = append(branches, ExplainedStep{Title: fmt.Sprint("Branch ", i+1), Steps: e.explainStages(stages)})
+		}
+	}
 	for i, stages := range s.branches[:e.countShownBranches(s)] {
 		branch := ExplainedStep{Title: fmt.Sprint("Plan ", i+1), Steps: e.explainStages(stages)}
 		if i >= len(s.branches)-s.step.(*plan.Alternatives).FallbackCount {

@@ -43,7 +43,12 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		return "Skip Scan", nil
 	case *plan.Alternatives:
 		return "Alternatives", nil
+	case *plan.MergeUnion:
+		return "Merged Union: " + joinDescriptions(step.Keys, e.describeSortKey), nil
 	case *plan.HashJoin:
+		if step.IsSorted {
+			return fmt.Sprintf("Merge Join: %s = %s", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
+		}
 		if len(step.BuildKeys) == 0 {
 			return "Materialize", nil
 		}

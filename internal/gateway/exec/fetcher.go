@@ -190,6 +190,7 @@ func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	if p.meter != nil {
 		// A shared batch does not tell which of its pages examined the keys.
 		keyCount := max(stats.KeysRead, b.itemCount) * min(len(p.positions), b.itemCount) / b.itemCount
+		p.meter.seekCount += len(p.positions)
 		p.meter.charge(keyCount-p.chargedKeyCount, len(p.positions)-p.chargedKeyCount)
 	}
 	// One page may have used the cap of another, so only their sum is known to be unused.

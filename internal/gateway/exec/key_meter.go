@@ -16,6 +16,8 @@ type keyMeter struct {
 	keyCount, limitKeyCount int
 	// reservedKeyCount is the part of keyCount that spans in flight may turn out not to need.
 	reservedKeyCount int
+	// seekCount is the number of points and spans that have been read.
+	seekCount int
 	// isExhausted reports that the meter has refused a required request.
 	isExhausted bool
 }
@@ -31,7 +33,7 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 		} else if remainingCount < minSliceKeyCount {
 			remainingCount = min(remainingCount+m.reservedKeyCount, minSliceKeyCount)
 		}
-		if remainingCount < minAllowance {
+		if remainingCount < minAllowance || !isRequired && remainingCount < min(minSliceKeyCount, m.limitKeyCount/8) {
 			remainingCount = 0
 			m.isExhausted = m.isExhausted || isRequired
 		}
@@ -46,3 +48,6 @@ func (m *keyMeter) charge(keyCount, reservedKeyCount int) {
 		m.reservedKeyCount += reservedKeyCount
 	}
 }
+
+// isSequential reports whether the keys come from long spans, in which each costs a tenth of a point.
+func (m *keyMeter) isSequential() bool { return m.keyCount > 32*m.seekCount && m.seekCount > 0 }

@@ -46,7 +46,7 @@ func assignPrefetches(stages []*stage, sources []prefetchSource) {
 					sources = append(sources, prefetchSource{stage: s.children[0]})
 				}
 			}
-		case *plan.Alternatives:
+		case *plan.Alternatives, *plan.MergeUnion:
 			for _, branch := range s.branches {
 				assignPrefetches(branch, nil)
 			}

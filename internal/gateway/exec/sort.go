@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -104,15 +105,18 @@ func (s *sorter) truncate() error {
 
 func (s *sorter) sortRows() {
 	slices.SortFunc(s.order, func(leftIndex, rightIndex int32) int {
-		left, right := s.rows.getRow(int(leftIndex)), s.rows.getRow(int(rightIndex))
-		for i := range s.keys {
-			key := &s.keys[i]
-			if comparison := key.compareValues(left[key.columnIndex], right[key.columnIndex]); comparison != 0 {
-				return comparison
-			}
-		}
-		return int(leftIndex - rightIndex)
+		return cmp.Or(compareSortKeys(s.keys, s.rows.getRow(int(leftIndex)), s.rows.getRow(int(rightIndex))), int(leftIndex-rightIndex))
 	})
+}
+
+func compareSortKeys(keys []sortKey, left, right []types.Datum) int {
+	for i := range keys {
+		key := &keys[i]
+		if comparison := key.compareValues(left[key.columnIndex], right[key.columnIndex]); comparison != 0 {
+			return comparison
+		}
+	}
+	return 0
 }
 
 func (s *sorter) finish(bool) (int, error) {

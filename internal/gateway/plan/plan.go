@@ -128,6 +128,9 @@ type HashJoin struct {
 	Build []Step
 	// BuildKeys[i] and ProbeKeys[i] have the same type.
 	BuildKeys, ProbeKeys []Column
+	// IsSorted makes it a merge join: Build and the input both ascend in their one key, so only the
+	// rows of the current key are kept. Build starts again if the input's key falls.
+	IsSorted bool
 }
 
 // NestedKind says how a Nested combines an input row with the rows that its steps produce from it.

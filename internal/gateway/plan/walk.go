@@ -9,6 +9,8 @@ func ListPipelines(step Step) [][]Step {
 		return [][]Step{step.Steps}
 	case *HashJoin:
 		return [][]Step{step.Build}
+	case *MergeUnion:
+		return step.Branches
 	case *Alternatives:
 		return step.Branches
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // pageBoundPattern matches the comment with which testdata/pages.txt bounds the work of a query.
-var pageBoundPattern = regexp.MustCompile(`^(.*); -- keys: (\d+)(?:, round trips: (\d+))?$`)
+var pageBoundPattern = regexp.MustCompile(`^(.*); -- keys: (\d+)(?:, round trips: (\d+))?(?:, step: (.+))?$`)
 
 // runPages checks the rows of queries for which a poor plan reads far too much, and the keys that they read.
 func runPages(t *testing.T, both servers) {
@@ -30,13 +30,13 @@ func runPages(t *testing.T, both servers) {
 			continue
 		}
 		if match := pageBoundPattern.FindStringSubmatch(line); match != nil {
-			c.checkWork(match[1], match[2], cmp.Or(match[3], "1000000"))
+			c.checkWork(match[1], match[2], cmp.Or(match[3], "1000000"), match[4])
 		}
 		c.runScriptLine(line, simpleProtocol)
 	}
 }
 
-func (c *comparer) checkWork(sql, maxKeyCount, maxRoundTripCount string) {
+func (c *comparer) checkWork(sql, maxKeyCount, maxRoundTripCount, expectedStep string) {
 	result := c.executeOn(c.ordex, statement{sql: "EXPLAIN (ANALYZE, FORMAT JSON) " + sql})
 	if !assert.Nil(c.t, result.failure, sql) {
 		return
@@ -46,7 +46,8 @@ func (c *comparer) checkWork(sql, maxKeyCount, maxRoundTripCount string) {
 	actual := explanations[0]
 	keyLimit, _ := strconv.Atoi(maxKeyCount)
 	roundTripLimit, _ := strconv.Atoi(maxRoundTripCount)
-	if actual.KeyCount == 0 || actual.KeyCount > keyLimit || actual.RoundTripCount > roundTripLimit {
-		c.t.Errorf("%s\nreads %d keys in %d round trips:\n%s", sql, actual.KeyCount, actual.RoundTripCount, strings.Join(actual.FormatLines(), "\n"))
+	planText := strings.Join(actual.FormatLines(), "\n")
+	if actual.KeyCount == 0 || actual.KeyCount > keyLimit || actual.RoundTripCount > roundTripLimit || !strings.Contains(planText, expectedStep) {
+		c.t.Errorf("%s\nreads %d keys in %d round trips:\n%s", sql, actual.KeyCount, actual.RoundTripCount, planText)
 	}
 }

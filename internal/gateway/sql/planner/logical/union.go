@@ -91,18 +91,9 @@ func (q *Query) LimitBranches(slots *Slots, order []plan.SortKey, count expr.Exp
 		if query.HasLimit() {
 			return nil
 		}
-		query.Definitions = slices.Clone(query.Definitions)
-		var columns []plan.Column
-		for _, output := range relation.UnionOutputs {
-			columns = append(columns, ConvertColumn(slots.GetColumn(&query, expr.StripRelabel(output))))
-		}
-		for _, key := range order {
-			index := slices.Index(q.UnionColumns, key.Slot)
-			if index < 0 {
-				return nil
-			}
-			key.Column = columns[index]
-			query.Order = append(query.Order, key)
+		columns := q.orderBranch(slots, &query, relation.UnionOutputs, order)
+		if columns == nil {
+			return nil
 		}
 		if len(q.DistinctKeys) > 0 {
 			query.DistinctKeys = columns
@@ -111,4 +102,40 @@ func (q *Query) LimitBranches(slots *Slots, order []plan.SortKey, count expr.Exp
 		branch.Query, union.Relations[i] = &query, &branch
 	}
 	return &union
+}
+
+// orderBranch gives branch an order on the columns of the union q, and returns the slots of its outputs. It
+// returns nil if a key is not such a column.
+func (q *Query) orderBranch(slots *Slots, branch *Query, outputs []expr.Expr, order []plan.SortKey) (columns []plan.Column) {
+	branch.Definitions = slices.Clone(branch.Definitions)
+	for _, output := range outputs {
+		columns = append(columns, ConvertColumn(slots.GetColumn(branch, expr.StripRelabel(output))))
+	}
+	for _, key := range order {
+		index := slices.Index(q.UnionColumns, key.Slot)
+		if index < 0 {
+			return nil
+		}
+		key.Column = columns[index]
+		branch.Order = append(branch.Order, key)
+	}
+	return columns
+}
+
+// ListOrderedBranches returns the branches of the union q as queries of their own, which have the Order of q
+// and each write its columns. It returns nil if they cannot.
+func (q *Query) ListOrderedBranches(slots *Slots) (branches []*Query) {
+	selectorSlot := q.Relations[0].Values.Slots[0]
+	for _, relation := range q.Relations[1:] {
+		branch := *relation.Query
+		if branch.HasLimit() || q.orderBranch(slots, &branch, relation.UnionOutputs, q.Order) == nil {
+			return nil
+		}
+		branch.Conditions = slices.DeleteFunc(slices.Clone(branch.Conditions), func(c expr.Expr) bool { return GetInputSlots(c).Has(selectorSlot) })
+		for i, output := range relation.UnionOutputs {
+			branch.Definitions = append(branch.Definitions, Definition{Slot: q.UnionColumns[i], Value: output})
+		}
+		branches = append(branches, &branch)
+	}
+	return branches
 }

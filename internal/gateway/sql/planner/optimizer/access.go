@@ -66,7 +66,7 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 		return g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful()
 	}
 	isUnselective := isKnownLarge(node.Table) && !slices.ContainsFunc(constrained, func(choice *joinChoice) bool {
-		return choice.path.entryCount < minScannedFraction*estimateRowCount(node.Table) || hasUsefulOrder(choice)
+		return choice.path.entryCount < minScannedFraction*estimateRowCount(node.Table) || hasUsefulOrder(choice) && !choice.path.mayFetchMuch() && !g.query.IsGrouped
 	})
 	for _, choice := range unconstrained {
 		if !facts.isSingleRow && (isUnselective || hasUsefulOrder(choice)) {
@@ -231,6 +231,11 @@ func estimateEntryBytes(layout *encoding.IndexLayout) float64 {
 		byteCount += estimateColumnBytes(column.Type)
 	}
 	return byteCount
+}
+
+// mayFetchMuch reports whether a condition can make the path fetch a large part of a large table.
+func (p *accessPath) mayFetchMuch() bool {
+	return len(p.rowConditions) > 0 && isKnownLarge(p.table) && p.entryCount >= minScannedFraction*estimateRowCount(p.table)
 }
 
 // hasDelayedFetch reports whether the path leaves the fetch of its rows to a later step.

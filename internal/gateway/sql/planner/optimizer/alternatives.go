@@ -203,10 +203,21 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		}
 		chosen = slices.Concat(chosen[:1], slices.DeleteFunc(chosen[1:], facts.dominates), []driverFacts{facts})
 	}
+	if index := slices.IndexFunc(candidates, best.isScanOfDriver); len(chosen) == 1 && index >= 0 {
+		return candidates[index : index+1]
+	}
 	for _, facts := range limitCompetitors(chosen)[1:] {
 		alternatives = append(alternatives, facts.plan)
 	}
 	return alternatives
+}
+
+// isScanOfDriver reports whether other scans the table of which p may fetch a large part row by row. That is
+// as many keys, but several times faster.
+func (p *queryPlan) isScanOfDriver(other *queryPlan) bool {
+	path, scan := p.joins.driver.path, other.joins.driver
+	return path != nil && scan != nil && scan.node == p.joins.driver.node && scan.path != nil && scan.isFullScan &&
+		scan.path.index == path.table.GetPrimaryIndex() && path.mayFetchMuch() && !p.graph.usage.isRepeated && !other.hasRepeatedScan
 }
 
 // limitCompetitors drops the plans that add least, since each one adds to the cost of the winner.
@@ -240,12 +251,18 @@ func (p *queryPlan) withAlternatives(alternatives []*queryPlan) *queryPlan {
 	return &result
 }
 
+// newBranch returns a pipeline for query that starts anew from each row of p.
+func (p *pipeline) newBranch(query *queryPlan) *pipeline {
+	branch := p.newRootPipeline()
+	branch.rowCount, branch.isRepeated = p.rowCount, query.graph.usage.isRepeated
+	return branch
+}
+
 // emitAlternatives appends a step in which best competes with its alternatives.
 func (p *pipeline) emitAlternatives(best *queryPlan) {
 	step := &plan.Alternatives{}
 	for _, competitor := range append([]*queryPlan{best}, best.alternatives...) {
-		branch := p.newRootPipeline()
-		branch.rowCount, branch.isRepeated = p.rowCount, best.graph.usage.isRepeated
+		branch := p.newBranch(best)
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())
 	}
@@ -275,6 +292,7 @@ func countBuffers(steps []plan.Step) (count int) {
 		case *plan.Nested:
 			count += countBuffers(step.Steps)
 		case *plan.HashJoin:
+			// A merge join keeps the rows of one key.
 			isBuffer = len(step.BuildKeys) > 0
 			count += countBuffers(step.Build)
 		case *plan.Aggregate:

@@ -20,6 +20,11 @@ type joinChoice struct {
 	// isHashed makes child the build side of a hash join on hashKeys.
 	isHashed bool
 	hashKeys []hashKey
+	// isMerged makes that a merge join.
+	isMerged bool
+	// branches, if set, are those of a union, which are merged by mergeKeys.
+	branches  []*queryPlan
+	mergeKeys []plan.SortKey
 	// filters are the conditions that path or child leaves to a Filter step.
 	filters []expr.Expr
 	// matchLimit, if set, is the number of matches of each input row that can reach the result.
@@ -55,7 +60,8 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 		choices = g.listAccessChoices(g.collectTableFacts(node, conditions, g.listImpliedConditions(node, joined)))
 	case node.Query != nil:
 		drivesPage := key.isFirst && g.isPage() && node.Join == plan.Inner
-		choice, err := g.chooseSubqueryPlan(node, conditions, usage{executionCount: inputCount, isRepeated: isRepeated, drivesPage: drivesPage, isInPage: g.isInPage()})
+		nodeUsage := usage{executionCount: inputCount, isRepeated: isRepeated, drivesPage: drivesPage, isInPage: g.isInPage()}
+		choice, err := g.chooseSubqueryPlan(node, slices.Concat(conditions, g.listImpliedFilters(node, joined)), nodeUsage)
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +79,7 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 		choices = []*joinChoice{g.chooseGeneratedRows(node, conditions)}
 	}
 	if isRepeated && g.canHash(node, choices) {
-		choice, err := g.chooseHashJoin(node, conditions)
+		choice, err := g.chooseHashJoin(node, slices.Concat(conditions, g.listImpliedFilters(node, 0)))
 		if err != nil {
 			return nil, err
 		}
@@ -86,6 +92,9 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 			choices = slices.DeleteFunc(choices, func(other *joinChoice) bool { return other.isFullScan && len(choice.hashKeys) > 0 })
 		}
 		choices = append(choices, choice)
+	}
+	if merged := g.chooseMergeJoin(node, conditions); merged != nil {
+		choices = append(choices, merged)
 	}
 	if node.choices == nil {
 		node.choices = map[choiceKey][]*joinChoice{}
@@ -132,7 +141,7 @@ func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, u
 func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 	node, usage := choice.node, choice.child.graph.usage
 	query := *choice.child.original
-	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn || query.UnionColumns != nil {
+	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn {
 		return nil
 	}
 	for _, key := range g.query.Order {
@@ -149,6 +158,9 @@ func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 		return nil
 	}
 	usage.orderedDemand, usage.drivesPage = min(g.demand, defaultLimit), false
+	if query.UnionColumns != nil && node.Join == plan.Inner {
+		return g.chooseMergedUnion(choice, &query, usage)
+	}
 	child, err := g.planQuery(&query, usage)
 	if err != nil || child.describeDriver().orderLevel < 2 {
 		return nil
@@ -158,11 +170,17 @@ func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 
 func (g *joinGraph) newSubqueryChoice(node *joinNode, child *queryPlan, filters []expr.Expr) *joinChoice {
 	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.ordering, filters: filters}
+	if node.Join == plan.Inner && child.graph.usage.isRepeated && !child.original.IsScalarAggregate() {
+		choice.rowCount = min(choice.rowCount, choice.matchCount)
+	}
+	g.applyJoinKind(choice)
+	return choice
+}
+
+// applyJoinKind turns the estimate of the matches of choice into that of its rows after the join and the filters.
+func (g *joinGraph) applyJoinKind(choice *joinChoice) {
+	node := choice.node
 	switch node.Join {
-	case plan.Inner:
-		if child.graph.usage.isRepeated && !child.original.IsScalarAggregate() {
-			choice.rowCount = min(choice.rowCount, choice.matchCount)
-		}
 	case plan.Left:
 		choice.rowCount = max(choice.rowCount, 1)
 	case plan.Semi:
@@ -170,8 +188,7 @@ func (g *joinGraph) newSubqueryChoice(node *joinNode, child *queryPlan, filters 
 	case plan.Anti:
 		choice.rowCount, choice.ordering = defaultSelectivity, singleRow
 	}
-	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(filters, node.outputs), min(choice.rowCount, 1)*minMatchCount)
-	return choice
+	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(choice.filters, node.outputs), min(choice.rowCount, 1)*minMatchCount)
 }
 
 // pushConditions returns a copy of the subquery of node with those conditions that commute with its

@@ -32,16 +32,11 @@ const minCombinedRowCount = 4
 // pushAggregations gives each grouping and each top N among steps, and among their inner steps, a Lookup that does part of it.
 func (e *emitter) pushAggregations(steps []plan.Step) {
 	for index, step := range steps {
+		for _, inner := range plan.ListPipelines(step) {
+			e.pushAggregations(inner)
+		}
 		c := combination{emitter: e}
 		switch step := step.(type) {
-		case *plan.Nested:
-			e.pushAggregations(step.Steps)
-		case *plan.Alternatives:
-			for _, branch := range step.Branches {
-				e.pushAggregations(branch)
-			}
-		case *plan.HashJoin:
-			e.pushAggregations(step.Build)
 		case *plan.Limit:
 			e.pushTopN(steps[:index], step)
 		case *plan.Distinct:
@@ -143,7 +138,7 @@ func (c *combination) addInputs(step plan.Step) bool {
 // isVolatileStep reports whether step itself may give different results for equal inputs.
 func isVolatileStep(step plan.Step) bool {
 	switch step.(type) {
-	case *plan.Generate, *plan.Alternatives:
+	case *plan.Generate, *plan.Alternatives, *plan.MergeUnion:
 		return true
 	}
 	return logical.IsVolatile(plan.ListExpressions(step)...)

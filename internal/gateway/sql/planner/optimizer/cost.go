@@ -42,7 +42,7 @@ const (
 	// large. Its size is the estimate that is most often too low and that does the most harm then.
 	fullScanRiskFactor = 3
 	// minScannedFraction is the share of a table that an index must select before a scan is considered.
-	minScannedFraction = 0.25
+	minScannedFraction = 0.2
 	// guessRiskFactor is how far too low a guessed row count may be without failing a sort.
 	guessRiskFactor = 20
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass

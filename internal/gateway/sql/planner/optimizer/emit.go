@@ -190,6 +190,9 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 			// A subquery in a condition on the table runs for each entry.
 			p.rowCount = rowCount * max(path.entryCount/state.choice.rowCount, 1)
 		}
+		if state.choice.node.UnionOutputs != nil {
+			p.rowCount = executionCount
+		}
 		if !state.choice.ordering.isSingleRow() && state.choice.path != nil {
 			p.distinctTable = state.choice.node.Table
 		}
@@ -340,6 +343,8 @@ const minReusedCost = 4 * spanCost
 func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	node := choice.node
 	switch {
+	case choice.branches != nil:
+		p.emitMergedUnion(choice)
 	case choice.isHashed:
 		p.emitHashJoin(choice)
 	case choice.matchLimit != nil:
@@ -370,13 +375,16 @@ func hasScalarAggregate(p *queryPlan) bool { return p.graph.query.IsScalarAggreg
 func (p *pipeline) emitHashJoin(choice *joinChoice) {
 	build := p.newRootPipeline()
 	build.emitQuery(choice.child)
-	join := &plan.HashJoin{}
+	join := &plan.HashJoin{IsSorted: choice.isMerged}
 	for _, key := range choice.hashKeys {
 		join.BuildKeys = append(join.BuildKeys, build.addKeyColumn(key.build))
 		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe))
 	}
 	join.Build = build.finish()
 	p.add(join)
+	if kind := choice.node.Join; kind != plan.Inner {
+		p.steps[len(p.steps)-1] = &plan.Nested{Kind: kind, Steps: []plan.Step{join}}
+	}
 }
 
 func (p *pipeline) addKeyColumn(value expr.Expr) plan.Column {

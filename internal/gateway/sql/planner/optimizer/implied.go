@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
 // implication derives, from the conditions on any relations, conditions that can narrow the spans of one table.
@@ -24,6 +26,16 @@ func (g *joinGraph) listImpliedConditions(node *joinNode, joined relationSet) (r
 		}
 	}
 	return result
+}
+
+// listImpliedFilters returns the implied conditions that read only the subquery of node, and so can move into it.
+func (g *joinGraph) listImpliedFilters(node *joinNode, joined relationSet) []expr.Expr {
+	if node.Query == nil || node.Join != plan.Inner || node.IsDriver {
+		return nil
+	}
+	return slices.DeleteFunc(g.listImpliedConditions(node, joined), func(condition expr.Expr) bool {
+		return !expr.HasColumn(condition) || !node.outputs.ContainsAll(logical.GetInputSlots(condition)) || expr.CanFail(condition)
+	})
 }
 
 // substituteColumns replaces computed slots by their expressions, and the columns of later relations by equal ones of the table.

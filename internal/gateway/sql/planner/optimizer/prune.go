@@ -122,6 +122,9 @@ func (e *emitter) pruneSteps(steps []plan.Step, live *logical.SlotSet) ([]plan.S
 			step.Steps, err = e.pruneSteps(step.Steps, live)
 		case *plan.Alternatives:
 			err = e.pruneBranches(step.Branches, live)
+		case *plan.MergeUnion:
+			live.AddAll(listSlots(step.Keys))
+			err = e.pruneBranches(step.Branches, live)
 		case *plan.Project:
 			if len(kept) > 0 && prependProject(step, kept[len(kept)-1]) {
 				continue

@@ -58,6 +58,8 @@ type orderScore struct {
 	canExtend bool
 	// isSortedEarly reports that a sort before the remaining joins gave the order.
 	isSortedEarly bool
+	// mergeSlot is 1 plus the slot in which the rows ascend, if a merge join may use that order.
+	mergeSlot int
 }
 
 func (s orderScore) isUseful() bool { return s.presortedCount > 0 || s.isGrouped }
@@ -156,7 +158,7 @@ func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 				return nil, err
 			}
 			for _, choice := range choices {
-				if state.score.isSortedEarly && !choice.keepsMostRows() {
+				if state.score.isSortedEarly && !choice.keepsMostRows() || choice.isMerged && !g.canMerge(state, choice) {
 					continue
 				}
 				next := g.applyChoice(state, choice)
@@ -236,7 +238,7 @@ func (g *joinGraph) getDemand(state *joinState) float64 {
 }
 
 func (g *joinGraph) scoreOrdering(provided ordering) orderScore {
-	var score orderScore
+	score := orderScore{mergeSlot: g.findMergeSlot(provided) + 1}
 	if len(g.query.Order) > 0 {
 		_, score.presortedCount = g.matchOrder(provided, g.query.Order)
 		score.canExtend = provided.isUnique && score.presortedCount >= len(provided.keys)

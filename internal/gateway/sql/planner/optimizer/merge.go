@@ -1,0 +1,105 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// chooseMergeJoin returns the choice that reads the relation of node once, beside input rows that ascend in
+// the join key, or nil. It replaces a lookup per row when a report joins most of two large tables.
+func (g *joinGraph) chooseMergeJoin(node *joinNode, conditions []expr.Expr) *joinChoice {
+	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}
+	choice := &joinChoice{node: node, isHashed: true, isMerged: true}
+	if node.Query != nil {
+		if !canFlatten(build, node.Query) || node.UnionOutputs != nil {
+			return nil
+		}
+		build.Relations, build.Definitions = node.Query.Relations, node.Query.Definitions
+		conditions, choice.filters = node.Query.Conditions, conditions
+	}
+	if g.usage.isRepeated || g.isInPage() || len(build.Relations) != 1 || build.Relations[0].Table == nil || !isKnownLarge(build.Relations[0].Table) {
+		return nil
+	}
+	parts := g.splitCorrelation(node, conditions)
+	if len(parts.keys) != 1 || parts.hasOthers || len(parts.outer) > 0 {
+		return nil
+	}
+	build.Conditions, build.Order = parts.own, []plan.SortKey{{Column: parts.keys[0]}}
+	for _, pair := range listEqualityPairs(parts.equalities[0]) {
+		if probe, ok := pair[1].(*expr.Column); ok && !node.outputs.Has(probe.Slot) {
+			choice.hashKeys = []hashKey{{build: pair[0], probe: probe}}
+		}
+	}
+	if inputs, _ := (&logical.Relation{Query: build}).GetSlots(); !inputs.IsEmpty() || choice.hashKeys == nil {
+		return nil
+	}
+	var err error
+	if choice.child, err = g.planQuery(build, usage{executionCount: 1}); err != nil || choice.child.sort != nil {
+		return nil
+	}
+	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost + g.getBufferCost()
+	choice.rowCount = choice.child.rowCount * g.estimateSelectivity(parts.equalities, node.outputs)
+	choice.matchCount, choice.total = choice.rowCount, (1+choice.rowCount)*rowCost
+	choice.ordering.isUnique = isDetermined(build.Relations[0], conditions, node.outputs)
+	g.applyJoinKind(choice)
+	return choice
+}
+
+// canMerge reports whether the rows of state ascend in the key of a merge join.
+func (g *joinGraph) canMerge(state *joinState, choice *joinChoice) bool {
+	_, presortedCount := g.matchOrder(state.ordering, []plan.SortKey{{Column: logical.ConvertColumn(choice.hashKeys[0].probe.(*expr.Column))}})
+	return presortedCount == 1
+}
+
+// chooseMergedUnion returns a variant of choice, whose subquery is union, that merges branches which each have order, or nil.
+func (g *joinGraph) chooseMergedUnion(choice *joinChoice, union *logical.Query, usage usage) *joinChoice {
+	if len(union.DistinctKeys) > 0 || union.IsVolatile() {
+		return nil
+	}
+	merged := &joinChoice{node: choice.node, filters: choice.filters, ordering: newSortedOrdering(union.Order), mergeKeys: union.Order}
+	for _, query := range union.ListOrderedBranches(g.slots) {
+		branch, err := g.planQuery(query, usage)
+		if err != nil {
+			return nil
+		}
+		merged.branches = append(merged.branches, branch)
+		merged.estimate = merged.add(branch.estimate)
+		merged.startup += branch.startup + roundTripCost
+		merged.total += roundTripCost
+	}
+	if !slices.ContainsFunc(merged.branches, func(branch *queryPlan) bool { return branch.describeDriver().orderLevel > 1 }) {
+		return nil
+	}
+	g.applyJoinKind(merged)
+	return merged
+}
+
+func (p *pipeline) emitMergedUnion(choice *joinChoice) {
+	step := &plan.MergeUnion{Keys: choice.mergeKeys}
+	for _, query := range choice.branches {
+		branch := p.newBranch(query)
+		branch.emitQuery(query)
+		step.Branches = append(step.Branches, branch.finish())
+	}
+	p.steps = append(p.steps, step)
+}
+
+// findMergeSlot returns the slot of a large table in which provided ascends and which a join compares, or -1.
+func (g *joinGraph) findMergeSlot(provided ordering) int {
+	if len(provided.keys) == 0 || provided.keys[0].descending || g.usage.isRepeated || g.isInPage() {
+		return -1
+	}
+	slot := provided.keys[0].slot
+	isLarge, isJoined := false, g.classOf[slot] != nil
+	for _, node := range g.nodes {
+		isLarge = isLarge || node.outputs.Has(slot) && node.Table != nil && isKnownLarge(node.Table)
+		isJoined = isJoined || node.inputs.Has(slot)
+	}
+	if !isLarge || !isJoined {
+		return -1
+	}
+	return slot
+}
