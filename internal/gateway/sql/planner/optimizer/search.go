@@ -344,7 +344,7 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 }
 
 func (p *queryPlan) addSort(demand float64) {
-	p.sort, p.estimate, p.ordering = p.graph.planSort(p.estimate, p.ordering, demand)
+	p.sort, p.estimate, p.ordering = p.graph.planSort(p.estimate, p.ordering, p.graph.query.Order, demand)
 }
 
 // addDistinctOnSort keeps only the first row of each run if the rows of a run agree in the distinct keys.

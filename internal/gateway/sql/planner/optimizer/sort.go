@@ -9,10 +9,10 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// planSort returns the step that gives input the query's order, or nil if it has that order, and
+// planSort returns the step that gives input the required order, or nil if it has that order, and
 // the stream after it. At most demand rows of that stream are read.
-func (g *joinGraph) planSort(input estimate, provided ordering, demand float64) (*plan.Sort, estimate, ordering) {
-	keys, presortedCount := g.matchOrder(provided, g.query.Order)
+func (g *joinGraph) planSort(input estimate, provided ordering, required []plan.SortKey, demand float64) (*plan.Sort, estimate, ordering) {
+	keys, presortedCount := g.matchOrder(provided, required)
 	if presortedCount == len(keys) {
 		return nil, input, provided
 	}
@@ -34,7 +34,11 @@ func (g *joinGraph) ordersJoinedRows() bool {
 // sortEarly returns state followed by the query's sort, or nil. Later joins keep that order, so the
 // sort holds fewer and narrower rows, and a LIMIT stops those joins.
 func (g *joinGraph) sortEarly(state *joinState) *joinState {
-	if !g.ordersJoinedRows() || state.joined == g.all || !state.joined.contains(g.getDependencies(listSlots(g.query.Order))) {
+	if !g.ordersJoinedRows() || state.joined == g.all {
+		return nil
+	}
+	order := g.substituteJoinedKeys(state.joined)
+	if !state.joined.contains(g.getDependencies(listSlots(order))) {
 		return nil
 	}
 	// The sort does not know how many rows the joins will need, but it can drop the last ones when it is full.
@@ -45,12 +49,26 @@ func (g *joinGraph) sortEarly(state *joinState) *joinState {
 		return nil
 	}
 	sorted := *state
-	if sorted.sort, sorted.estimate, sorted.ordering = g.planSort(state.estimate, state.ordering, demand); sorted.sort == nil {
+	sorted.sort, sorted.estimate, sorted.ordering = g.planSort(state.estimate, state.ordering, order, demand)
+	if sorted.sort == nil {
 		return nil
 	}
 	sorted.sort.MayTruncate = g.query.Limit != nil
 	g.rankState(&sorted, true)
 	return &sorted
+}
+
+// substituteJoinedKeys returns the query's order with the columns of later nodes replaced by equal ones of joined.
+func (g *joinGraph) substituteJoinedKeys(joined relationSet) []plan.SortKey {
+	order := slices.Clone(g.query.Order)
+	for i, key := range order {
+		for _, node := range g.nodes {
+			if column := g.findEquivalent(key.Slot, node); column != nil && joined.contains(node.bit) && !joined.contains(g.dependencies[order[i].Slot]) {
+				order[i].Column = logical.ConvertColumn(column)
+			}
+		}
+	}
+	return order
 }
 
 // maxEarlySortDemand is the largest LIMIT for which a truncated sort is sure to keep far more rows.
