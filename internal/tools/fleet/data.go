@@ -23,7 +23,7 @@ const (
 	writeLogExtension = ".writes"
 )
 
-// NewImportJob loads the host's shard of the shop. The hosts of the stores generate the rows, each through a
+// NewImportJob loads the host's shard of the shop. The hosts of all stores and gateways generate the rows, each through a
 // gateway of its own, since the few regular gateways could not send them as fast.
 func (h *Host) NewImportJob() Job {
 	job := Job{Name: importJobName}
@@ -36,15 +36,27 @@ func (h *Host) NewImportJob() Job {
 	return job
 }
 
+// getImportCommand returns the words that execute ordex for an import. It yields to the host's stores, for which all shards wait.
+func (h *Host) getImportCommand() []string {
+	if len(h.listProcesses(cluster.RoleStore)) > 0 {
+		return []string{"nice", "-n", "5", h.Binary}
+	}
+	return []string{h.Binary}
+}
+
 func (h *Host) importShard(ctx context.Context, gateway process) error {
 	password, err := os.ReadFile(h.Inventory.PasswordPath)
 	if err := errors.Join(err, h.startProcesses([]process{gateway}), h.waitForProcesses(ctx, []process{gateway})); err != nil {
 		return err
 	}
-	shard := workload.Shard{Index: gateway.roleIndex, Count: len(h.Inventory.listProcesses(roleImportGateway))}
-	command := exec.CommandContext(ctx, h.Binary, slices.Concat([]string{
+	// Shard 0 also coordinates, so it goes to the host of a gateway, which is otherwise idle.
+	importers, firstHostIndex := h.Inventory.listProcesses(roleImportGateway), h.Inventory.listProcesses(cluster.RoleGateway)[0].hostIndex
+	first := slices.IndexFunc(importers, func(p process) bool { return p.hostIndex == firstHostIndex })
+	shard := workload.Shard{Index: (gateway.roleIndex + len(importers) - first) % len(importers), Count: len(importers)}
+	words := slices.Concat(h.getImportCommand(), []string{
 		"workload", "init", "--dsn", cluster.FormatDSN(gateway.getAddress(), "", h.Inventory.CertsDirectory), "--shard", shard.String(),
-	}, h.Inventory.Flags[importJobName])...)
+	}, h.Inventory.Flags[importJobName])
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+strings.TrimSpace(string(password)))
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	child, err := cluster.StartChild(command, syscall.SIGKILL)

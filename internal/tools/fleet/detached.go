@@ -21,7 +21,7 @@ const pollInterval = 100 * time.Millisecond
 // and .log files, without the extension.
 type detachedProcess string
 
-func (d detachedProcess) start(binary string, arguments []string) error {
+func (d detachedProcess) start(words []string) error {
 	if err := os.MkdirAll(filepath.Dir(string(d)), 0o755); err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func (d detachedProcess) start(binary string, arguments []string) error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(binary, arguments...)
+	command := exec.Command(words[0], words[1:]...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {

@@ -66,7 +66,7 @@ func TestWholeMeasurementOnLoopback(t *testing.T) {
 	report := runStep("all", "--shell", "sh "+writeTestFile(t, `exec sh -c "$2"`), "--start-delay", "4s", "--report-dir", directory)
 	t.Log(report)
 	for _, pattern := range []string{
-		`## import\n\n3 hosts`, `by 2 drivers`, `\n0 wrong answers, [1-9]\d* writes reread`, `\| store \| [23] \|`, `\| kill-store \| \d of 3 `,
+		`## import\n\n5 hosts`, `by 2 drivers`, `\n0 wrong answers, [1-9]\d* writes reread`, `\| store \| [23] \|`, `\| kill-store \| \d of 3 `,
 		`\| export \|.* rows/s`, `[1-9]\d* acknowledged orders`, `\d\d non-empty ranges`, `2 verified write logs`,
 	} {
 		require.Regexp(t, pattern, report)

@@ -56,18 +56,20 @@ func (h *Host) getDetached(name string) detachedProcess {
 
 func (p process) getHTTPAddress() string { return net.JoinHostPort(p.host, strconv.Itoa(p.port+1)) }
 
-func (h *Host) buildArguments(p process) []string {
+func (h *Host) buildCommand(p process) []string {
 	v := h.Inventory
-	var arguments []string
+	var words []string
 	switch directory := filepath.Join(h.DataDirectory, p.getName()); p.role {
 	case cluster.RoleMeta:
-		arguments = []string{"meta", "--data-dir", directory, "--initial-stores", strconv.Itoa(len(v.listProcesses(cluster.RoleStore)))}
+		words = []string{h.Binary, "meta", "--data-dir", directory, "--initial-stores", strconv.Itoa(len(v.listProcesses(cluster.RoleStore)))}
 	case cluster.RoleStore:
-		arguments = []string{"store", "--data-dir", directory}
+		words = []string{h.Binary, "store", "--data-dir", directory}
+	case roleImportGateway:
+		words = append(h.getImportCommand(), "gateway", "--password-file", v.PasswordPath, "--disable-sampling", "--disable-hot-cache")
 	default:
-		arguments = []string{"gateway", "--password-file", v.PasswordPath}
+		words = []string{h.Binary, "gateway", "--password-file", v.PasswordPath}
 	}
-	return slices.Concat(arguments, []string{
+	return slices.Concat(words, []string{
 		"--listen", p.getAddress(), "--advertise", p.getAddress(), "--http", p.getHTTPAddress(), "--zone", p.zone,
 		"--meta", strings.Join(v.getClientConfig().MetaAddresses, ","),
 		"--certs-dir", v.CertsDirectory, "--insecure=" + strconv.FormatBool(v.Insecure),
@@ -89,7 +91,7 @@ func (h *Host) WaitUntilReady(ctx context.Context) error {
 func (h *Host) startProcesses(processes []process) (err error) {
 	for _, p := range processes {
 		if detached := h.getDetached(p.getName()); !detached.isRunning() {
-			err = errors.Join(err, detached.start(h.Binary, h.buildArguments(p)))
+			err = errors.Join(err, detached.start(h.buildCommand(p)))
 		}
 	}
 	return err

@@ -19,7 +19,7 @@ import (
 // The roles beside those of the servers.
 const (
 	roleDriver cluster.Role = "driver"
-	// roleImportGateway is the temporary gateway through which a store's host imports its shard.
+	// roleImportGateway is the temporary gateway through which the host of a store or a gateway imports its shard.
 	roleImportGateway cluster.Role = "import-gateway"
 )
 
@@ -111,7 +111,7 @@ func (v *Inventory) expandGroups() error {
 			for _, role := range roles {
 				addProcesses(role, group.Roles[role])
 			}
-			addProcesses(roleImportGateway, min(group.Roles[cluster.RoleStore], 1))
+			addProcesses(roleImportGateway, min(group.Roles[cluster.RoleStore]+group.Roles[cluster.RoleGateway], 1))
 			v.addresses = append(v.addresses, host)
 		}
 	}

@@ -46,7 +46,7 @@ func (h *Host) StartJob(job Job, arguments []string) error {
 	if job.run == nil || detached.isRunning() || !job.isRepeatable && h.readOutcome(job.Name) == nil {
 		return nil
 	}
-	return detached.start(h.Binary, arguments)
+	return detached.start(append([]string{h.Binary}, arguments...))
 }
 
 // RunJob performs a job in this process, and writes its record.
