@@ -54,13 +54,17 @@ type pageBuilder struct {
 }
 
 // loadBatch replaces the contents of the streams with the cells of batch, and compresses their texts.
-func (b *pageBuilder) loadBatch(batch *Rows) {
+func (b *pageBuilder) loadBatch(batch *Rows, yield func()) {
+	const rowsPerYield = 1024
 	b.visitStreams(func(_ columnID, stream *streamBuilder) { stream.resetCells() })
 	valueCellCount := maxValueCellCount
 	if batch.Size() > longValueSize*batch.Len() {
 		valueCellCount = maxLongValueCellCount
 	}
 	for row := range batch.Len() {
+		if row%rowsPerYield == rowsPerYield-1 {
+			yield()
+		}
 		b.cells = encoding.SplitKey(b.cells[:0], batch.Key(row), maxKeyCellCount)
 		addCells(&b.keyColumns, row, b.cells)
 		b.cells = encoding.SplitValue(b.cells[:0], batch.Value(row), valueCellCount)
@@ -69,6 +73,7 @@ func (b *pageBuilder) loadBatch(batch *Rows) {
 	indexPrefix := string(getIndexPrefix(batch.Key(0)))
 	b.visitStreams(func(id columnID, stream *streamBuilder) {
 		if stream.texts.getCount() > 0 {
+			yield()
 			id.indexPrefix = indexPrefix
 			b.compressor.compressStream(id, stream)
 		}

@@ -35,7 +35,7 @@ type WriterOptions struct {
 	Models *Models
 	// Salt identifies a file in the checksums of its pages. If it is 0, each file gets a random one.
 	Salt uint64
-	// Yield, if set, is called after each page is encoded, since one call of Add can encode for milliseconds.
+	// Yield, if set, is called between the steps of encoding, since one call of Add can encode for milliseconds.
 	Yield func()
 }
 
@@ -131,7 +131,7 @@ func (w *Writer) flushBatch(isFinal bool) {
 	if rowCount == 0 {
 		return
 	}
-	w.builder.loadBatch(&w.batch)
+	w.builder.loadBatch(&w.batch, w.yield)
 	w.buffer = w.buffer[:0]
 	row := 0
 	for row < rowCount {
@@ -142,9 +142,7 @@ func (w *Writer) flushBatch(isFinal bool) {
 		}
 		w.appendPage(row, pageRowCount, unitCount)
 		row += pageRowCount
-		if w.options.Yield != nil {
-			w.options.Yield()
-		}
+		w.yield()
 	}
 	w.footer.endSection()
 	w.writeBuffer()
@@ -153,6 +151,12 @@ func (w *Writer) flushBatch(isFinal bool) {
 		w.builder.releaseBuffers()
 		w.batch.strings.data = bytes.Clone(w.batch.strings.data)
 		w.buffer = nil
+	}
+}
+
+func (w *Writer) yield() {
+	if w.options.Yield != nil {
+		w.options.Yield()
 	}
 }
 

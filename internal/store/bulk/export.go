@@ -46,7 +46,7 @@ func (s *Service) exportSpans(ctx context.Context, request *bulkpb.ExportRequest
 	archive.Pause = s.Pause
 	e := &export{archive: archive, snapshot: snapshot, reply: &bulkpb.ExportReply{}}
 	// With a fixed salt, a delta that has not changed gives the same file again.
-	e.deltaWriter = segment.NewWriter(&e.deltaContent, segment.WriterOptions{Salt: 1})
+	e.deltaWriter = segment.NewWriter(&e.deltaContent, segment.WriterOptions{Salt: 1, Yield: s.Pause})
 	for _, span := range request.Source.Spans {
 		if err := e.exportSpan(ctx, span); err != nil {
 			return nil, err

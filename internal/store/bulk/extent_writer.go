@@ -37,7 +37,7 @@ type extentWriter struct {
 
 // newExtentWriter returns a writer whose files exist until it is closed.
 func (s *Store) newExtentWriter(ctx context.Context) *extentWriter {
-	return &extentWriter{ctx: ctx, store: s, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models})}
+	return &extentWriter{ctx: ctx, store: s, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models, Yield: s.Pause})}
 }
 
 func (w *extentWriter) createFile() (*files.Writer, error) {
