@@ -1,0 +1,30 @@
+CREATE TABLE buyers (id int PRIMARY KEY, email text NOT NULL UNIQUE);
+CREATE TABLE purchases (id int PRIMARY KEY, buyer_id int NOT NULL, vendor_id int NOT NULL, placed_at int NOT NULL, state text NOT NULL, total int NOT NULL);
+CREATE INDEX ON purchases (buyer_id, placed_at);
+CREATE INDEX ON purchases (vendor_id, placed_at);
+CREATE INDEX ON purchases (state);
+CREATE INDEX ON purchases (placed_at);
+CREATE TABLE purchase_lines (purchase_id int, line int, article_id int NOT NULL, PRIMARY KEY (purchase_id, line));
+CREATE INDEX ON purchase_lines (article_id);
+CREATE TABLE parcels (id int PRIMARY KEY, purchase_id int NOT NULL, sent_at int NOT NULL);
+CREATE INDEX ON parcels (purchase_id);
+CREATE INDEX ON parcels (sent_at);
+
+INSERT INTO buyers SELECT PART * 200 + i, 'b' || PART * 200 + i FROM generate_series(0, 199) i;
+INSERT INTO purchases SELECT PART * 6000 + i, PART * 200 + i % 200, PART * 7 + i % 7, i * 10 + PART, CASE WHEN PART = 0 AND i % 499 = 0 THEN 'held' WHEN i % 13 = 0 THEN 'returned' ELSE 'done' END, i * i % 1009 FROM generate_series(0, 5999) i;
+INSERT INTO purchase_lines SELECT PART * 6000 + i, 1, PART * 101 + i % 101 FROM generate_series(0, 5999) i;
+INSERT INTO parcels SELECT PART * 6000 + i, PART * 6000 + i, i * 10 + PART FROM generate_series(0, 5989) i;
+
+SELECT * FROM purchases WHERE vendor_id = 3 AND (placed_at, id) < (40000, 0) ORDER BY placed_at DESC, id DESC LIMIT 20;
+SELECT * FROM purchases WHERE vendor_id = 3 AND state = 'returned' ORDER BY placed_at DESC LIMIT 10;
+SELECT * FROM purchases WHERE state = 'held' ORDER BY placed_at DESC LIMIT 20;
+SELECT * FROM purchases WHERE buyer_id = 7 ORDER BY id DESC LIMIT 20;
+SELECT * FROM purchases WHERE buyer_id IN (7, 8, 9) ORDER BY placed_at DESC LIMIT 20;
+SELECT * FROM purchases WHERE buyer_id = 7 OR vendor_id = 3 ORDER BY placed_at DESC LIMIT 20;
+SELECT p.* FROM purchases p JOIN buyers b ON b.id = p.buyer_id WHERE b.email = 'b7' ORDER BY p.placed_at DESC LIMIT 20;
+SELECT s.* FROM parcels s JOIN purchases p ON p.id = s.purchase_id WHERE p.buyer_id = 7 ORDER BY s.sent_at DESC LIMIT 20;
+SELECT * FROM parcels WHERE purchase_id IN (SELECT id FROM purchases WHERE buyer_id = 7) ORDER BY sent_at DESC LIMIT 20;
+SELECT * FROM purchases p WHERE EXISTS (SELECT FROM purchase_lines l WHERE l.purchase_id = p.id AND l.article_id = 5) ORDER BY placed_at DESC LIMIT 20;
+SELECT * FROM purchases p WHERE buyer_id = 195 AND NOT EXISTS (SELECT FROM parcels s WHERE s.purchase_id = p.id) ORDER BY placed_at LIMIT 20;
+SELECT max(s.sent_at) FROM parcels s JOIN purchases p ON p.id = s.purchase_id WHERE p.buyer_id = 7;
+SELECT b.id, (SELECT id FROM purchases p WHERE p.buyer_id = b.id AND state = 'returned' ORDER BY placed_at DESC LIMIT 1) FROM buyers b WHERE b.id < 50 ORDER BY 1;
