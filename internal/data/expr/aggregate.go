@@ -75,9 +75,11 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 	default:
 		argumentType = types.Text
 	}
-	if aggregate.Argument = arguments[0]; aggregate.Argument.Type() == types.Unknown {
+	aggregate.Argument = arguments[0]
+	if aggregate.Argument.Type() == types.Unknown {
 		var err error
-		if aggregate.Argument, err = NewCast(arguments[0], argumentType, Implicit); err != nil {
+		aggregate.Argument, err = NewCast(arguments[0], argumentType, Implicit)
+		if err != nil {
 			return nil, err
 		}
 		aggregate.arguments = []Expr{aggregate.Argument}
@@ -97,7 +99,8 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		if name == "max" || name == "bool_or" {
 			direction = 1
 		}
-		if aggregate.result = argumentType; argumentType.IsText() && argumentType != types.Bpchar {
+		aggregate.result = argumentType
+		if argumentType.IsText() && argumentType != types.Bpchar {
 			aggregate.result = types.Text
 		}
 		aggregate.newAccumulator = func() Accumulator { return &extremum{compare: compare, direction: direction} }

@@ -127,7 +127,8 @@ func (o *orderedAccumulator) Reset() { o.rows, o.rowBytes = nil, 0 }
 // newStringAggregate resolves string_agg, whose accumulator gets a value and its delimiter as an array.
 func newStringAggregate(aggregate *Aggregate) (_ *Aggregate, err error) {
 	isBytea := func(argument Expr) bool { return argument.Type() == types.Bytea }
-	if aggregate.result = types.Text; slices.ContainsFunc(aggregate.arguments, isBytea) {
+	aggregate.result = types.Text
+	if slices.ContainsFunc(aggregate.arguments, isBytea) {
 		aggregate.result = types.Bytea
 	}
 	isOtherType := func(argument Expr) bool {
@@ -136,7 +137,8 @@ func newStringAggregate(aggregate *Aggregate) (_ *Aggregate, err error) {
 	if len(aggregate.arguments) != 2 || slices.ContainsFunc(aggregate.arguments, isOtherType) {
 		return nil, newUndefinedFunctionError(aggregate.Name, aggregate.arguments)
 	}
-	if aggregate.arguments, err = castAll(aggregate.arguments, aggregate.result, Implicit); err != nil {
+	aggregate.arguments, err = castAll(aggregate.arguments, aggregate.result, Implicit)
+	if err != nil {
 		return nil, err
 	}
 	aggregate.Argument = &ArrayConstructor{Elements: aggregate.arguments, DataType: aggregate.result.Array()}

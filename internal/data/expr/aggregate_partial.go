@@ -51,7 +51,8 @@ func (c *counter) Merge(count int64, _ types.Datum) error {
 func (e *extremum) Merge(_ int64, value types.Datum) error { return e.Add(value) }
 
 func (s *summation) Merge(count int64, value types.Datum) error {
-	if s.count += count; value.IsBytes() {
+	s.count += count
+	if value.IsBytes() {
 		s.decimalTotal.Add(value.Numeric())
 	} else {
 		s.decimalTotal.AddInt(value.Int())

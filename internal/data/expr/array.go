@@ -25,11 +25,13 @@ func NewArray(elements []Expr, elementType types.Type) (_ Expr, err error) {
 			return nil, sqlerror.New(pgerrcode.IndeterminateDatatype, "cannot determine type of empty array").
 				WithHint("Explicitly cast to the desired type, for example ARRAY[]::integer[].")
 		}
-		if elementType, err = findCommonType("ARRAY", elements); err != nil {
+		elementType, err = findCommonType("ARRAY", elements)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if elements, err = castAll(elements, elementType, Explicit); err != nil {
+	elements, err = castAll(elements, elementType, Explicit)
+	if err != nil {
 		return nil, err
 	}
 	return foldConstant(&ArrayConstructor{Elements: elements, DataType: elementType.Array()}), nil
@@ -69,7 +71,8 @@ func NewSubscript(array, index Expr) (Expr, error) {
 		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
 			remaining := values[1].Int()
 			for element := range values[0].Elements() {
-				if remaining--; remaining == 0 {
+				remaining--
+				if remaining == 0 {
 					return element, nil
 				}
 			}
@@ -114,7 +117,8 @@ func getArrayFunctions(arrayType types.Type) registry {
 		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
 			position, target := int64(0), values[1]
 			for element := range values[0].Elements() {
-				if position++; element.IsNull() == target.IsNull() && (target.IsNull() || compare(element, target) == 0) {
+				position++
+				if element.IsNull() == target.IsNull() && (target.IsNull() || compare(element, target) == 0) {
 					return types.NewInt(position), nil
 				}
 			}

@@ -160,7 +160,8 @@ func newUnitError(name string, t types.Type) error {
 // extractField returns a field of value, which is ignored if it is infinite.
 func extractField(ctx *Context, t types.Type, value types.Datum, unit datetime.Unit) (datetime.Field, error) {
 	if t != types.Interval && getInfinitySign(t, value) != 0 {
-		if value = types.NewInt(0); t == types.Timestamp {
+		value = types.NewInt(0)
+		if t == types.Timestamp {
 			t = types.TimestampTZ // The time zone fields are NULL, not errors.
 		}
 	}

@@ -139,7 +139,8 @@ func newPadding(isLeft bool) evaluator {
 			return types.Null, err
 		}
 		padding := strings.Repeat(fill, int(repeatCount))
-		if padding = padding[:types.GetCharacterOffset(padding, missingCount)]; isLeft {
+		padding = padding[:types.GetCharacterOffset(padding, missingCount)]
+		if isLeft {
 			return types.NewText(padding + text), nil
 		}
 		return types.NewText(text + padding), nil
@@ -264,7 +265,8 @@ func encodeBytes(ctx *Context, values arguments) (types.Datum, error) {
 		// PostgreSQL ends each full line of 76 characters with a newline.
 		const bytesPerLine = 57
 		for line := range slices.Chunk(values[0].Bytes(), bytesPerLine) {
-			if result = base64.StdEncoding.AppendEncode(result, line); len(line) == bytesPerLine {
+			result = base64.StdEncoding.AppendEncode(result, line)
+			if len(line) == bytesPerLine {
 				result = append(result, '\n')
 			}
 		}

@@ -127,7 +127,8 @@ func castAll(operands []Expr, target types.Type, castContext CastContext) ([]Exp
 	results := make([]Expr, len(operands))
 	for index, operand := range operands {
 		var err error
-		if results[index], err = NewCast(operand, target, castContext); err != nil {
+		results[index], err = NewCast(operand, target, castContext)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -207,7 +208,8 @@ func newArrayConversion(convertElement conversion) conversion {
 		}
 		for index, element := range elements {
 			if !element.IsNull() {
-				if elements[index], err = convertElement(ctx, element); err != nil {
+				elements[index], err = convertElement(ctx, element)
+				if err != nil {
 					return types.Null, err
 				}
 			}

@@ -88,12 +88,14 @@ func resolveOrdering(left, right types.Type) *ordering {
 
 func (o *ordering) compare(ctx *Context, left, right types.Datum) (order int, err error) {
 	if o.convertLeft != nil {
-		if left, err = o.convertLeft(ctx, left); err != nil {
+		left, err = o.convertLeft(ctx, left)
+		if err != nil {
 			return 0, err
 		}
 	}
 	if o.convertRight != nil {
-		if right, err = o.convertRight(ctx, right); err != nil {
+		right, err = o.convertRight(ctx, right)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -113,7 +115,8 @@ func resolveComparison(operator CompareOperator, left, right Expr) (_, _ Expr, _
 	operands := []Expr{left, right}
 	for index, other := range []Expr{right, left} {
 		if operands[index].Type() == types.Unknown {
-			if operands[index], err = NewCast(operands[index], getLiteralType(other.Type()), Implicit); err != nil {
+			operands[index], err = NewCast(operands[index], getLiteralType(other.Type()), Implicit)
+			if err != nil {
 				return nil, nil, nil, err
 			}
 		}
@@ -232,7 +235,8 @@ func NewRowComparison(operator CompareOperator, left, right []Expr) (Expr, error
 	fields := make([]Expr, len(left))
 	for index := range left {
 		var err error
-		if fields[index], err = NewComparison(operator, left[index], right[index]); err != nil {
+		fields[index], err = NewComparison(operator, left[index], right[index])
+		if err != nil {
 			return nil, err
 		}
 		field := fields[index].(*Comparison)
@@ -255,7 +259,8 @@ func (r *RowComparison) Eval(ctx *Context, row []types.Datum) (types.Datum, erro
 		if isNull {
 			return types.Null, err
 		}
-		if order, err = r.orderings[index].compare(ctx, left, right); err != nil {
+		order, err = r.orderings[index].compare(ctx, left, right)
+		if err != nil {
 			return types.Null, err
 		}
 	}

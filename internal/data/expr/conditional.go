@@ -22,7 +22,8 @@ type Case struct {
 func NewCase(operand Expr, conditions, results []Expr, otherwise Expr) (_ Expr, err error) {
 	result := &Case{Conditions: make([]Expr, len(conditions)), orderings: make([]*ordering, len(conditions))}
 	if operand != nil {
-		if result.Operand, err = ResolveUnknown(operand); err != nil {
+		result.Operand, err = ResolveUnknown(operand)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -51,7 +52,8 @@ func NewCase(operand Expr, conditions, results []Expr, otherwise Expr) (_ Expr, 
 func (c *Case) Eval(ctx *Context, row []types.Datum) (_ types.Datum, err error) {
 	var operand types.Datum
 	if c.Operand != nil {
-		if operand, err = c.Operand.Eval(ctx, row); err != nil {
+		operand, err = c.Operand.Eval(ctx, row)
+		if err != nil {
 			return types.Null, err
 		}
 	}
@@ -145,7 +147,8 @@ func newNullIf(left, right Expr) (Expr, error) {
 		target = types.Numeric
 	}
 	if target != left.Type() {
-		if left, err = NewCast(left, target, Implicit); err != nil {
+		left, err = NewCast(left, target, Implicit)
+		if err != nil {
 			return nil, err
 		}
 		return newNullIf(left, right)

@@ -146,7 +146,8 @@ func SplitConjunction(condition Expr) []Expr {
 
 // evalPair evaluates two operands. isNull reports that one of them is NULL or failed.
 func evalPair(ctx *Context, row []types.Datum, left, right Expr) (leftValue, rightValue types.Datum, isNull bool, err error) {
-	if leftValue, err = left.Eval(ctx, row); err != nil {
+	leftValue, err = left.Eval(ctx, row)
+	if err != nil {
 		return types.Null, types.Null, true, err
 	}
 	if heldBytes := len(leftValue.Bytes()); heldBytes < MinCountedBytes {

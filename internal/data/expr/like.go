@@ -110,7 +110,8 @@ func HasLikePrefix(pattern string) bool {
 func AppendLikePrefix(prefix, pattern []byte) []byte {
 	for index := 0; index < len(pattern) && pattern[index] != '%' && pattern[index] != '_'; index++ {
 		if pattern[index] == '\\' {
-			if index++; index == len(pattern) {
+			index++
+			if index == len(pattern) {
 				break
 			}
 		}

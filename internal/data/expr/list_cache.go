@@ -100,7 +100,8 @@ func (l *sortedList) sortElements(ctx *Context) bool {
 			continue
 		}
 		if order.convertRight != nil {
-			if element, err = order.convertRight(ctx, element); err != nil {
+			element, err = order.convertRight(ctx, element)
+			if err != nil {
 				return false
 			}
 		}
@@ -116,7 +117,8 @@ func (l *sortedList) test(ctx *Context, value types.Datum) (_ types.Datum, err e
 		return types.Null, nil
 	}
 	if order.convertLeft != nil {
-		if value, err = order.convertLeft(ctx, value); err != nil {
+		value, err = order.convertLeft(ctx, value)
+		if err != nil {
 			return types.Null, err
 		}
 	}

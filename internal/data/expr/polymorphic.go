@@ -54,7 +54,8 @@ func newConcat(name string, operands []Expr) (_ Expr, err error) {
 	operands = slices.Clone(operands)
 	formats := make([]types.OutputFunc, len(operands))
 	for index, operand := range operands {
-		if operands[index], err = ResolveUnknown(operand); err != nil {
+		operands[index], err = ResolveUnknown(operand)
+		if err != nil {
 			return nil, err
 		}
 		formats[index] = types.GetOutputFunc(operand.Type(), types.TextFormat)

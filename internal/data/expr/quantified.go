@@ -30,7 +30,8 @@ func NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) 
 	}
 	var err error
 	if array.Type() == types.Unknown {
-		if array, err = NewCast(array, getLiteralType(left.Type()).Array(), Implicit); err != nil {
+		array, err = NewCast(array, getLiteralType(left.Type()).Array(), Implicit)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -130,7 +131,8 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 		}
 		return state.result, err
 	}
-	if value, err = q.Array.Eval(ctx, row); err != nil || value.IsNull() {
+	value, err = q.Array.Eval(ctx, row)
+	if err != nil || value.IsNull() {
 		return types.Null, err
 	}
 	for element := range value.Elements() {

@@ -45,7 +45,8 @@ func (r registry) addVolatile(names string, result types.Type, evaluate evaluato
 func (r registry) addFunction(names string, template function) {
 	for name := range strings.FieldsSeq(names) {
 		overload := template
-		if overload.name = name; !unicode.IsLetter(rune(name[0])) {
+		overload.name = name
+		if !unicode.IsLetter(rune(name[0])) {
 			overload.syntax = operatorSyntax
 		}
 		r[name] = append(r[name], &overload)
@@ -139,7 +140,8 @@ func (f *function) convertOperands(operands []Expr) ([]Expr, error) {
 	for index, operand := range operands {
 		if operand.Type().Base() != f.parameters[index] {
 			var err error
-			if results[index], err = NewCast(operand, f.parameters[index], Implicit); err != nil {
+			results[index], err = NewCast(operand, f.parameters[index], Implicit)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -87,13 +87,15 @@ func newArrayTextInput(elementType Type) InputFunc {
 		var packed, elementText []byte
 		for rest != "" {
 			var isPlain, ok bool
-			if elementText, rest, isPlain, ok = readArrayElement(elementText[:0], rest); !ok {
+			elementText, rest, isPlain, ok = readArrayElement(elementText[:0], rest)
+			if !ok {
 				return Null, newMalformedArrayError(data)
 			}
 			element := Null
 			if !isPlain || !bytes.EqualFold(elementText, []byte("null")) {
 				var err error
-				if element, err = parseElement(elementText, environment); err != nil {
+				element, err = parseElement(elementText, environment)
+				if err != nil {
 					return Null, err
 				}
 			}
@@ -128,7 +130,8 @@ func readArrayElement(element []byte, text string) (result []byte, rest string, 
 			rest = strings.TrimLeft(text[index+1:], spaceCharacters)
 			return element, rest[1:], false, rest == "}" || rest[0] == ','
 		case isQuoted || strings.IndexByte(`{},"`, character) < 0:
-			if element = append(element, character); strings.IndexByte(spaceCharacters, character) < 0 {
+			element = append(element, character)
+			if strings.IndexByte(spaceCharacters, character) < 0 {
 				significantLength = len(element)
 			}
 		default:
@@ -144,7 +147,8 @@ func newArrayBinaryOutput(elementType Type) OutputFunc {
 	return func(buffer []byte, value Datum, environment *Environment) []byte {
 		var count, hasNull uint32
 		for element := range value.Elements() {
-			if count++; element.IsNull() {
+			count++
+			if element.IsNull() {
 				hasNull = 1
 			}
 		}
@@ -196,7 +200,8 @@ func newArrayBinaryInput(elementType Type) InputFunc {
 			}
 			if length >= 0 {
 				var err error
-				if element, err = parseElement(data[:length], environment); err != nil {
+				element, err = parseElement(data[:length], environment)
+				if err != nil {
 					return Null, err
 				}
 				data = data[length:]

@@ -104,8 +104,11 @@ func UnpackInto(row []Datum, slots []int, data []byte, offset int) int {
 		} else if uint(tag-1) < packedWidestScalar && offset+9 <= len(data) {
 			shift := uint(64-8*tag) & 63
 			value, offset = NewInt(int64(binary.LittleEndian.Uint64(data[offset+1:offset+9]))<<shift>>shift), offset+1+tag
-		} else if value, offset = ReadPacked(data, offset); offset < 0 {
-			return -1
+		} else {
+			value, offset = ReadPacked(data, offset)
+			if offset < 0 {
+				return -1
+			}
 		}
 		if slot >= 0 {
 			row[slot] = value

@@ -49,7 +49,8 @@ func GetCharacterOffset(text string, count int64) int {
 		return len(text)
 	}
 	for offset := range text {
-		if count--; count < 0 {
+		count--
+		if count < 0 {
 			return offset
 		}
 	}
@@ -101,7 +102,8 @@ func DecodeHex(data []byte) (Datum, error) {
 	result := make([]byte, 0, len(data)/2)
 	for group := range bytes.FieldsSeq(data) {
 		var err error
-		if result, err = hex.AppendDecode(result, group); err != nil {
+		result, err = hex.AppendDecode(result, group)
+		if err != nil {
 			return Null, newInputError(pgerrcode.InvalidParameterValue, "invalid hexadecimal data: %s", data)
 		}
 	}
@@ -148,10 +150,12 @@ func parseUUIDText(data []byte, _ *Environment) (Datum, error) {
 	result := make([]byte, 0, uuidLength)
 	for len(result) < uuidLength && len(rest) >= 4 {
 		var err error
-		if result, err = hex.AppendDecode(result, rest[:4]); err != nil {
+		result, err = hex.AppendDecode(result, rest[:4])
+		if err != nil {
 			break
 		}
-		if rest = rest[4:]; len(result) < uuidLength {
+		rest = rest[4:]
+		if len(result) < uuidLength {
 			rest = bytes.TrimPrefix(rest, []byte("-"))
 		}
 	}

@@ -140,7 +140,8 @@ func (o *outcome) read(reader *pgconn.ResultReader) error {
 	for reader.NextRow() {
 		row := make([]string, len(o.columns))
 		for index, value := range reader.Values() {
-			if row[index] = string(value); value == nil {
+			row[index] = string(value)
+			if value == nil {
 				row[index] = nullText
 			}
 		}

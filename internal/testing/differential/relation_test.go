@@ -37,7 +37,8 @@ func (s *schemaSource) newTableRelation(t *table) *relation {
 // addColumn adds a column to a relation that has an alias, and returns its unqualified name.
 func (r *relation) addColumn(dataType *sqlType, isKey bool) string {
 	name := fmt.Sprintf("x%d", len(r.columns))
-	if r.columns = append(r.columns, column{name: r.alias + "." + name, dataType: dataType}); isKey {
+	r.columns = append(r.columns, column{name: r.alias + "." + name, dataType: dataType})
+	if isKey {
 		r.keys = append(r.keys, r.alias+"."+name)
 	}
 	return name
@@ -153,7 +154,8 @@ func (s *schemaSource) generateFrom(joinCount, depth int, outer []column) (resul
 		if kind != "RIGHT JOIN" && depth > 0 && s.decide(20) {
 			right = s.generateRelation(result.columns, depth)
 		} else {
-			if right = s.generateRelation(nil, depth); depth > 0 && s.decide(8) {
+			right = s.generateRelation(nil, depth)
+			if depth > 0 && s.decide(8) {
 				right = s.generateNestedJoin(right)
 			}
 			condition = s.generateIndexCondition(right, result.columns)

@@ -33,7 +33,8 @@ func runScripts(t *testing.T, both servers) {
 			c := newComparer(t, both)
 			for current := simpleProtocol; current < protocolCount && len(c.differences) == 0; current++ {
 				for line := range strings.Lines(string(data)) {
-					if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "--") {
+					line = strings.TrimSpace(line)
+					if line != "" && !strings.HasPrefix(line, "--") {
 						c.runScriptLine(line, current)
 					}
 				}

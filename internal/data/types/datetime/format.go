@@ -19,7 +19,8 @@ func appendInfinity(buffer []byte, isNegative bool) []byte {
 // appendCalendarDay appends YYYY-MM-DD. The caller appends " BC" at the very end if isBC.
 func appendCalendarDay(buffer []byte, date int64) (result []byte, isBC bool) {
 	year, month, day := SplitDate(date)
-	if isBC = year <= 0; isBC {
+	isBC = year <= 0
+	if isBC {
 		year = 1 - year
 	}
 	if year > 9999 {

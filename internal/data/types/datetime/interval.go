@@ -198,7 +198,8 @@ func AddInterval(timestamp int64, interval Interval, location *time.Location) (i
 		year, month = year+int(yearCount), int(monthIndex)+1
 		date = MakeDate(year, month, min(day, GetMonthLength(year, month)))
 		var err error
-		if timestamp, err = CheckTimestamp(ConvertToUTC(clampDate(date)*Day+clock, location)); err != nil {
+		timestamp, err = CheckTimestamp(ConvertToUTC(clampDate(date)*Day+clock, location))
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -219,7 +219,8 @@ func (l *literal) scanOffset(input *scanner) error {
 	}
 	minutes, seconds := int64(0), int64(0)
 	if input.skipByte(':') {
-		if minutes, _ = input.readInteger(); input.skipByte(':') {
+		minutes, _ = input.readInteger()
+		if input.skipByte(':') {
 			seconds, _ = input.readInteger()
 		}
 	} else if width > 2 {

@@ -63,7 +63,8 @@ func (s *Scanner) readTuple(start int) (count int, kinds uint, end int) {
 			break
 		}
 		count, kinds = count+1, kinds|1<<element.Kind
-		if offset = s.skipSpaces(int(element.End)); s.getByte(offset) == ')' {
+		offset = s.skipSpaces(int(element.End))
+		if s.getByte(offset) == ')' {
 			return count, kinds, offset + 1
 		}
 	}
@@ -95,7 +96,8 @@ func (s *Scanner) scanRows(offset int) int {
 	rowCount := 1
 	for next := s.skipSpaces(end); width > 0 && s.getByte(next) == ','; next = s.skipSpaces(end) {
 		var count int
-		if count, _, end = s.readTuple(s.skipSpaces(next + 1)); count != width {
+		count, _, end = s.readTuple(s.skipSpaces(next + 1))
+		if count != width {
 			return offset
 		}
 		rowCount++

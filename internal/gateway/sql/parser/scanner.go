@@ -82,7 +82,8 @@ func (s *Scanner) Scan(text string) error {
 		if s.depth.getHeight() > MaxDepth {
 			return newDepthError()
 		}
-		if s.TokenCount++; s.TokenCount > MaxTokenCount {
+		s.TokenCount++
+		if s.TokenCount > MaxTokenCount {
 			return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "query string has more than %d tokens", MaxTokenCount)
 		}
 	}
@@ -279,7 +280,8 @@ func (s *Scanner) skipBlockComment(start int) int {
 			offset++
 		case "*/":
 			offset++
-			if openCount--; openCount == 0 {
+			openCount--
+			if openCount == 0 {
 				return offset + 1
 			}
 		}

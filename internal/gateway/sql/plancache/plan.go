@@ -66,7 +66,8 @@ func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options pla
 }
 
 func (c *Cache[C]) completePlan(plan *Plan[C], schema *catalog.Catalog, node *pg.Node, options planner.Options) (err error) {
-	if plan.Statement, err = planner.Build(schema, node, options); err == nil {
+	plan.Statement, err = planner.Build(schema, node, options)
+	if err == nil {
 		plan.Compiled, err = c.compile(plan.Statement)
 	}
 	return err

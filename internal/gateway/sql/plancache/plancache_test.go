@@ -193,7 +193,8 @@ func BenchmarkCachedText(b *testing.B) {
 			for b.Loop() {
 				statements, _ = f.Parse(statements[:0], text, unlimitedMemory{})
 				plan, err := statements[0].GetPlan(f.schema, nil, unlimitedMemory{})
-				if ctx.Parameters = ctx.Parameters[:0]; err != nil || statements[0].AppendLiterals(plan, ctx) != nil {
+				ctx.Parameters = ctx.Parameters[:0]
+				if err != nil || statements[0].AppendLiterals(plan, ctx) != nil {
 					b.Fatal(err)
 				}
 			}

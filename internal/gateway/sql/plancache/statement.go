@@ -157,8 +157,10 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 		// succeeds or gives the error that PostgreSQL would.
 		plan, _ = t.entry.cache.BuildPlan(schema, node, planner.Options{Memory: memory, Literals: s.literals, Text: s.queryText})
 	}
-	if parameterTypes = slices.Clone(parameterTypes); plan == nil {
-		if plan, err = t.entry.cache.BuildPlan(schema, node, planner.Options{Memory: memory, ParameterTypes: parameterTypes}); err != nil {
+	parameterTypes = slices.Clone(parameterTypes)
+	if plan == nil {
+		plan, err = t.entry.cache.BuildPlan(schema, node, planner.Options{Memory: memory, ParameterTypes: parameterTypes})
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -31,11 +31,13 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	}
 	call := plan.AggregateCall{Distinct: node.AggDistinct}
 	if node.AggFilter != nil {
-		if call.Filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER"); err != nil {
+		call.Filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER")
+		if err != nil {
 			return nil, err
 		}
 	}
-	if call.Function, err = expr.NewAggregate(name, arguments); err != nil {
+	call.Function, err = expr.NewAggregate(name, arguments)
+	if err != nil {
 		return nil, err
 	}
 	if err := b.bindAggregateOrder(inner.withClause(aggregateClause), node, &call); err != nil {

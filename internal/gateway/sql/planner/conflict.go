@@ -19,7 +19,8 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	clause := node.OnConflictClause
 	conflict := &OnConflict{IsUpdate: clause.Action == pg.OnConflictAction_ONCONFLICT_UPDATE}
 	var err error
-	if conflict.Arbiters, err = b.findArbiters(s, table, clause); err != nil {
+	conflict.Arbiters, err = b.findArbiters(s, table, clause)
+	if err != nil {
 		return nil, err
 	}
 	// Arbiters with the same columns find the same row, and only DO NOTHING can have different ones.
@@ -46,12 +47,14 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	newRow, actionOnConflict := proposed, newAction(SkipRow)
 	oldRow := getTableRow(table)
 	if conflict.IsUpdate && assignsKey(clause, table.Table, conflict.Arbiters[0]) {
-		if hasConflict, oldRow, err = b.excludeVacatedKeys(s, table, conflict.Arbiters[0], proposed, hasConflict); err != nil {
+		hasConflict, oldRow, err = b.excludeVacatedKeys(s, table, conflict.Arbiters[0], proposed, hasConflict)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if conflict.IsUpdate {
-		if newRow, actionOnConflict, err = b.bindConflictUpdate(s, clause, table, proposed, hasConflict); err != nil {
+		newRow, actionOnConflict, err = b.bindConflictUpdate(s, clause, table, proposed, hasConflict)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -166,7 +169,8 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 		if err != nil {
 			return nil, nil, err
 		}
-		if condition, err = expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{condition}, nil); err != nil {
+		condition, err = expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{condition}, nil)
+		if err != nil {
 			return nil, nil, err
 		}
 		isUpdated = b.slots.Define(s.query, "is updated", condition)
@@ -176,7 +180,8 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 		if value == nil {
 			value = table.GetColumn(position)
 		}
-		if value, err = expr.NewCase(nil, []expr.Expr{isUpdated}, []expr.Expr{value}, proposed[position]); err != nil {
+		value, err = expr.NewCase(nil, []expr.Expr{isUpdated}, []expr.Expr{value}, proposed[position])
+		if err != nil {
 			return nil, nil, err
 		}
 		newRow[position] = b.defineColumn(s, table, position, value)

@@ -33,7 +33,8 @@ func (b *binder) bindExpressions(s *scope, nodes []*pg.Node) ([]expr.Expr, error
 	values := make([]expr.Expr, len(nodes))
 	for i, node := range nodes {
 		var err error
-		if values[i], err = b.bindExpression(s, node); err != nil {
+		values[i], err = b.bindExpression(s, node)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -91,7 +92,8 @@ func (b *binder) bindCondition(s *scope, node *pg.Node, clause string) (expr.Exp
 	if err != nil {
 		return nil, err
 	}
-	if value, err = expr.NewCondition(value, clause); err != nil {
+	value, err = expr.NewCondition(value, clause)
+	if err != nil {
 		return nil, b.locateError(err, getLocation(node))
 	}
 	return value, nil
@@ -149,7 +151,8 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func
 	terms := make([]expr.Expr, len(node.Args))
 	for i, argument := range node.Args {
 		var err error
-		if terms[i], err = bindTerm(s, argument, name); err != nil {
+		terms[i], err = bindTerm(s, argument, name)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -160,173 +163,6 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func
 		return expr.NewOr(terms...)
 	}
 	return expr.NewNot(terms[0])
-}
-
-// bindFields binds the fields of a row constructor, or any other expression as a single field.
-func (b *binder) bindFields(s *scope, node *pg.Node) ([]expr.Expr, error) {
-	if row := node.GetRowExpr(); row != nil && len(row.Args) > 0 {
-		return b.bindExpressions(s, row.Args)
-	}
-	return b.bindExpressions(s, []*pg.Node{node})
-}
-
-func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
-	name, err := getOperatorName(node.Name)
-	if err != nil {
-		return nil, err
-	}
-	switch node.Kind {
-	case pg.A_Expr_Kind_AEXPR_IN:
-		return b.bindInList(s, node, name)
-	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
-		return b.bindBetween(s, node, name)
-	case pg.A_Expr_Kind_AEXPR_NULLIF:
-		return b.bindFunction(s, "nullif", []*pg.Node{node.Lexpr, node.Rexpr})
-	case pg.A_Expr_Kind_AEXPR_SIMILAR:
-		return nil, sqlerror.NewUnsupported("SIMILAR TO")
-	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
-		operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, node.Rexpr})
-		if err != nil {
-			return nil, err
-		}
-		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
-			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
-		}
-		return expr.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
-	}
-	left, err := b.bindFields(s, node.Lexpr)
-	if err != nil {
-		return nil, err
-	}
-	var right []expr.Expr
-	if subquery := node.Rexpr.GetSubLink(); node.Kind == pg.A_Expr_Kind_AEXPR_OP && node.Lexpr.GetRowExpr() != nil &&
-		subquery.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		right, err = b.bindRowSubquery(s, subquery, len(left))
-	} else {
-		right, err = b.bindFields(s, node.Rexpr)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
-		return newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
-	}
-	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
-		return call, err
-	}
-	if left[0] != nil {
-		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
-	}
-	return newOperation(name, left, right)
-}
-
-func (b *binder) bindBetween(s *scope, node *pg.A_Expr, name string) (expr.Expr, error) {
-	bounds := node.Rexpr.GetList().Items
-	operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, bounds[0]})
-	if err != nil {
-		return nil, err
-	}
-	// The first comparison infers the types of its parameters, which the upper bound may use again.
-	if _, err := expr.NewComparison(expr.GreaterOrEqual, operands[0], operands[1]); err != nil {
-		return nil, err
-	}
-	high, err := b.bindExpression(s, bounds[1])
-	if err != nil {
-		return nil, err
-	}
-	return expr.NewBetween(operands[0], operands[1], high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
-}
-
-func checkFieldCounts(left, right []expr.Expr) error {
-	if len(left) != len(right) {
-		return sqlerror.New(pgerrcode.SyntaxError, "unequal number of entries in row expressions")
-	}
-	return nil
-}
-
-// newOperation applies an operator to two values, or a comparison to two rows.
-func newOperation(name string, left, right []expr.Expr) (expr.Expr, error) {
-	if err := checkFieldCounts(left, right); err != nil {
-		return nil, err
-	}
-	if len(left) == 1 {
-		return expr.NewOperator(name, left[0], right[0])
-	}
-	operator, ok := expr.ParseCompareOperator(name)
-	if !ok {
-		return nil, sqlerror.NewUnsupported("operator " + name + " on rows")
-	}
-	return expr.NewRowComparison(operator, left, right)
-}
-
-func newDistinctTest(left, right []expr.Expr, isNegated bool) (expr.Expr, error) {
-	if err := checkFieldCounts(left, right); err != nil {
-		return nil, err
-	}
-	return combineTerms(len(left), isNegated, func(i int) (expr.Expr, error) { return expr.NewDistinctTest(left[i], right[i], isNegated) })
-}
-
-// combineTerms returns the conjunction or the disjunction of count terms.
-func combineTerms(count int, isConjunction bool, buildTerm func(i int) (expr.Expr, error)) (expr.Expr, error) {
-	terms := make([]expr.Expr, count)
-	for i := range terms {
-		var err error
-		if terms[i], err = buildTerm(i); err != nil {
-			return nil, err
-		}
-	}
-	if isConjunction {
-		return expr.NewAnd(terms...)
-	}
-	return expr.NewOr(terms...)
-}
-
-func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Expr, error) {
-	items, isNegated := node.Rexpr.GetList().Items, operator == "<>"
-	left, err := b.bindFields(s, node.Lexpr)
-	if err != nil {
-		return nil, err
-	}
-	if node.Lexpr.GetRowExpr() == nil {
-		if array := b.bindListLiteral(s, left[0], items); array != nil {
-			return expr.NewQuantified(operator, isNegated, left[0], array)
-		}
-		values, err := b.bindExpressions(s, items)
-		if err != nil {
-			return nil, err
-		}
-		return expr.NewIn(left[0], values, isNegated)
-	}
-	return combineTerms(len(items), isNegated, func(i int) (expr.Expr, error) {
-		right, err := b.bindFields(s, items[i])
-		if err != nil {
-			return nil, err
-		}
-		return newOperation(operator, left, right)
-	})
-}
-
-func (b *binder) bindNullTest(s *scope, node *pg.NullTest) (expr.Expr, error) {
-	fields, err := b.bindFields(s, node.Arg)
-	if err != nil {
-		return nil, err
-	}
-	return combineTerms(len(fields), true, func(i int) (expr.Expr, error) {
-		return expr.NewNullTest(fields[i], node.Nulltesttype == pg.NullTestType_IS_NOT_NULL)
-	})
-}
-
-func (b *binder) bindBooleanTest(s *scope, node *pg.BooleanTest) (expr.Expr, error) {
-	name := strings.ReplaceAll(node.Booltesttype.String(), "_", " ")
-	operand, err := b.bindCondition(s, node.Arg, name)
-	if err != nil {
-		return nil, err
-	}
-	expected := types.NewBool(strings.HasSuffix(name, "TRUE"))
-	if strings.HasSuffix(name, "UNKNOWN") {
-		expected = types.Null
-	}
-	return expr.NewBooleanTest(operand, expected, strings.HasPrefix(name, "IS NOT"))
 }
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {

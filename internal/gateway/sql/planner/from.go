@@ -20,7 +20,8 @@ func (b *binder) bindFrom(s *scope, nodes []*pg.Node) error {
 		if err != nil {
 			return err
 		}
-		if s.sources, err = concatenateSources(s.sources, sources); err != nil {
+		s.sources, err = concatenateSources(s.sources, sources)
+		if err != nil {
 			return err
 		}
 	}
@@ -251,7 +252,8 @@ func takeUsingColumn(columns *[]target, name, side string) (expr.Expr, error) {
 		return nil, newError(noLocation, pgerrcode.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side)
 	}
 	value := (*columns)[index].value
-	if *columns = slices.Delete(*columns, index, index+1); slices.ContainsFunc(*columns, isMatch) {
+	*columns = slices.Delete(*columns, index, index+1)
+	if slices.ContainsFunc(*columns, isMatch) {
 		return nil, newError(noLocation, pgerrcode.AmbiguousColumn, `common column name "%s" appears more than once in %s table`, name, side)
 	}
 	return value, nil

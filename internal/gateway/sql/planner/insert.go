@@ -136,7 +136,8 @@ func (i *insertBinder) bindValueLists(lists []*pg.Node) error {
 		row := make([]expr.Expr, len(items))
 		for index, item := range items {
 			var err error
-			if row[index], err = i.bindCell(s, i.positions[index], item); err != nil {
+			row[index], err = i.bindCell(s, i.positions[index], item)
+			if err != nil {
 				return err
 			}
 		}

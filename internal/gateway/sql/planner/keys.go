@@ -60,7 +60,8 @@ func hasKey(keys []plan.Column, slot int) bool {
 }
 
 func (k *keyBinder) bindSortKey(node *pg.SortBy) (key plan.SortKey, err error) {
-	if key.Descending, key.NullsFirst, err = getSortDirection(node); err != nil {
+	key.Descending, key.NullsFirst, err = getSortDirection(node)
+	if err != nil {
 		return key, err
 	}
 	column, err := k.bindKey(k.scope, node.Node, "ORDER BY")

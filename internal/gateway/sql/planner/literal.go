@@ -72,10 +72,12 @@ func (p *LiteralParameter) appendColumns(ctx *expr.Context, text string, literal
 				return addPosition(conversion.err, element.Start)
 			}
 			var err error
-			if cell[0], err = parseLiteral(ctx, conversion.parse, text, element); err != nil {
+			cell[0], err = parseLiteral(ctx, conversion.parse, text, element)
+			if err != nil {
 				return err
 			}
-			if value, err = conversion.cast.Eval(ctx, cell); err != nil {
+			value, err = conversion.cast.Eval(ctx, cell)
+			if err != nil {
 				return err
 			}
 		}

@@ -47,13 +47,15 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		}
 	}
-	if statement.Literals = b.listLiteralParameters(); len(statement.Literals) == 0 {
+	statement.Literals = b.listLiteralParameters()
+	if len(statement.Literals) == 0 {
 		statement.ParameterTypes = b.parameters.Types
 	}
 	if err := b.checkComplexity(); err != nil {
 		return nil, err
 	}
-	if statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options); err != nil {
+	statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options)
+	if err != nil {
 		return nil, err
 	}
 	if b.systemObjects != nil {

@@ -104,13 +104,15 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err := b.bindKeyClauses(result, node); err != nil {
 		return nil, err
 	}
-	if s.query.Offset, err = b.bindLimit(s, node.LimitOffset, "OFFSET"); err != nil {
+	s.query.Offset, err = b.bindLimit(s, node.LimitOffset, "OFFSET")
+	if err != nil {
 		return nil, err
 	}
 	// The optimizer needs the number in LIMIT, which rarely varies.
 	limitScope := *s
 	limitScope.keepsLiterals = true
-	if s.query.Limit, err = b.bindLimit(&limitScope, node.LimitCount, "LIMIT"); err != nil {
+	s.query.Limit, err = b.bindLimit(&limitScope, node.LimitCount, "LIMIT")
+	if err != nil {
 		return nil, err
 	}
 	if s.setFunctions != nil {
@@ -271,7 +273,8 @@ func (b *binder) bindLimit(s *scope, node *pg.Node, clause string) (expr.Expr, e
 	if valueType := value.Type(); valueType != types.Unknown && !valueType.IsNumber() {
 		return nil, newError(getLocation(node), pgerrcode.DatatypeMismatch, "argument of %s must be type bigint, not type %s", clause, valueType.Base())
 	}
-	if value, err = expr.NewCast(value, types.Int8, expr.Assignment); err != nil {
+	value, err = expr.NewCast(value, types.Int8, expr.Assignment)
+	if err != nil {
 		return nil, b.locateError(err, getLocation(node))
 	}
 	if constant, ok := value.(*expr.Constant); ok && constant.Value.IsNull() {

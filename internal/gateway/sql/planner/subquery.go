@@ -44,7 +44,8 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
 	b.subqueryNames[node] = result.targets[0].name
-	if result.query, err = b.guardScalarSubquery(s, result.query); err != nil {
+	result.query, err = b.guardScalarSubquery(s, result.query)
+	if err != nil {
 		return nil, err
 	}
 	return b.addScalarSubquery(s, result)[0], nil
@@ -62,7 +63,8 @@ func (b *binder) bindRowSubquery(s *scope, node *pg.SubLink, fieldCount int) ([]
 	if err := checkColumnCount(node, len(result.targets), fieldCount); err != nil {
 		return nil, err
 	}
-	if result.query, err = b.guardScalarSubquery(s, result.query); err != nil {
+	result.query, err = b.guardScalarSubquery(s, result.query)
+	if err != nil {
 		return nil, err
 	}
 	return b.addScalarSubquery(s, result), nil
@@ -109,7 +111,8 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	}
 	if s.buildGuard != nil && query.CanFail() {
 		var err error
-		if query, err = b.guardSubquery(s, query); err != nil {
+		query, err = b.guardSubquery(s, query)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -134,11 +137,13 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 	q.subquery = reusableQuery{name: "subquery", definition: node.Subselect.GetSelectStmt(), outer: s}
 	var err error
 	if len(node.OperName) > 0 {
-		if q.operator, err = getOperatorName(node.OperName); err != nil {
+		q.operator, err = getOperatorName(node.OperName)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if q.left, err = b.bindFields(s, node.Testexpr); err != nil {
+	q.left, err = b.bindFields(s, node.Testexpr)
+	if err != nil {
 		return nil, err
 	}
 	for i, value := range q.left {
@@ -173,10 +178,12 @@ func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.
 	if err := checkColumnCount(q.node, len(right), len(q.left)); err != nil {
 		return nil, nil, nil, err
 	}
-	if comparison, err = newOperation(q.operator, q.left, right); err != nil {
+	comparison, err = newOperation(q.operator, q.left, right)
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	if comparison, err = expr.NewCondition(comparison, "ANY"); err == nil && q.node.SubLinkType == pg.SubLinkType_ALL_SUBLINK {
+	comparison, err = expr.NewCondition(comparison, "ANY")
+	if err == nil && q.node.SubLinkType == pg.SubLinkType_ALL_SUBLINK {
 		comparison, err = expr.NewNot(comparison)
 	}
 	return result.query, right, comparison, err

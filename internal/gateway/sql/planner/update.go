@@ -49,7 +49,8 @@ func (b *binder) bindModifiedRows(with *pg.WithClause, relation *pg.RangeVar, fr
 	if err := b.bindFrom(s, from); err != nil {
 		return nil, nil, err
 	}
-	if s.sources, err = concatenateSources([]*source{item}, s.sources); err != nil {
+	s.sources, err = concatenateSources([]*source{item}, s.sources)
+	if err != nil {
 		return nil, nil, err
 	}
 	if len(from) > 0 {
@@ -169,7 +170,8 @@ func (b *binder) bindAssignments(s *scope, table *catalog.Table, nodes []*pg.Nod
 		}
 		multiple := valueNode.GetMultiAssignRef()
 		if multiple != nil {
-			if valueNode, err = b.bindMultipleAssignment(s, multiple, &subqueryValues); err != nil {
+			valueNode, err = b.bindMultipleAssignment(s, multiple, &subqueryValues)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -56,7 +56,8 @@ func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catal
 func (k *keyStillTaken) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
 	values := make([]types.Datum, len(k.proposed))
 	for _, position := range k.index.ListKeyPositions() {
-		if values[position], err = k.proposed[position].Eval(ctx, row); err != nil {
+		values[position], err = k.proposed[position].Eval(ctx, row)
+		if err != nil {
 			return types.Null, err
 		}
 	}

@@ -56,7 +56,8 @@ func Collect(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, read
 	result.Timestamp = reader.Snapshot().Timestamp
 	if readRangeCount < rangeCount {
 		// A few ranges say nothing of the extent of a column that grows with the key, as times often do.
-		if rows, err = sampleRangeStarts(ctx, reader, table, bounds); err != nil {
+		rows, err = sampleRangeStarts(ctx, reader, table, bounds)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,13 +64,15 @@ func (s *sample) addEntry(key, value []byte) error {
 	for position, column := range s.row {
 		hash, scaled := uint64(nullHash), math.NaN()
 		if dataType := s.table.Columns[position].Type; !column.IsNull() {
-			if hash = catalog.HashValue(dataType, column); catalog.HaveSameScale(dataType, dataType) {
+			hash = catalog.HashValue(dataType, column)
+			if catalog.HaveSameScale(dataType, dataType) {
 				scaled = catalog.ConvertToScale(dataType, column)
 			}
 		}
 		s.hashes, s.scaled = append(s.hashes, hash), append(s.scaled, scaled)
 	}
-	if s.levels = append(s.levels, uint8(level)); len(s.levels) > s.capacity {
+	s.levels = append(s.levels, uint8(level))
+	if len(s.levels) > s.capacity {
 		s.raiseLevel()
 	}
 	return nil

@@ -267,7 +267,8 @@ func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 			nullsFirst: column.NullsFirst != path.isReverse,
 			isNotNull:  f.isNotNull(column.Column),
 		})
-		if result.isUnique = table.HasUniqueKey(known.Has, true); result.isUnique {
+		result.isUnique = table.HasUniqueKey(known.Has, true)
+		if result.isUnique {
 			break
 		}
 	}

@@ -304,7 +304,8 @@ func (g *joinGraph) matchHashKey(node *joinNode, condition expr.Expr, isLocal fu
 	}
 	if left != right {
 		var err error
-		if operands, err = expr.UnifyTypes("JOIN", operands); err != nil {
+		operands, err = expr.UnifyTypes("JOIN", operands)
+		if err != nil {
 			return hashKey{}, false
 		}
 	}

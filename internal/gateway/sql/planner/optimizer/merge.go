@@ -37,7 +37,8 @@ func (g *joinGraph) chooseMergeJoin(node *joinNode, conditions []expr.Expr) *joi
 		return nil
 	}
 	var err error
-	if choice.child, err = g.planQuery(build, usage{executionCount: 1}); err != nil || choice.child.sort != nil {
+	choice.child, err = g.planQuery(build, usage{executionCount: 1})
+	if err != nil || choice.child.sort != nil {
 		return nil
 	}
 	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost + g.getBufferCost()

@@ -71,7 +71,8 @@ func (p *Probe) Classify(ctx *expr.Context) ValueClass {
 		if operand == nil {
 			continue
 		}
-		if values[i], err = operand.Eval(ctx, nil); err != nil {
+		values[i], err = operand.Eval(ctx, nil)
+		if err != nil {
 			return classUnknown
 		} else if values[i].IsNull() {
 			return classNull

@@ -131,7 +131,8 @@ func (o *optimizer) searchJoins(query *logical.Query, usage usage) (plans []*que
 	}
 	states := []*joinState{{estimate: estimate{rowCount: 1, matchCount: 1}, ordering: singleRow}}
 	for range g.nodes {
-		if states, err = g.extendStates(g.pruneStates(states)); err != nil {
+		states, err = g.extendStates(g.pruneStates(states))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -65,7 +65,8 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 	query.Order, query.Limit = []plan.SortKey{{Column: logical.ConvertColumn(values.value)}}, newCount(skipPageRowCount)
 	g.addTable(query.Relations[0].Table)
 	var err error
-	if values.next, err = g.planQuery(query, usage{executionCount: 1, isSkipScan: true}); err != nil || values.next.sort != nil {
+	values.next, err = g.planQuery(query, usage{executionCount: 1, isSkipScan: true})
+	if err != nil || values.next.sort != nil {
 		return nil
 	}
 	g.valuesOfColumn[column.Slot], g.valuesOfArray[values.array.Slot] = values, values

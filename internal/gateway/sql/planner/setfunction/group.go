@@ -56,7 +56,8 @@ func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Da
 	iterators := make([]valueIterator, len(g.functions))
 	for i, function := range g.functions {
 		var err error
-		if iterators[i], err = function.start(ctx, row); err != nil {
+		iterators[i], err = function.start(ctx, row)
+		if err != nil {
 			return nil, err
 		}
 	}

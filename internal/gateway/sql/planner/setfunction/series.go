@@ -35,13 +35,15 @@ func NewSeries(arguments []expr.Expr) (Function, error) {
 	}
 	var err error
 	for i, target := range []types.Type{valueType, valueType, stepType} {
-		if function.arguments[i], err = expr.NewCast(function.arguments[i], target, expr.Implicit); sqlerror.HasCode(err, pgerrcode.DatatypeMismatch) {
+		function.arguments[i], err = expr.NewCast(function.arguments[i], target, expr.Implicit)
+		if sqlerror.HasCode(err, pgerrcode.DatatypeMismatch) {
 			return nil, undefined
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	if function.zero, err = types.ParseText(stepType, "0", &types.Environment{}); err != nil {
+	function.zero, err = types.ParseText(stepType, "0", &types.Environment{})
+	if err != nil {
 		return nil, err
 	}
 	function.advance, err = expr.NewOperator("+", expr.NewColumn(0, "", valueType), expr.NewColumn(1, "", stepType))

@@ -90,7 +90,8 @@ func (g conditionGenerator) generateAtom() string {
 func (g conditionGenerator) generateCondition(depth int) string {
 	terms := make([]string, 1+g.IntN(3))
 	for i := range terms {
-		if terms[i] = g.generateAtom(); depth > 0 && g.IntN(4) == 0 {
+		terms[i] = g.generateAtom()
+		if depth > 0 && g.IntN(4) == 0 {
 			terms[i] = "(" + g.generateCondition(depth-1) + " OR " + g.pick(g.generateCondition(depth-1), g.generateAtom(), "now() IS NULL", "now() IS NOT NULL") + ")"
 		}
 	}

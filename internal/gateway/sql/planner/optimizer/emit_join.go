@@ -1,0 +1,184 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/span"
+)
+
+// emitDelayedRelation plans node, now that the number of its input rows is known. An uncorrelated
+// subquery runs once: at the start of the root pipeline or, if it can fail, for the first row that needs it.
+func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
+	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left
+	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true, isInPage: g.isInPage()}
+	if runsOnce {
+		nodeUsage = usage{executionCount: 1}
+	}
+	choice, err := g.chooseSubqueryPlan(node, nil, nodeUsage)
+	if err != nil {
+		p.err = err
+		return
+	}
+	if !runsOnce {
+		p.addOptional(p.buildNested(choice), node.outputs)
+		return
+	}
+	inner := p.newRootPipeline()
+	inner.emitQuery(choice.child)
+	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
+	if node.Query.CanFail() || node.Join == plan.Single && !hasAtMostOneRow(node.Query) {
+		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
+		return
+	}
+	p.addInitial(nested, node.outputs)
+}
+
+// addInitial adds a step that reads no slot and gives one row to the start of the root pipeline.
+func (p *pipeline) addInitial(step plan.Step, outputs logical.SlotSet) {
+	if p.root.isRepeated {
+		step = &plan.HashJoin{Build: []plan.Step{step}}
+	}
+	p.optional[step] = outputs
+	p.root.steps = slices.Insert(p.root.steps, p.root.initialCount, step)
+	p.root.initialCount++
+}
+
+func (p *pipeline) addOptional(step plan.Step, outputs logical.SlotSet) {
+	p.optional[step] = outputs
+	p.steps = append(p.steps, step)
+}
+
+func (p *pipeline) buildNested(choice *joinChoice) *plan.Nested {
+	inner := &pipeline{emitter: p.emitter, root: p.root, rowCount: p.rowCount}
+	inner.emitQuery(choice.child)
+	return &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice)}
+}
+
+// gainsFromReuse reports whether the subquery of choice may read many rows for each that it returns, and
+// may run for the same values more than once.
+func (p *pipeline) gainsFromReuse(choice *joinChoice) bool {
+	child, query := choice.child, choice.child.graph.query
+	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
+	if table := p.distinctTable; table != nil && table.HasUniqueKey(func(position int) bool { return inputs.Has(table.FirstSlot + position) }, true) {
+		return false
+	}
+	isCostly := query.ContainsQuery(func(q *logical.Query) bool { return q.IsGrouped }) || child.isTopN() || child.total/max(child.rowCount, 1) > minReusedCost
+	return isCostly && p.rowCount > 1 && choice.node.UnionOutputs == nil && !query.IsVolatile()
+}
+
+// minReusedCost is the cost per result row from which the result of a subquery is kept for reuse.
+const minReusedCost = 4 * spanCost
+
+func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
+	node := choice.node
+	switch {
+	case choice.branches != nil:
+		p.emitMergedUnion(choice)
+	case choice.isHashed:
+		p.emitHashJoin(choice)
+	case choice.matchLimit != nil:
+		// A delayed fetch belongs to the enclosing pipeline, so that it waits for the query's own limit.
+		start := p.emitTableRead(choice.path)
+		steps := append(slices.Clone(p.steps[start:]), &plan.Limit{Count: choice.matchLimit})
+		p.steps = append(p.steps[:start], &plan.Nested{Kind: plan.Inner, Steps: steps})
+	case choice.path != nil:
+		p.emitTableRead(choice.path)
+	case node.Shared != nil:
+		p.emitSharedScan(choice)
+	case node.Values != nil:
+		p.add(node.Values)
+	case node.Generate != nil:
+		p.add(node.Generate)
+	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child):
+		p.emitQuery(choice.child)
+	default:
+		nested := p.buildNested(choice)
+		p.steps = append(p.steps, nested)
+	}
+}
+
+// hasScalarAggregate reports whether the plan emits a row even if the pipeline has none so far,
+// and loses the slots that the pipeline has written.
+func hasScalarAggregate(p *queryPlan) bool { return p.graph.query.IsScalarAggregate() }
+
+func (p *pipeline) emitHashJoin(choice *joinChoice) {
+	build := p.newRootPipeline()
+	build.emitQuery(choice.child)
+	join := &plan.HashJoin{IsSorted: choice.isMerged}
+	for _, key := range choice.hashKeys {
+		join.BuildKeys = append(join.BuildKeys, build.addKeyColumn(key.build))
+		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe))
+	}
+	join.Build = build.finish()
+	p.add(join)
+	if kind := choice.node.Join; kind != plan.Inner {
+		p.steps[len(p.steps)-1] = &plan.Nested{Kind: kind, Steps: []plan.Step{join}}
+	}
+}
+
+func (p *pipeline) addKeyColumn(value expr.Expr) plan.Column {
+	column, ok := value.(*expr.Column)
+	if !ok {
+		column = p.slots.Add(value.String(), value.Type())
+		p.add(&plan.Project{Expressions: []expr.Expr{value}, Slots: []int{column.Slot}})
+	}
+	p.require(column.Slot)
+	return logical.ConvertColumn(column)
+}
+
+// emitTableRead appends the Lookup of the index, and delays the fetch of the row unless a
+// condition needs it. It returns the index of that Lookup in the steps.
+func (p *pipeline) emitTableRead(path *accessPath) int {
+	table, primary := path.table, path.table.GetPrimaryIndex()
+	lookup := &plan.Lookup{Spans: path.spans, Reverse: path.isReverse, Merge: path.mergeDepth != noMerge}
+	if path.spans.CrossesBuckets() {
+		lookup.BucketCount = path.index.BucketCount
+	}
+	if lookup.Merge {
+		lookup.Spans = path.spans.WithMergeDepth(path.mergeDepth)
+	}
+	var rowSlots logical.SlotSet
+	for position := range table.Columns {
+		if !path.index.Layout.HasColumn(position) {
+			rowSlots.Add(table.FirstSlot + position)
+		}
+	}
+	fetch := &delayedStep{isReady: func() bool { return true }}
+	// A computed slot can cause the fetch, and the row's Filter can read that slot, so the Filter is added last.
+	var rowFilter []expr.Expr
+	fetch.emit = func() {
+		read := &tableRead{table: table, index: primary, rowSlots: rowSlots}
+		rowFilter = p.addLookup(&plan.Lookup{Spans: span.NewFetchBuilder(table), MustExist: true}, read, path.rowConditions)
+	}
+	if !rowSlots.IsEmpty() {
+		p.delay(fetch, rowSlots)
+		for position := range table.Columns {
+			if slot := table.FirstSlot + position; !rowSlots.Has(slot) {
+				p.delayedSteps[slot] = &delayedStep{emit: func() {
+					if !fetch.isEmitted {
+						p.indexSlots.Add(slot)
+					}
+				}}
+			}
+		}
+	}
+	p.addFilter(p.addLookup(lookup, &tableRead{table: table, index: path.index}, path.indexConditions))
+	if len(path.rowConditions) > 0 {
+		fetch.emitOnce()
+		p.addFilter(rowFilter)
+	}
+	return slices.Index(p.steps, plan.Step(lookup))
+}
+
+// addLookup appends lookup with the conditions that the store can evaluate, and returns the others.
+func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []expr.Expr) []expr.Expr {
+	lookup.TableName, lookup.IndexName = read.table.Name, read.index.Name
+	p.reads[lookup] = read
+	// A key that the index entry supplies does not make this Lookup wait for the fetch of that entry's row.
+	p.indexSlots.Add(lookup.Spans.GetInputSlots()...)
+	p.add(lookup)
+	return read.pushConditions(conditions)
+}
