@@ -42,13 +42,18 @@ func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn
 	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now, conn, request.UnreachableAddresses}
 }
 
-func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
+func (t *gatewayTracker) getPin(gatewayID uint64) pin {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	last, found := t.pins[transaction.GatewayId]
+	last, found := t.pins[gatewayID]
 	if !found {
 		last.receivedAt = t.startedAt
 	}
+	return last
+}
+
+func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
+	last := t.getPin(transaction.GatewayId)
 	return now.Sub(last.receivedAt) > abandonTimeout || transaction.Snapshot < last.oldestSnapshot
 }
 

@@ -67,6 +67,7 @@ func (s *server) lead(ctx context.Context) error {
 		repeatTask(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)
 	})
 	tasks.Go(func() { repeatTask(ctx, "dropping lost groups", metapb.HeartbeatInterval, l.dropLostGroups) })
+	tasks.Go(func() { repeatTask(ctx, "releasing advisory locks", metapb.HeartbeatInterval, l.removeAbandonedOwners) })
 	tasks.Wait()
 	return nil
 }

@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/meta/advisory"
 )
 
 func (s *server) registerLockHandlers() {
 	s.handleBlocking(metapb.MethodWaitForLock, newLeaderHandler(s, (*leader).waitForLock))
 	s.handleInline(metapb.MethodReleaseLocks, newLeaderHandler(s, (*leader).releaseLocks))
+	s.handleBlocking(metapb.MethodListLocks, newLeaderHandler(s, (*leader).listLocks))
+	s.handleBlocking(metapb.MethodAddAdvisoryOwner, newLeaderHandler(s, (*leader).addAdvisoryOwner))
+	s.handleBlocking(metapb.MethodChangeAdvisoryLocks, newLeaderHandler(s, (*leader).changeAdvisoryLocks))
+	s.handleBlocking(metapb.MethodRemoveAdvisoryOwners, newLeaderHandler(s, (*leader).removeAdvisoryOwners))
 	s.handleInline(metapb.MethodGetLastWrite, newHandler(func(_ context.Context, request *metapb.LastWriteRequest) (*metapb.LastWriteReply, error) {
 		return s.machine.GetLastWrite(request)
 	}))
@@ -20,6 +26,9 @@ func (s *server) registerLockHandlers() {
 func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {
 	if request.Transaction == nil || slices.ContainsFunc(request.Holders, func(holder *storepb.LockHolder) bool { return holder.Transaction == nil }) {
 		return nil, errors.New("a lock wait request or one of its holders has no transaction")
+	}
+	if request.AdvisoryLock != nil {
+		return l.lockQueues.WaitForHolders(ctx, request, func() []*storepb.LockHolder { return l.listAdvisoryBlockers(request) }), nil
 	}
 	blockers := metapb.ListTransactionRefs(request.Blockers)
 	if _, err := l.abort(ctx, &metapb.AbortRequest{Transactions: blockers, OnlyAbandoned: true}); err != nil {
@@ -33,4 +42,23 @@ func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitReques
 func (l *leader) releaseLocks(_ context.Context, request *metapb.LockReleaseRequest) (*metapb.Empty, error) {
 	l.lockQueues.Release(request.TransactionId, request.Released...)
 	return &metapb.Empty{}, nil
+}
+
+func (l *leader) listLocks(_ context.Context, request *metapb.LockListRequest) (*metapb.LockListReply, error) {
+	reply, waits := &metapb.LockListReply{}, l.lockQueues.ListWaits()
+	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) {
+		if request.IncludesGranted {
+			reply.Locks = table.ListLocks()
+		}
+		for wait, blockerIDs := range waits {
+			status := &metapb.LockStatus{
+				Owner: table.DescribeOwner(wait.Transaction.Id), AdvisoryLock: wait.AdvisoryLock, WaitTime: time.Unix(0, wait.StartTime).UnixMicro(),
+			}
+			for _, id := range blockerIDs {
+				status.Blockers = append(status.Blockers, table.DescribeOwner(id))
+			}
+			reply.Locks = append(reply.Locks, status)
+		}
+	})
+	return reply, nil
 }

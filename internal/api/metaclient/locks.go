@@ -26,3 +26,29 @@ func (c *Client) GetLastWrite(ctx context.Context, request *metapb.LastWriteRequ
 	err := c.callProto(ctx, metapb.MethodGetLastWrite, urgentProbeDelay, request, reply)
 	return reply.Timestamp, err
 }
+
+// ListLocks returns what the leader knows of locks, without confirming that it is the leader.
+func (c *Client) ListLocks(ctx context.Context, request *metapb.LockListRequest) ([]*metapb.LockStatus, error) {
+	reply := &metapb.LockListReply{}
+	err := c.callProto(ctx, metapb.MethodListLocks, backgroundProbeDelay, request, reply)
+	return reply.Locks, err
+}
+
+// AddAdvisoryOwner returns the ID of a new owner. A repeated call adds an unused one, which lasts as long as the gateway.
+func (c *Client) AddAdvisoryOwner(ctx context.Context, owner *metapb.AdvisoryOwner) (uint64, error) {
+	reply := &metapb.AdvisoryVersion{}
+	err := c.callProto(ctx, metapb.MethodAddAdvisoryOwner, urgentProbeDelay, owner, reply)
+	return reply.OwnerId, err
+}
+
+// ChangeAdvisoryLocks logs a change.
+func (c *Client) ChangeAdvisoryLocks(ctx context.Context, change *metapb.AdvisoryChange) (metapb.AdvisoryResult, error) {
+	reply := &metapb.AdvisoryReply{}
+	err := c.callProto(ctx, metapb.MethodChangeAdvisoryLocks, urgentProbeDelay, change, reply)
+	return reply.Result, err
+}
+
+// RemoveAdvisoryOwner removes an owner with its locks.
+func (c *Client) RemoveAdvisoryOwner(ctx context.Context, id uint64) error {
+	return c.callProto(ctx, metapb.MethodRemoveAdvisoryOwners, urgentProbeDelay, &metapb.AdvisoryOwnerIds{Ids: []uint64{id}}, &metapb.Empty{})
+}

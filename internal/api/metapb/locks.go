@@ -14,6 +14,7 @@ const LockPollInterval = time.Second
 const (
 	MethodWaitForLock  transport.Method = 121 // LockWaitRequest; LockWaitReply
 	MethodReleaseLocks transport.Method = 122 // LockReleaseRequest; Empty
+	MethodListLocks    transport.Method = 127 // LockListRequest; LockListReply
 )
 
 // MethodGetLastWrite stands in for a table lock: LastWriteRequest; LastWriteReply.
@@ -41,4 +42,12 @@ func (r *StatusReply) ListResolutions(records []*storepb.Transaction) (resolutio
 		}
 	}
 	return resolutions
+}
+
+// GetTypeName returns pg_locks.locktype.
+func (s *LockStatus) GetTypeName() string {
+	if s.AdvisoryLock != nil {
+		return "advisory"
+	}
+	return "transactionid"
 }

@@ -97,7 +97,11 @@ type LockWaitRequest struct {
 	// The transaction can give up its locks above restartable_sequence by restarting its statement.
 	RestartableSequence uint32 `protobuf:"varint,7,opt,name=restartable_sequence,json=restartableSequence,proto3" json:"restartable_sequence,omitempty"`
 	// released has the transaction's last releases, which an older refusal of another waiter may not reflect.
-	Released      []*SequenceRange `protobuf:"bytes,8,rep,name=released,proto3" json:"released,omitempty"`
+	Released []*SequenceRange `protobuf:"bytes,8,rep,name=released,proto3" json:"released,omitempty"`
+	// With advisory_lock, transaction stands for an AdvisoryOwner, and meta supplies the holders.
+	AdvisoryLock *AdvisoryLock `protobuf:"bytes,9,opt,name=advisory_lock,json=advisoryLock,proto3" json:"advisory_lock,omitempty"`
+	// alias_id is the session's other ID, under which it holds locks too: that of its AdvisoryOwner or its transaction.
+	AliasId       uint64 `protobuf:"fixed64,10,opt,name=alias_id,json=aliasId,proto3" json:"alias_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +190,20 @@ func (x *LockWaitRequest) GetReleased() []*SequenceRange {
 		return x.Released
 	}
 	return nil
+}
+
+func (x *LockWaitRequest) GetAdvisoryLock() *AdvisoryLock {
+	if x != nil {
+		return x.AdvisoryLock
+	}
+	return nil
+}
+
+func (x *LockWaitRequest) GetAliasId() uint64 {
+	if x != nil {
+		return x.AliasId
+	}
+	return 0
 }
 
 // LockReleaseRequest ends a transaction's wait, and makes those that wait for it check their keys again.
@@ -453,12 +471,225 @@ func (x *LastWriteReply) GetTimestamp() uint64 {
 	return 0
 }
 
+// LockListRequest asks for the waits, and optionally for the granted advisory locks.
+type LockListRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IncludesGranted bool                   `protobuf:"varint,1,opt,name=includes_granted,json=includesGranted,proto3" json:"includes_granted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LockListRequest) Reset() {
+	*x = LockListRequest{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockListRequest) ProtoMessage() {}
+
+func (x *LockListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockListRequest.ProtoReflect.Descriptor instead.
+func (*LockListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LockListRequest) GetIncludesGranted() bool {
+	if x != nil {
+		return x.IncludesGranted
+	}
+	return false
+}
+
+type LockListReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*LockStatus          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockListReply) Reset() {
+	*x = LockListReply{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockListReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockListReply) ProtoMessage() {}
+
+func (x *LockListReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockListReply.ProtoReflect.Descriptor instead.
+func (*LockListReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LockListReply) GetLocks() []*LockStatus {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+// LockStatus is a row of pg_locks.
+type LockStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner *LockOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// advisory_lock is absent for row locks.
+	AdvisoryLock *AdvisoryLock `protobuf:"bytes,2,opt,name=advisory_lock,json=advisoryLock,proto3" json:"advisory_lock,omitempty"`
+	// wait_time is when the wait began, in microseconds since the Unix epoch, or 0 for a granted lock.
+	WaitTime      int64        `protobuf:"varint,3,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
+	Blockers      []*LockOwner `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockStatus) Reset() {
+	*x = LockStatus{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockStatus) ProtoMessage() {}
+
+func (x *LockStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockStatus.ProtoReflect.Descriptor instead.
+func (*LockStatus) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LockStatus) GetOwner() *LockOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *LockStatus) GetAdvisoryLock() *AdvisoryLock {
+	if x != nil {
+		return x.AdvisoryLock
+	}
+	return nil
+}
+
+func (x *LockStatus) GetWaitTime() int64 {
+	if x != nil {
+		return x.WaitTime
+	}
+	return 0
+}
+
+func (x *LockStatus) GetBlockers() []*LockOwner {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+// LockOwner has a transaction_id unless it is an AdvisoryOwner. Meta knows the process_id only of the latter.
+type LockOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     int32                  `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOwner) Reset() {
+	*x = LockOwner{}
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOwner) ProtoMessage() {}
+
+func (x *LockOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_locks_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOwner.ProtoReflect.Descriptor instead.
+func (*LockOwner) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_locks_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LockOwner) GetProcessId() int32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *LockOwner) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
 var File_internal_api_metapb_locks_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/api/metapb/locks.proto\x12\n" +
-	"ordex.meta\x1a internal/api/storepb/store.proto\"\xfc\x02\n" +
+	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a internal/api/storepb/store.proto\"\xd6\x03\n" +
 	"\x0fLockWaitRequest\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12)\n" +
@@ -468,7 +699,10 @@ const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x17.ordex.store.LockHolderR\aholders\x124\n" +
 	"\bblockers\x18\x06 \x03(\v2\x18.ordex.store.TransactionR\bblockers\x121\n" +
 	"\x14restartable_sequence\x18\a \x01(\rR\x13restartableSequence\x125\n" +
-	"\breleased\x18\b \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\"r\n" +
+	"\breleased\x18\b \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\x12=\n" +
+	"\radvisory_lock\x18\t \x01(\v2\x18.ordex.meta.AdvisoryLockR\fadvisoryLock\x12\x19\n" +
+	"\balias_id\x18\n" +
+	" \x01(\x06R\aaliasId\"r\n" +
 	"\x12LockReleaseRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x125\n" +
 	"\breleased\x18\x02 \x03(\v2\x19.ordex.meta.SequenceRangeR\breleased\"?\n" +
@@ -483,7 +717,21 @@ const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\ttable_ids\x18\x01 \x03(\rR\btableIds\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\".\n" +
 	"\x0eLastWriteReply\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp*\xa8\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"<\n" +
+	"\x0fLockListRequest\x12)\n" +
+	"\x10includes_granted\x18\x01 \x01(\bR\x0fincludesGranted\"=\n" +
+	"\rLockListReply\x12,\n" +
+	"\x05locks\x18\x01 \x03(\v2\x16.ordex.meta.LockStatusR\x05locks\"\xc8\x01\n" +
+	"\n" +
+	"LockStatus\x12+\n" +
+	"\x05owner\x18\x01 \x01(\v2\x15.ordex.meta.LockOwnerR\x05owner\x12=\n" +
+	"\radvisory_lock\x18\x02 \x01(\v2\x18.ordex.meta.AdvisoryLockR\fadvisoryLock\x12\x1b\n" +
+	"\twait_time\x18\x03 \x01(\x03R\bwaitTime\x121\n" +
+	"\bblockers\x18\x04 \x03(\v2\x15.ordex.meta.LockOwnerR\bblockers\"Q\n" +
+	"\tLockOwner\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x05R\tprocessId\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId*\xa8\x01\n" +
 	"\x0eLockWaitResult\x12\x1d\n" +
 	"\x19LOCK_WAIT_RESULT_CONTINUE\x10\x00\x12\x1c\n" +
 	"\x18LOCK_WAIT_RESULT_GRANTED\x10\x01\x12\x1c\n" +
@@ -504,7 +752,7 @@ func file_internal_api_metapb_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_api_metapb_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_metapb_locks_proto_goTypes = []any{
 	(LockWaitResult)(0),         // 0: ordex.meta.LockWaitResult
 	(*LockWaitRequest)(nil),     // 1: ordex.meta.LockWaitRequest
@@ -513,25 +761,35 @@ var file_internal_api_metapb_locks_proto_goTypes = []any{
 	(*LockWaitReply)(nil),       // 4: ordex.meta.LockWaitReply
 	(*LastWriteRequest)(nil),    // 5: ordex.meta.LastWriteRequest
 	(*LastWriteReply)(nil),      // 6: ordex.meta.LastWriteReply
-	(*storepb.Transaction)(nil), // 7: ordex.store.Transaction
-	(storepb.LockMode)(0),       // 8: ordex.store.LockMode
-	(*storepb.LockHolder)(nil),  // 9: ordex.store.LockHolder
-	(*storepb.Resolution)(nil),  // 10: ordex.store.Resolution
+	(*LockListRequest)(nil),     // 7: ordex.meta.LockListRequest
+	(*LockListReply)(nil),       // 8: ordex.meta.LockListReply
+	(*LockStatus)(nil),          // 9: ordex.meta.LockStatus
+	(*LockOwner)(nil),           // 10: ordex.meta.LockOwner
+	(*storepb.Transaction)(nil), // 11: ordex.store.Transaction
+	(storepb.LockMode)(0),       // 12: ordex.store.LockMode
+	(*storepb.LockHolder)(nil),  // 13: ordex.store.LockHolder
+	(*AdvisoryLock)(nil),        // 14: ordex.meta.AdvisoryLock
+	(*storepb.Resolution)(nil),  // 15: ordex.store.Resolution
 }
 var file_internal_api_metapb_locks_proto_depIdxs = []int32{
-	7,  // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
-	8,  // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
-	9,  // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
-	7,  // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
+	11, // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
+	12, // 1: ordex.meta.LockWaitRequest.mode:type_name -> ordex.store.LockMode
+	13, // 2: ordex.meta.LockWaitRequest.holders:type_name -> ordex.store.LockHolder
+	11, // 3: ordex.meta.LockWaitRequest.blockers:type_name -> ordex.store.Transaction
 	3,  // 4: ordex.meta.LockWaitRequest.released:type_name -> ordex.meta.SequenceRange
-	3,  // 5: ordex.meta.LockReleaseRequest.released:type_name -> ordex.meta.SequenceRange
-	0,  // 6: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
-	10, // 7: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 5: ordex.meta.LockWaitRequest.advisory_lock:type_name -> ordex.meta.AdvisoryLock
+	3,  // 6: ordex.meta.LockReleaseRequest.released:type_name -> ordex.meta.SequenceRange
+	0,  // 7: ordex.meta.LockWaitReply.result:type_name -> ordex.meta.LockWaitResult
+	15, // 8: ordex.meta.LockWaitReply.resolutions:type_name -> ordex.store.Resolution
+	9,  // 9: ordex.meta.LockListReply.locks:type_name -> ordex.meta.LockStatus
+	10, // 10: ordex.meta.LockStatus.owner:type_name -> ordex.meta.LockOwner
+	14, // 11: ordex.meta.LockStatus.advisory_lock:type_name -> ordex.meta.AdvisoryLock
+	10, // 12: ordex.meta.LockStatus.blockers:type_name -> ordex.meta.LockOwner
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_locks_proto_init() }
@@ -539,13 +797,14 @@ func file_internal_api_metapb_locks_proto_init() {
 	if File_internal_api_metapb_locks_proto != nil {
 		return
 	}
+	file_internal_api_metapb_advisory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_locks_proto_rawDesc), len(file_internal_api_metapb_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1030,6 +1030,7 @@ type Checkpoint struct {
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
 	LastWrites     map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	AdvisoryLocks  *AdvisoryTable    `protobuf:"bytes,25,opt,name=advisory_locks,json=advisoryLocks,proto3" json:"advisory_locks,omitempty"`
 	Jobs           []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	ClusterVersion uint32            `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1171,6 +1172,13 @@ func (x *Checkpoint) GetLastWrites() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Checkpoint) GetAdvisoryLocks() *AdvisoryTable {
+	if x != nil {
+		return x.AdvisoryLocks
+	}
+	return nil
+}
+
 func (x *Checkpoint) GetJobs() []*JobRecord {
 	if x != nil {
 		return x.Jobs
@@ -1190,7 +1198,7 @@ var File_internal_api_metapb_log_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/api/metapb/log.proto\x12\n" +
-	"ordex.meta\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\x94\x03\n" +
+	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\x94\x03\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12)\n" +
@@ -1262,7 +1270,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xf9\b\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xbb\t\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1283,7 +1291,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12J\n" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
-	"lastWrites\x12)\n" +
+	"lastWrites\x12@\n" +
+	"\x0eadvisory_locks\x18\x19 \x01(\v2\x19.ordex.meta.AdvisoryTableR\radvisoryLocks\x12)\n" +
 	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
@@ -1347,7 +1356,8 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(Membership)(0),                   // 26: ordex.meta.Membership
 	(*storepb.Move)(nil),              // 27: ordex.store.Move
 	(Outcome)(0),                      // 28: ordex.meta.Outcome
-	(*JobRecord)(nil),                 // 29: ordex.meta.JobRecord
+	(*AdvisoryTable)(nil),             // 29: ordex.meta.AdvisoryTable
+	(*JobRecord)(nil),                 // 30: ordex.meta.JobRecord
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	21, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
@@ -1375,12 +1385,13 @@ var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	7,  // 22: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
 	19, // 23: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
 	20, // 24: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	29, // 25: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 25: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
+	30, // 26: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }
@@ -1388,6 +1399,7 @@ func file_internal_api_metapb_log_proto_init() {
 	if File_internal_api_metapb_log_proto != nil {
 		return
 	}
+	file_internal_api_metapb_advisory_proto_init()
 	file_internal_api_metapb_jobs_proto_init()
 	file_internal_api_metapb_records_proto_init()
 	type x struct{}

@@ -87,29 +87,33 @@ const (
 	Outcome_OUTCOME_NAME_TAKEN Outcome = 6
 	// The catalog change is malformed, or the cluster has no group yet.
 	Outcome_OUTCOME_INVALID Outcome = 7
+	// The session may no longer hold the advisory locks under which it wrote.
+	Outcome_OUTCOME_ADVISORY_LOCKS_LOST Outcome = 12
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0: "OUTCOME_UNSPECIFIED",
-		1: "OUTCOME_COMMITTED",
-		2: "OUTCOME_ABORTED",
-		3: "OUTCOME_TOO_OLD",
-		4: "OUTCOME_TABLE_CHANGED",
-		5: "OUTCOME_EPOCH_CHANGED",
-		6: "OUTCOME_NAME_TAKEN",
-		7: "OUTCOME_INVALID",
+		0:  "OUTCOME_UNSPECIFIED",
+		1:  "OUTCOME_COMMITTED",
+		2:  "OUTCOME_ABORTED",
+		3:  "OUTCOME_TOO_OLD",
+		4:  "OUTCOME_TABLE_CHANGED",
+		5:  "OUTCOME_EPOCH_CHANGED",
+		6:  "OUTCOME_NAME_TAKEN",
+		7:  "OUTCOME_INVALID",
+		12: "OUTCOME_ADVISORY_LOCKS_LOST",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_UNSPECIFIED":   0,
-		"OUTCOME_COMMITTED":     1,
-		"OUTCOME_ABORTED":       2,
-		"OUTCOME_TOO_OLD":       3,
-		"OUTCOME_TABLE_CHANGED": 4,
-		"OUTCOME_EPOCH_CHANGED": 5,
-		"OUTCOME_NAME_TAKEN":    6,
-		"OUTCOME_INVALID":       7,
+		"OUTCOME_UNSPECIFIED":         0,
+		"OUTCOME_COMMITTED":           1,
+		"OUTCOME_ABORTED":             2,
+		"OUTCOME_TOO_OLD":             3,
+		"OUTCOME_TABLE_CHANGED":       4,
+		"OUTCOME_EPOCH_CHANGED":       5,
+		"OUTCOME_NAME_TAKEN":          6,
+		"OUTCOME_INVALID":             7,
+		"OUTCOME_ADVISORY_LOCKS_LOST": 12,
 	}
 )
 
@@ -823,8 +827,10 @@ type Commit struct {
 	WrittenIndexIds     []uint32       `protobuf:"varint,4,rep,packed,name=written_index_ids,json=writtenIndexIds,proto3" json:"written_index_ids,omitempty"`
 	WrittenPrefixHashes []uint64       `protobuf:"fixed64,5,rep,packed,name=written_prefix_hashes,json=writtenPrefixHashes,proto3" json:"written_prefix_hashes,omitempty"`
 	CatalogChange       *CatalogChange `protobuf:"bytes,6,opt,name=catalog_change,json=catalogChange,proto3" json:"catalog_change,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// advisory_version is present if the session holds advisory locks.
+	AdvisoryVersion *AdvisoryVersion `protobuf:"bytes,12,opt,name=advisory_version,json=advisoryVersion,proto3" json:"advisory_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -895,6 +901,13 @@ func (x *Commit) GetWrittenPrefixHashes() []uint64 {
 func (x *Commit) GetCatalogChange() *CatalogChange {
 	if x != nil {
 		return x.CatalogChange
+	}
+	return nil
+}
+
+func (x *Commit) GetAdvisoryVersion() *AdvisoryVersion {
+	if x != nil {
+		return x.AdvisoryVersion
 	}
 	return nil
 }
@@ -1016,7 +1029,7 @@ var File_internal_api_metapb_records_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\n" +
 	"!internal/api/metapb/records.proto\x12\n" +
-	"ordex.meta\"O\n" +
+	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\"O\n" +
 	"\bPosition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1068,14 +1081,15 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"C\n" +
 	"\fTableVersion\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\x03\n" +
 	"\x06Commit\x12<\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.ordex.meta.TransactionRefR\vtransaction\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.ordex.meta.TableVersionR\x06tables\x122\n" +
 	"\tpositions\x18\x03 \x03(\v2\x14.ordex.meta.PositionR\tpositions\x12*\n" +
 	"\x11written_index_ids\x18\x04 \x03(\rR\x0fwrittenIndexIds\x122\n" +
 	"\x15written_prefix_hashes\x18\x05 \x03(\x06R\x13writtenPrefixHashes\x12@\n" +
-	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\"s\n" +
+	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\x12F\n" +
+	"\x10advisory_version\x18\f \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\x0fadvisoryVersion\"s\n" +
 	"\fCommitResult\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -1087,7 +1101,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aMEMBERSHIP_DECOMMISSIONING\x10\x01\x12\x16\n" +
-	"\x12MEMBERSHIP_REMOVED\x10\x02*\xc6\x01\n" +
+	"\x12MEMBERSHIP_REMOVED\x10\x02*\xe7\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1096,7 +1110,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x15OUTCOME_TABLE_CHANGED\x10\x04\x12\x19\n" +
 	"\x15OUTCOME_EPOCH_CHANGED\x10\x05\x12\x16\n" +
 	"\x12OUTCOME_NAME_TAKEN\x10\x06\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\a*d\n" +
+	"\x0fOUTCOME_INVALID\x10\a\x12\x1f\n" +
+	"\x1bOUTCOME_ADVISORY_LOCKS_LOST\x10\f*d\n" +
 	"\bDecision\x12\x14\n" +
 	"\x10DECISION_PENDING\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
@@ -1134,6 +1149,7 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*CommitResult)(nil),      // 13: ordex.meta.CommitResult
 	(*TransactionStatus)(nil), // 14: ordex.meta.TransactionStatus
 	nil,                       // 15: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),   // 16: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
@@ -1146,13 +1162,14 @@ var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	11, // 7: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
 	3,  // 8: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
 	8,  // 9: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	1,  // 10: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 11: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 10: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	1,  // 11: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 12: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1160,6 +1177,7 @@ func file_internal_api_metapb_records_proto_init() {
 	if File_internal_api_metapb_records_proto != nil {
 		return
 	}
+	file_internal_api_metapb_advisory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

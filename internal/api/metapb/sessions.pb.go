@@ -217,8 +217,12 @@ type Session struct {
 	State           string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	Query           string                 `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	// The times are in microseconds since the Unix epoch. query_time is 0 before the first statement.
-	OpenTime      int64 `protobuf:"varint,6,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	QueryTime     int64 `protobuf:"varint,7,opt,name=query_time,json=queryTime,proto3" json:"query_time,omitempty"`
+	OpenTime  int64 `protobuf:"varint,6,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	QueryTime int64 `protobuf:"varint,7,opt,name=query_time,json=queryTime,proto3" json:"query_time,omitempty"`
+	// transaction_id is 0 until the transaction writes or locks a row.
+	TransactionId uint64 `protobuf:"fixed64,8,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// wait_event is the type of the lock that the session waits for. The gateway that lists the sessions sets it.
+	WaitEvent     string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +306,20 @@ func (x *Session) GetQueryTime() int64 {
 	return 0
 }
 
+func (x *Session) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *Session) GetWaitEvent() string {
+	if x != nil {
+		return x.WaitEvent
+	}
+	return ""
+}
+
 var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
@@ -325,7 +343,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\vis_signaled\x18\x02 \x01(\bR\n" +
 	"isSignaled\x120\n" +
 	"\x14silent_gateway_count\x18\x03 \x01(\rR\x12silentGatewayCount\x122\n" +
-	"\x15omitted_session_count\x18\x04 \x01(\rR\x13omittedSessionCount\"\xe2\x01\n" +
+	"\x15omitted_session_count\x18\x04 \x01(\rR\x13omittedSessionCount\"\xa8\x02\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -335,7 +353,10 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\x05query\x18\x05 \x01(\tR\x05query\x12\x1b\n" +
 	"\topen_time\x18\x06 \x01(\x03R\bopenTime\x12\x1d\n" +
 	"\n" +
-	"query_time\x18\a \x01(\x03R\tqueryTimeB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"query_time\x18\a \x01(\x03R\tqueryTime\x12%\n" +
+	"\x0etransaction_id\x18\b \x01(\x06R\rtransactionId\x12\x1d\n" +
+	"\n" +
+	"wait_event\x18\t \x01(\tR\twaitEventB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_sessions_proto_rawDescOnce sync.Once

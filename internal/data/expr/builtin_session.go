@@ -53,6 +53,7 @@ func (r registry) addSessionFunctions() {
 			return types.NewBool(exists), err
 		}, types.Int4)
 	}
+	r.addLockFunctions()
 	r.addVolatile("pg_sleep", types.Void, sleepSeconds, types.Float8)
 	for names, generate := range map[string]func() (uuid.UUID, error){"gen_random_uuid uuidv4": uuid.NewRandom, "uuidv7": uuid.NewV7} {
 		r.addVolatile(names, types.UUID, func(*Context, arguments) (types.Datum, error) {

@@ -38,3 +38,14 @@ func (c *Client) FetchDatabaseSettings() map[string]string {
 	_, _ = c.RefreshView(ctx)
 	return c.Mirror.GetLatestView().Catalog.GetSettings().Values
 }
+
+// NewAdvisoryLocks is transaction.Client.NewAdvisoryLocks.
+func (c *Client) NewAdvisoryLocks() *AdvisoryLocks { return c.transactions.NewAdvisoryLocks() }
+
+// ListLocks returns what meta knows of locks.
+func (c *Client) ListLocks(ctx context.Context, request *metapb.LockListRequest) ([]*metapb.LockStatus, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.UnavailableTimeout)
+	defer cancel()
+	locks, err := c.Meta.ListLocks(callContext, request)
+	return locks, route.ConvertMetaError(ctx, err)
+}

@@ -19,6 +19,8 @@ type (
 	Transaction          = transaction.Transaction
 	Savepoint            = transaction.Savepoint
 	Statement            = transaction.Statement
+	AdvisoryLocks        = transaction.AdvisoryLocks
+	AdvisoryRequest      = transaction.AdvisoryRequest
 	KeyExistsError       = transaction.KeyExistsError
 	LockUnavailableError = transaction.LockUnavailableError
 )

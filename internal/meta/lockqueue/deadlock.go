@@ -29,6 +29,10 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	current := path[len(path)-1].waiter
 	for _, found := range current.queue.holders {
 		next := edge{q.waiters[found.Transaction.Id], found.Sequence}
+		if next.waiter == nil {
+			// No restart releases a lock that is held under an alias.
+			next = edge{waiter: q.aliases[found.Transaction.Id]}
+		}
 		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) {
 			continue
 		}
@@ -44,10 +48,11 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 }
 
 // chooseVictim prefers a transaction that can leave the cycle without an error. Among equals it takes the
-// youngest, so the oldest of a cycle never fails.
+// youngest, so the oldest of a cycle never fails. A wait for an advisory lock is younger than any transaction.
 func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
 	slices.SortFunc(cycle, func(a, b edge) int {
-		return cmp.Or(cmp.Compare(b.Transaction.Snapshot, a.Transaction.Snapshot), cmp.Compare(b.Transaction.Id, a.Transaction.Id))
+		return cmp.Or(cmp.Compare(b.Transaction.Snapshot, a.Transaction.Snapshot), cmp.Compare(b.getAdvisoryWaitTime(), a.getAdvisoryWaitTime()),
+			cmp.Compare(b.Transaction.Id, a.Transaction.Id))
 	})
 	for _, member := range cycle {
 		if member.sequence > member.RestartableSequence {
@@ -55,4 +60,26 @@ func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
 		}
 	}
 	return cycle[0].waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK
+}
+
+func (w *waiter) getAdvisoryWaitTime() int64 {
+	if w.AdvisoryLock == nil {
+		return 0
+	}
+	return w.StartTime
+}
+
+// ListWaits returns each waiting request with the IDs of the transactions that block it.
+func (q *Queues) ListWaits() map[*metapb.LockWaitRequest][]uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waits := map[*metapb.LockWaitRequest][]uint64{}
+	for _, w := range q.waiters {
+		for _, found := range w.queue.holders {
+			if found.blocks(w) {
+				waits[w.LockWaitRequest] = append(waits[w.LockWaitRequest], found.Transaction.Id)
+			}
+		}
+	}
+	return waits
 }

@@ -1,8 +1,10 @@
-// Package lockqueue orders the transactions that wait for row locks, and finds deadlocks among them.
+// Package lockqueue orders the transactions that wait for locks, and finds deadlocks among them.
 //
 // The locks themselves are intents in the groups, and only those decide who holds a key. A queue has
 // what blocked transactions have reported of them, and says who should try next. So it is soft state of
 // the meta leader: a new leader starts empty, and a lost message costs at most pollInterval.
+//
+// Advisory locks, which are in meta's log, use the same queues.
 //
 // The queues are in meta because it learns first that a holder has ended, and because the waits of all
 // gateways meet there, so that a deadlock is found as soon as its last wait begins.
@@ -27,7 +29,7 @@ import (
 const pollInterval = metapb.LockPollInterval
 
 var waiterGauge = promauto.NewGauge(prometheus.GaugeOpts{
-	Name: "ordex_meta_lock_waiters", Help: "Transactions that are waiting for a row lock.",
+	Name: "ordex_meta_lock_waiters", Help: "Transactions that are waiting for a lock.",
 })
 
 // Queues holds the queue of every contended key. It is safe for concurrent use.
@@ -40,6 +42,8 @@ type Queues struct {
 	waiters  map[uint64]*waiter
 	owners   map[uint64]*owner
 	releases map[uint64]release
+	// aliases has the waiters by their AliasId.
+	aliases map[uint64]*waiter
 }
 
 // release lists a transaction's undone sequences, for the refusals that preceded the undo and arrive after it.
@@ -84,16 +88,21 @@ func (h holder) blocks(w *waiter) bool {
 func New(getStatuses func([]*metapb.TransactionRef) *metapb.StatusReply) *Queues {
 	return &Queues{
 		getStatuses: getStatuses, queues: map[string]*queue{}, waiters: map[uint64]*waiter{},
-		owners: map[uint64]*owner{}, releases: map[uint64]release{},
+		owners: map[uint64]*owner{}, releases: map[uint64]release{}, aliases: map[uint64]*waiter{},
 	}
 }
 
 // Wait returns when the wait has a result, after pollInterval, or when ctx ends.
 func (q *Queues) Wait(ctx context.Context, request *metapb.LockWaitRequest) *metapb.LockWaitReply {
+	return q.WaitForHolders(ctx, request, request.GetHolders)
+}
+
+// WaitForHolders is Wait with the holders that listHolders returns. No Release comes between that call and the wait.
+func (q *Queues) WaitForHolders(ctx context.Context, request *metapb.LockWaitRequest, listHolders func() []*storepb.LockHolder) *metapb.LockWaitReply {
 	if q.getStatuses([]*metapb.TransactionRef{metapb.NewTransactionRef(request.Transaction)}).Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
 		return &metapb.LockWaitReply{Result: metapb.LockWaitResult_LOCK_WAIT_RESULT_ABORTED}
 	}
-	added := q.addWaiter(request)
+	added := q.addWaiter(request, listHolders)
 	select {
 	case <-added.done:
 		return added.reply
@@ -114,7 +123,7 @@ func (q *Queues) unlock() {
 	q.mutex.Unlock()
 }
 
-func (q *Queues) addWaiter(request *metapb.LockWaitRequest) *waiter {
+func (q *Queues) addWaiter(request *metapb.LockWaitRequest, listHolders func() []*storepb.LockHolder) *waiter {
 	q.mutex.Lock()
 	defer q.unlock()
 	id := request.Transaction.Id
@@ -128,10 +137,10 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest) *waiter {
 	added := &waiter{request, target, &metapb.LockWaitReply{}, make(chan struct{})}
 	index, _ := slices.BinarySearchFunc(target.waiters, request.StartTime+1, func(w *waiter, limit int64) int { return cmp.Compare(w.StartTime, limit) })
 	target.waiters = slices.Insert(target.waiters, index, added)
-	q.waiters[id] = added
+	q.waiters[id], q.aliases[request.AliasId] = added, added
 
 	var reported []*owner
-	for _, found := range request.Holders {
+	for _, found := range listHolders() {
 		if !q.isReleased(found) {
 			reported = append(reported, q.addHolder(target, found))
 		}
@@ -139,6 +148,7 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest) *waiter {
 	changed := append(q.removeDecided(reported), target)
 	// Whether a waiting transaction got the keys of its earlier turns decides deadlocks, so it is not presumed.
 	changed = append(changed, q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 || q.isReleased(h.LockHolder) })...)
+	changed = append(changed, q.removeHolders(q.owners[request.AliasId], func(h holder) bool { return h.Sequence == 0 })...)
 	q.advanceQueues(changed)
 	q.breakDeadlocks(added)
 	return added
@@ -205,6 +215,7 @@ func (q *Queues) cancelWait(transactionID uint64) {
 func (q *Queues) finishWait(w *waiter, result metapb.LockWaitResult) {
 	w.queue.waiters = slices.DeleteFunc(w.queue.waiters, func(other *waiter) bool { return other == w })
 	delete(q.waiters, w.Transaction.Id)
+	delete(q.aliases, w.AliasId)
 	w.reply.Result = result
 	close(w.done)
 }

@@ -16,6 +16,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/meta/advisory"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -83,6 +84,7 @@ func (m *Machine) capture() *snapshot {
 		LastMoveId:         s.moves.lastID,
 		CompletedMoveCount: s.moves.completedCount,
 		Jobs:               s.jobs.encode(),
+		AdvisoryLocks:      s.advisoryLocks.Encode(),
 		PlacedRangeCount:   s.placedRangeCount,
 	}}
 	for _, group := range s.view.Topology.ListAllGroups() {
@@ -143,6 +145,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
+	s.advisoryLocks = advisory.NewTable(checkpoint.AdvisoryLocks)
 	s.jobs = decodeJobTable(checkpoint.Jobs)
 	s.transactions.addEncoded(checkpoint.Transactions)
 	for _, progress := range checkpoint.GroupProgress {

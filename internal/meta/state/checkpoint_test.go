@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 	"ordex.invalid/ordex.git/internal/replication"
@@ -57,6 +58,12 @@ func runRandomCommand(d *statetest.Driver, random *rand.Rand) {
 	case 6:
 		abort(d, d.Begin())
 		d.Run(metapb.MethodReserveCounter, &metapb.CounterRequest{Name: "id", Count: value}, nil)
+		d.Run(metapb.MethodAddAdvisoryOwner, &metapb.AdvisoryOwner{GatewayId: value, ProcessId: int32(index)}, nil)
+		d.Run(metapb.MethodChangeAdvisoryLocks, &metapb.AdvisoryChange{
+			Version:  &metapb.AdvisoryVersion{OwnerId: uint64(groupID), Sequence: index + value},
+			Acquired: &metapb.AdvisoryLock{Value: int64(value), Mode: storepb.LockMode_LOCK_MODE_UPDATE},
+		}, nil)
+		d.Run(metapb.MethodRemoveAdvisoryOwners, &metapb.AdvisoryOwnerIds{Ids: []uint64{value}}, nil)
 	default:
 		d.Commit(&metapb.Commit{Positions: listPositions(index, groupID), Tables: []*metapb.TableVersion{{TableId: 1, Version: 1}}})
 	}

@@ -17,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/meta/advisory"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -45,6 +46,7 @@ type state struct {
 
 	transactions  transactionTable
 	groupProgress map[uint32]*groupProgress
+	advisoryLocks *advisory.Table
 
 	// lastWrites maps a table ID to the timestamp of the last commit that used the table.
 	lastWrites map[uint32]uint64
@@ -64,6 +66,7 @@ func newState() *state {
 		log:            feed.NewLog(0),
 		counters:       map[string]uint64{},
 		transactions:   newTransactionTable(),
+		advisoryLocks:  advisory.NewTable(nil),
 		groupProgress:  map[uint32]*groupProgress{},
 		lastWrites:     map[uint32]uint64{},
 		droppedIndexes: map[uint32]uint64{},
@@ -115,6 +118,10 @@ var commands = map[transport.Method]command{
 	metapb.MethodUpdateJob:      newCommand((*state).updateJob),
 	metapb.MethodRaiseVersion:   newCommand((*state).raiseVersion),
 	metapb.MethodCollectGarbage: newCommand((*state).collectGarbage),
+
+	metapb.MethodAddAdvisoryOwner:     newCommand((*state).addAdvisoryOwner),
+	metapb.MethodChangeAdvisoryLocks:  newCommand((*state).changeAdvisoryLocks),
+	metapb.MethodRemoveAdvisoryOwners: newCommand((*state).removeAdvisoryOwners),
 }
 
 // Apply implements replication.StateMachine. Results are encoded by metapb.EncodeReply.

@@ -74,6 +74,9 @@ func (s *state) checkCommit(commit *metapb.Commit) *refusal {
 		return &refusal{metapb.Outcome_OUTCOME_INVALID,
 			fmt.Sprintf("snapshot %d is above the latest timestamp %d", commit.Transaction.Snapshot, s.view.Timestamp)}
 	}
+	if commit.AdvisoryVersion != nil && !s.advisoryLocks.IsCurrent(commit.AdvisoryVersion) {
+		return &refusal{outcome: metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST}
+	}
 	for _, used := range commit.Tables {
 		table := s.view.Catalog.GetTable(used.TableId)
 		if table == nil || used.Version > table.Version || used.Version < cmp.Or(table.OldestWritableVersion, table.Version) {

@@ -32,6 +32,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
 	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
+	if locks := t.advisoryLocks.Load(); locks != nil && len(locks.uses) > 0 {
+		commit.AdvisoryVersion = locks.owner.getVersion()
+	}
 	result, err := t.sendCommit(commit)
 	switch {
 	case errors.Is(err, metaclient.ErrOutcomeUnknown):
@@ -73,6 +76,8 @@ func convertRefusal(result *metapb.CommitResult) error {
 		return errTableChanged
 	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
 		return errEpochChanged
+	case metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST:
+		return errAdvisoryLocksLost
 	case metapb.Outcome_OUTCOME_NAME_TAKEN:
 		return sqlerror.Newf(pgerrcode.DuplicateTable, "relation %q already exists", result.Detail)
 	default:
@@ -87,10 +92,14 @@ func (t *Transaction) Rollback() { t.startAbort() }
 // RollbackAndWait is Rollback, and returns when the locks are free unless meta is slow.
 func (t *Transaction) RollbackAndWait() {
 	if done := t.startAbort(); done != nil {
-		select {
-		case <-done:
-		case <-time.After(abortTimeout):
-		}
+		waitBriefly(done)
+	}
+}
+
+func waitBriefly(done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-time.After(abortTimeout):
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
@@ -33,6 +34,13 @@ var (
 	errRangeFrozen   = newRetryError("A range that it writes stayed frozen for a move.")
 	errCommitUnknown = sqlerror.New(pgerrcode.StatementCompletionUnknown, "the outcome of the commit is unknown").
 				WithHint("Read the data to learn whether the transaction committed.")
+)
+
+var (
+	errAdvisoryDeadlock  = errDeadlock.WithDetail("The wait for an advisory lock is in a cycle of sessions that wait for each other's locks.")
+	errAdvisoryTableFull = sqlerror.Newf(pgerrcode.OutOfMemory, "the cluster has reached its limit of %d advisory locks", metapb.MaxAdvisoryLockCount)
+	errAdvisoryLocksLost = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the session's advisory locks were released").
+				WithDetail("Meta had lost contact with the gateway.").WithHint("Roll back and unlock them, or reconnect.")
 )
 
 func newRetryError(detail string) *sqlerror.Error {

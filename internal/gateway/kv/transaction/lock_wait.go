@@ -76,6 +76,9 @@ func (t *Transaction) waitForBlockers(ctx context.Context, statement *Statement,
 	if statement.IsRestartable && waiter.deadlocked == nil && waiter.deadlockRestartCount < maxDeadlockRestartCount {
 		request.RestartableSequence = statement.start.sequence
 	}
+	if locks := t.advisoryLocks.Load(); locks != nil {
+		request.AliasId = locks.owner.id.Load()
+	}
 	reply, err := t.client.waitInQueue(ctx, request)
 	switch reply.GetResult() {
 	case metapb.LockWaitResult_LOCK_WAIT_RESULT_GRANTED:

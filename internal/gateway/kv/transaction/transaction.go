@@ -40,6 +40,8 @@ type Transaction struct {
 	footprint     footprint
 	groups        groupSet
 	waiter        lockWaiter
+	// advisoryLocks may be set while a flush runs.
+	advisoryLocks atomic.Pointer[AdvisoryLocks]
 
 	statement Statement
 	// hasConflict reports that the statement has to restart. It first runs to its end and locks all its
@@ -64,6 +66,9 @@ func (c *Client) Begin(r *read.Reader) *Transaction {
 	t.BeginStatement(Statement{})
 	return t
 }
+
+// GetID returns the transaction ID.
+func (t *Transaction) GetID() uint64 { return t.identity.Id }
 
 // Put buffers a copy of a write. Writes to one key apply in the order of the calls.
 func (t *Transaction) Put(key, value []byte) { t.addWrite(storepb.Put, key, value) }

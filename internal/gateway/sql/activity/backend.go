@@ -42,8 +42,10 @@ type Backend struct {
 	ClientAddress string
 	connection    Connection
 	openTime      time.Time
-	// transaction is used only for its status, which is atomic.
+	// transaction is used only for its status and ID, which are atomic.
 	transaction *transaction.Transaction
+	// lockWaits caches the waits of all sessions, by process ID, for the running statement.
+	lockWaits map[int32]*metapb.LockStatus
 
 	mutex sync.Mutex
 	// ctx is the one stop signal (I16). It serves statement after statement until one is canceled.
@@ -91,7 +93,7 @@ func (b *Backend) EndStatement() {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isRunning = false
+	b.isRunning, b.lockWaits = false, nil
 	if len(b.text) > maxReportedTextBytes {
 		b.text = truncateText(b.text)
 	}
@@ -145,7 +147,7 @@ func (b *Backend) describe() *metapb.Session {
 	defer b.mutex.Unlock()
 	description := &metapb.Session{
 		ProcessId: b.ProcessID, ApplicationName: strings.ToValidUTF8(b.settings.GetApplicationName(), ""), ClientAddress: b.ClientAddress,
-		State: stateIdle, Query: truncateText(b.text), OpenTime: b.openTime.UnixMicro(),
+		State: stateIdle, Query: truncateText(b.text), OpenTime: b.openTime.UnixMicro(), TransactionId: b.transaction.GetID(),
 	}
 	if !b.startTime.IsZero() {
 		description.QueryTime = b.startTime.UnixMicro()

@@ -61,6 +61,14 @@ func (r *Registry) Add(connection Connection, clientAddress string, values *sett
 
 // List returns the sessions of every gateway. warning is empty unless some are missing.
 func (r *Registry) List(ctx context.Context) (sessions []*metapb.Session, warning string) {
+	sessions, warning = r.fetchSessions(ctx)
+	if err := r.setWaitEvents(ctx, sessions); err != nil {
+		warning = cmp.Or(warning, "pg_stat_activity lacks the waits for locks: "+err.Error())
+	}
+	return sessions, warning
+}
+
+func (r *Registry) fetchSessions(ctx context.Context) (sessions []*metapb.Session, warning string) {
 	others, err := r.client.CallOtherGateways(ctx, &metapb.SessionsRequest{})
 	if err != nil {
 		warning = "pg_stat_activity lacks the sessions of the other gateways: " + err.Error()

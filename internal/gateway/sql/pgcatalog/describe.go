@@ -134,8 +134,12 @@ func describeSession(s *metapb.Session) row {
 	if number, err := strconv.Atoi(port); err == nil {
 		portNumber = newInt(number)
 	}
+	waitEventType := types.Null
+	if s.WaitEvent != "" {
+		waitEventType = types.NewText("Lock")
+	}
 	return row{
-		"pid":              newInt(s.ProcessId),
+		"pid": newInt(s.ProcessId), "wait_event_type": waitEventType, "wait_event": newOptionalText(s.WaitEvent),
 		"application_name": types.NewText(s.ApplicationName), "client_addr": newOptionalText(host), "client_port": portNumber,
 		"backend_start": newTime(s.OpenTime), "query_start": newTime(s.QueryTime), "state": types.NewText(s.State), "query": types.NewText(s.Query),
 	}

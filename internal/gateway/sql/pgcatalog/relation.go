@@ -12,6 +12,7 @@ import (
 // Source supplies the state that is not in the catalog. The Session of the expr.Context implements it.
 type Source interface {
 	ListSessions() ([]*metapb.Session, error)
+	ListLocks() ([]*metapb.LockStatus, error)
 	ListSettings() [][2]string
 }
 

@@ -27,7 +27,11 @@ var relations = map[string]*Relation{
 			return row{"name": types.NewText(setting[0]), "setting": types.NewText(setting[1])}
 		}),
 	"pg_stat_activity": newSessionRelation(`pid int4, datname text ordex, usename text ordex, application_name text, client_addr text,
-		client_port int4, backend_start timestamptz, query_start timestamptz, state text, query text`, listSessions, describeSession),
+		client_port int4, backend_start timestamptz, query_start timestamptz, wait_event_type text, wait_event text, state text, query text`,
+		listSessions, describeSession),
+	"pg_locks": newSessionRelation(`locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text, transactionid int8, classid oid,
+		objid oid, objsubid int2, virtualtransaction text, pid int4, mode text ExclusiveLock, granted bool, fastpath bool f, waitstart timestamptz`,
+		listLocks, describeLock),
 
 	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid 2200, reloftype oid 0, relowner oid 10, relam oid 0, reltablespace oid 0,
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,

@@ -83,6 +83,7 @@ func (p *portal) start(isLast bool) error {
 			return err
 		}
 		retryCount.Inc()
+		p.transaction.RestoreAdvisoryCounts()
 		p.releaseResult()
 		p.transaction.ReleaseSnapshot()
 		if attemptCount > 1 {
@@ -118,6 +119,9 @@ func (p *portal) startWithRestarts(isLast bool) error {
 			return err
 		}
 		p.releaseResult()
+		if !p.isInternal {
+			p.transaction.RestoreAdvisoryCounts()
+		}
 		if err := p.transaction.RestartStatement(p.getContext()); err != nil {
 			return err
 		}

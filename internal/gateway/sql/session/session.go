@@ -89,7 +89,7 @@ func (s *Session) FailTransaction(err error) *sqlerror.Error {
 // Close rolls back the transaction and releases everything that the session holds.
 func (s *Session) Close() {
 	s.backend.EndStatement()
-	s.transaction.Rollback()
+	s.transaction.Close()
 	s.releaseText()
 	s.stateMemory.Release(s.engine.pool)
 	s.engine.registry.Remove(s.backend)

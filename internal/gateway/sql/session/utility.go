@@ -220,7 +220,7 @@ func (p *portal) runDiscard(node *pg.DiscardStmt) error {
 	p.portals.CloseAfter(0)
 	p.statements.removeAll()
 	p.settings.ResetAll()
-	return nil
+	return functionHost{p.components}.ReleaseAllAdvisoryLocks()
 }
 
 func (p *portal) runSchemaStatement(node *pg.Node, isLast bool) error {

@@ -114,7 +114,7 @@ func (s server) runScenario(t *testing.T, level, setup, steps string) string {
 	}
 	require.Empty(t, outputs, "sessions of %s are blocked after:\n%s", s.dsns[0], &transcript)
 	for _, client := range clients {
-		client.MustRun("ROLLBACK")
+		client.MustRun("ROLLBACK; SELECT pg_advisory_unlock_all()")
 	}
 	return transcript.String()
 }

@@ -28,6 +28,7 @@ type savepoint struct {
 	lastPortalNumber                uint64
 	settings                        settings.Savepoint
 	writes                          kv.Savepoint
+	advisoryLocks                   int
 	writtenTableCount, writtenBytes int
 	// totalBytes is the memory of this savepoint and the earlier ones.
 	totalBytes  int
@@ -47,6 +48,9 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	}
 	if t.writes != nil {
 		added.writes = t.writes.GetSavepoint()
+	}
+	if t.advisoryLocks != nil {
+		added.advisoryLocks = t.advisoryLocks.GetSavepoint()
 	}
 	if t.schemaChanges != nil {
 		if added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx); err != nil {
@@ -103,6 +107,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 			return err
 		}
 	}
+	t.rollBackAdvisoryLocks(target.advisoryLocks)
 	if err := t.restoreSchema(target.schemaChanges); err != nil {
 		return err
 	}
@@ -119,6 +124,7 @@ func (t *Transaction) releaseAfterError(target savepoint) {
 		defer cancel()
 		_ = t.writes.RollBackTo(ctx, target.writes) // ROLLBACK TO repeats it.
 	}
+	t.rollBackAdvisoryLocks(target.advisoryLocks)
 }
 
 // restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not

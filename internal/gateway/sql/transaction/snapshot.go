@@ -85,6 +85,7 @@ func (t *Transaction) ReleaseUnusedSnapshot() {
 func (t *Transaction) ReleaseSnapshot() {
 	if t.writes != nil {
 		t.writes.RollbackAndWait()
+		t.id.Store(0)
 		t.writeMemory.Release(t.services.Pool)
 		clear(t.writtenTables)
 		t.writes, t.writtenTables = nil, t.writtenTables[:0]

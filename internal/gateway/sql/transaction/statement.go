@@ -21,6 +21,9 @@ func (t *Transaction) BeginStatement() {
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
 func (t *Transaction) EndStatement() {
+	if t.advisoryLocks != nil {
+		t.advisoryLocks.ReleaseUnused()
+	}
 	if t.writes != nil {
 		t.writeMemory.ShrinkTo(t.services.Pool, t.writes.GetSizeBytes())
 	}

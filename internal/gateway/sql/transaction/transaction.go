@@ -59,6 +59,8 @@ type Transaction struct {
 
 	// status holds a Status. The activity listing reads it from other goroutines.
 	status atomic.Uint32
+	// id is that of writes, or 0. The activity listing reads it too.
+	id atomic.Uint64
 	// startTime is the value of now(), or 0 before the first statement.
 	startTime int64
 	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
@@ -83,6 +85,8 @@ type Transaction struct {
 	foreignKeys foreignkey.Queue
 	// savepoints is in the order of creation.
 	savepoints []savepoint
+	// advisoryLocks is nil until the session uses one.
+	advisoryLocks *kv.AdvisoryLocks
 }
 
 // New returns the transaction state of a session that has these settings and portals.
@@ -94,6 +98,9 @@ func New(services *Services, state *settings.State, portals Portals, sendNotice 
 
 // GetStatus returns the transaction status. Any goroutine may call it.
 func (t *Transaction) GetStatus() Status { return Status(t.status.Load()) }
+
+// GetID returns the transaction ID, or 0 before the first write or row lock. Any goroutine may call it.
+func (t *Transaction) GetID() uint64 { return t.id.Load() }
 
 func (t *Transaction) setStatus(status Status) {
 	if t.GetStatus() != status {
@@ -139,6 +146,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 func (t *Transaction) end(isCommitted bool) {
 	t.portals.CloseAfter(0)
 	t.ReleaseSnapshot()
+	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
 	t.foreignKeys = foreignkey.Queue{}

@@ -18,6 +18,8 @@ import (
 func (t *Transaction) GetWrites() *kv.Transaction {
 	if t.writes == nil {
 		t.writes = t.services.Client.BeginTransaction(t.reader)
+		t.writes.UseAdvisoryLocks(t.advisoryLocks)
+		t.id.Store(t.writes.GetID())
 	}
 	return t.writes
 }

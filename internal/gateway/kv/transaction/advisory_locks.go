@@ -1,0 +1,113 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+)
+
+// AdvisoryLocks counts a session's uses of advisory locks. Meta learns only of the first and the last use of each.
+type AdvisoryLocks struct {
+	owner advisoryOwner
+	// uses has every lock that meta has granted and was not told to release.
+	uses map[metapb.AdvisoryKey]*lockUses
+	// transactionKeys are the transaction's locks, oldest first.
+	transactionKeys []metapb.AdvisoryKey
+	// previousCounts has the former sessionCount of each lock whose uses have changed since ReleaseUnused.
+	previousCounts map[metapb.AdvisoryKey]int
+}
+
+type lockUses struct {
+	sessionCount    int
+	isInTransaction bool
+}
+
+// NewAdvisoryLocks returns the locks of one session. The caller must close them.
+func (c *Client) NewAdvisoryLocks() *AdvisoryLocks {
+	return &AdvisoryLocks{owner: advisoryOwner{client: c}, uses: map[metapb.AdvisoryKey]*lockUses{}, previousCounts: map[metapb.AdvisoryKey]int{}}
+}
+
+// Acquire adds a use of a lock. It reports false if the lock is taken and the request does not wait.
+func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (isGranted bool, err error) {
+	if l.uses[request.Key] == nil {
+		isGranted, err = l.owner.acquire(ctx, request)
+		if errors.Is(err, errAdvisoryLocksLost) && len(l.uses) == 0 {
+			l.owner.id.Store(0)
+			isGranted, err = l.owner.acquire(ctx, request)
+		}
+		if !isGranted {
+			return false, err
+		}
+		l.uses[request.Key] = &lockUses{}
+	}
+	if uses := l.changeUses(request.Key); request.IsForSession {
+		uses.sessionCount++
+	} else if !uses.isInTransaction {
+		uses.isInTransaction = true
+		l.transactionKeys = append(l.transactionKeys, request.Key)
+	}
+	return true, nil
+}
+
+func (l *AdvisoryLocks) changeUses(key metapb.AdvisoryKey) *lockUses {
+	if _, isChanged := l.previousCounts[key]; !isChanged {
+		l.previousCounts[key] = l.uses[key].sessionCount
+	}
+	return l.uses[key]
+}
+
+// Unlock removes one of the session's uses of key, and reports whether there was one.
+func (l *AdvisoryLocks) Unlock(key metapb.AdvisoryKey) bool {
+	if l.uses[key] == nil || l.uses[key].sessionCount == 0 {
+		return false
+	}
+	l.changeUses(key).sessionCount--
+	return true
+}
+
+// UnlockAll removes all uses but those of the transaction.
+func (l *AdvisoryLocks) UnlockAll() {
+	for key := range l.uses {
+		l.changeUses(key).sessionCount = 0
+	}
+}
+
+// GetSavepoint returns the argument of RollBackTo that keeps the transaction's present uses.
+func (l *AdvisoryLocks) GetSavepoint() int { return len(l.transactionKeys) }
+
+// RollBackTo removes the transaction's uses after savepoint, or all for 0, and calls ReleaseUnused.
+func (l *AdvisoryLocks) RollBackTo(savepoint int) {
+	for _, key := range l.transactionKeys[savepoint:] {
+		l.changeUses(key).isInTransaction = false
+	}
+	l.transactionKeys = l.transactionKeys[:savepoint]
+	l.ReleaseUnused()
+}
+
+// RestoreCounts undoes the changes of the session's uses since ReleaseUnused.
+func (l *AdvisoryLocks) RestoreCounts() {
+	for key, count := range l.previousCounts {
+		l.uses[key].sessionCount = count
+	}
+}
+
+// ReleaseUnused releases the locks that have no use left.
+func (l *AdvisoryLocks) ReleaseUnused() {
+	var released []*metapb.AdvisoryLock
+	for key := range l.previousCounts {
+		if *l.uses[key] == (lockUses{}) {
+			released = append(released, key.Encode())
+			delete(l.uses, key)
+		}
+	}
+	clear(l.previousCounts)
+	l.owner.release(released)
+}
+
+// Close releases all locks.
+func (l *AdvisoryLocks) Close() { l.owner.remove() }
+
+// UseAdvisoryLocks includes the locks of the transaction's session in the detection of deadlocks, and
+// makes the commit fail if meta has released them.
+func (t *Transaction) UseAdvisoryLocks(locks *AdvisoryLocks) { t.advisoryLocks.Store(locks) }

@@ -1,0 +1,61 @@
+package transaction
+
+import (
+	"context"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// AcquireAdvisoryLock is kv.AdvisoryLocks.Acquire. It sets the request's Timeout and TransactionID.
+func (t *Transaction) AcquireAdvisoryLock(ctx context.Context, request kv.AdvisoryRequest) (isGranted bool, err error) {
+	if err := t.ConfirmSnapshot(ctx); err != nil {
+		return false, err
+	}
+	// The next statement must see the schema changes of the previous holder.
+	t.hasSnapshotSinceInput = false
+	request.Timeout, request.TransactionID = t.settings.Current.LockTimeout, t.GetID()
+	return t.getAdvisoryLocks().Acquire(ctx, request)
+}
+
+// ReleaseAdvisoryLocks calls unlock. A statement that may restart keeps the locks until it ends.
+func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.AdvisoryLocks)) error {
+	if err := t.ConfirmSnapshot(ctx); err != nil {
+		return err
+	}
+	unlock(t.getAdvisoryLocks())
+	if t.writes == nil {
+		t.advisoryLocks.ReleaseUnused()
+	}
+	return nil
+}
+
+func (t *Transaction) getAdvisoryLocks() *kv.AdvisoryLocks {
+	if t.advisoryLocks == nil {
+		t.advisoryLocks = t.services.Client.NewAdvisoryLocks()
+		if t.writes != nil {
+			t.writes.UseAdvisoryLocks(t.advisoryLocks)
+		}
+	}
+	return t.advisoryLocks
+}
+
+// RestoreAdvisoryCounts precedes another attempt of the client's statement, so that each of its calls counts once.
+func (t *Transaction) RestoreAdvisoryCounts() {
+	if t.advisoryLocks != nil {
+		t.advisoryLocks.RestoreCounts()
+	}
+}
+
+func (t *Transaction) rollBackAdvisoryLocks(savepoint int) {
+	if t.advisoryLocks != nil {
+		t.advisoryLocks.RollBackTo(savepoint)
+	}
+}
+
+// Close rolls back the transaction, and releases the session's advisory locks.
+func (t *Transaction) Close() {
+	t.Rollback()
+	if t.advisoryLocks != nil {
+		t.advisoryLocks.Close()
+	}
+}

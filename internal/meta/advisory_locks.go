@@ -1,0 +1,62 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/meta/advisory"
+)
+
+func (l *leader) addAdvisoryOwner(ctx context.Context, request *metapb.AdvisoryOwner) (*metapb.AdvisoryVersion, error) {
+	reply := &metapb.AdvisoryVersion{}
+	return reply, l.propose(ctx, metapb.MethodAddAdvisoryOwner, request, reply)
+}
+
+func (l *leader) changeAdvisoryLocks(ctx context.Context, request *metapb.AdvisoryChange) (*metapb.AdvisoryReply, error) {
+	reply := &metapb.AdvisoryReply{}
+	err := l.propose(ctx, metapb.MethodChangeAdvisoryLocks, request, reply)
+	if len(request.Released) > 0 {
+		l.lockQueues.Release(request.Version.GetOwnerId())
+	}
+	return reply, err
+}
+
+func (l *leader) removeAdvisoryOwners(ctx context.Context, request *metapb.AdvisoryOwnerIds) (*metapb.Empty, error) {
+	err := l.propose(ctx, metapb.MethodRemoveAdvisoryOwners, request, nil)
+	for _, id := range request.Ids {
+		l.lockQueues.Release(id)
+	}
+	return &metapb.Empty{}, err
+}
+
+// removeAbandonedOwners releases the advisory locks of the gateways that have been silent for pinTimeout.
+func (l *leader) removeAbandonedOwners(ctx context.Context, now time.Time) error {
+	var ownerIDs map[uint64][]uint64
+	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) { ownerIDs = table.GroupOwnersByGateway() })
+	for gatewayID, ids := range ownerIDs {
+		if now.Sub(l.gateways.getPin(gatewayID).receivedAt) <= pinTimeout {
+			continue
+		}
+		slog.Warn("releasing the advisory locks of a silent gateway", "gateway_id", gatewayID, "session_count", len(ids))
+		if _, err := l.removeAdvisoryOwners(ctx, &metapb.AdvisoryOwnerIds{Ids: ids}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listAdvisoryBlockers returns the holders that request waits for, as transactions that stay pending.
+func (l *leader) listAdvisoryBlockers(request *metapb.LockWaitRequest) (holders []*storepb.LockHolder) {
+	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) {
+		for _, key := range request.AdvisoryLock.Decode().ListConflicts() {
+			for _, id := range table.ListHolders(key) {
+				holders = append(holders, &storepb.LockHolder{Transaction: &storepb.Transaction{Id: id, Snapshot: math.MaxUint64}, Sequence: 1, Mode: key.Mode})
+			}
+		}
+	})
+	return holders
+}
