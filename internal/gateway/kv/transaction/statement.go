@@ -46,7 +46,7 @@ func (t *Transaction) EndStatement(ctx context.Context) error {
 	if t.hasConflict.Load() {
 		return t.Fail(ErrRestartStatement)
 	}
-	t.visibleSequence = t.sequence
+	t.visibleSequence, t.buffer = t.sequence, writeBuffer{}
 	t.waiter.statementWaits = statementWaits{}
 	if t.waiter.grantedKey != nil {
 		t.leaveQueues(ctx)
