@@ -41,7 +41,8 @@ type Result struct {
 	Data []byte
 	// ResumeKey is a span's new start, or in reverse its new exclusive end. Empty means no progress.
 	ResumeKey []byte
-	// NeededBytes is the length that the entry which did not fit would add to Data, or 0.
+	// NeededBytes is the length that the entry which did not fit would add to Data, or 0. After the
+	// first such result of a reply, it may be an estimate.
 	NeededBytes int
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // minHugePageMappingBytes keeps the rounding to huge pages small beside the mapping.
-const minHugePageMappingBytes = 128 << 20
+const minHugePageMappingBytes = 32 << 20
 
 // MapMemory returns size zero bytes outside the Go heap. They become resident as they are touched.
 func MapMemory(size int) ([]byte, error) {

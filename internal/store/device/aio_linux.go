@@ -32,6 +32,16 @@ type completionEvent struct {
 	result, _ int64
 }
 
+// submission is the argument of io_submit.
+type submission struct {
+	blocks   [maxDepth]controlBlock
+	pointers [maxDepth]*controlBlock
+	count    int
+	mayWait  bool
+}
+
+var submissionPool = sync.Pool{New: func() any { return new(submission) }}
+
 // aioQueue is a kernelQueue on a Linux AIO context.
 type aioQueue struct {
 	context         uintptr
@@ -44,10 +54,6 @@ type aioQueue struct {
 	mutex     sync.Mutex
 	slots     [maxDepth]*Read
 	freeSlots []uint64
-
-	// These belong to the caller of submitReads.
-	blocks   [maxDepth]controlBlock
-	pointers [maxDepth]*controlBlock
 
 	// These belong to the collector.
 	events    [maxDepth]completionEvent
@@ -65,7 +71,6 @@ func openKernelQueue(complete func([]*Read)) (kernelQueue, error) {
 	q := &aioQueue{eventFile: os.NewFile(uintptr(descriptor), "aio"), eventDescriptor: uint32(descriptor), complete: complete}
 	for slot := range uint64(maxDepth) {
 		q.freeSlots = append(q.freeSlots, slot)
-		q.pointers[slot] = &q.blocks[slot]
 	}
 	poller, err := q.eventFile.SyscallConn()
 	if err != nil {
@@ -87,14 +92,17 @@ func (q *aioQueue) close() error {
 	return err
 }
 
-func (q *aioQueue) submitReads(reads []*Read) (refused []*Read) {
-	refused, blockCount, mayWait := q.fillBlocks(reads)
+func (q *aioQueue) submitReads(reads []*Read, mayWait bool) (refused []*Read) {
+	s := submissionPool.Get().(*submission)
+	defer submissionPool.Put(s)
+	s.count, s.mayWait = 0, false
+	refused = q.fillSubmission(s, reads, mayWait)
 	call := unix.RawSyscall
-	if mayWait {
+	if s.mayWait {
 		call = unix.Syscall
 	}
-	for index := 0; index < blockCount; {
-		count, _, errno := call(unix.SYS_IO_SUBMIT, q.context, uintptr(blockCount-index), uintptr(unsafe.Pointer(&q.pointers[index])))
+	for index := 0; index < s.count; {
+		count, _, errno := call(unix.SYS_IO_SUBMIT, q.context, uintptr(s.count-index), uintptr(unsafe.Pointer(&s.pointers[index])))
 		if errno == 0 {
 			submissions.Inc()
 			batchedReads.Add(float64(count))
@@ -103,7 +111,7 @@ func (q *aioQueue) submitReads(reads []*Read) (refused []*Read) {
 		}
 		// An error belongs to the first block.
 		q.mutex.Lock()
-		read := q.releaseSlotLocked(q.blocks[index].slot)
+		read := q.releaseSlotLocked(s.blocks[index].slot)
 		q.mutex.Unlock()
 		if errno == unix.EOPNOTSUPP {
 			read.File.mode.Store(modeBlocking)
@@ -114,8 +122,8 @@ func (q *aioQueue) submitReads(reads []*Read) (refused []*Read) {
 	return refused
 }
 
-// fillBlocks describes the reads that can be asynchronous in q.blocks, and returns the others.
-func (q *aioQueue) fillBlocks(reads []*Read) (refused []*Read, blockCount int, mayWait bool) {
+// fillSubmission adds the reads that can be asynchronous, and returns the others.
+func (q *aioQueue) fillSubmission(s *submission, reads []*Read, mayWait bool) (refused []*Read) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	refused = reads[:0]
@@ -128,18 +136,20 @@ func (q *aioQueue) fillBlocks(reads []*Read) (refused []*Read, blockCount int, m
 		slot := q.freeSlots[len(q.freeSlots)-1]
 		q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
 		q.slots[slot] = read
-		q.blocks[blockCount] = controlBlock{
+		s.blocks[s.count] = controlBlock{
 			slot: slot, descriptor: read.File.descriptor, flags: flagEventDescriptor, eventDescriptor: q.eventDescriptor,
 			address: uint64(getAddress(read.Buffer)), length: uint64(len(read.Buffer)), offset: uint64(read.Offset),
 		}
-		if mode == modeNoWait {
-			q.blocks[blockCount].readFlags = unix.RWF_NOWAIT
+		s.pointers[s.count] = &s.blocks[s.count]
+		read.mayWait = mayWait || mode == modeMayWait
+		if read.mayWait {
+			s.mayWait = true
 		} else {
-			mayWait = true
+			s.blocks[s.count].readFlags = unix.RWF_NOWAIT
 		}
-		blockCount++
+		s.count++
 	}
-	return refused, blockCount, mayWait
+	return refused
 }
 
 func (q *aioQueue) releaseSlotLocked(slot uint64) *Read {
@@ -171,8 +181,12 @@ func (q *aioQueue) collectEvents() {
 	q.mutex.Lock()
 	for _, event := range q.events[:count] {
 		read := q.releaseSlotLocked(event.slot)
-		read.Err = nil
-		if event.result != int64(len(read.Buffer)) {
+		switch event.result {
+		case int64(len(read.Buffer)):
+			read.Err = nil
+		case -int64(unix.EAGAIN):
+			read.Err = errWouldWait
+		default:
 			read.Err = errNotRead
 		}
 		byteCount += len(read.Buffer)

@@ -23,7 +23,8 @@ type Read struct {
 	// Err is the result. A file that ends early gives io.EOF.
 	Err error
 
-	batch *Batch
+	batch   *Batch
+	mayWait bool
 }
 
 // ReadBlocking performs the read without a queue.
@@ -66,10 +67,14 @@ func (l *batchList) pushBatch(batch *Batch) {
 // the data, or the real error.
 var errNotRead = errors.New("the asynchronous read failed")
 
+// errWouldWait typically means that other I/O has filled the device's queue.
+var errWouldWait = errors.New("the asynchronous read cannot start at once")
+
 // kernelQueue performs up to maxDepth reads at a time, and passes completed ones to the function that it was opened with.
 type kernelQueue interface {
 	// submitReads returns the reads that it has not started. It may reorder reads.
-	submitReads(reads []*Read) (refused []*Read)
+	// Unless mayWait, a read that would block the call fails with errWouldWait.
+	submitReads(reads []*Read, mayWait bool) (refused []*Read)
 	// close requires that no read is in flight.
 	close() error
 }
@@ -147,16 +152,19 @@ func (q *Queue) startReadsLocked() {
 		}
 		q.isSubmitting = true
 		q.mutex.Unlock()
-		refused := q.submitted
-		if q.kernel != nil {
-			refused = q.kernel.submitReads(q.submitted)
-		}
-		for _, read := range refused {
-			go q.readBlocking(read)
-		}
+		q.startReads(q.submitted, false)
 		clear(q.submitted)
 		q.mutex.Lock()
 		q.isSubmitting = false
+	}
+}
+
+func (q *Queue) startReads(reads []*Read, mayWait bool) {
+	if q.kernel != nil {
+		reads = q.kernel.submitReads(reads, mayWait)
+	}
+	for _, read := range reads {
+		go q.readBlocking(read)
 	}
 }
 
@@ -185,12 +193,19 @@ func (q *Queue) readBlocking(read *Read) {
 
 func (q *Queue) completeKernelReads(reads []*Read) {
 	succeeded := reads[:0]
+	var delayed []*Read
 	for _, read := range reads {
-		if read.Err == nil {
+		switch {
+		case read.Err == nil:
 			succeeded = append(succeeded, read)
-		} else {
+		case errors.Is(read.Err, errWouldWait) && !read.mayWait:
+			delayed = append(delayed, read)
+		default:
 			go q.readBlocking(read)
 		}
+	}
+	if len(delayed) > 0 {
+		go q.startReads(delayed, true)
 	}
 	q.completeReads(succeeded)
 }

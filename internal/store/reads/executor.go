@@ -25,6 +25,8 @@ func (i interruption) Error() string { return string(i) }
 
 const (
 	errNeedsPages interruption = "the request needs its page set from the device"
+	errDeviceBusy interruption = "the request must queue for the device"
+	errReplyFull  interruption = "the reply has no capacity for what the device would read"
 	errMayBlock   interruption = "the request needs a goroutine that may block"
 	errIsLong     interruption = "the request needs a dedicated goroutine"
 	errCancelled  interruption = "the request is cancelled"
@@ -102,6 +104,10 @@ func (e *executor) advance(r *request) error {
 		r.budget = budget
 		if errors.Is(err, errUnreadable) {
 			r.appendCode(readwire.Unavailable)
+			continue
+		}
+		if errors.Is(err, errReplyFull) {
+			r.reply = readwire.AppendResult(r.reply, &readwire.Result{Code: readwire.Resume, NeededBytes: e.pages.expectedEntrySize})
 			continue
 		}
 		r.items = items

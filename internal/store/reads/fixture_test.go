@@ -161,7 +161,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(f.service.Close(), caches.Close(), directory.Close(), f.db.Close()))
 		require.Zero(t, f.group.viewCount.Load(), "views were not released")
-		require.Zero(t, f.service.deviceBytes.Load())
+		require.Zero(t, f.service.admission.deviceBytes.Load())
 		require.Empty(t, f.service.long.cancellations)
 	})
 	if options.configure != nil {

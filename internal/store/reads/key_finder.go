@@ -75,6 +75,7 @@ func (f *keyFinder) readPages() error {
 	if len(f.waiting) == 0 {
 		return nil
 	}
+	f.pages.prepareReads()
 	f.pages.batch.Owner = f
 	f.service.queue.Submit(&f.pages.batch)
 	<-f.hasPages

@@ -17,6 +17,8 @@ type pageLoader struct {
 	buffer []byte
 	// isFromCache describes the last page.
 	isFromCache bool
+	// expectedEntrySize accompanies errReplyFull.
+	expectedEntrySize int
 	// page decodes page pageNumber of pageFile, unless that is nil.
 	page       segment.Page
 	pageFile   *files.File
@@ -66,19 +68,29 @@ func (l *pageLoader) GetPage(file *files.File, number, last int) ([]byte, error)
 		}
 		index = 0
 	}
-	if pages.batch.Reads[index].Err != nil {
+	run := &pages.runs[index]
+	if run.isDamaged {
 		return nil, errUnreadable
 	}
-	return pages.runs[index].getPage(number), nil
+	l.isFromCache = run.isFromCache
+	return run.getPage(number), nil
 }
 
 // readFromDevice replaces the request's page set with one whose first run has page number.
 func (l *pageLoader) readFromDevice(file *files.File, number, last int) error {
 	e := l.executor
 	r, dedicated := e.request, e.scheduling.dedicated
-	if dedicated == nil && r.suspensionCount == maxSuspensionCount {
+	switch {
+	case r.budget.refusedBytes > 0:
+		l.expectedEntrySize = min(r.budget.refusedBytes, getMeanEntrySize(file))
+		return errReplyFull
+	case dedicated != nil:
+	case r.suspensionCount == maxSuspensionCount:
 		return errIsLong
+	case !r.isAdmitted && !e.scheduling.admission.hasCapacity():
+		return errDeviceBusy
 	}
+	r.isAdmitted = false
 	e.planReads(file, number, last)
 	r.suspensionCount++
 	if dedicated == nil {

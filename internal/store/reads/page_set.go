@@ -6,14 +6,21 @@ import (
 	"ordex.invalid/ordex.git/internal/store/pagecache"
 )
 
-// maxLookupPageCount is the length of the longest run that does not count as a scan.
-const maxLookupPageCount = 2
+const (
+	// maxLookupPageCount is the length of the longest run that does not count as a scan.
+	maxLookupPageCount = 2
+	// The adjacent pages of consecutive items share a read up to maxMergedSize.
+	maxMergedSize = 64 << 10
+)
 
 // pageRun is the consecutive pages [first, limit) of a file.
 type pageRun struct {
 	file         *files.File
 	first, limit int
 	buffer       *device.Buffer
+	// key is the first byte, in the message, of the point for which the run was added, or nil.
+	key                    *byte
+	isFromCache, isDamaged bool
 }
 
 func (r *pageRun) getSize() int {
@@ -21,13 +28,17 @@ func (r *pageRun) getSize() int {
 }
 
 func (r *pageRun) getPage(number int) []byte {
+	if r.limit-r.first == 1 {
+		return r.buffer.Data
+	}
 	index := r.file.Index
 	return r.buffer.Data[index.PageOffset(number)-index.PageOffset(r.first):][:index.PageSize(number)]
 }
 
-// pageSet holds the pages that a request reads from the device together. It keeps their files open.
+// pageSet holds the pages of the next items of a request, and keeps their files open. It includes copies of
+// cached pages, which could be evicted while the device reads the others.
 type pageSet struct {
-	// runs and batch.Reads correspond.
+	// batch has a read for each run that is not from the cache.
 	runs  []pageRun
 	batch device.Batch
 	size  int
@@ -36,13 +47,52 @@ type pageSet struct {
 	isVerified  bool
 }
 
+// addRun extends the last run instead if that saves a read.
 func (s *pageSet) addRun(run pageRun) {
+	s.size += run.getSize()
+	if len(s.runs) > 0 && !run.isFromCache {
+		last := &s.runs[len(s.runs)-1]
+		if last.file == run.file && last.limit == run.first && !last.isFromCache && last.getSize() < maxMergedSize {
+			last.limit = run.limit
+			return
+		}
+	}
 	run.file.Retain()
-	run.buffer = device.AcquireBuffer(run.getSize())
 	s.runs = append(s.runs, run)
-	s.batch.Reads = append(s.batch.Reads, device.Read{File: run.file.Device, Offset: run.file.Index.PageOffset(run.first), Buffer: run.buffer.Data})
-	s.size += len(run.buffer.Data)
+}
+
+// prepareReads fills batch, after the last addRun.
+func (s *pageSet) prepareReads() {
+	for index := range s.runs {
+		if run := &s.runs[index]; !run.isFromCache {
+			run.buffer = device.AcquireBuffer(run.getSize())
+			s.batch.Reads = append(s.batch.Reads, device.Read{File: run.file.Device, Offset: run.file.Index.PageOffset(run.first), Buffer: run.buffer.Data})
+		}
+	}
 	s.isVerified = false
+	s.searchStart = 0
+}
+
+// tryAddCached adds a run of one page if cache has it.
+func (s *pageSet) tryAddCached(cache *pagecache.Cache, run pageRun) bool {
+	run.buffer = device.AcquireBuffer(run.getSize())
+	run.isFromCache = cache.Get(run.file.ID, run.file.Index.PageOffset(run.first), run.buffer.Data)
+	if !run.isFromCache {
+		run.buffer.Release()
+		return false
+	}
+	s.addRun(run)
+	return true
+}
+
+// findPlannedPage returns the page of key if its run is the next one, which saves searching the file's index again.
+func (s *pageSet) findPlannedPage(file *files.File, key []byte) (number int, found bool) {
+	for _, run := range s.runs[s.searchStart:min(s.searchStart+2, len(s.runs))] {
+		if run.key == &key[0] && run.file == file {
+			return run.first, true
+		}
+	}
+	return 0, false
 }
 
 // findRun returns the index of the run that has a page, or -1.
@@ -65,12 +115,19 @@ func (s *pageSet) verifyPages(cache *pagecache.Cache) {
 		return
 	}
 	s.isVerified = true
+	reads := s.batch.Reads
 	for index := range s.runs {
-		run, read := &s.runs[index], &s.batch.Reads[index]
+		run := &s.runs[index]
+		if run.isFromCache {
+			continue
+		}
+		read := &reads[0]
+		reads = reads[1:]
 		for number := run.first; number < run.limit && read.Err == nil; number++ {
 			read.Err = run.file.Index.VerifyPage(number, run.getPage(number))
 		}
 		if read.Err != nil {
+			run.isDamaged = true
 			run.file.ReportDamage(read.Err)
 			continue
 		}

@@ -48,14 +48,11 @@ func (e *executor) readPoint() error {
 
 // getSettledValue looks the current key up in file, which may be nil.
 func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool, err error) {
-	key := e.item.Start
 	switch {
 	case file == nil:
 		return nil, false, nil
 	case file.Err() != nil:
 		return nil, false, errUnreadable
-	case !file.Index.MayContain(key):
-		return nil, false, nil
 	}
 	if e.lookUpRecord(file) {
 		e.statistics.rowCacheHitCount++
@@ -69,7 +66,14 @@ func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool,
 // decodePoint builds the record of the current key.
 func (e *executor) decodePoint(file *files.File) error {
 	key, c := e.item.Start, &e.cached
-	page, err := e.pages.loadPage(file, file.Index.FindPage(key))
+	number, isPlanned := e.request.pages.findPlannedPage(file, key)
+	if !isPlanned {
+		if !file.Index.MayContain(key) {
+			return nil
+		}
+		number = file.Index.FindPage(key)
+	}
+	page, err := e.pages.loadPage(file, number)
 	if err != nil {
 		return err
 	}

@@ -56,24 +56,36 @@ func (e *executor) planReads(file *files.File, number, last int) {
 	if view != nil {
 		view.Release()
 	}
+	r.pages.prepareReads()
 }
 
 func (p *readPlanner) hasCapacity() bool {
 	return p.request.pages.size < maxPageSetSize && p.keyCount > 0
 }
 
-// planItem adds the first missing pages of item, and reports whether they are expected to complete it.
+// planItem adds the first pages of item, and reports whether they are expected to complete it.
 func (p *readPlanner) planItem(item *readwire.Item, view View) (isCovered bool) {
 	file, number, last := locateItem(item, view.GetList(), p.request.header.Reverse)
 	switch {
-	case file == nil || p.request.pages.findRun(file, number) >= 0 || p.PageCache.Contains(file.ID, file.Index.PageOffset(number)):
+	case file == nil || p.request.pages.findRun(file, number) >= 0:
 		return true
 	case item.End == nil && p.isInDelta(item.Start, view):
 		return true
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
 	}
+	if p.request.pages.tryAddCached(p.PageCache, pageRun{file: file, first: number, limit: number + 1, key: getPointKey(item)}) {
+		p.statistics.pageCacheHitCount++
+		return true
+	}
 	return p.addRun(item, file, number, last, firstReadAheadSize)
+}
+
+func getPointKey(item *readwire.Item) *byte {
+	if item.End != nil {
+		return nil
+	}
+	return &item.Start[0]
 }
 
 // isInDelta predicts whether the delta answers key. It checks the filter's positives, since each false one would cost another submission.
@@ -137,7 +149,7 @@ func (p *readPlanner) addRun(item *readwire.Item, file *files.File, number, last
 			farthest += step
 		}
 	}
-	p.request.pages.addRun(pageRun{file: file, first: min(number, farthest), limit: max(number, farthest) + 1})
+	p.request.pages.addRun(pageRun{file: file, first: min(number, farthest), limit: max(number, farthest) + 1, key: getPointKey(item)})
 	p.keyCount--
 	return isCovered
 }

@@ -3,6 +3,7 @@ package reads
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -38,6 +39,8 @@ type budget struct {
 	// hardBytes is the request's own cap. softBytes does not apply to the first entry.
 	hardBytes, softBytes int
 	hasData              bool
+	// refusedBytes is the size of the last entry that did not fit, or 0.
+	refusedBytes int
 }
 
 func (b *budget) countKeys(count int) {
@@ -45,9 +48,14 @@ func (b *budget) countKeys(count int) {
 	b.examinedKeyCount += count
 }
 
+func (b *budget) hasBytes(size int) bool {
+	return size <= b.hardBytes && (size <= b.softBytes || !b.hasData)
+}
+
 // reserveBytes takes size bytes from the budget, if it has them.
 func (b *budget) reserveBytes(size int) bool {
-	if size > b.hardBytes || size > b.softBytes && b.hasData {
+	if !b.hasBytes(size) {
+		b.refusedBytes = size
 		return false
 	}
 	b.releaseBytes(-size)
@@ -76,8 +84,9 @@ type request struct {
 	suspensionCount int
 
 	conn *transport.Conn
-	// submittedAt is when the page set went to the device.
-	arrivedAt, submittedAt time.Time
+	// queuedAt is when the request entered the deviceAdmission, and isAdmitted is set once it has left that.
+	arrivedAt, queuedAt time.Time
+	isAdmitted          bool
 	// waitDeadline is zero until the request first waits for its conditions.
 	waitDeadline time.Time
 	path         path
@@ -91,6 +100,7 @@ func newRequest(message []byte) (*request, error) {
 	r.message = append(r.message[:0], message...)
 	r.waitDeadline = time.Time{}
 	r.path = pathMemory
+	r.isAdmitted = false
 	return r, r.start.Reset(r.message, &r.header)
 }
 
@@ -119,7 +129,9 @@ func (r *request) appendFailure(err error) {
 	r.reply = readwire.AppendResult(r.reply, &readwire.Result{Code: readwire.Failed, Data: []byte(err.Error())})
 }
 
-func (r *request) getMemorySize() int64 { return int64(cap(r.message) + cap(r.reply) + r.pages.size) }
+func (r *request) getMemorySize() int64 {
+	return int64(cap(r.message) + cap(r.reply) + r.pages.size + int(unsafe.Sizeof(*r)))
+}
 
 // releaseBuffers makes a request that will restart as small as possible.
 func (r *request) releaseBuffers() {

@@ -42,7 +42,16 @@ func (s *Service) runRound(requests []*request, mayBlock bool) {
 // run passes every request on, and returns the round to its pool.
 func (d *round) run(mayBlock bool) {
 	s := d.service
-	e := s.acquireExecutor(scheduling{mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
+	e := s.acquireExecutor(scheduling{admission: &s.admission, mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
+	for len(d.requests) > 0 {
+		d.advanceRequests(e)
+		d.requests = s.admission.appendAdmitted(truncate(d.requests))
+	}
+	s.releaseExecutor(e)
+	s.rounds.Put(d)
+}
+
+func (d *round) advanceRequests(e *executor) {
 	work := 0
 	for remaining := d.requests; len(remaining) > 0; remaining = remaining[1:] {
 		if work >= flushWork {
@@ -53,9 +62,6 @@ func (d *round) run(mayBlock bool) {
 		work += d.advanceRequest(e, remaining[0])
 	}
 	d.flush()
-	s.releaseExecutor(e)
-	d.requests = truncate(d.requests)
-	s.rounds.Put(d)
 }
 
 func truncate[T any](elements []T) []T {
@@ -90,6 +96,11 @@ func (d *round) advanceRequest(e *executor, r *request) (work int) {
 		d.completeRequest(r)
 	case errors.Is(err, errNeedsPages):
 		d.queueReads(r)
+	case errors.Is(err, errDeviceBusy):
+		r.pages.clearPages()
+		if !d.service.admission.tryEnqueue(r) {
+			d.refuseRequest(r)
+		}
 	case errors.Is(err, errMayBlock):
 		d.blocking = append(d.blocking, r)
 	case errors.Is(err, errIsLong):
@@ -137,10 +148,7 @@ func (d *round) startLongRequest(r *request) {
 }
 
 func (d *round) queueReads(r *request) {
-	if !d.service.tryReserveDeviceQueue(r) {
-		d.refuseRequest(r)
-		return
-	}
+	d.service.admission.deviceBytes.Add(int64(r.pages.size))
 	r.path = max(r.path, pathDevice)
 	r.pages.batch.Owner = r
 	d.batches = append(d.batches, &r.pages.batch)
@@ -149,10 +157,6 @@ func (d *round) queueReads(r *request) {
 // flush passes on the collected requests.
 func (d *round) flush() {
 	s := d.service
-	now := time.Now()
-	for _, batch := range d.batches {
-		batch.Owner.(*request).submittedAt = now
-	}
 	s.tasks.Add(len(d.batches))
 	s.queue.Submit(d.batches...)
 	d.batches = truncate(d.batches)

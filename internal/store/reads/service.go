@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// maxDeviceWait is the time in the device's queue above which requests are refused, as long as
-	// the queue has minOverloadBytes.
-	maxDeviceWait    = 100 * time.Millisecond
-	minOverloadBytes = 2 << 20
 	// slowDeltaPeriod is how long reads of the delta avoid the shared goroutines after one has waited for a file.
 	slowDeltaPeriod = 100 * time.Millisecond
 	// blockingGoroutineCount is the queue depth of those reads.
@@ -54,8 +50,7 @@ type Service struct {
 	// waitingMemory is charged for requests that wait for anything but the device.
 	waitingMemory *semaphore.Weighted
 	blockingSlots *semaphore.Weighted
-	// deviceBytes is the memory of the requests that wait for the device, and deviceWait the last such wait.
-	deviceBytes, deviceWait atomic.Int64
+	admission     deviceAdmission
 	// deltaSlowUntil is in Unix nanoseconds.
 	deltaSlowUntil atomic.Int64
 }
@@ -71,6 +66,7 @@ func NewService(config Config) (*Service, error) {
 		config: config, long: long,
 		waitingMemory: semaphore.NewWeighted(config.BufferBytes / 8), blockingSlots: semaphore.NewWeighted(blockingGoroutineCount),
 	}
+	s.admission.maxQueuedBytes = config.BufferBytes / 4
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.executors.New = func() any { return newExecutor(&s.config.Storage) }
 	s.rounds.New = func() any { return &round{service: s} }
@@ -117,16 +113,6 @@ func (s *Service) releaseExecutor(e *executor) {
 	}
 }
 
-// tryReserveDeviceQueue charges a request for its wait in the device's queue, unless that is too long (I18).
-func (s *Service) tryReserveDeviceQueue(r *request) bool {
-	queuedBytes := s.deviceBytes.Load()
-	if queuedBytes > s.config.BufferBytes/4 || queuedBytes > minOverloadBytes && time.Duration(s.deviceWait.Load()) > maxDeviceWait {
-		return false
-	}
-	s.deviceBytes.Add(r.getMemorySize())
-	return true
-}
-
 // resumeAfterReads receives the page sets that the device has read.
 func (s *Service) resumeAfterReads(completed []*device.Batch) {
 	current := s.rounds.Get().(*round)
@@ -137,7 +123,7 @@ func (s *Service) resumeAfterReads(completed []*device.Batch) {
 		case *keyFinder:
 			owner.hasPages <- struct{}{}
 		case *request:
-			s.deviceBytes.Add(-owner.getMemorySize())
+			s.admission.deviceBytes.Add(-int64(owner.pages.size))
 			current.requests = append(current.requests, owner)
 		}
 	}
@@ -146,7 +132,6 @@ func (s *Service) resumeAfterReads(completed []*device.Batch) {
 		s.rounds.Put(current)
 		return
 	}
-	s.deviceWait.Store(int64(time.Since(current.requests[count-1].submittedAt)))
 	current.run(false)
 	s.tasks.Add(-count)
 }

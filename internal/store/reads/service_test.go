@@ -153,12 +153,12 @@ func (f stalledFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 	for _, isBulk := range []bool{false, true} {
 		isReleased := make(chan struct{})
-		f := newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, bufferBytes: 1 << 20, configure: func(f *fixture) {
+		f := newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, bufferBytes: 64 << 10, configure: func(f *fixture) {
 			file := f.group.list.Find(buildKey(0)).File
 			file.Device = device.WrapFile(stalledFile{file.Device, isReleased})
 		}})
 		f.readItems(readwire.Header{}, buildPoint(29_000))
-		const requestCount = 100
+		const requestCount = 400
 		for range requestCount {
 			f.sendMessages(readwire.MethodRequest, f.buildRequest(readwire.Header{Bulk: isBulk}, 0, buildScatteredPoints(10)...))
 		}
@@ -173,7 +173,7 @@ func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 			}
 		}
 		require.Greater(t, codeCounts[readwire.Overloaded], requestCount*3/4)
-		require.Greater(t, codeCounts[readwire.Complete], 2)
+		require.Greater(t, codeCounts[readwire.Complete], 1)
 		require.Len(t, codeCounts, 2)
 	}
 }

@@ -189,11 +189,12 @@ func (w *spanWriter) runProgram(key, value []byte) (projected []byte, isSent boo
 func (w *spanWriter) reservePartial(valueBytes int) bool {
 	// The entry also has the lengths of its empty key and of its value.
 	size := 1 + binary.MaxVarintLen32 + valueBytes
-	isReserved := w.executor.request.budget.reserveBytes(size)
-	if isReserved {
-		w.partialBytes += size
+	budget := &w.executor.request.budget
+	if !budget.hasBytes(size) {
+		return false
 	}
-	return isReserved
+	w.partialBytes += size
+	return budget.reserveBytes(size)
 }
 
 // insertPartials puts each partial result after the first entry of its group.

@@ -37,6 +37,8 @@ type dedicatedGoroutine interface {
 type scheduling struct {
 	// dedicated is nil if other requests wait for the goroutine.
 	dedicated dedicatedGoroutine
+	// admission applies only without dedicated.
+	admission *deviceAdmission
 	// mayBlock permits any read of the delta. isDeltaSlow reports that other executors have waited for it.
 	mayBlock, isDeltaSlow bool
 
