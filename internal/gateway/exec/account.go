@@ -20,6 +20,10 @@ type stageMemory struct {
 	// shareBytes is the capacity that the stage keeps until the query ends.
 	shareBytes    int
 	capacityBytes int
+	// readAheadBytes is the usage above which a lookup is granted only required reservations.
+	readAheadBytes int
+	// flowBytes is what the stage has released since weight, a moving sum of that, was last updated.
+	flowBytes, weight int
 }
 
 // account is the part of a stage's memory that one operator holds.
@@ -28,22 +32,23 @@ type account struct {
 	usedBytes int
 }
 
-func (m *stageMemory) addCapacity(byteCount int) {
-	b := m.budget
+func (m *stageMemory) countCapacity(byteCount int) {
 	if !m.isLookup {
-		b.unbufferedBytes -= byteCount
-	} else if m.capacityBytes == 0 && byteCount > 0 {
-		b.lookupCount++
+		m.budget.unbufferedBytes -= byteCount
 	}
 	m.capacityBytes += byteCount
-	b.capacityBytes += byteCount
-	b.updateReadAhead()
+	m.budget.capacityBytes += byteCount
+}
+
+func (m *stageMemory) addCapacity(byteCount int) {
+	m.countCapacity(byteCount)
+	m.budget.updateReadAhead()
 }
 
 // hasCapacity reports whether read-ahead may reserve byteCount more bytes. If so, a following reserve of
 // that size succeeds without waiting.
 func (m *stageMemory) hasCapacity(byteCount int) bool {
-	limitBytes := m.budget.readAheadBytes
+	limitBytes := m.readAheadBytes
 	if m.budget.isSpeculative {
 		// The rest keeps the oldest task from falling to one row per round trip.
 		limitBytes -= limitBytes / 4

@@ -19,8 +19,8 @@ const (
 // budget divides one query's memory limit among its stages.
 //
 // Admission reserves a share for every stage in one step, and no stage can take another's share, so the
-// oldest position of every stage can always progress (I15). Read-ahead is confined to half of what sorts
-// and tables leave, split evenly between the lookups. So one stage cannot starve the next, and read-ahead
+// oldest position of every stage can always progress (I15). Read-ahead is confined to a part of what sorts
+// and tables leave, which is divided between the lookups. So one stage cannot starve the next, and read-ahead
 // shrinks as a table grows, instead of being discarded and fetched again.
 type budget struct {
 	pool       *MemoryPool
@@ -35,10 +35,8 @@ type budget struct {
 	admittedCount int
 	// unbufferedBytes is the limit less the output buffer and the capacity of the stages that are no lookups.
 	unbufferedBytes int
-	// lookupCount is the number of lookups that have capacity.
-	lookupCount int
-	// readAheadBytes is the usage above which a lookup is granted only required reservations.
-	readAheadBytes int
+	// flowBytes sums that of the stages.
+	flowBytes int
 
 	// waitsForClient reports that the client decides how long the query holds its memory.
 	waitsForClient bool
@@ -55,6 +53,9 @@ func (b *budget) addStage(isLookup bool) *stageMemory {
 	result := &stageMemory{budget: b, isLookup: isLookup}
 	result.shareBytes = b.getShareBytes(result)
 	b.stages = append(b.stages, result)
+	if b.pool != nil {
+		b.updateReadAhead()
+	}
 	return result
 }
 
@@ -73,13 +74,13 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 	}
 	b.pool, b.limitBytes = pool, limitBytes
 	b.usedBytes, b.peakBytes, b.capacityBytes = outputBytes, outputBytes, outputBytes
-	b.unbufferedBytes, b.lookupCount = limitBytes-outputBytes, 0
+	b.unbufferedBytes, b.flowBytes = limitBytes-outputBytes, 0
 	b.waitsForClient = false
 	for _, m := range b.stages {
 		*m = stageMemory{budget: b, isLookup: m.isLookup, shareBytes: b.getShareBytes(m)}
 	}
 	for _, m := range b.stages[:b.admittedCount] {
-		m.addCapacity(m.shareBytes)
+		m.countCapacity(m.shareBytes)
 	}
 	b.updateReadAhead()
 	return pool.reserveMore(ctx, b.getPriority(0), b.capacityBytes, 0)
@@ -92,8 +93,6 @@ func (b *budget) getPriority(byteCount int) Priority {
 	}
 	return PriorityBrief
 }
-
-func (b *budget) updateReadAhead() { b.readAheadBytes = b.unbufferedBytes / 2 / max(b.lookupCount, 1) }
 
 // close returns the query's memory to the pool.
 func (b *budget) close() {

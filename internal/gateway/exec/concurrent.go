@@ -270,6 +270,7 @@ func (c *concurrentExpand) skipGroup(depth int) {
 
 func (c *concurrentExpand) clearTasks() {
 	c.tasks, c.headIndex = c.tasks[:0], 0
+	c.account.recordFlow(c.account.usedBytes + 2*c.rowTaskCount*c.expansionBytes)
 	c.rowTaskCount = 0
 	c.inputs.reset()
 	c.account.releaseAll()

@@ -40,7 +40,7 @@ func (c *continuations) add(member *position) bool {
 	f, p := c.fetcher, c.page
 	capBytes := p.capBytes + f.getContinuationBytes(member, c.sizer)
 	pageBytes := p.keyBytes + len(member.start) + len(member.end) + capBytes
-	if len(p.positions) >= c.maxCount || f.account.totalBytes+pageBytes > f.query.budget.readAheadBytes/2 && !f.step.Merge || !f.account.hasCapacity(pageBytes) {
+	if len(p.positions) >= c.maxCount || f.account.totalBytes+pageBytes > f.account.readAheadBytes/2 && !f.step.Merge || !f.account.hasCapacity(pageBytes) {
 		return false
 	}
 	p.addPosition(member)

@@ -66,7 +66,7 @@ func (l *lookup) continueParts() error {
 			l.moveReplyToBacklog(part)
 		}
 		if part.state == positionUnrequested && part.pageCount+part.stallCount > 0 {
-			if l.account.totalBytes > l.query.budget.readAheadBytes/2 {
+			if l.account.totalBytes > l.account.readAheadBytes/2 {
 				return nil
 			}
 			if isStarted, err := l.request(c.positions[i:], 1, &l.sizer, false); !isStarted || err != nil {

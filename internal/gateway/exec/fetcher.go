@@ -72,7 +72,7 @@ func (f *fetcher) getPageBytes(positionCount, replyBytes int) int {
 		marginCount = 4
 	}
 	marginBytes := min(positionCount, marginCount) * (2*replyBytes + 256)
-	return positionCount*(replyBytes+replyBytes/2) + min(marginBytes, f.query.budget.readAheadBytes/16)
+	return positionCount*(replyBytes+replyBytes/2) + min(marginBytes, f.account.readAheadBytes/16)
 }
 
 // request starts one page for the first unrequested positions, at most maxCount of them, and reports

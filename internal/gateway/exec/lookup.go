@@ -184,7 +184,7 @@ func (l *lookup) readAhead() error {
 // hasCapacityForPage keeps read-ahead from spending a request on each row that frees its memory.
 func (l *lookup) hasCapacityForPage() bool {
 	a := l.account
-	return a.totalBytes <= a.budget.readAheadBytes*3/4 && a.hasCapacity(a.shareBytes/2)
+	return a.totalBytes <= a.readAheadBytes*7/8 && a.hasCapacity(a.shareBytes/2)
 }
 
 func (l *lookup) extendWindow() bool {
@@ -195,7 +195,7 @@ func (l *lookup) extendWindow() bool {
 // were any. Only the first pull can be required: with one position the lookup has work of its own.
 func (l *lookup) addChunk(isRequired bool) bool {
 	c, maxPositionCount := l.window.newChunk(), l.sizer.getPositionLimit()
-	maxBytes := max(l.query.budget.readAheadBytes/3, l.account.shareBytes)
+	maxBytes := max(l.account.readAheadBytes/6, l.account.shareBytes)
 	for !l.input.isEnded && len(c.positions) < maxPositionCount {
 		if len(c.positions) > 0 {
 			pageBytes := len(c.spans.Keys) + l.getPageBytes(len(c.spans.List)+1, l.replyBytes)

@@ -63,7 +63,7 @@ func (m *mergeExpansion) start() error {
 func (m *mergeExpansion) newSizer(spanCount int) pageSizer {
 	// With only one entry, a span would be starved by the first row that it gives.
 	const minRowLimit, typicalEntryBytes = 2, 48
-	s := pageSizer{spanByteLimit: min(maxSpanPageBytes, m.query.budget.readAheadBytes/3/spanCount)}
+	s := pageSizer{spanByteLimit: min(maxSpanPageBytes, m.account.readAheadBytes/3/spanCount)}
 	// Without a row limit, the first spans of a page would take the byte cap of the others.
 	s.maxRowLimit = max(s.spanByteLimit/typicalEntryBytes, minRowLimit)
 	s.spanByteLimit = s.maxRowLimit * typicalEntryBytes

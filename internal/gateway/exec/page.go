@@ -192,6 +192,7 @@ func (f *fetcher) freePage(p *page) {
 	b.Release()
 	b.readBatch = nil
 	f.account.release(b.reservedBytes)
+	f.account.recordFlow(b.options.MaxBytes)
 	f.freeBatches.put(b)
 }
 

@@ -79,7 +79,7 @@ func (f *fetcher) newPageSizer(demand demand, layout *stageLayout) pageSizer {
 	s := pageSizer{
 		isLazy: demand.isLazy(), isSingleGroup: layout.depth == layout.rootDepth, isConcurrent: q.isConcurrent,
 		firstRowLimit: f.estimates.scaleDemand(demand.groupRows), maxRowLimit: q.options.MaxBatchRows,
-		spanByteLimit:    min(maxSpanPageBytes, q.budget.readAheadBytes/3),
+		spanByteLimit:    min(maxSpanPageBytes, f.account.readAheadBytes/3),
 		maxPositionLimit: cmp.Or(q.options.MaxBatchRows, maxChunkPositions),
 	}
 	s.firstPositionLimit = s.maxPositionLimit

@@ -8,7 +8,7 @@ import (
 
 const (
 	// positionOverheadBytes covers a position and its bookkeeping in a kv.Batch.
-	positionOverheadBytes = 384
+	positionOverheadBytes = 288
 	// maxPageCount is where position.pageCount saturates.
 	maxPageCount = 20
 	// maxStallCount is where position.stallCount saturates. The position is then requested alone.

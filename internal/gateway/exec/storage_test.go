@@ -28,7 +28,9 @@ type fakeStorage struct {
 	failingBatch int
 	// stalledBatch is the 1-based number of the batch that never completes, or 0.
 	stalledBatch int
-	inFlight     []*fakeBatch
+	// hasFixedLatency makes each wait complete all batches in flight.
+	hasFixedLatency bool
+	inFlight        []*fakeBatch
 	// openCount and openBytes describe the batches that have not been released.
 	openCount, openBytes, peakOpenBytes int
 	batchCount, waitCount, keysRead     int
@@ -58,6 +60,9 @@ func (s *fakeStorage) Wait(ctx context.Context) error {
 	}
 	s.random.Shuffle(len(s.inFlight), func(i, j int) { s.inFlight[i], s.inFlight[j] = s.inFlight[j], s.inFlight[i] })
 	count := 1 + s.random.IntN(len(s.inFlight))
+	if s.hasFixedLatency {
+		count = len(s.inFlight)
+	}
 	for _, b := range s.inFlight[:count] {
 		b.complete()
 	}

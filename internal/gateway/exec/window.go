@@ -9,7 +9,7 @@ import (
 const (
 	// maxChunkPositions is the default size limit of one chunk, and so of one page.
 	maxChunkPositions = 2048
-	maxWindowChunks   = 4
+	maxWindowChunks   = 32
 )
 
 // chunk is a run of consecutive input events and their positions. It is immutable in length once
@@ -106,6 +106,7 @@ func (w *window) freeChunk(c *chunk) {
 		w.skip(&c.positions[i])
 	}
 	w.account.release(c.reservedBytes)
+	w.account.recordFlow(c.reservedBytes)
 	c.rows.reset()
 	c.spans.Reset()
 	c.positions, c.reservedBytes = c.positions[:0], 0
