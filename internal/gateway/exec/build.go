@@ -107,7 +107,7 @@ func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {
 		result.keys = append(result.keys, sortKey{
-			SortKey: key, columnIndex: slices.Index(s.liveSlots, key.Slot), compare: types.GetComparator(key.Type),
+			SortKey: key, columnIndex: slices.Index(s.liveSlots, key.Slot), compare: types.GetComparator(key.Type), isIndexable: key.Type.CheckColumnType() == nil,
 		})
 	}
 	return result

@@ -195,12 +195,15 @@ func (l *lookup) extendWindow() bool {
 // were any. Only the first pull can be required: with one position the lookup has work of its own.
 func (l *lookup) addChunk(isRequired bool) bool {
 	c, maxPositionCount := l.window.newChunk(), l.sizer.getPositionLimit()
-	maxBytes := max(l.account.readAheadBytes/6, l.account.shareBytes)
+	maxBytes := max(l.account.readAheadBytes/3, l.account.shareBytes)
 	for !l.input.isEnded && len(c.positions) < maxPositionCount {
 		if len(c.positions) > 0 {
 			pageBytes := len(c.spans.Keys) + l.getPageBytes(len(c.spans.List)+1, l.replyBytes)
 			// The next row is assumed to be as large as the mean of those before it.
 			rowBytes := c.reservedBytes / c.rows.rowCount
+			if len(c.positions) == efficientChunkPositions {
+				maxBytes /= 2
+			}
 			if c.reservedBytes+pageBytes > maxBytes || !l.account.hasCapacity(pageBytes+rowBytes) {
 				break
 			}

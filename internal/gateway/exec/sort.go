@@ -13,6 +13,7 @@ type sortKey struct {
 	plan.SortKey
 	columnIndex int
 	compare     types.Comparator
+	isIndexable bool
 }
 
 func (k *sortKey) compareValues(left, right types.Datum) int {
@@ -104,9 +105,13 @@ func (s *sorter) truncate() error {
 }
 
 func (s *sorter) sortRows() {
-	slices.SortFunc(s.order, func(leftIndex, rightIndex int32) int {
-		return cmp.Or(compareSortKeys(s.keys, s.rows.getRow(int(leftIndex)), s.rows.getRow(int(rightIndex))), int(leftIndex-rightIndex))
-	})
+	if !s.trySortByPrefixes() {
+		slices.SortFunc(s.order, s.compareRows)
+	}
+}
+
+func (s *sorter) compareRows(leftIndex, rightIndex int32) int {
+	return cmp.Or(compareSortKeys(s.keys, s.rows.getRow(int(leftIndex)), s.rows.getRow(int(rightIndex))), int(leftIndex-rightIndex))
 }
 
 func compareSortKeys(keys []sortKey, left, right []types.Datum) int {

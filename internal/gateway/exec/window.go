@@ -9,7 +9,9 @@ import (
 const (
 	// maxChunkPositions is the default size limit of one chunk, and so of one page.
 	maxChunkPositions = 2048
-	maxWindowChunks   = 32
+	// From efficientChunkPositions on, a request costs little per key, and smaller chunks keep the window fuller.
+	efficientChunkPositions = 256
+	maxWindowChunks         = 32
 )
 
 // chunk is a run of consecutive input events and their positions. It is immutable in length once

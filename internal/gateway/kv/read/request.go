@@ -5,12 +5,17 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
+
+// minSpreadItemsPerStore is the size, per store of the cluster, from which a bulk batch uses all zones.
+const minSpreadItemsPerStore = 64
 
 // request is the part of a batch that one attempt sends to one store.
 type request struct {
@@ -144,6 +149,10 @@ func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bo
 	}
 	group := r.routes.GetGroup(added.groupID)
 	replicaIndex := group.ChooseReplica(it.tried)
+	if b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
+		// Neighbouring keys, which share pages, differ only in their last bytes.
+		replicaIndex = group.ChooseSpreadReplica(xxhash.Sum64(start[:len(start)-2]), it.tried)
+	}
 	if replicaIndex < 0 {
 		return added.groupID, false
 	}

@@ -102,6 +102,17 @@ func (g *Group) ChooseReplica(excluded ReplicaSet) int {
 	return best
 }
 
+// ChooseSpreadReplica is ChooseReplica for a read that would saturate the nearest stores. keyHash picks
+// the replica, in any zone, so that the caches of the replicas do not all hold the same rows.
+func (g *Group) ChooseSpreadReplica(keyHash uint64, excluded ReplicaSet) int {
+	if excluded == 0 && len(g.Replicas) > 0 {
+		if index := int(keyHash % uint64(len(g.Replicas))); g.Replicas[index].getPenalty() == 0 {
+			return index
+		}
+	}
+	return g.ChooseReplica(excluded)
+}
+
 // findReplica returns the index of the replica on a store, or -1.
 func (g *Group) findReplica(storeID uint32) int {
 	for i := range g.Replicas {
