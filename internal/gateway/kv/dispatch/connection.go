@@ -35,8 +35,8 @@ type StoreConnection struct {
 	firstUnhedgedID uint64
 	// answeredIDLimit follows the highest ID that has had a reply.
 	answeredIDLimit uint64
-	// progressTime is that of the last reply, or of the first request after an idle period.
-	progressTime monotonic.Instant
+	// activationTime is that of the first request after an idle period.
+	lastReplyTime, activationTime monotonic.Instant
 	// latency is a moving average of the time to a reply.
 	latency time.Duration
 	// minNetworkTime is the minimum of that time without the store's part, or 0. It lasts as long as conn, because
@@ -65,7 +65,7 @@ func (s *StoreConnection) send(requests [][]byte, handles []ReplyHandle) (sentWr
 	}
 	now, write := monotonic.Now(), sentWrite{s, s.pending.nextID}
 	if s.pending.getLength() == 0 {
-		s.progressTime = now
+		s.activationTime = now
 	}
 	for _, sent := range handles[:sentCount] {
 		s.pending.add(pendingRequest{handle: sent, sendTime: now, isPending: true})
@@ -112,6 +112,12 @@ func (s *StoreConnection) cancelAbandonedLocked(maxSendTime monotonic.Instant) {
 			break
 		}
 		if current.handle.isAbandoned() {
+			// Without these samples, a store would look the faster the more of its requests are hedged.
+			s.replyCount++
+			s.tailCount++
+			if len(ids) == 0 {
+				s.latency += (monotonic.Now() - current.sendTime - s.latency) / latencySmoothing
+			}
 			s.pending.take(id)
 			ids = binary.LittleEndian.AppendUint64(ids, id)
 		}

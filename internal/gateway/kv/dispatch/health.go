@@ -14,6 +14,9 @@ const (
 	probeInterval = 25 * time.Millisecond
 	// requiredProbeCount consecutive probes must be answered within the hedge delay to restore a store.
 	requiredProbeCount = 3
+	// maxStallTime is the longest silence that needs no recovery. Such stalls are common on shared machines, and each
+	// store in recovery adds several in other zones to the rotation.
+	maxStallTime = 100 * time.Millisecond
 	// slowStartInterval separates two changes of a store's share of its reads.
 	slowStartInterval = 100 * time.Millisecond
 )
@@ -30,6 +33,10 @@ type recoveryState struct {
 	// probeLatency is that of a reply that the monitor has not evaluated yet, or 0.
 	probeLatency time.Duration
 	successCount int
+	// minLatency is the lowest mean latency since the last step.
+	minLatency time.Duration
+	// stallTime, unless 0, is when a healthy store was found silent.
+	stallTime monotonic.Instant
 }
 
 // avoidStoreLocked lowers the health of the connection's store.
@@ -42,10 +49,25 @@ func (s *StoreConnection) avoidStoreLocked(health route.Health, now monotonic.In
 	s.recovery = recoveryState{nextStepTime: now + probeInterval}
 }
 
+// recordSilenceLocked avoids the store. If it was fast until now, and soon answers again, that has no further effect.
+func (s *StoreConnection) recordSilenceLocked(now monotonic.Instant, hedgeDelay time.Duration) {
+	stallTime := s.recovery.stallTime
+	if s.store.Health.Load() == route.Healthy && s.latency < hedgeDelay {
+		stallTime = now
+	}
+	s.avoidStoreLocked(route.Slow, now)
+	s.recovery.stallTime = stallTime
+}
+
 // updateHealthLocked advances the recovery of the store of a page connection, and reports whether a probe is due.
 func (s *StoreConnection) updateHealthLocked(now monotonic.Instant, hedgeDelay time.Duration) (needsProbe bool) {
 	if s.store.Health.Load() == route.Healthy {
 		s.adjustShareLocked(now, hedgeDelay)
+		return false
+	}
+	if stallTime := s.recovery.stallTime; stallTime != 0 && s.lastReplyTime > stallTime && s.lastReplyTime < stallTime+maxStallTime {
+		s.store.Health.Store(route.Healthy)
+		s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
 		return false
 	}
 	if latency := s.recovery.probeLatency; latency != 0 {
@@ -68,21 +90,25 @@ func (s *StoreConnection) updateHealthLocked(now monotonic.Instant, hedgeDelay t
 	return true
 }
 
+// adjustShareLocked judges an interval by its lowest latency, so that one stall changes nothing.
 func (s *StoreConnection) adjustShareLocked(now monotonic.Instant, hedgeDelay time.Duration) {
-	shareCount := s.store.GetShareCount()
-	switch {
-	case now < s.recovery.nextStepTime:
-		return
-	case s.latency > hedgeDelay || shareCount == 1 && s.latency > hedgeDelay*2/3:
-		s.avoidStoreLocked(route.Slow, now)
-	case s.latency > hedgeDelay*2/3:
-		s.store.SetShareCount(shareCount / 2)
-	case shareCount < route.MaxShareCount:
-		s.store.SetShareCount(shareCount + 1)
-	default:
+	s.recovery.minLatency = min(s.recovery.minLatency, s.latency)
+	if now < s.recovery.nextStepTime {
 		return
 	}
-	s.recovery.nextStepTime = now + slowStartInterval
+	shareCount, latency := s.store.GetShareCount(), s.recovery.minLatency
+	if shareCount < route.MaxShareCount {
+		latency = s.latency
+	}
+	s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
+	switch isSlow := latency > hedgeDelay*2/3; {
+	case !isSlow:
+		s.store.SetShareCount(min(shareCount+1, route.MaxShareCount))
+	case shareCount == 1 || latency > hedgeDelay:
+		s.avoidStoreLocked(route.Slow, now)
+	default:
+		s.store.SetShareCount(shareCount / 2)
+	}
 }
 
 // sendProbe reads an absent key from one of the store's groups at its required position, so that a

@@ -146,14 +146,14 @@ func (m *monitor) checkPendingLocked(s *StoreConnection, now monotonic.Instant) 
 	if s.isBulk {
 		maxSilence, maxCancelledSendTime = max(bulkSilence, m.hedgeDelay), now
 	}
-	switch silence := now - s.progressTime; {
+	switch silence := now - max(s.lastReplyTime, s.activationTime); {
 	case silence > m.dispatcher.UnavailableTimeout/3:
 		// A store that answers pings but no read must not hang a query.
 		s.failPendingLocked()
 		s.conn.Close()
 	case silence > maxSilence:
 		// These hedges would empty any budget at once. The store gets no new requests, so their number is bounded.
-		s.avoidStoreLocked(route.Slow, now)
+		s.recordSilenceLocked(now, m.hedgeDelay)
 		s.hedgeLocked(now-maxSilence, nil)
 	case !s.isBulk:
 		s.hedgeLocked(now-m.hedgeDelay, &m.dispatcher.pageRequests.budget)

@@ -25,7 +25,7 @@ func TestOnlyASilentStoreIsExemptFromTheBudget(t *testing.T) {
 	} {
 		d := &Dispatcher{Cluster: &route.Cluster{UnavailableTimeout: 15 * time.Second}, minHedgeDelay: testHedgeDelay, pageRequests: &readQueue{}}
 		d.RecordFirstAttempts(3*tokensPerRepetition, false)
-		s, inbox := &StoreConnection{store: &route.Store{}, isBulk: test.isBulk, progressTime: now - test.silence}, &Inbox{}
+		s, inbox := &StoreConnection{store: &route.Store{}, isBulk: test.isBulk, lastReplyTime: now - test.silence}, &Inbox{}
 		s.store.Health.Store(route.Slow)
 		for index := range requestCount {
 			s.pending.add(pendingRequest{handle: inbox.NewHandle(index), sendTime: now - time.Minute, isPending: true})
@@ -58,4 +58,19 @@ func TestReturningStoreGetsOnlyTheSharesThatItCanServe(t *testing.T) {
 	require.EqualValues(t, 4, runSeconds(3))
 	runSeconds(route.MaxShareCount)
 	require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
+}
+
+func TestOnlyALongSilenceNeedsRecovery(t *testing.T) {
+	for silence, expected := range map[time.Duration]route.Health{maxStallTime / 2: route.Healthy, 2 * maxStallTime: route.Slow} {
+		s, now := &StoreConnection{store: &route.Store{}}, time.Hour
+		for end := now + silence; now < end; now += monitorInterval {
+			s.recordSilenceLocked(now, testHedgeDelay)
+			s.updateHealthLocked(now, testHedgeDelay)
+			require.Equal(t, route.Slow, s.store.Health.Load())
+		}
+		s.lastReplyTime = now
+		s.updateHealthLocked(now, testHedgeDelay)
+		require.Equal(t, expected, s.store.Health.Load())
+		require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
+	}
 }

@@ -59,7 +59,7 @@ func (h *replyHandler) takeHandles() {
 	var totalLatency, sampleCount time.Duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.progressTime = now
+	s.lastReplyTime = now
 	for _, reply := range h.replies {
 		id := binary.LittleEndian.Uint64(reply)
 		s.answeredIDLimit = max(s.answeredIDLimit, id+1)

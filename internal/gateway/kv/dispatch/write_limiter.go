@@ -14,8 +14,9 @@ const (
 	// Writes may take 1/writeTimeDivisor of the cores, which are counted within minCoreCount and writeTimeDivisor,
 	// since one goroutine flushes at a time. Their replies and the stores cost several times more.
 	writeTimeDivisor, minCoreCount = 16, 4
-	// maxQueuedWrites of a gateway's writes may wait in the network at once. A flush may always make minWriteLimit.
-	maxQueuedWrites, minWriteLimit = 48, 8
+	// A flush fills the network's queue up to targetQueuedWrites. Much of that delay can be the machines' and not the
+	// gateway's doing, so the limit then falls only by 1/congestionDivisor per further write, down to minWriteLimit.
+	targetQueuedWrites, congestionDivisor, minWriteLimit = 64, 4, 4
 	// medianStepDivisor sets the relative step of a runningMedian.
 	medianStepDivisor = 32
 )
@@ -81,11 +82,13 @@ func (l *writeLimiter) countQueuedWrites() (count int) {
 
 // getWriteLimit returns the number of writes for a flush with budget, the argument of PacedQueue.Flush.
 func (l *writeLimiter) getWriteLimit(budget time.Duration) int {
-	networkLimit, cpuLimit := maxQueuedWrites-l.countQueuedWrites(), int(budget/l.getSpacing())
+	queuedCount := l.countQueuedWrites()
+	networkLimit := max(targetQueuedWrites-queuedCount, (2*targetQueuedWrites-queuedCount)/congestionDivisor)
+	cpuLimit := int(budget / l.getSpacing())
 	if budget == unlimitedBudget {
 		return math.MaxInt
 	}
-	if networkLimit < min(cpuLimit, maxQueuedWrites/2) {
+	if networkLimit < min(cpuLimit, targetQueuedWrites/2) {
 		congestedFlushes.Inc()
 	}
 	return max(min(networkLimit, cpuLimit), minWriteLimit)

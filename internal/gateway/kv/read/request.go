@@ -1,11 +1,8 @@
 package read
 
 import (
-	"bytes"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
@@ -13,9 +10,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
-
-// minSpreadItemsPerStore is the size, per store of the cluster, from which a bulk batch uses all zones.
-const minSpreadItemsPerStore = 64
 
 // request is the part of a batch that one attempt sends to one store.
 type request struct {
@@ -54,8 +48,10 @@ type requestBuilder struct {
 	indexID uint32
 	// requestNumbers maps route.Store.index to 1 + the index of the store's request, or 0.
 	requestNumbers []int32
-	commits        []addressedCommit
-	output         dispatch.RequestQueue
+	// located holds the items of the attempt with their groups.
+	located []member
+	commits []addressedCommit
+	output  dispatch.RequestQueue
 }
 
 var requestBuilderPool = sync.Pool{New: newRequestBuilder}
@@ -73,12 +69,7 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 	builder.requestNumbers = slices.Grow(builder.requestNumbers[:0], len(builder.routes.Stores))[:len(builder.routes.Stores)]
 
 	firstRequest, firstMember := len(b.requests), len(b.members)
-	unroutable = itemIndexes[:0]
-	for _, index := range itemIndexes {
-		if groupID, isRouted := builder.routeItem(index); !isRouted {
-			unroutable, failedGroupID = append(unroutable, index), groupID
-		}
-	}
+	unroutable, failedGroupID = builder.routeItems(itemIndexes)
 	builder.collectCommits(b.members[firstMember:])
 	for index := firstRequest; index < len(b.requests); index++ {
 		builder.requestNumbers[b.requests[index].store.Index] = 0
@@ -97,7 +88,8 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 	}
 	builder.output.Reset()
 	builder.commits = builder.commits[:0]
-	builder.batch, builder.view, builder.routes, builder.index = nil, nil, nil, nil
+	builder.batch, builder.view = nil, nil
+	builder.routes, builder.index = nil, nil
 	requestBuilderPool.Put(builder)
 	return unroutable, failedGroupID
 }
@@ -122,82 +114,6 @@ func (b *Batch) countRequests(firstRequest int, kind attemptKind) {
 			b.stats.StoresTouched++
 		}
 	}
-}
-
-// routeItem adds an item to the request of its best untried replica. It reports false if there is none.
-func (r *requestBuilder) routeItem(itemIndex int32) (groupID uint32, isRouted bool) {
-	b := r.batch
-	it := &b.items[itemIndex]
-	if it.isSettled {
-		return 0, true
-	}
-	start, end := b.GetItem(int(itemIndex))
-	if it.isSpan && bytes.Compare(start, end) >= 0 {
-		b.settle(it, nil)
-		return 0, true
-	}
-	index := r.findIndex(start)
-	if index == nil {
-		b.finish(route.NewMissingIndexError(r.view, b.timestamp, start))
-		return 0, true
-	}
-	added := member{itemIndex: itemIndex, next: -1, boundaryIndex: -1}
-	if it.isSpan {
-		r.routeSpan(&added, index, start, end)
-	} else {
-		added.groupID = index.FindGroup(start)
-	}
-	group := r.routes.GetGroup(added.groupID)
-	replicaIndex := group.ChooseReplica(it.tried)
-	if b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
-		// Neighbouring keys, which share pages, differ only in their last bytes.
-		replicaIndex = group.ChooseSpreadReplica(xxhash.Sum64(start[:len(start)-2]), it.tried)
-	}
-	if replicaIndex < 0 {
-		return added.groupID, false
-	}
-	added.replica = &group.Replicas[replicaIndex]
-	it.tried |= 1 << replicaIndex
-	it.inFlightCount++
-	r.addMember(added.replica.Store, added)
-	return added.groupID, true
-}
-
-func (r *requestBuilder) findIndex(key []byte) *rangemap.Index {
-	if len(key) < rangemap.IndexIDLength {
-		return nil
-	}
-	if indexID := rangemap.GetIndexID(key); r.index == nil || indexID != r.indexID {
-		r.index, r.indexID = r.view.Ranges.GetIndex(indexID), indexID
-	}
-	return r.index
-}
-
-// routeSpan finds the range in which the scan begins, and the boundary at which it leaves that range.
-func (r *requestBuilder) routeSpan(added *member, index *rangemap.Index, start, end []byte) {
-	var boundary []byte
-	added.groupID, boundary = findFirstRange(index, start, end, r.batch.options.Reverse)
-	if boundary != nil {
-		added.boundaryIndex = int32(len(r.batch.boundaries))
-		r.batch.boundaries = append(r.batch.boundaries, boundary)
-	}
-}
-
-func (r *requestBuilder) addMember(store *route.Store, added member) {
-	b := r.batch
-	memberIndex := int32(len(b.members))
-	b.members = append(b.members, added)
-	if number := r.requestNumbers[store.Index]; number != 0 {
-		existing := &b.requests[number-1]
-		b.members[existing.lastMember].next = memberIndex
-		existing.lastMember = memberIndex
-		existing.memberCount++
-		return
-	}
-	b.requests = append(b.requests, request{
-		firstMember: memberIndex, lastMember: memberIndex, memberCount: 1, store: store, timestamp: b.timestamp,
-	})
-	r.requestNumbers[store.Index] = int32(len(b.requests))
 }
 
 // encodeRequest appends a request to the output. Its byte cap is its items' share of what is left.
