@@ -56,6 +56,7 @@ var clientKinds = []clientKind{
 	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction, probeBatchAction}, 20 * time.Millisecond, 2},
 	{"writer", []action{advanceAction, advanceLockedAction}, 40 * time.Millisecond, 2},
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
+	{"locker", []action{incrementGuardedAction}, 40 * time.Millisecond, 1},
 	{"referrer", []action{changeReferenceAction, changeReferenceAction, findOrphansAction}, 20 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},

@@ -13,6 +13,35 @@ import (
 
 var advanceLockedAction = action{name: "advance_locked", run: (*client).advanceLockedStreams, timeout: shortTimeout}
 
+// incrementGuardedAction may wait for the locks of a dead gateway, or lose its own.
+var incrementGuardedAction = action{
+	name: "increment_guarded", run: (*client).incrementGuarded, timeout: shortTimeout,
+	expectedSQLStates: []string{pgerrcode.LockNotAvailable, pgerrcode.ObjectNotInPrerequisiteState},
+}
+
+// incrementGuarded increments one count in the client and one in the server. Only an advisory lock keeps them equal.
+func (c *client) incrementGuarded(ctx context.Context, event *history.Event) error {
+	id := scatter(c.random.Int64N(2))
+	begin := fmt.Sprintf("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '500ms'; SELECT pg_advisory_xact_lock(%d)", id)
+	if _, err := c.connection.Exec(ctx, begin).ReadAll(); err != nil {
+		return err
+	}
+	var clientCount int64
+	_, err := c.query(ctx, func(values row) {
+		if clientCount = values.getNumber("client_count"); clientCount != values.getNumber("server_count") {
+			event.AddViolation(history.Snapshot, fmt.Sprintf("an update under advisory lock %d was lost", id))
+		}
+	}, `SELECT * FROM chaos_guarded WHERE id = $1`, id)
+	if err == nil {
+		_, err = c.execute(ctx, `INSERT INTO chaos_guarded VALUES ($1, $2, 1)
+			ON CONFLICT (id) DO UPDATE SET client_count = $2, server_count = chaos_guarded.server_count + 1`, id, clientCount+1)
+	}
+	if err == nil {
+		_, err = c.execute(ctx, "COMMIT")
+	}
+	return err
+}
+
 // advanceLockedStreams is advanceStreams at READ COMMITTED, where only the row locks prevent a lost update.
 //
 // A transaction that a fault has aborted has lost its locks, and learns that by its commit at the latest.
