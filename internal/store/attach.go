@@ -13,9 +13,12 @@ import (
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
-// slowReplicaTimeout is how long an entry that names files waits for the last replica to have them. That
-// replica then fetches them when the entry arrives, and lags meanwhile.
-const slowReplicaTimeout = 3 * time.Second
+// slowReplicaTimeout is how long, beyond the time for a copy at slowCopyBytesPerSecond, an entry that names files
+// waits for the last replica to have them. That replica then fetches them when the entry arrives, and lags meanwhile.
+const (
+	slowReplicaTimeout     = 3 * time.Second
+	slowCopyBytesPerSecond = 2 << 20
+)
 
 func (s *server) handleAttach(ctx context.Context, request *storepb.AttachRequest) (*storepb.Outcome, error) {
 	if replica := s.host.GetReplica(request.GroupId); replica != nil && replica.LacksSpace() {
@@ -65,9 +68,13 @@ func (s *server) distributeFiles(ctx context.Context, groupID uint32, fetch *sto
 	if err != nil {
 		return nil, err
 	}
+	timeout := slowReplicaTimeout
+	for _, file := range fetched {
+		timeout += time.Duration(file.Size()) * (time.Second / slowCopyBytesPerSecond)
+	}
 	for range followers {
 		if <-results == nil {
-			defer time.AfterFunc(slowReplicaTimeout, cancel).Stop()
+			defer time.AfterFunc(timeout, cancel).Stop()
 		}
 	}
 	return fetched, nil

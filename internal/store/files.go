@@ -27,7 +27,7 @@ const (
 // newCopier connects the store's files to its node.
 func (s *server) newCopier() *files.Copier {
 	return &files.Copier{
-		Directory: s.files, Node: s.node, Pause: s.db.PauseBackgroundWork,
+		Directory: s.files, Node: s.node, Pace: s.db.PaceCopy,
 		WaitForReplicaCopy: func(ctx context.Context, byteCount int) error { return s.host.WaitForCopyRate(ctx, byteCount) },
 		CheckSpace:         s.checkSpace,
 	}

@@ -23,7 +23,9 @@ const (
 	// longTransactionAge is the age from which a writer is not expected to finish during a freeze.
 	longTransactionAge = 5 * time.Second
 	// importTimeout bounds one import call, and importRetryTimeout all attempts at one request.
-	importTimeout      = 2 * bulkWriteTimeout
+	importTimeout = 2 * bulkWriteTimeout
+	// fileImportTimeout is added to both for a request with files, which are copied slowly beside queries.
+	fileImportTimeout  = time.Minute
 	importRetryTimeout = 3 * importTimeout
 	importRetryDelay   = 20 * time.Millisecond
 )
@@ -146,13 +148,17 @@ func (t *transfer) freeze(ctx context.Context) error {
 
 // sendImport tries the destination's stores in turn until one of them leads the group.
 func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, importRetryTimeout)
+	var copyTimeout time.Duration
+	if len(request.Extents) > 0 {
+		copyTimeout = fileImportTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, importRetryTimeout+copyTimeout)
 	defer cancel()
 	request.SourceAddress = t.server.node.Address()
 	addresses := t.request.DestinationAddresses
 	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {
 		outcome := &storepb.Outcome{}
-		callContext, cancel := context.WithTimeout(ctx, importTimeout)
+		callContext, cancel := context.WithTimeout(ctx, importTimeout+copyTimeout)
 		err := t.server.node.GetPeer(addresses[t.leaderIndex], transport.ClassBulk).CallProto(callContext, storepb.MethodImport, request, outcome)
 		cancel()
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {

@@ -90,7 +90,7 @@ func (b *Batch) DeleteVersionsThrough(space Space, first, last []byte) {
 func (b *Batch) Commit() error {
 	batch := b.get()
 	b.batch = nil
-	b.db.noteWrite(batch.Len())
+	b.db.recordWrite(batch.Len())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return b.db.Fail(err)
 	}

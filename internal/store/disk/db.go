@@ -76,7 +76,7 @@ func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
 	db.directory, db.testFS = config.Directory, config.FS
 	db.damaged.errors = map[string]error{}
-	db.pacer.shared = db.NewTaskPacer()
+	db.startPacer()
 	db.options = db.buildOptions(config)
 	err := machine.Acquire(func() (err error) {
 		db.pebble, err = pebble.Open(config.Directory, db.options)

@@ -1,13 +1,12 @@
 package disk
 
 import (
-	"errors"
-	"strings"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
@@ -22,12 +21,25 @@ const (
 	// the time for which gateways avoid a slow store, which unpaced work would keep slow.
 	pacedReadCount = 64
 	pacedWindow    = 5 * time.Second
+	// A store is serving for pacedWindow after two consecutive seconds with servingReadRate items each. Tasks then
+	// get a fifth of the time, and copies servingCopyBytesPerSecond for each core: most of their cost is in the kernel.
+	servingReadRate            = 1000
+	servingSlice, servingPause = 500 * time.Microsecond, 2 * time.Millisecond
+	servingCopyBytesPerSecond  = 16 << 20
+	// A byte that no repair waits for counts this many times.
+	optionalCopyWeight = 4
+	// maxCopyBytes is the size of the largest chunk.
+	maxCopyBytes = 64 << 10
 )
 
 // pacer makes background work yield to queries. The Go scheduler has no priorities, and polls the network
 // only when no goroutine is runnable, so on one core a read would otherwise wait 10 to 20 ms.
 type pacer struct {
 	readCount, lastReadTime atomic.Int64
+	// sampledCount items were read since sampledAt.
+	sampledCount, sampledAt, servingUntil atomic.Int64
+	wasSampleBusy                         atomic.Bool
+	copyLimiter                           *rate.Limiter
 	// urgentCount is the number of writers that wait for flushes or compactions.
 	urgentCount atomic.Int32
 
@@ -35,12 +47,40 @@ type pacer struct {
 	shared      TaskPacer
 }
 
-// NoteReads tells the DB that queries have read count items.
-func (db *DB) NoteReads(count int) {
-	if p := &db.pacer; p.readCount.Add(int64(count)) >= pacedReadCount {
-		p.readCount.Store(0)
-		p.lastReadTime.Store(time.Now().UnixNano())
+func (db *DB) startPacer() {
+	db.pacer.shared = db.NewTaskPacer()
+	db.pacer.copyLimiter = rate.NewLimiter(rate.Limit(servingCopyBytesPerSecond*machine.GetCoreCount()), optionalCopyWeight*maxCopyBytes)
+}
+
+// RecordReads tells the DB that queries have read count items.
+func (db *DB) RecordReads(count int) {
+	p := &db.pacer
+	if p.readCount.Add(int64(count)) < pacedReadCount {
+		return
 	}
+	now, sampledAt := time.Now().UnixNano(), p.sampledAt.Load()
+	p.lastReadTime.Store(now)
+	p.sampledCount.Add(p.readCount.Swap(0))
+	if elapsed := time.Duration(now - sampledAt); elapsed >= time.Second && p.sampledAt.CompareAndSwap(sampledAt, now) {
+		isBusy := float64(p.sampledCount.Swap(0)) >= servingReadRate*elapsed.Seconds()
+		if p.wasSampleBusy.Swap(isBusy) && isBusy {
+			p.servingUntil.Store(now + int64(pacedWindow))
+		}
+	}
+}
+
+func (p *pacer) isServing() bool { return time.Now().UnixNano() < p.servingUntil.Load() }
+
+// PaceCopy delays the next chunk, of at most 64 KiB, that the store sends or receives.
+func (db *DB) PaceCopy(ctx context.Context, byteCount int, isRepair bool) error {
+	if !db.pacer.isServing() {
+		db.PauseBackgroundWork()
+		return ctx.Err()
+	}
+	if !isRepair {
+		byteCount *= optionalCopyWeight
+	}
+	return db.pacer.copyLimiter.WaitN(ctx, byteCount)
 }
 
 func (p *pacer) hasReadWithin(window time.Duration) bool {
@@ -62,7 +102,7 @@ func (db *DB) NewTaskPacer() TaskPacer {
 	return TaskPacer{&db.pacer, time.Now()}
 }
 
-// PauseBackgroundWork is PauseIfDue for goroutines that share one slice, such as those that copy files.
+// PauseBackgroundWork is PauseIfDue for goroutines that share one slice.
 func (db *DB) PauseBackgroundWork() {
 	db.pacer.sharedMutex.Lock()
 	defer db.pacer.sharedMutex.Unlock()
@@ -73,61 +113,18 @@ func (db *DB) PauseBackgroundWork() {
 func (t *TaskPacer) PauseIfDue() {
 	switch {
 	case t.pacer == nil:
+	case t.pacer.isServing():
+		t.pauseAfter(servingSlice, servingPause)
 	case t.pacer.hasReadWithin(pacedWindow):
-		t.pauseAfter(shortSlice)
+		t.pauseAfter(shortSlice, pacePause)
 	default:
-		t.pauseAfter(longSlice)
+		t.pauseAfter(longSlice, pacePause)
 	}
 }
 
-func (t *TaskPacer) pauseAfter(slice time.Duration) {
+func (t *TaskPacer) pauseAfter(slice, pause time.Duration) {
 	if time.Since(t.resumedAt) >= slice {
-		time.Sleep(pacePause)
+		time.Sleep(pause)
 		t.resumedAt = time.Now()
 	}
-}
-
-// pacedFS paces the tables that flushes and compactions write, on any number of cores.
-type pacedFS struct {
-	vfs.FS
-	db *DB
-}
-
-func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble syncs its directory only after it has created both a manifest and the marker that names it.
-	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return file, err
-	}
-	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-type pacedFile struct {
-	vfs.File
-	db   *DB
-	task TaskPacer
-}
-
-func (f *pacedFile) Write(data []byte) (int, error) {
-	switch p := f.task.pacer; {
-	case p.urgentCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
-	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
-		f.task.pauseAfter(longSlice)
-	default:
-		f.task.pauseAfter(shortSlice)
-	}
-	return f.File.Write(data)
 }

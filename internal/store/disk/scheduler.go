@@ -38,8 +38,8 @@ type scheduler struct {
 	granter    sync.WaitGroup
 }
 
-// noteWrite counts the bytes of a committed batch.
-func (db *DB) noteWrite(byteCount int) {
+// recordWrite counts the bytes of a committed batch.
+func (db *DB) recordWrite(byteCount int) {
 	s := &db.scheduler
 	if s.writtenBytes.Add(int64(byteCount)) < loadSampleBytes {
 		return

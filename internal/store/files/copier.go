@@ -31,8 +31,8 @@ var errAbsent = errors.New("the store does not have the file")
 type Copier struct {
 	Directory *Directory
 	Node      *transport.Node
-	// Pause is called between chunks, at both ends, and sleeps if queries need the core.
-	Pause func()
+	// Pace is called for each chunk, at both ends, and sleeps if queries need the core.
+	Pace func(ctx context.Context, byteCount int, isReplicaCopy bool) error
 	// WaitForReplicaCopy delays the next byteCount bytes that are sent to a new replica.
 	WaitForReplicaCopy func(ctx context.Context, byteCount int) error
 	// CheckSpace returns an error that wraps syscall.ENOSPC unless a file of byteCount bytes may be added.
@@ -153,10 +153,10 @@ func (f *fetcher) fetchFrom(ctx context.Context, address string, checksum segmen
 	if err := f.copier.CheckSpace(reply.Size); err != nil {
 		return nil, err
 	}
-	return f.receiveContents(stream, checksum, reply.Size)
+	return f.receiveContents(ctx, stream, checksum, reply.Size)
 }
 
-func (f *fetcher) receiveContents(stream *transport.Stream, checksum segment.Checksum, size int64) (*File, error) {
+func (f *fetcher) receiveContents(ctx context.Context, stream *transport.Stream, checksum segment.Checksum, size int64) (*File, error) {
 	writer, err := f.copier.Directory.Create()
 	if err != nil {
 		return nil, err
@@ -173,7 +173,9 @@ func (f *fetcher) receiveContents(stream *transport.Stream, checksum segment.Che
 			return nil, err
 		}
 		size -= int64(len(chunk))
-		f.copier.Pause()
+		if err := f.copier.Pace(ctx, len(chunk), f.isReplicaCopy); err != nil {
+			return nil, err
+		}
 	}
 	if received := segment.Checksum(digest.Sum(nil)); received != checksum {
 		return nil, fmt.Errorf("%w: the copy has checksum %v", segment.ErrCorrupt, received)

@@ -34,7 +34,7 @@ func newTestStore(t *testing.T) *testStore {
 	require.NoError(t, err)
 	require.NoError(t, s.Node.Listen())
 	t.Cleanup(s.Node.Close)
-	s.Pause = func() {}
+	s.Pace = func(context.Context, int, bool) error { return nil }
 	s.WaitForReplicaCopy = func(context.Context, int) error { return nil }
 	s.CheckSpace = func(int64) error { return nil }
 	s.RegisterHandlers()

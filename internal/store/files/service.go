@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,10 +15,12 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/device"
 )
 
 const (
-	chunkBytes = 256 << 10
+	// A file is read in pieces of readBytes, and hashed and sent in chunks.
+	readBytes, chunkBytes = 256 << 10, 64 << 10
 	// keepaliveInterval is how often a store shows that a fetch on behalf of another still runs.
 	keepaliveInterval = time.Second
 )
@@ -55,11 +58,12 @@ func (c *Copier) sendFile(ctx context.Context, stream *transport.Stream, request
 		return err
 	}
 	return file.ReadAndVerify(func(chunk []byte) error {
-		c.Pause()
-		if request.IsReplicaCopy {
-			if err := c.WaitForReplicaCopy(ctx, len(chunk)); err != nil {
-				return err
-			}
+		err := c.Pace(ctx, len(chunk), request.IsReplicaCopy)
+		if err == nil && request.IsReplicaCopy {
+			err = c.WaitForReplicaCopy(ctx, len(chunk))
+		}
+		if err != nil {
+			return err
 		}
 		return stream.Send(chunk)
 	})
@@ -70,16 +74,19 @@ func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
 	if err := f.Err(); err != nil {
 		return err
 	}
-	digest, buffer := sha256.New(), make([]byte, min(f.size, chunkBytes))
-	for offset := int64(0); offset < f.size; offset += chunkBytes {
-		chunk := buffer[:min(f.size-offset, chunkBytes)]
-		if count, err := f.Device.ReadAt(chunk, offset); count < len(chunk) {
+	digest, buffer := sha256.New(), device.AcquireBuffer(readBytes)
+	defer buffer.Release()
+	for offset := int64(0); offset < f.size; offset += readBytes {
+		piece := buffer.Data[:min(f.size-offset, readBytes)]
+		if count, err := f.Device.ReadAt(piece, offset); count < len(piece) {
 			f.ReportDamage(err)
 			return err
 		}
-		digest.Write(chunk)
-		if err := consume(chunk); err != nil {
-			return err
+		for chunk := range slices.Chunk(piece, chunkBytes) {
+			digest.Write(chunk)
+			if err := consume(chunk); err != nil {
+				return err
+			}
 		}
 	}
 	if actual := segment.Checksum(digest.Sum(nil)); actual != f.Checksum {

@@ -16,7 +16,7 @@ import (
 const (
 	// exportChunkBytes is the size of the versions in one import request, and exportFileBytes that of its files.
 	exportChunkBytes = 1 << 20
-	exportFileBytes  = 32 << 20
+	exportFileBytes  = 12 << 20
 	// A part of a file below this fraction of it is sent as a new file.
 	rewrittenFileShare = 4
 )

@@ -106,7 +106,7 @@ func (s *Service) releaseExecutor(e *executor) {
 	if e.isDeltaSlow() {
 		s.deltaSlowUntil.Store(time.Now().Add(slowDeltaPeriod).UnixNano())
 	}
-	s.config.DB.NoteReads(e.statistics.itemCount)
+	s.config.DB.RecordReads(e.statistics.itemCount)
 	e.statistics.moveToCounters()
 	if cap(e.cached.record)+cap(e.pages.buffer)+cap(e.span.data)+cap(e.span.spare) <= maxPooledExecutorBytes {
 		s.executors.Put(e)

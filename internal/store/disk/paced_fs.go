@@ -1,0 +1,54 @@
+package disk
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// pacedFS paces the tables that flushes and compactions write, on any number of cores.
+type pacedFS struct {
+	vfs.FS
+	db *DB
+}
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble syncs its directory only after it has created both a manifest and the marker that names it.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+type pacedFile struct {
+	vfs.File
+	db   *DB
+	task TaskPacer
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	switch p := f.task.pacer; {
+	case p.urgentCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
+	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
+		f.task.pauseAfter(longSlice, pacePause)
+	default:
+		f.task.pauseAfter(shortSlice, pacePause)
+	}
+	return f.File.Write(data)
+}

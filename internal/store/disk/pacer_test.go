@@ -1,0 +1,34 @@
+package disk
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/machine"
+)
+
+func TestCopiesSlowDownOnlyUnderSustainedReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := &DB{}
+		db.startPacer()
+		measureCopy := func(isRepair bool) time.Duration {
+			start := time.Now()
+			for range machine.GetCoreCount() * servingCopyBytesPerSecond / maxCopyBytes / 2 {
+				require.NoError(t, db.PaceCopy(t.Context(), maxCopyBytes, isRepair))
+			}
+			return time.Since(start).Round(100 * time.Millisecond)
+		}
+		for range 3 {
+			require.Zero(t, measureCopy(false))
+			time.Sleep(time.Second)
+			db.RecordReads(2 * servingReadRate)
+		}
+		require.Equal(t, time.Second/2, measureCopy(true))
+		require.Equal(t, optionalCopyWeight*time.Second/2, measureCopy(false))
+		time.Sleep(pacedWindow)
+		require.Zero(t, measureCopy(false))
+	})
+}
