@@ -11,9 +11,9 @@ const (
 	// maxInitialGroupsPerStore, so that the replicas of a lost store are smaller and are copied from more stores.
 	storesPerExtraGroup      = 7
 	maxInitialGroupsPerStore = 4
-	// The count doubles, up to maxGroupsPerStore, while the mean group exceeds maxMeanGroupBytes. Such a replica
-	// is copied in about a minute.
-	maxMeanGroupBytes = 2 << 30
+	// The count doubles, up to maxGroupsPerStore, while the mean group exceeds maxMeanGroupBytes. That moves half
+	// of all data, so it waits until one replica takes minutes to copy.
+	maxMeanGroupBytes = 16 << 30
 	maxGroupsPerStore = 16
 )
 

@@ -109,8 +109,9 @@ func TestFullStoreGivesReplicasAway(t *testing.T) {
 
 func TestGroupCountFollowsTheData(t *testing.T) {
 	assert.Equal(t, 1200, getGroupCount(300, 1400*gibibyte))
-	assert.Equal(t, 2400, getGroupCount(300, 3000*gibibyte))
-	assert.Equal(t, 24, getGroupCount(6, 28*gibibyte))
+	assert.Equal(t, 2400, getGroupCount(300, 24_000*gibibyte))
+	assert.Equal(t, 6, getGroupCount(6, 28*gibibyte))
+	assert.Equal(t, 24, getGroupCount(6, 224*gibibyte))
 	assert.Equal(t, 6*maxGroupsPerStore, getGroupCount(6, 10_000*gibibyte))
 }
 

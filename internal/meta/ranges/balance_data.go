@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 )
@@ -45,7 +46,7 @@ func (p *plan) balanceData(x *indexStatistics) {
 		}
 		gap := sizes[source] - sizes[destination]
 		if step == 0 {
-			x.isBalancing = gap > tolerance && (x.isBalancing || p.isLargeImbalance(sizes[source], sizes[destination], fairBytes))
+			x.isBalancing = gap > tolerance && (x.isBalancing || p.isLargeImbalance(sizes[source], sizes[destination], fairBytes) && !p.isEvenOnStores(x, sizes))
 		}
 		if gap <= tolerance || !x.isBalancing {
 			return
@@ -99,6 +100,23 @@ func (x *indexStatistics) sumGroupBytes(groupIDLimit int) []float64 {
 // isLargeImbalance reports whether the largest and the smallest share of an index are reason to start moving it.
 func (p *plan) isLargeImbalance(largest, smallest, fairBytes float64) bool {
 	return largest > 2*fairBytes || smallest < fairBytes/4 || largest-smallest > largeGapFactor*float64(p.config.MaxRangeBytes)
+}
+
+// isEvenOnStores reports whether x is on many groups, and every store has about the same share of it. Moves
+// between the groups would then gain nothing. sizes is indexed by group ID.
+func (p *plan) isEvenOnStores(x *indexStatistics, sizes []float64) bool {
+	if len(x.ranges) < 2*len(p.groupIDs) || slices.Max(sizes) > x.totalBytes*2/3 {
+		return false
+	}
+	storeBytes, replicatedBytes := map[uint32]float64{}, 0.0
+	for _, group := range p.topology.ListGroups() {
+		for _, storeID := range group.StoreIds {
+			storeBytes[storeID] += sizes[group.Id]
+			replicatedBytes += sizes[group.Id]
+		}
+	}
+	shares, meanBytes := slices.Collect(maps.Values(storeBytes)), replicatedBytes/float64(len(storeBytes))
+	return max(slices.Max(shares)-meanBytes, meanBytes-slices.Min(shares)) <= dataTolerance*meanBytes
 }
 
 // groupRanges returns the ranges of each group, indexed by group ID.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
@@ -45,6 +46,7 @@ type plan struct {
 	random *rand.Rand
 	// groupIDs lists the healthy groups. The ranges of the others are left alone.
 	groupIDs []uint32
+	topology *feed.Topology
 	// budgets is indexed by group ID, and has the bytes that a group may still scan or move.
 	budgets []float64
 	// groupLoads is indexed by group ID.
