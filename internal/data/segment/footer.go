@@ -137,7 +137,7 @@ func parseFooter(reader *varint.Reader) *Index {
 	x.pageCount = total.pageCount
 	x.properties.EntryCount, x.properties.LogicalBytes = total.entryCount, total.logicalBytes
 	x.unitOffsets = parseUnitOffsets(reader, x.pageCount)
-	x.separators = parseSeparators(reader, max(0, x.pageCount-1))
+	x.separators.parse(reader, max(0, x.pageCount-1))
 	return x
 }
 

@@ -3,18 +3,19 @@ package segment
 import (
 	"bytes"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 )
 
 // Index is the resident part of a file. It is immutable and performs no I/O. In its methods, an empty
 // end of a span means no upper bound.
 type Index struct {
+	pageCount  int
 	separators separatorIndex
 	// unitOffsets has the first unit of each page and of the footer. It is nil if every page has one unit.
 	unitOffsets []uint32
 	salt        uint64
 	models      []*textModel
-	pageCount   int
 	properties  Properties
 	// sections starts with an empty section.
 	sections []section
@@ -63,6 +64,22 @@ func (x *Index) MayContain(key []byte) bool {
 
 // FindPage returns the only page that can contain key. The file must have a page.
 func (x *Index) FindPage(key []byte) int { return x.separators.countBelow(key, true) }
+
+// LocateKey is FindPage for a key that MayContain accepts.
+func (x *Index) LocateKey(key []byte) (page int, found bool) {
+	page = x.FindPage(key)
+	return page, page > 0 && page < x.pageCount-1 || x.MayContain(key)
+}
+
+// Prefetch loads what a search for key is likely to read into the CPU's cache.
+func (x *Index) Prefetch(key []byte) {
+	s := &x.separators
+	if guess, found := s.guessPosition(loadHead(key[min(len(s.prefix), len(key)):])); found {
+		// The compiler keeps atomic loads.
+		atomic.LoadUint64(&s.heads[max(guess-searchRadius, 0)])
+		atomic.LoadUint64(&s.heads[min(guess+searchRadius, len(s.heads)-1)])
+	}
+}
 
 // FindPages returns the pages [first, limit) that can contain keys of [start, end).
 func (x *Index) FindPages(start, end []byte) (first, limit int) {

@@ -16,11 +16,17 @@ func getSeparator(previousKey, firstKey []byte) []byte {
 
 func getIndexPrefix(key []byte) []byte { return key[:min(len(key), encoding.IndexIDLength)] }
 
-const headLength = 8
+const (
+	headLength = 8
+	// searchRadius is the expected error of guessPosition.
+	searchRadius = 4
+)
 
 // separatorIndex holds the separators between the pages of a file, in 8 bytes each where possible.
 type separatorIndex struct {
-	prefix []byte
+	// prefix is in prefixBuffer if it fits.
+	prefix       []byte
+	prefixBuffer [16]byte
 	// heads has the 8 bytes of each separator that follow prefix, zero-padded and big-endian.
 	heads               []uint64
 	firstHead, lastHead uint64
@@ -49,8 +55,9 @@ func appendSeparators(buffer []byte, separators *stringList) []byte {
 	return buffer
 }
 
-func parseSeparators(reader *varint.Reader, count int) separatorIndex {
-	s := separatorIndex{prefix: bytes.Clone(reader.ReadBytes()), heads: make([]uint64, count)}
+func (s *separatorIndex) parse(reader *varint.Reader, count int) {
+	s.prefix = append(s.prefixBuffer[:0], reader.ReadBytes()...)
+	s.heads = make([]uint64, count)
 	suffixes := stringList{ends: make([]uint32, 0, count)}
 	for index := range count {
 		suffix := reader.ReadBytes()
@@ -66,7 +73,6 @@ func parseSeparators(reader *varint.Reader, count int) separatorIndex {
 	if len(suffixes.data) > 0 {
 		s.suffixes = stringList{data: bytes.Clone(suffixes.data), ends: suffixes.ends}
 	}
-	return s
 }
 
 // appendSuffix appends the bytes of a separator that follow prefix.
@@ -113,20 +119,27 @@ func (s *separatorIndex) countBelow(key []byte, isInclusive bool) int {
 	return low
 }
 
+// guessPosition interpolates, unless head is outside the separators.
+func (s *separatorIndex) guessPosition(head uint64) (position int, found bool) {
+	if head <= s.firstHead || head >= s.lastHead {
+		return 0, false
+	}
+	return int(float64(head-s.firstHead) / float64(s.lastHead-s.firstHead) * float64(len(s.heads)-1)), true
+}
+
 // narrowSearch returns bounds of the position of head. For evenly spread keys they lie in one or two
 // CPU cache lines, where a binary search would miss seven.
 func (s *separatorIndex) narrowSearch(head uint64) (low, high int) {
-	const radius = 4
 	low, high = 0, len(s.heads)
-	if head <= s.firstHead || head >= s.lastHead {
+	guess, found := s.guessPosition(head)
+	if !found {
 		return low, high
 	}
-	guess := int(float64(head-s.firstHead) / float64(s.lastHead-s.firstHead) * float64(high))
-	if guess > radius && s.heads[guess-radius] < head {
-		low = guess - radius + 1
+	if guess > searchRadius && s.heads[guess-searchRadius] < head {
+		low = guess - searchRadius + 1
 	}
-	if guess+radius < high && s.heads[guess+radius] > head {
-		high = guess + radius
+	if guess+searchRadius < high && s.heads[guess+searchRadius] > head {
+		high = guess + searchRadius
 	}
 	return low, high
 }

@@ -13,23 +13,13 @@ const (
 )
 
 // Buffer is a pooled byte slice whose address is a multiple of Alignment.
-type Buffer struct {
-	Data []byte
-	// pool is nil for a buffer on the heap.
-	pool *unitPool
-}
+type Buffer struct{ Data []byte }
 
 // bufferPools has a pool for each power of two.
 var bufferPools [bits.UintSize]sync.Pool
 
 // AcquireBuffer returns size bytes with arbitrary contents.
 func AcquireBuffer(size int) *Buffer {
-	if size == Alignment {
-		buffer := getUnitPool().acquireBuffer()
-		if buffer != nil {
-			return buffer
-		}
-	}
 	capacity := size
 	if size <= maxPooledSize {
 		class := bits.Len(uint(max(size, Alignment) - 1))
@@ -50,9 +40,7 @@ func AcquireBuffer(size int) *Buffer {
 
 // Release returns b to its pool. Its bytes must not be used afterwards.
 func (b *Buffer) Release() {
-	if b.pool != nil {
-		b.pool.releaseBuffer(b)
-	} else if cap(b.Data) <= maxPooledSize {
+	if b != nil && cap(b.Data) <= maxPooledSize {
 		bufferPools[bits.Len(uint(cap(b.Data)-1))].Put(b)
 	}
 }

@@ -40,15 +40,17 @@ type set struct {
 	usedCount    uint8
 	hand         uint8
 	scannedCount uint16
+	// prefetched is only ever loaded.
+	prefetched atomic.Uint32
 	// hashes has one byte of each tag's hash, so that a search reads one CPU cache line.
 	hashes [wayCount]uint8
+	ages   [wayCount]uint8
 	ways   [wayCount]way
 }
 
 type way struct {
 	tag   uint64
 	frame uint32
-	age   uint8
 }
 
 // Cache is safe for concurrent use.
@@ -89,25 +91,28 @@ func (c *Cache) getKey(fileID uint64, offset int64) key {
 	return key{set: &c.sets[index], tag: tag, hash: uint8(fraction >> 56)}
 }
 
-func (k key) findWayLocked() *way {
+func (k key) findWayLocked() int {
 	for index, hash := range k.set.hashes[:k.set.usedCount] {
 		if hash == k.hash && k.set.ways[index].tag == k.tag {
-			return &k.set.ways[index]
+			return index
 		}
 	}
-	return nil
+	return -1
 }
 
 func (c *Cache) getFrame(w *way) []byte {
 	return c.memory[int(w.frame)*segment.UnitSize:][:segment.UnitSize]
 }
 
+// Prefetch loads the set of the unit at offset into the CPU's cache.
+func (c *Cache) Prefetch(fileID uint64, offset int64) { c.getKey(fileID, offset).set.prefetched.Load() }
+
 // Contains reports whether the unit at offset is cached. It does not count as a use.
 func (c *Cache) Contains(fileID uint64, offset int64) bool {
 	k := c.getKey(fileID, offset)
 	k.set.mutex.Lock()
 	defer k.set.mutex.Unlock()
-	return k.findWayLocked() != nil
+	return k.findWayLocked() >= 0
 }
 
 // Get fills buffer with whole units from offset on, and reports whether all were cached.
@@ -123,12 +128,12 @@ func (c *Cache) Get(fileID uint64, offset int64, buffer []byte) bool {
 func (c *Cache) getUnit(k key, buffer []byte) bool {
 	k.set.mutex.Lock()
 	defer k.set.mutex.Unlock()
-	found := k.findWayLocked()
-	if found == nil {
+	index := k.findWayLocked()
+	if index < 0 {
 		return false
 	}
-	found.age = reusedAge
-	copy(buffer, c.getFrame(found))
+	k.set.ages[index] = reusedAge
+	copy(buffer, c.getFrame(&k.set.ways[index]))
 	return true
 }
 
@@ -143,7 +148,7 @@ func (c *Cache) putUnit(k key, data []byte, isScan bool) {
 	s := k.set
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if k.findWayLocked() != nil {
+	if k.findWayLocked() >= 0 {
 		return
 	}
 	index := int(s.usedCount)
@@ -158,9 +163,9 @@ func (c *Cache) putUnit(k key, data []byte, isScan bool) {
 	}
 	s.hashes[index] = k.hash
 	victim := &s.ways[index]
-	victim.tag, victim.age = k.tag, insertedAge
+	victim.tag, s.ages[index] = k.tag, insertedAge
 	if isScan {
-		victim.age = scannedAge
+		s.ages[index] = scannedAge
 	}
 	copy(c.getFrame(victim), data)
 }
@@ -169,12 +174,12 @@ func (c *Cache) putUnit(k key, data []byte, isScan bool) {
 func (s *set) chooseVictim(isScan bool) int {
 	victim := (s.hand + 1) % wayCount
 	for step := range uint8(wayCount) {
-		if index := (s.hand + 1 + step) % wayCount; s.ways[index].age > s.ways[victim].age {
+		if index := (s.hand + 1 + step) % wayCount; s.ages[index] > s.ages[victim] {
 			victim = index
 		}
 	}
 	if !isScan {
-		s.addAge(evictableAge - min(s.ways[victim].age, evictableAge))
+		s.addAge(evictableAge - min(s.ages[victim], evictableAge))
 		s.hand = victim
 		return int(victim)
 	}
@@ -182,7 +187,7 @@ func (s *set) chooseVictim(isScan bool) int {
 	if s.scannedCount == 0 {
 		s.addAge(1)
 	}
-	if s.ways[victim].age < scannedAge {
+	if s.ages[victim] < scannedAge {
 		return -1
 	}
 	s.hand = victim
@@ -191,6 +196,6 @@ func (s *set) chooseVictim(isScan bool) int {
 
 func (s *set) addAge(increment uint8) {
 	for index := 0; index < wayCount && increment > 0; index++ {
-		s.ways[index].age = min(s.ways[index].age+increment, scannedAge)
+		s.ages[index] = min(s.ages[index]+increment, scannedAge)
 	}
 }

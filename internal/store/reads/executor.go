@@ -57,6 +57,7 @@ type executor struct {
 	evaluator pushdown.Evaluator
 	overlay   intents.Overlay
 	pages     pageLoader
+	lookahead lookahead
 	span      spanWriter
 	merged    layout.Cursor
 	cached    cachedRow

@@ -66,12 +66,12 @@ func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool,
 // decodePoint builds the record of the current key.
 func (e *executor) decodePoint(file *files.File) error {
 	key, c := e.item.Start, &e.cached
-	number, isPlanned := e.request.pages.findPlannedPage(file, key)
-	if !isPlanned {
-		if !file.Index.MayContain(key) {
-			return nil
-		}
-		number = file.Index.FindPage(key)
+	number, found := e.request.pages.findPlannedPage(file, key)
+	if !found {
+		number, found = file.Index.LocateKey(key)
+	}
+	if !found {
+		return nil
 	}
 	page, err := e.pages.loadPage(file, number)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/store/files"
-	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 const (
@@ -42,20 +41,10 @@ func (e *executor) planReads(file *files.File, number, last int) {
 	}
 	isCovered := p.addRun(&item, file, number, last, min(firstReadAheadSize<<(2*min(r.suspensionCount, 4)), maxReadAheadSize))
 
-	var view View
-	var groupID uint32
-	for items := r.items; isCovered && p.hasCapacity() && items.Next(&item) && hasValidKeys(&item); {
-		if view == nil || groupID != items.Group.ID {
-			if view != nil {
-				view.Release()
-			}
-			view, groupID = p.Source.AcquireReadView(items.Group.ID), items.Group.ID
-		}
-		isCovered = view == nil || p.planItem(&item, view)
+	for items := r.items; isCovered && p.hasCapacity() && e.lookahead.loadItems(e.Source, &items); {
+		isCovered = p.planLookahead()
 	}
-	if view != nil {
-		view.Release()
-	}
+	e.lookahead.releaseItems()
 	r.pages.prepareReads()
 }
 
@@ -63,22 +52,37 @@ func (p *readPlanner) hasCapacity() bool {
 	return p.request.pages.size < maxPageSetSize && p.keyCount > 0
 }
 
+func (p *readPlanner) planLookahead() (isCovered bool) {
+	p.lookahead.locateItems(p.request.header.Reverse)
+	items := p.lookahead.items
+	for i := range items {
+		if file := items[i].file; file != nil {
+			p.PageCache.Prefetch(file.ID, file.Index.PageOffset(items[i].number))
+		}
+	}
+	isCovered = true
+	for i := 0; i < len(items) && isCovered && p.hasCapacity(); i++ {
+		isCovered = p.planItem(&items[i])
+	}
+	return isCovered
+}
+
 // planItem adds the first pages of item, and reports whether they are expected to complete it.
-func (p *readPlanner) planItem(item *readwire.Item, view View) (isCovered bool) {
-	file, number, last := locateItem(item, view.GetList(), p.request.header.Reverse)
+func (p *readPlanner) planItem(item *locatedItem) (isCovered bool) {
+	file, number := item.file, item.number
 	switch {
 	case file == nil || p.request.pages.findRun(file, number) >= 0:
 		return true
-	case item.End == nil && p.isInDelta(item.Start, view):
+	case item.End == nil && item.hasDelta && p.isInDelta(item):
 		return true
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
 	}
-	if p.request.pages.tryAddCached(p.PageCache, pageRun{file: file, first: number, limit: number + 1, key: getPointKey(item)}) {
+	if p.request.pages.tryAddCached(p.PageCache, pageRun{file: file, first: number, limit: number + 1, key: getPointKey(&item.Item)}) {
 		p.statistics.pageCacheHitCount++
 		return true
 	}
-	return p.addRun(item, file, number, last, firstReadAheadSize)
+	return p.addRun(&item.Item, file, number, item.last, firstReadAheadSize)
 }
 
 func getPointKey(item *readwire.Item) *byte {
@@ -88,9 +92,9 @@ func getPointKey(item *readwire.Item) *byte {
 	return &item.Start[0]
 }
 
-// isInDelta predicts whether the delta answers key. It checks the filter's positives, since each false one would cost another submission.
-func (p *readPlanner) isInDelta(key []byte, view View) bool {
-	summary := view.GetList().Find(key).Delta
+// isInDelta predicts whether the delta answers a point. It checks the filter's positives, since each false one would cost another submission.
+func (p *readPlanner) isInDelta(point *locatedItem) bool {
+	summary, key := point.extent.Delta, point.Start
 	if !summary.MayContain(key) {
 		return false
 	}
@@ -99,36 +103,7 @@ func (p *readPlanner) isInDelta(key []byte, view View) bool {
 		return summary.IsComplete()
 	}
 	p.refreshDelta()
-	return p.delta.GetVersion(view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
-}
-
-// locateItem returns the first page that item reads and the last that it may read in the same file, or a nil file.
-func locateItem(item *readwire.Item, list *layout.List, isReverse bool) (file *files.File, number, last int) {
-	if item.End == nil {
-		extent := list.Find(item.Start)
-		if !extent.MayHoldKey(item.Start) || extent.File.Err() != nil {
-			return nil, 0, 0
-		}
-		number = extent.File.Index.FindPage(item.Start)
-		return extent.File, number, number
-	}
-	extents := list.FindSpan(item.Start, item.End)
-	extent := extents[0]
-	if isReverse {
-		extent = extents[len(extents)-1]
-	}
-	if extent.File == nil || extent.File.Err() != nil {
-		return nil, 0, 0
-	}
-	extent = extent.Clip(item.Start, item.End)
-	first, limit := extent.File.Index.FindPages(extent.Start, extent.End)
-	switch {
-	case first == limit:
-		return nil, 0, 0
-	case isReverse:
-		return extent.File, limit - 1, first
-	}
-	return extent.File, first, limit - 1
+	return p.delta.GetVersion(point.view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
 }
 
 // addRun adds page number, and as many uncached pages toward last as item is expected to need and maxSize allows.
