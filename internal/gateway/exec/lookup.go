@@ -127,11 +127,27 @@ func (l *lookup) requestHead(head *position, isRequired bool) (bool, error) {
 			return true, err
 		}
 	}
+	if isRequired && head.stallCount > 0 {
+		l.freeMemoryForHead()
+	}
 	isStarted, err := l.startHeadPage(head, isRequired)
 	if isStarted {
 		l.sizer.recordRequiredPage(head, l.cursor.entryCount, len(l.window.getPositionsFromHead()))
 	}
 	return isStarted, err
+}
+
+// freeMemoryForHead discards the replies of the last chunks if they have taken the memory that the first one
+// needs for the many positions that its replies left out. Those would take a round trip each (I15).
+func (l *lookup) freeMemoryForHead() {
+	const minStarvedCount = 8
+	positions := l.window.getPositionsFromHead()
+	if len(positions) <= minStarvedCount || positions[minStarvedCount].state != positionUnrequested {
+		return
+	}
+	for i := len(l.window.chunks) - 1; i > 0 && l.account.totalBytes > l.account.readAheadBytes*3/4; i-- {
+		l.window.discardChunkReplies(l.window.chunks[i])
+	}
 }
 
 func (l *lookup) startHeadPage(head *position, isRequired bool) (bool, error) {
@@ -184,7 +200,8 @@ func (l *lookup) readAhead() error {
 // hasCapacityForPage keeps read-ahead from spending a request on each row that frees its memory.
 func (l *lookup) hasCapacityForPage() bool {
 	a := l.account
-	return a.totalBytes <= a.readAheadBytes*7/8 && a.hasCapacity(a.shareBytes/2)
+	minFreeBytes := min(max(efficientChunkPositions*l.replyBytes, a.readAheadBytes/8), a.readAheadBytes/4)
+	return a.totalBytes+minFreeBytes <= a.readAheadBytes && a.hasCapacity(a.shareBytes/2)
 }
 
 func (l *lookup) extendWindow() bool {
@@ -248,7 +265,9 @@ func (l *lookup) skipGroup(depth int) {
 // discardReadAhead releases every reply but the one in the cursor. The positions are requested again.
 func (l *lookup) discardReadAhead() {
 	l.dropPrefetchedReads()
-	l.window.discardAllReplies()
+	for _, c := range l.window.chunks {
+		l.window.discardChunkReplies(c)
+	}
 }
 
 func (l *lookup) close() {

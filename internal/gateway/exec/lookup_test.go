@@ -112,7 +112,9 @@ func TestRequestCountStaysLowWithUnevenRowsAndATightBudget(t *testing.T) {
 			rows, err := d.run(d.compile([]plan.Step{d.scan, d.fetch}, d.payload), Options{BudgetBytes: 4 << 20})
 			require.NoError(t, err)
 			require.Len(t, rows, 2000)
+			t.Log(d.storage.batchCount, "batches read", d.storage.keysRead, "keys")
 			require.Less(t, d.storage.batchCount, 2000/5)
+			require.Less(t, d.storage.keysRead, 2*2000*3/2)
 		})
 	}
 }

@@ -100,7 +100,10 @@ func (f *fetcher) settle(member *position, result *kv.Result) {
 		member.neededBytes = int32(result.NeededBytes)
 	default:
 		member.neededBytes = max(member.neededBytes, int32(result.NeededBytes))
-		member.stallCount = min(member.stallCount+1, maxStallCount)
+		// Only the first position of a page can be the one that the query waits for.
+		if member.stallCount == 0 || member == member.page.positions[0] {
+			member.stallCount = min(member.stallCount+1, maxStallCount)
+		}
 		f.detach(member, positionUnrequested)
 	}
 }

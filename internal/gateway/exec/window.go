@@ -138,13 +138,11 @@ func (w *window) skipToGroupEnd(depth int) bool {
 	return false
 }
 
-func (w *window) discardAllReplies() {
-	for _, c := range w.chunks {
-		for i := c.headIndex; i < len(c.positions); i++ {
-			w.discardReplies(&c.positions[i])
-		}
-		c.requestIndex = 0
+func (w *window) discardChunkReplies(c *chunk) {
+	for i := c.headIndex; i < len(c.positions); i++ {
+		w.discardReplies(&c.positions[i])
 	}
+	c.requestIndex = 0
 }
 
 // close empties the window, and keeps buffers for at most maxRetainedCount positions.
