@@ -97,6 +97,9 @@ func (q *aioQueue) submitReads(reads []*Read, mayWait bool) (refused []*Read) {
 	defer submissionPool.Put(s)
 	s.count, s.mayWait = 0, false
 	refused = q.fillSubmission(s, reads, mayWait)
+	if s.count > 0 && !mayWait {
+		submissions.Inc()
+	}
 	call := unix.RawSyscall
 	if s.mayWait {
 		call = unix.Syscall
@@ -104,8 +107,6 @@ func (q *aioQueue) submitReads(reads []*Read, mayWait bool) (refused []*Read) {
 	for index := 0; index < s.count; {
 		count, _, errno := call(unix.SYS_IO_SUBMIT, q.context, uintptr(s.count-index), uintptr(unsafe.Pointer(&s.pointers[index])))
 		if errno == 0 {
-			submissions.Inc()
-			batchedReads.Add(float64(count))
 			index += int(count)
 			continue
 		}
@@ -177,22 +178,24 @@ func (q *aioQueue) collectEvents() {
 		return
 	}
 	wakeUps.Inc()
-	byteCount := 0
+	readCount, byteCount := 0, 0
 	q.mutex.Lock()
 	for _, event := range q.events[:count] {
 		read := q.releaseSlotLocked(event.slot)
 		switch event.result {
 		case int64(len(read.Buffer)):
 			read.Err = nil
+			readCount++
+			byteCount += len(read.Buffer)
 		case -int64(unix.EAGAIN):
 			read.Err = errWouldWait
 		default:
 			read.Err = errNotRead
 		}
-		byteCount += len(read.Buffer)
 		q.completed = append(q.completed, read)
 	}
 	q.mutex.Unlock()
+	batchedReads.Add(float64(readCount))
 	readBytes.Add(float64(byteCount))
 	q.complete(q.completed)
 	clear(q.completed)

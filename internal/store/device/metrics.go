@@ -16,7 +16,7 @@ var (
 		Name: "ordex_store_device_read_bytes_total", Help: "Bytes that were read from segment files.",
 	})
 	submissions = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ordex_store_device_submissions_total", Help: "System calls that submitted batched reads.",
+		Name: "ordex_store_device_submissions_total", Help: "System calls that submitted batched reads for the first time.",
 	})
 	wakeUps = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_store_device_wakeups_total", Help: "System calls that collected completed reads.",
