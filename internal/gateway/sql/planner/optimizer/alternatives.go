@@ -41,6 +41,8 @@ type driverFacts struct {
 	table *logical.Table
 	// keySlots has the columns by which the driver's spans are narrowed, and filterSlots those by which its rows are.
 	keySlots, filterSlots logical.SlotSet
+	// innerSlots has the columns by which the competitors within a subquery narrow their drivers.
+	innerSlots logical.SlotSet
 	// orderLevel is 0 if the plan reads all matches before its first row, and grows with the part of the order that it gives.
 	orderLevel int
 	// isChildScan reports that the driver has no filter but the join with its parent table.
@@ -54,15 +56,22 @@ func (p *queryPlan) describeDriver() driverFacts {
 	case driver == nil:
 		return facts
 	case score.isUseful() && !score.isSortedEarly && !math.IsInf(g.getDemand(p.joins), 1):
-		facts.orderLevel = 2 + score.presortedCount
+		facts.orderLevel = 2 + len(g.query.Order)
+		if p.sort != nil {
+			facts.orderLevel -= len(p.sort.Keys) - p.sort.PresortedCount
+		}
 	case p.joins.choice.matchLimit != nil:
 		facts.orderLevel = 1
 	}
 	node := driver.node
 	if driver.path == nil {
 		// No other plan has the slots of a subquery as the keys of a table.
-		facts.filterSlots = node.outputs
-		facts.keySlots = node.outputs
+		facts.keySlots, facts.filterSlots = node.outputs, node.outputs
+		if child := driver.child; child != nil {
+			for _, competitor := range append([]*queryPlan{child}, child.alternatives...) {
+				facts.innerSlots.AddAll(competitor.describeDriver().getNarrowingSlots())
+			}
+		}
 		return facts
 	}
 	facts.table = node.Table
@@ -79,6 +88,17 @@ func (p *queryPlan) describeDriver() driverFacts {
 		facts.filterSlots, facts.isChildScan = node.outputs, true
 	}
 	return facts
+}
+
+// getNarrowingSlots returns the columns of tables whose conditions can make the plan fast.
+func (f driverFacts) getNarrowingSlots() logical.SlotSet {
+	switch {
+	case f.table == nil:
+		return f.innerSlots
+	case len(f.plan.graph.nodes) > 1:
+		return f.filterSlots
+	}
+	return f.keySlots
 }
 
 // isChildTable reports whether node is joined to the primary key of another table. Few rows of that table
@@ -102,7 +122,7 @@ func (f driverFacts) dominates(other driverFacts) bool {
 			return false
 		}
 	}
-	return f.orderLevel >= other.orderLevel
+	return f.orderLevel >= other.orderLevel && f.innerSlots.ContainsAll(other.innerSlots)
 }
 
 func (f driverFacts) hasEquivalentKey(slot int) bool {
@@ -171,7 +191,11 @@ func (p *queryPlan) startsWithCorrelatedRead() bool {
 	if first != nil && first.child != nil {
 		return first.child.startsWithCorrelatedRead()
 	}
-	return first != nil && first.path != nil && len(first.path.spans.GetInputSlots()) > 0
+	return first != nil && first.isCorrelatedRead()
+}
+
+func (c *joinChoice) isCorrelatedRead() bool {
+	return c.path != nil && len(c.path.spans.GetInputSlots()) > 0
 }
 
 // chooseAlternatives returns the plans among candidates that compete with best.

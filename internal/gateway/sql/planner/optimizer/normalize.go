@@ -28,7 +28,7 @@ func (o *optimizer) normalize(query *logical.Query) {
 		o.normalize(relation.Query)
 	}
 	o.foldValues(query)
-	query.Conditions = factorDisjunctions(query.Conditions)
+	query.Conditions = o.factorDisjunctions(query.Conditions)
 	for i := 0; i < len(query.Relations); i++ {
 		// A rewrite adds conditions, which may allow the rewrite of an earlier relation.
 		if o.rewriteRelation(query, i) {
@@ -122,7 +122,8 @@ func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
 		others.Conditions = slices.Delete(slices.Clone(query.Conditions), i, i+1)
 		others.Relations = slices.DeleteFunc(slices.Clone(query.Relations), func(r *logical.Relation) bool { return r == relation })
 		var read logical.SlotSet
-		if others.CollectSlots(&read, new(logical.SlotSet)); read.Intersects(outputs) {
+		others.CollectSlots(&read, new(logical.SlotSet))
+		if read.Intersects(outputs) {
 			return false
 		}
 		query.Conditions, relation.Join = others.Conditions, plan.Anti
@@ -135,11 +136,11 @@ func convertToSemiJoin(query *logical.Query, relation *logical.Relation) bool {
 }
 
 // factorDisjunctions turns (a AND b) OR (a AND c) into a AND (b OR c), so that a can choose an index or a join.
-func factorDisjunctions(conditions []expr.Expr) []expr.Expr {
+func (o *optimizer) factorDisjunctions(conditions []expr.Expr) []expr.Expr {
 	var result []expr.Expr
 	for _, condition := range conditions {
 		if or, ok := condition.(*expr.Or); ok && !logical.IsVolatile(or) {
-			result = append(result, factorDisjunction(or)...)
+			result = append(result, o.factorDisjunction(or)...)
 		} else if constant, ok := condition.(*expr.Constant); !ok || !constant.Value.Bool() {
 			result = append(result, condition)
 		}
@@ -147,9 +148,38 @@ func factorDisjunctions(conditions []expr.Expr) []expr.Expr {
 	return result
 }
 
-func factorDisjunction(or *expr.Or) []expr.Expr {
+// areSameConditions also recognizes a comparison that is repeated with another parameter of the same value.
+func (o *optimizer) areSameConditions(first, second expr.Expr) bool {
+	if expr.AreEqual(first, second) {
+		return true
+	}
+	switch first := first.(type) {
+	case *expr.Comparison:
+		second, ok := second.(*expr.Comparison)
+		return ok && first.Operator == second.Operator && expr.AreEqual(first.Left, second.Left) && o.haveEqualValues(first.Right, second.Right)
+	case *expr.Quantified:
+		second, ok := second.(*expr.Quantified)
+		return ok && first.Operator == second.Operator && first.IsAll == second.IsAll && expr.AreEqual(first.Left, second.Left) &&
+			o.haveEqualValues(first.Array, second.Array)
+	}
+	return false
+}
+
+func (o *optimizer) haveEqualValues(first, second expr.Expr) bool {
+	if first.Type() != second.Type() {
+		return false
+	}
+	if first, ok := first.(*expr.ArrayConstructor); ok {
+		second, ok := second.(*expr.ArrayConstructor)
+		return ok && slices.EqualFunc(first.Elements, second.Elements, o.haveEqualValues)
+	}
+	equality, err := expr.NewComparison(expr.Equal, first, second)
+	return err == nil && o.classify(probeTruth, equality) == classTrue
+}
+
+func (o *optimizer) factorDisjunction(or *expr.Or) []expr.Expr {
 	isIn := func(list []expr.Expr, term expr.Expr) bool {
-		return slices.ContainsFunc(list, func(other expr.Expr) bool { return expr.AreEqual(term, other) })
+		return slices.ContainsFunc(list, func(other expr.Expr) bool { return o.areSameConditions(term, other) })
 	}
 	common := slices.Clone(expr.SplitConjunction(or.Terms[0]))
 	for _, branch := range or.Terms[1:] {

@@ -153,7 +153,8 @@ func (g *joinGraph) matchGrouping(provided ordering, keys []plan.Column) groupin
 			}
 			unconfirmed |= g.dependencies[slot]
 		}
-		if cursor.consumeKey(); cursor.relations.contains(unconfirmed) {
+		cursor.consumeKey()
+		if cursor.relations.contains(unconfirmed) {
 			confirmed = cursor
 		}
 	}

@@ -158,7 +158,12 @@ func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 			if err != nil {
 				return nil, err
 			}
+			// However few rows it is expected to have, the same span is not read again for each input row.
+			requiresCorrelation := state.driver != nil && slices.ContainsFunc(choices, (*joinChoice).isCorrelatedRead)
 			for _, choice := range choices {
+				if requiresCorrelation && choice.path != nil && !choice.isCorrelatedRead() && !choice.ordering.isSingleRow() {
+					continue
+				}
 				if state.score.isSortedEarly && !choice.keepsMostRows() || choice.isMerged && !g.canMerge(state, choice) {
 					continue
 				}
