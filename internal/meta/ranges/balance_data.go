@@ -9,12 +9,16 @@ import (
 
 // balanceData evens out the bytes of one index over the groups. Balancing each index by itself
 // spreads a new table even if it is small beside the others, and balances the total as well.
-func (p *plan) balanceData(x *indexStatistics) {
+func (p *plan) balanceData(x *indexStatistics, floor int) {
 	fairBytes := x.totalBytes / float64(len(p.groupIDs))
 	tolerance := max(dataTolerance*fairBytes, p.getMinSplitBytes()/2)
 	if p.totalLoad/float64(len(p.groupIDs)) > p.config.HotLoad/2 {
 		// A move costs the source its row cache. A busy cluster does not pay that for a few megabytes.
 		tolerance = max(tolerance, float64(p.config.MaxRangeBytes))
+	}
+	if floor > 1 {
+		// An import or a user has chosen the ranges, and a small index need not reach every group.
+		tolerance = max(tolerance, 2*p.getMinSplitBytes())
 	}
 	splitTolerance := tolerance
 	if x.isFillingNewGroups {
@@ -105,7 +109,7 @@ func (p *plan) isLargeImbalance(largest, smallest, fairBytes float64) bool {
 // isEvenOnStores reports whether x is on many groups, and every store has about the same share of it. Moves
 // between the groups would then gain nothing. sizes is indexed by group ID.
 func (p *plan) isEvenOnStores(x *indexStatistics, sizes []float64) bool {
-	if len(x.ranges) < 2*len(p.groupIDs) || slices.Max(sizes) > x.totalBytes*2/3 {
+	if 2*len(x.ranges) < len(p.groupIDs) || slices.Max(sizes) > x.totalBytes*2/3 {
 		return false
 	}
 	storeBytes, replicatedBytes := map[uint32]float64{}, 0.0

@@ -140,8 +140,9 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		p.splitLargeRanges(x)
 		if !x.isLoading && !isMoving {
 			p.shedData(x)
-			p.balanceData(x)
-			p.mergeSmallRanges(x, b.cluster.Machine.GetRangeFloor(x.id))
+			floor := b.cluster.Machine.GetRangeFloor(x.id)
+			p.balanceData(x, floor)
+			p.mergeSmallRanges(x, floor)
 		}
 		b.scrubBudget = p.scrub(x, b.scrubBudget)
 	}

@@ -66,3 +66,10 @@ func TestNewGroupsGetTheirShareOfUnevenReads(t *testing.T) {
 	}
 	s.requireCalm(100, traffic)
 }
+
+func TestSmallImportedIndexIsLeftAlone(t *testing.T) {
+	const rowCount = 30 * rowsPerMiB
+	s := newSimulation(t, 24, listEvenSplits(rowCount, 10)...)
+	s.end = rowCount
+	s.requireCalm(100, nil)
+}
