@@ -17,8 +17,9 @@ const allConstraints = ""
 
 // Queue holds the deferred checks of a transaction. A copy is a savepoint, since nothing is changed in place.
 type Queue struct {
-	deferred  []*batch
-	sizeBytes int
+	deferred   []*batch
+	sizeBytes  int
+	ownParents []ownParent
 	// isDeferredByName has the effects of SET CONSTRAINTS.
 	isDeferredByName map[string]bool
 }
@@ -46,10 +47,15 @@ func (q *Queue) isDeferred(b *batch) bool {
 // and then makes or defers the checks.
 func (q *Queue) Enforce(host Host, changes *Recorder) error {
 	q.sizeBytes += changes.sizeBytes
+	q.ownParents = append(q.ownParents, changes.ownParents...)
+	q.ownParents = q.ownParents[max(len(q.ownParents)-maxOwnParentCount, 0):]
 	var checks []*batch
 	hasRunAction := false
 	for pending := changes.batches; len(pending) > 0; pending = pending[1:] {
 		b := pending[0]
+		if b.change != childWritten {
+			q.ownParents = nil
+		}
 		if b.getAction() == catalog.NoAction {
 			checks = append(checks, b)
 			continue
@@ -73,8 +79,10 @@ func (q *Queue) checkOrDefer(host Host, checks []*batch, mayBeOutdated bool) err
 			q.deferred = append(q.deferred, b)
 			continue
 		}
-		if err := b.check(host, mayBeOutdated); err != nil {
-			return err
+		if !q.hasOwnParents(b) {
+			if err := b.check(host, mayBeOutdated); err != nil {
+				return err
+			}
 		}
 		q.sizeBytes -= b.sizeBytes
 	}
@@ -82,7 +90,7 @@ func (q *Queue) checkOrDefer(host Host, checks []*batch, mayBeOutdated bool) err
 }
 
 // DiscardChecks follows the end of all writes. The effects of SET CONSTRAINTS stay, for a retry.
-func (q *Queue) DiscardChecks() { q.deferred, q.sizeBytes = nil, 0 }
+func (q *Queue) DiscardChecks() { *q = Queue{isDeferredByName: q.isDeferredByName} }
 
 // HasDeferredChecks reports whether a commit must be preceded by SetConstraints.
 func (q *Queue) HasDeferredChecks() bool { return len(q.deferred) > 0 }

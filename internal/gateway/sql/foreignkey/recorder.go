@@ -48,6 +48,7 @@ type Recorder struct {
 	// openBatches is parallel to references.
 	openBatches [][changeCount]*batch
 	batches     []*batch
+	ownParents  []ownParent
 	sizeBytes   int
 }
 
@@ -71,6 +72,9 @@ func (r *Recorder) GetSizeBytes() int {
 // ObserveRow records a change. oldRow is nil for an insert, and newRow for a deletion.
 func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
 	for index, reference := range r.references {
+		if reference.ParentName == r.table.Name && oldRow == nil {
+			r.addOwnParent(reference, newRow)
+		}
 		if positions := reference.ParentColumns; reference.ParentName == r.table.Name && oldRow != nil && countNulls(oldRow, positions) == 0 {
 			if newRow == nil {
 				r.addKey(index, parentDeleted, positions, oldRow)

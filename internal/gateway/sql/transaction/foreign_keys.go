@@ -19,12 +19,12 @@ func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
 	return t.keyChanges
 }
 
-// HasKeyChanges reports whether EnforceForeignKeys has work to do.
+// HasKeyChanges reports whether EnforceForeignKeys has checks or actions to run.
 func (t *Transaction) HasKeyChanges() bool { return t.keyChanges.GetSizeBytes() > 0 }
 
 // EnforceForeignKeys follows a client's statement, whose query is closed and whose writes are prepared.
 func (t *Transaction) EnforceForeignKeys() error {
-	if !t.HasKeyChanges() {
+	if t.keyChanges == nil {
 		return nil
 	}
 	return t.foreignKeys.Enforce(foreignKeyHost{t}, t.takeKeyChanges())
@@ -64,7 +64,7 @@ func (h foreignKeyHost) IsReadCommitted() bool { return h.hasSnapshotPerStatemen
 
 func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) ([][]types.Datum, *foreignkey.Recorder, error) {
 	if !statement.KeepsSnapshot {
-		h.EndStatement()
+		h.dropStatementSnapshot()
 	}
 	h.BeginStatement()
 	if statement.NeedsNewSnapshot && h.HasSnapshot() {

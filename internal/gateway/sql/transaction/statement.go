@@ -27,6 +27,10 @@ func (t *Transaction) EndStatement() {
 	if t.writes != nil {
 		t.writeMemory.ShrinkTo(t.services.Pool, t.writes.GetSizeBytes())
 	}
+	t.dropStatementSnapshot()
+}
+
+func (t *Transaction) dropStatementSnapshot() {
 	if t.isSnapshotUsed && t.hasSnapshotPerStatement() {
 		t.dropSnapshot()
 	}
