@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -63,6 +64,10 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 			}
 			lossRandom := rand.New(rand.NewPCG(seed, 1))
 			r.onFileOperation.Store(new(func(operation errorfs.Op) error {
+				// MemFS.Link can deadlock with CrashClone. Pebble copies the file instead.
+				if operation.Kind == errorfs.OpLink {
+					return errors.ErrUnsupported
+				}
 				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 					r.recordCrash(operation, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * lossRandom.IntN(3), RNG: lossRandom})
 				}
