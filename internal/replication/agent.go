@@ -18,6 +18,7 @@ func (r *Replica) buildReport() *replicationpb.ReplicaReport {
 	report := &replicationpb.ReplicaReport{
 		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
 		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
+		StaleReplicaId: r.staleReplicaID.Load(),
 	}
 	term, members := r.AppendMembers(nil)
 	for _, voter := range members {

@@ -88,3 +88,18 @@ func TestSnapshotThatDoesNotFitIsRefused(t *testing.T) {
 		follower.disk.usedPercent.Store(0)
 	})
 }
+
+func TestReplicaThatCannotCatchUpIsReportedAsStale(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		getStaleID := func() uint64 { return leader.process.Load().host.BuildReport().GetReplicas()[0].GetStaleReplicaId() }
+		followers[0].disk.usedPercent.Store(99)
+		time.Sleep(3 * time.Second)
+		assert.Zero(t, getStaleID(), "the replica has every entry")
+		c.writeValues(1, 1)
+		time.Sleep(time.Second)
+		replicaID, _ := getReplica(followers[0], 1).GetWitness()
+		assert.Equal(t, replicaID, getStaleID())
+		followers[0].disk.usedPercent.Store(0)
+	})
+}

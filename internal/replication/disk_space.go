@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 )
@@ -67,6 +68,37 @@ func (m *member) withholdsEntries(follower *peer) bool {
 	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
 		return other.diskLevel.Load() != diskExhausted && m.host.isResponsive(other)
 	})
+}
+
+// findStaleReplica returns the ID for ReplicaReport.StaleReplicaId, or 0.
+func (m *member) findStaleReplica() uint64 {
+	peers := m.configuration.peers
+	index := slices.IndexFunc(peers, m.cannotCatchUp)
+	if index < 0 {
+		return 0
+	}
+	stale := peers[index]
+	// An earlier incarnation on the same disk may have acknowledged more.
+	heldIndex, copiedIndex := m.leading.inheritedIndex, m.committed.Index
+	for _, other := range peers {
+		if other.node.ID == stale.node.ID {
+			heldIndex = max(heldIndex, m.getMatchIndex(other))
+		} else if !other.isLearner {
+			copiedIndex = min(copiedIndex, m.getMatchIndex(other))
+		}
+	}
+	if copiedIndex <= heldIndex {
+		return 0
+	}
+	return stale.replicaID
+}
+
+func (m *member) cannotCatchUp(follower *peer) bool {
+	if follower.diskLevel.Load() == diskHasSpace || !m.host.isResponsive(follower) {
+		return false
+	}
+	firstIndex, _ := m.log.FirstIndex()
+	return m.withholdsEntries(follower) || m.leading.refusingReplicaID == follower.replicaID && m.getMatchIndex(follower)+1 < firstIndex
 }
 
 func (m *member) hasMoreSpace(follower *peer) bool {

@@ -88,16 +88,17 @@ type Host struct {
 	// process that was paused does not conclude that its peers were silent.
 	tick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
-	loopTick        atomic.Int64
-	diskSpeed       diskSpeed
-	getDiskUsage    func() diskspace.Usage
-	diskLevel       atomic.Uint32
-	diskWarnings    rate.Sometimes
-	latency         latencyTracker
-	isDraining      atomic.Bool
-	reportNeeded    chan struct{}
-	snapshotLimiter *rate.Limiter
-	inbox           inbox
+	loopTick         atomic.Int64
+	diskSpeed        diskSpeed
+	getDiskUsage     func() diskspace.Usage
+	diskLevel        atomic.Uint32
+	diskWarnings     rate.Sometimes
+	snapshotWarnings rate.Sometimes
+	latency          latencyTracker
+	isDraining       atomic.Bool
+	reportNeeded     chan struct{}
+	snapshotLimiter  *rate.Limiter
+	inbox            inbox
 
 	loop
 }
@@ -106,7 +107,11 @@ type Host struct {
 // openStateMachine is called, then and later, for each group that gets a replica
 // here. Removing a replica wipes its state machine.
 func OpenStoreHost(config Config, openStateMachine func(groupID uint32) (StateMachine, error)) (*Host, error) {
-	return openStoreHost(config, newEnvironment(config, storeSegmentBytes, storeTickInterval), openStateMachine)
+	segmentBytes := uint64(storeSegmentBytes)
+	if config.GetDiskUsage != nil {
+		segmentBytes = min(segmentBytes, cmp.Or(config.GetDiskUsage().GetMaxWriteBytes(), segmentBytes))
+	}
+	return openStoreHost(config, newEnvironment(config, uint32(segmentBytes), storeTickInterval), openStateMachine)
 }
 
 func openStoreHost(config Config, env environment, openStateMachine func(uint32) (StateMachine, error)) (*Host, error) {
@@ -125,13 +130,14 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	}
 	h := &Host{
 		self: config.Self, fileStore: config.Files, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
-		snapshotLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
-		getDiskUsage:    config.GetDiskUsage,
-		diskWarnings:    rate.Sometimes{Interval: time.Minute},
-		latency:         latencyTracker{startTime: time.Now()},
-		reportNeeded:    make(chan struct{}, 1),
-		inbox:           inbox{wakeUp: make(chan struct{}, 1)},
-		loop:            loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
+		snapshotLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
+		getDiskUsage:     config.GetDiskUsage,
+		diskWarnings:     rate.Sometimes{Interval: time.Minute},
+		snapshotWarnings: rate.Sometimes{First: 10, Interval: time.Minute},
+		latency:          latencyTracker{startTime: time.Now()},
+		reportNeeded:     make(chan struct{}, 1),
+		inbox:            inbox{wakeUp: make(chan struct{}, 1)},
+		loop:             loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.replicas.Store(&map[uint32]*Replica{})

@@ -15,7 +15,7 @@ import (
 )
 
 // A node that is slow to reach, or that is short of CPU, slows all writes of the groups that it leads. Each node
-// pings the nodes that it shares a group with: one per round in turn, and in every round those that look slow.
+// pings the nodes that it shares a group with: one per round in turn, or all while one looks slow.
 // Its latency is its best round trip, which is high only if the cause is on its own side.
 const (
 	// The interval is random, so that the pings do not keep one phase of a periodic stall.
@@ -69,7 +69,7 @@ func (n *nodeLatency) isCurrent() bool {
 }
 
 func (n *nodeLatency) looksSlow() bool {
-	return n.isSilentFor(minSlowLatency) || max(slices.Max(n.samples[:]), n.reportedRoundTrip, n.reportedLatency) > minSlowLatency
+	return n.isCurrent() && max(slices.Max(n.samples[:]), n.reportedRoundTrip, n.reportedLatency) > minSlowLatency
 }
 
 type latencyTracker struct {
@@ -136,9 +136,10 @@ func (t *latencyTracker) update(links map[uint32]link) {
 func (t *latencyTracker) choosePings() (chosenIDs []uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	pingsAll := slices.ContainsFunc(slices.Collect(maps.Values(t.nodes)), (*nodeLatency).looksSlow)
 	comparePingTimes := func(a, b uint32) int { return t.nodes[a].pingedAt.Compare(t.nodes[b].pingedAt) }
 	for rank, nodeID := range slices.SortedFunc(maps.Keys(t.nodes), comparePingTimes) {
-		if node := t.nodes[nodeID]; rank == 0 || !node.isCurrent() || node.looksSlow() {
+		if node := t.nodes[nodeID]; rank == 0 || pingsAll || !node.isCurrent() || node.isSilentFor(minSlowLatency) {
 			node.pingedAt = time.Now()
 			node.unansweredSince = cmp.Or(node.unansweredSince, node.pingedAt)
 			chosenIDs = append(chosenIDs, nodeID)

@@ -70,7 +70,8 @@ func (m *member) startSnapshot(recipient *peer) {
 
 func (m *member) finishSnapshot(recipient *peer, position Position, err error) {
 	if err != nil {
-		m.logger.Warn("sending a snapshot failed", "node", recipient.node.ID, "error", err)
+		m.host.snapshotWarnings.Do(func() { m.logger.Warn("sending a snapshot failed", "node", recipient.node.ID, "error", err) })
+		m.leading.refusingReplicaID = recipient.replicaID
 		m.leading.nextSnapshotTick = m.host.tick.Load() + snapshotRetryTicks
 		m.node.ReportSnapshot(recipient.replicaID, raft.SnapshotFailure)
 		return

@@ -1,15 +1,19 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -22,10 +26,31 @@ func (s *server) checkSpace(byteCount int64) error {
 	return nil
 }
 
-// canMerge lets merges use most of the reserve, since they are what frees deleted rows. The rest is for the log.
+// canMerge lets merges use half of the reserve, since they are what frees deleted rows. The rest is for the
+// compactions that must follow them, and for the log.
 func (s *server) canMerge(byteCount int64) bool {
 	usage := s.space.Get()
-	return usage.CapacityBytes == 0 || usage.AvailableBytes >= min(uint64(byteCount), usage.GetReserveBytes()/4)+usage.GetReserveBytes()/8
+	return usage.AvailableBytes >= min(uint64(byteCount), usage.GetReserveBytes()/4)+usage.GetReserveBytes()/2
+}
+
+// getUsageForWrites counts the output of the next compaction as used, so that writes cannot take its space.
+func (s *server) getUsageForWrites() diskspace.Usage {
+	usage := s.space.Get()
+	if !usage.CanFit(2 * usage.GetReserveBytes()) {
+		usage.AvailableBytes -= min(s.db.GetLevel0Bytes(), usage.AvailableBytes)
+	}
+	return usage
+}
+
+// runReclamation frees what merges and deletions have left in the delta, while space is short.
+func (s *server) runReclamation(ctx context.Context) {
+	for pause := fullDiskFlushDelay; wait.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		if s.space.Get().IsAtReserve() {
+			_ = s.db.ReclaimSpace(ctx) // It is repeated, and a storage failure stops the store.
+		}
+		pause = max(fullDiskFlushDelay, 2*time.Since(start))
+	}
 }
 
 func newDiskFullError(groupID uint32) error {

@@ -25,6 +25,7 @@ const (
 // and logs their GC watermarks, once for each watermark that it receives.
 func (s *server) runMaintenance(ctx context.Context, watermarks <-chan *storepb.CollectGarbageRequest) {
 	s.tasks.Go(func() { merger.Run(ctx, s.engine, s.config.Merger, s.canMerge) })
+	s.tasks.Go(func() { s.runReclamation(ctx) })
 	s.tasks.Go(func() { s.runFileRemoval(ctx) })
 	s.tasks.Go(func() { s.runScrubs(ctx) })
 	s.tasks.Go(func() { s.runRepairs(ctx) })

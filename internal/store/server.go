@@ -62,8 +62,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &server{config: config, memory: planMemory(&config, machine.GetMemoryBytes())}
+	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes))
+	s.config.Merger.ScaleToDisk(s.space.Get())
 	// Opening the database also locks the directory against a second process.
-	s.db, err = disk.Open(disk.Config{Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes})
+	s.db, err = disk.Open(disk.Config{
+		Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes,
+		GetDiskUsage: s.space.Get,
+	})
 	if err != nil {
 		return err
 	}
@@ -72,7 +77,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.memory.limitHeap(ctx)
-	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes))
 	go s.space.Run(ctx)
 	go func() { result <- s.closeDatabase(s.serve(ctx)) }()
 	select {
@@ -129,7 +133,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 		Directory:    filepath.Join(s.config.DataDirectory, logDirectory),
 		Transport:    s.node,
 		Files:        logFiles{s},
-		GetDiskUsage: s.space.Get,
+		GetDiskUsage: s.getUsageForWrites,
 		Settings:     s.config.Replication,
 		Self:         replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })

@@ -20,6 +20,10 @@ func (u Usage) GetReserveBytes() uint64 {
 	return min(max(u.CapacityBytes/20, min(u.CapacityBytes*3/20, smallReserveBytes)), maxReserveBytes)
 }
 
+// GetMaxWriteBytes returns the largest memtable or log file for the disk. Several of them, and their compactions,
+// are still written after writes have begun to be refused.
+func (u Usage) GetMaxWriteBytes() uint64 { return u.CapacityBytes / 256 }
+
 // CanFit reports whether the reserve is intact after sizeBytes more are written.
 func (u Usage) CanFit(sizeBytes uint64) bool {
 	return u.CapacityBytes == 0 || u.AvailableBytes >= sizeBytes+u.GetReserveBytes()

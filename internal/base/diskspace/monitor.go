@@ -16,10 +16,11 @@ import (
 
 const (
 	// maxUsageAge and maxCapacityAge bound the age of a reading of the file system, and of a walk of the directory.
-	maxUsageAge    = 100 * time.Millisecond
+	maxUsageAge    = 10 * time.Millisecond
 	maxCapacityAge = 10 * time.Second
-	// walkPauseFactor keeps the frequent walks under a limit to 1% of a core.
+	// walkPauseFactor keeps frequent walks to 1% of a core.
 	walkPauseFactor = 100
+	minWalkPause    = 250 * time.Millisecond
 )
 
 // Monitor measures the Usage of a directory.
@@ -44,14 +45,18 @@ func NewMonitor(directory string, limitBytes uint64) *Monitor {
 	return m
 }
 
-// Run keeps the capacity current until ctx ends.
+// Run keeps the capacity current until ctx ends. It walks the directory when the capacity seems to have changed,
+// which is mostly the directory's own growth.
 func (m *Monitor) Run(ctx context.Context) {
-	for pause := maxUsageAge; wait.Sleep(ctx, pause) == nil; {
-		start := time.Now()
-		m.ownBytes.Store(SumFileBytes(m.directory))
-		pause = maxCapacityAge
-		if m.limitBytes != math.MaxUint64 {
-			pause = min(max(maxUsageAge, walkPauseFactor*time.Since(start)), time.Second)
+	walkedAt, capacityBytes := time.Now(), float64(m.Get().CapacityBytes)
+	for pause := minWalkPause; wait.Sleep(ctx, pause) == nil; {
+		hasChanged := math.Abs(float64(m.Get().CapacityBytes)-capacityBytes) > capacityBytes/100
+		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
+			walkedAt = time.Now()
+			m.ownBytes.Store(SumFileBytes(m.directory))
+			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), time.Second)
+			m.latest.Store(&reading{})
+			capacityBytes = float64(m.Get().CapacityBytes)
 		}
 	}
 }

@@ -43,7 +43,9 @@ type storeState struct {
 	incomingMoveCount         int
 	// incomingBytes is the whole size of the incoming replicas, although disk may include a part of it.
 	incomingBytes int64
-	disk          diskspace.Usage
+	// dataBytes is the size that the leaders report for the assigned replicas.
+	dataBytes int64
+	disk      diskspace.Usage
 	// sharedGroupCounts counts the groups shared with each other store. Only
 	// planning fills it, on demand.
 	sharedGroupCounts map[*storeState]int
@@ -148,6 +150,7 @@ func (l *layout) assign(group *groupState, stores []*storeState) {
 func (l *layout) adjustCounts(group *groupState, delta int) {
 	for i, store := range group.assigned {
 		store.replicaCount += delta
+		store.dataBytes += int64(delta) * int64(group.sizeBytes)
 		if i == 0 {
 			store.leaderCount += delta
 		}

@@ -43,3 +43,18 @@ func (l *layout) relieveFullStores() {
 		}
 	}
 }
+
+// findStaleStore returns a store that is too full to apply the deletions that its groups have made, or nil.
+// Its replica is removed and copied again.
+func (l *layout) findStaleStore(group *groupState) *storeState {
+	staleID := group.leader.GetStaleReplicaId()
+	if staleID == 0 || len(group.leader.GetHealthyNodeIds()) < ReplicaCount-1 {
+		return nil
+	}
+	for _, store := range group.assigned {
+		if group.observed.reports[store.ID].GetReplicaId() == staleID && 2*uint64(store.dataBytes) < store.disk.CapacityBytes {
+			return store
+		}
+	}
+	return nil
+}

@@ -58,8 +58,12 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 			strays = append(strays, store)
 		}
 	}
+	obsolete := l.findStaleStore(group)
 	if (group.isHealthy() || record.GetIsDropped()) && len(strays) > 0 {
-		node, replicaID := strays[0].getNode(), observed.reports[strays[0].ID].GetReplicaId()
+		obsolete = strays[0]
+	}
+	if obsolete != nil {
+		node, replicaID := obsolete.getNode(), observed.reports[obsolete.ID].GetReplicaId()
 		return func(ctx context.Context) (bool, error) {
 			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID) // The store reports the replica until it is gone.
 			return false, nil

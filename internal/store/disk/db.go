@@ -31,6 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
@@ -47,7 +48,9 @@ const (
 
 // Config configures a DB.
 type Config struct {
-	Directory string
+	// GetDiskUsage, unless nil, keeps flushes and compactions from filling the disk.
+	GetDiskUsage func() diskspace.Usage
+	Directory    string
 	// CacheBytes is the size of the block cache. Each memtable has half of it, within 1 to 64 MiB.
 	CacheBytes int64
 	// FS replaces the operating system's file system in tests.
@@ -56,6 +59,9 @@ type Config struct {
 
 // DB is the database of a store. It is safe for concurrent use.
 type DB struct {
+	getDiskUsage func() diskspace.Usage
+	// maxLevel0Bytes, unless 0, is the size of L0 at which bulk writes wait.
+	maxLevel0Bytes  int64
 	pebble          *pebble.DB
 	options         *pebble.Options
 	pacer           pacer
@@ -145,6 +151,10 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	db.scheduler.pacer, options.Experimental.CompactionScheduler = &db.pacer, &db.scheduler
 	options.EnsureDefaults()
+	if config.GetDiskUsage != nil {
+		db.getDiskUsage = config.GetDiskUsage
+		db.scaleToDisk(options, config.GetDiskUsage())
+	}
 	return options
 }
 
@@ -216,7 +226,7 @@ func (db *DB) Flush() error {
 func (db *DB) WaitForCapacity(ctx context.Context) error {
 	db.pacer.urgentCount.Add(1)
 	defer db.pacer.urgentCount.Add(-1)
-	for limit := db.scheduler.getThrottleSublevels(); db.countSublevels() >= limit; {
+	for limit := db.scheduler.getThrottleSublevels(); db.isBacklogged(limit); {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -25,6 +25,9 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
+	if fs.db.getDiskUsage != nil {
+		file = &spaceCheckingFile{File: file, db: fs.db, isCompaction: category == compactionCategory}
+	}
 	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
 }
 

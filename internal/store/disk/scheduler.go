@@ -31,6 +31,8 @@ type scheduler struct {
 	db    pebble.DBForCompaction
 
 	writtenBytes, sampledAt, loadingUntil atomic.Int64
+	// cancelledAt is when a compaction last ran out of space.
+	cancelledAt atomic.Int64
 	// sublevelCount is as of the last sample.
 	sublevelCount, runningCount atomic.Int32
 
@@ -78,7 +80,7 @@ func (s *scheduler) Unregister() {
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	count, isDeferred := s.runningCount.Load(), s.isOnlyLoading() && s.sublevelCount.Load() < loadSublevels
-	if isDeferred || int(count) >= s.db.GetAllowedWithoutPermission() || !s.runningCount.CompareAndSwap(count, count+1) {
+	if isDeferred || s.hasLackedSpaceWithin(noSpaceDelay) || int(count) >= s.db.GetAllowedWithoutPermission() || !s.runningCount.CompareAndSwap(count, count+1) {
 		return false, nil
 	}
 	return true, s

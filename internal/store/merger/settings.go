@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/node"
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
@@ -37,6 +38,12 @@ func (s *Settings) RegisterFlags(flags *pflag.FlagSet) {
 
 func registerSizeFlag(flags *pflag.FlagSet, destination *int64, name, usage string, defaultBytes uint64) {
 	node.RegisterSizeFlag(flags, destination, name, segment.UnitSize, fmt.Sprintf("%s (default: %s)", usage, humanize.IBytes(defaultBytes)))
+}
+
+// ScaleToDisk lowers the defaults for a small disk. Rows take more space in the delta than in a file.
+func (s *Settings) ScaleToDisk(usage diskspace.Usage) {
+	s.FileBytes = cmp.Or(s.FileBytes, min(defaultFileBytes, int64(usage.GetMaxWriteBytes())))
+	s.DeltaBytes = cmp.Or(s.DeltaBytes, min(defaultDeltaBytes, int64(usage.GetReserveBytes()/2)))
 }
 
 func (s Settings) withDefaults() Settings {
