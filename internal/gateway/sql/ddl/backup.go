@@ -77,7 +77,26 @@ func (m *Manager) describeTables(ctx context.Context, snapshot *kv.Snapshot, man
 		}
 		manifest.TableDescriptors = append(manifest.TableDescriptors, descriptor)
 	}
-	return indexIDs, nil
+	return indexIDs, m.checkCountersExist(ctx, schema)
+}
+
+// checkCountersExist fails if a counter of schema has been dropped, since it may then have been read as unused.
+func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalog) error {
+	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		latest, err := m.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		for _, table := range schema.ListTables() {
+			current, found := latest.GetTable(table.Name)
+			for _, saved := range listSequences(table) {
+				if !found || !slices.ContainsFunc(listSequences(current), func(candidate *catalog.Sequence) bool { return candidate.CounterID == saved.CounterID }) {
+					return newConcurrentChangeError(table)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 func listSequences(table *catalog.Table) (sequences []*catalog.Sequence) {
