@@ -37,7 +37,7 @@ func (s *server) newCopier() *files.Copier {
 func (s *server) runFileRemoval(ctx context.Context) {
 	releasedAt := time.Now()
 	for now := range wait.Tick(ctx, fileRemovalInterval) {
-		if s.engine.HasHaltedGroup() {
+		if s.engine.HasUnloadedGroup() {
 			continue
 		}
 		var err error

@@ -120,7 +120,8 @@ func replaceOutcome(previous **storepb.Outcome, next *storepb.Outcome) error {
 	if (*previous).GetIndex() != 0 && next.Index != 0 && getEpoch(*previous) != getEpoch(next) {
 		return errors.New("a group was re-formed during the transfer")
 	}
-	if *previous = next; next.Code != storepb.Code_CODE_OK {
+	*previous = next
+	if next.Code != storepb.Code_CODE_OK {
 		return errRefused
 	}
 	return nil

@@ -186,7 +186,8 @@ func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
 		if c.seekDebt > initialSeekCount*keysPerSeek {
 			return c.GetVersion(space, key, MaxTimestamp)
 		}
-		if c.seekDebt += keysPerSeek; !isContinued {
+		c.seekDebt += keysPerSeek
+		if !isContinued {
 			c.lower, c.upper = append(c.lower[:0], c.target...), space.appendEnd(c.upper[:0], nil)
 			c.setBounds()
 		}

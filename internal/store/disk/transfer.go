@@ -149,7 +149,8 @@ func (r *Replacement) add(key, value []byte) error {
 	if err := r.writer.Set(key, value); err != nil {
 		return err
 	}
-	if r.fileBytes += len(key) + len(value); r.fileBytes >= ingestFileBytes {
+	r.fileBytes += len(key) + len(value)
+	if r.fileBytes >= ingestFileBytes {
 		return r.finishFile()
 	}
 	return nil

@@ -3,6 +3,8 @@ package layout
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"hash/maphash"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
@@ -24,6 +26,8 @@ type FileBuilder struct {
 	output  *files.Writer
 	writer  *segment.Writer
 	lastKey []byte
+	// digest covers the entries that were added.
+	digest uint64
 }
 
 // NewFileBuilder returns a builder that calls yield between pages. The caller must call Abort, also after Commit.
@@ -40,6 +44,7 @@ func (b *FileBuilder) add(entry Entry) error {
 		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Models: &b.directory.Models, Yield: b.yield})
 	}
 	b.lastKey = append(b.lastKey[:0], entry.Key...)
+	b.digest = extendDigest(b.digest, entry.Key, entry.Value)
 	return b.writer.Add(entry.Key, entry.Value)
 }
 
@@ -109,7 +114,37 @@ func (b *FileBuilder) Commit() (*files.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b.output.Commit(summary.Checksum)
+	file, err := b.output.Commit(summary.Checksum)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.verify(file); err != nil {
+		file.Release()
+		return nil, err
+	}
+	return file, nil
+}
+
+// verify reads the file back. Its input is about to be deleted, and a fault of the encoder would affect all replicas alike.
+func (b *FileBuilder) verify(file *files.File) error {
+	const yieldInterval = 128
+	entries := segment.NewIterator(file.Device, file.Index, segment.IteratorOptions{})
+	var digest uint64
+	for count, isValid := 0, entries.First(); isValid; count, isValid = count+1, entries.Next() {
+		digest = extendDigest(digest, entries.Key(), entries.Value())
+		if count%yieldInterval == 0 {
+			b.yield()
+		}
+	}
+	if digest != b.digest {
+		return errors.Join(fmt.Errorf("segment file %v does not hold the entries that were written", file.Checksum), entries.Err())
+	}
+	return nil
+}
+
+func extendDigest(digest uint64, key, value []byte) uint64 {
+	const oddMultiplier = 0x100000001b3
+	return (digest*oddMultiplier+maphash.Bytes(hashSeed, key))*oddMultiplier + maphash.Bytes(hashSeed, value)
 }
 
 // Abort removes the file, unless it was committed.

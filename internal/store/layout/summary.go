@@ -17,7 +17,7 @@ const (
 	maxLevelWords = 128 << 10
 )
 
-var filterSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 // Summary describes the delta versions of one extent. It lives only in memory. The zero value is
 // incomplete: it counts new versions, but answers "maybe" until a survey has added the stored ones, so
@@ -105,7 +105,7 @@ func (s *Summary) MayContain(keyOrPrefix []byte) bool {
 		return true
 	}
 	level := s.filter.Load()
-	return level != nil && level.mayContain(maphash.Bytes(filterSeed, keyOrPrefix))
+	return level != nil && level.mayContain(maphash.Bytes(hashSeed, keyOrPrefix))
 }
 
 // Add records a version. It must precede the publication of that version to readers.
@@ -124,7 +124,7 @@ func (s *Summary) Add(version Entry) {
 
 // addToFilter probes only the newest level, since each costs a cache miss.
 func (s *Summary) addToFilter(key []byte) {
-	hash, level := maphash.Bytes(filterSeed, key), s.filter.Load()
+	hash, level := maphash.Bytes(hashSeed, key), s.filter.Load()
 	switch {
 	case level == nil:
 		level = &filterLevel{words: make([]atomic.Uint64, firstLevelWords)}

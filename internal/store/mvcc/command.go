@@ -63,7 +63,8 @@ func (c *command) apply(entry *replication.Entry) error {
 	if err == nil {
 		err = c.commit()
 	}
-	if clear(c.writes); cap(c.writes) > retainedWriteCount {
+	clear(c.writes)
+	if cap(c.writes) > retainedWriteCount {
 		writeBuffers.Put(new(c.writes))
 		c.writes = nil
 	}

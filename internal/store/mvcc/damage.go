@@ -27,14 +27,19 @@ func (g *Group) halt(cause error) error {
 		return err
 	}
 	slog.Error("a replica is damaged, and stops until it has been copied from another", "group_id", g.id, "error", cause.Error())
-	g.haltedView = g.AcquireView()
+	g.haltedView.Store(g.AcquireView())
 	g.haltError.Store(new(fmt.Errorf("%w: %w", replication.ErrHalted, cause)))
 	g.clear()
 	return g.checkHalted()
 }
 
-// HasHaltedGroup reports whether some group may name files that it could not load.
-func (e *Engine) HasHaltedGroup() bool { return slices.ContainsFunc(e.ListGroups(), (*Group).IsHalted) }
+// HasUnloadedGroup reports whether some group may name files in a list that it could not read.
+func (e *Engine) HasUnloadedGroup() bool {
+	return slices.ContainsFunc(e.ListGroups(), func(g *Group) bool {
+		view := g.haltedView.Load()
+		return view != nil && view.IsCleared()
+	})
+}
 
 // ListDeltaDamage returns an error for each group with a damaged file in the delta.
 func (e *Engine) ListDeltaDamage() map[uint32]error { return e.db.ListDamage() }

@@ -73,10 +73,10 @@ func TestDamagedTableCostsOneReplica(t *testing.T) {
 	s.commit(2, 3, newPut(settledKey, "other group"))
 	require.NoError(t, s.db.Flush())
 	s.crash()
-	require.True(t, s.getGroup(1).IsHalted())
+	require.True(t, s.getGroup(1).IsHalted() && s.engine.HasUnloadedGroup())
 	require.Equal(t, "other group", s.get(2, 3, settledKey))
 	s.copyGroup(peer, 1)
 	require.Equal(t, "old", s.get(1, 2, settledKey))
 	require.Empty(t, s.db.ListDamage())
-	require.False(t, s.engine.HasHaltedGroup())
+	require.False(t, s.engine.HasUnloadedGroup())
 }

@@ -21,6 +21,8 @@ type Group struct {
 	view      atomic.Pointer[View]
 	applied   atomic.Pointer[replication.Position]
 	haltError atomic.Pointer[error]
+	// haltedView keeps the files of the stored list while the group is halted.
+	haltedView atomic.Pointer[View]
 	// newestTimestamp is the highest timestamp of any stored version.
 	newestTimestamp atomic.Uint64
 	// changedAt is engine.changeCount at the last publication of new stored data.
@@ -42,8 +44,6 @@ type Group struct {
 	// state and list are those of view. They are replaced, never modified.
 	state *storepb.GroupState
 	list  *layout.List
-	// haltedView keeps the files of the stored list while the group is halted.
-	haltedView *View
 	// merge is the running merge, or nil.
 	merge *merge
 	// Whatever the entries above settledIndex did to a key is still in the delta.

@@ -113,10 +113,10 @@ func (g *Group) replaceState(replace func() error) error {
 		return err
 	}
 	defer previous.Release()
-	if g.haltedView != nil {
-		defer g.haltedView.Release()
+	if halted := g.haltedView.Load(); halted != nil {
+		defer halted.Release()
 		defer g.haltError.Store(nil)
-		g.haltedView = nil
+		defer g.haltedView.Store(nil)
 	}
 	if err := g.load(); err != nil {
 		return g.engine.db.Fail(err)
