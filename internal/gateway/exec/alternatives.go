@@ -18,6 +18,8 @@ const (
 	headStartKeyCount, concurrentHeadStartKeyCount = 768, 96
 	// minSliceKeyCount is the least number of keys by which the limit of a branch grows.
 	minSliceKeyCount = 48
+	// scanDelayDivisor gives the share of a table's size that the other branches examine before its scan starts.
+	scanDelayDivisor = 8
 )
 
 var planChanges = promauto.NewCounter(prometheus.CounterOpts{
@@ -219,8 +221,9 @@ func (a *alternativesExpansion) pullBranch(b *branch, isRequired bool) (hasWon b
 // together examine about three times the keys of the winner at most.
 func (a *alternativesExpansion) grantKeys() {
 	for i := range a.branches {
-		if a.branches[i].state == branchWaiting {
-			a.startBranch(i, 0)
+		scannedCount := a.stage.step.(*plan.Alternatives).ScannedKeyCounts[i]
+		if a.branches[i].state == branchWaiting && a.sliceKeyCount >= scannedCount/scanDelayDivisor {
+			a.startBranch(i, 2*a.sliceKeyCount)
 		}
 	}
 	divisor := max(2*a.countBranches(branchRunning)-3, 1)

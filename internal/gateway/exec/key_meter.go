@@ -31,7 +31,7 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 		if !isRequired {
 			remainingCount = remainingCount/2 - minAllowance
 		} else if remainingCount < minSliceKeyCount {
-			remainingCount = min(remainingCount+m.reservedKeyCount, minSliceKeyCount)
+			remainingCount = min(remainingCount+m.reservedKeyCount, max(minSliceKeyCount, m.limitKeyCount/32))
 		}
 		if remainingCount < minAllowance || !isRequired && remainingCount < min(minSliceKeyCount, m.limitKeyCount/8) {
 			remainingCount = 0

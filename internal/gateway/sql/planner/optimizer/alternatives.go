@@ -148,6 +148,15 @@ func (p *queryPlan) findFullScan() (largest *logical.Table) {
 	return largest
 }
 
+// findBlockingScan returns the table that the plan reads whole before its first row, or nil.
+func (p *queryPlan) findBlockingScan() *logical.Table {
+	isBlocking := p.joins.score.isSortedEarly || p.sort != nil && p.sort.PresortedCount == 0
+	if driver := p.joins.driver; isBlocking && driver != nil && driver.path != nil && driver.isFullScan {
+		return driver.path.table
+	}
+	return nil
+}
+
 // hasChoice reports whether matches holds for one of the joins of the plan.
 func (p *queryPlan) hasChoice(matches func(*joinChoice) bool) bool {
 	for state := p.joins; state.choice != nil; state = state.previous {
@@ -206,6 +215,10 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 	}
 	// All executions of such a query must give the same rows.
 	if inputs, _ := (&logical.Relation{Query: g.query}).GetSlots(); g.usage.isRepeated && inputs.IsEmpty() {
+		return nil
+	}
+	// A ranking of groups is a report: every plan reads all matches, so a competitor would double its cost.
+	if g.query.IsGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().orderLevel > 1 }) {
 		return nil
 	}
 	maxRowCount := 0.0
@@ -284,8 +297,11 @@ func (p *pipeline) newBranch(query *queryPlan) *pipeline {
 
 // emitAlternatives appends a step in which best competes with its alternatives.
 func (p *pipeline) emitAlternatives(best *queryPlan) {
-	step := &plan.Alternatives{}
-	for _, competitor := range append([]*queryPlan{best}, best.alternatives...) {
+	step := &plan.Alternatives{ScannedKeyCounts: map[int]int{}}
+	for index, competitor := range append([]*queryPlan{best}, best.alternatives...) {
+		if table := competitor.findBlockingScan(); table != nil && isKnownLarge(table) {
+			step.ScannedKeyCounts[index] = int(estimateRowCount(table))
+		}
 		branch := p.newBranch(best)
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())
