@@ -42,7 +42,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 		test(f)
 		time.Sleep(3 * pollInterval)
 		f.removeExpired(time.Now())
-		require.Zero(t, len(f.queues)+len(f.waiters)+len(f.owners), "expected no state to remain")
+		require.Zero(t, len(f.queues)+len(f.waiters)+len(f.owners)+len(f.aliases), "expected no state to remain")
 	})
 }
 
@@ -110,6 +110,8 @@ func TestWaitersAreGrantedInOrderAndSharedOnesTogether(t *testing.T) {
 		f.requireResults(results{})
 		f.commit(4, 13)
 		f.requireResults(results{2: granted})
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		require.EqualValues(f.t, 11, f.replies[2].CommitTimestamp)
 		require.Len(f.t, f.replies[2].Resolutions, 3)
 	})

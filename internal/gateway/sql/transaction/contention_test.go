@@ -38,6 +38,7 @@ func TestContention(t *testing.T) {
 		"locks in key order never deadlock": testOrderedLocks,
 		"an outdated index is not read":     testOutdatedIndex,
 		"each job is claimed once":          testJobQueue,
+		"advisory locks end with a session": testTerminatedHolder,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, dsns, sqltest.Connect(t, dsns[0])) })
 	}
@@ -89,4 +90,10 @@ func testOutdatedIndex(t *testing.T, dsns []string, client *sqltest.Client) {
 	client.MustRun("BEGIN; CREATE INDEX ON parcels (weight)")
 	sqltest.Connect(t, dsns[1]).MustRun("INSERT INTO parcels VALUES (1, 5)")
 	client.Expect("SELECT id FROM parcels WHERE weight = 5", "ERROR 40001")
+}
+
+func testTerminatedHolder(t *testing.T, dsns []string, client *sqltest.Client) {
+	sqltest.Connect(t, dsns[1]).MustRun("SELECT pg_advisory_lock(1)")
+	client.Expect("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory'", "t")
+	client.MustRun("SELECT pg_advisory_lock(1)")
 }
