@@ -62,7 +62,7 @@ func newDiskFullError(groupID uint32) error {
 func addsData(kind mvcc.CommandKind, request []byte) bool {
 	prepare := &storepb.PrepareRequest{}
 	if kind != mvcc.CommandPrepare || proto.Unmarshal(request, prepare) != nil {
-		return kind == mvcc.CommandBackfill
+		return false
 	}
 	for write, rest, err := storepb.NextWrite(prepare.Writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
 		if write.Kind.HasValue() {
