@@ -20,6 +20,9 @@ mechanism serves `DISTINCT`, `FILTER`, `count(DISTINCT x)`, sums of expressions,
 
 Sums of floats are left to the gateway: their last digits would otherwise depend on where a reply ended.
 
+Grouping by every column that a later step reads combines nothing for `date_trunc('day', created_at)`. So the stores now also evaluate
+expressions, with the gateway's own evaluator, for filters, group keys and arguments. Those that depend on the time zone go to the stores only in UTC sessions.
+
 ## Measurements
 
 CPU ms per query, gateway plus stores, from single runs on a machine with much other load. The stores' share varied by up to

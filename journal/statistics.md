@@ -27,7 +27,7 @@ The last two were first measured with samples and common values already in place
 | Option | Assessment |
 | --- | --- |
 | Run `ANALYZE` automatically | Not built. It changes the table's version, so a user's schema change could fail with 40001 at random, and two in a row would abort a long COPY. Each run also makes every gateway plan everything again. |
-| Race two plans, or switch plans after reading N entries | Not built. It needs no statistics, but it covers only the choice of one index, not join orders. |
+| Race two plans, or switch plans after reading N entries | Added later, for pages: see [competing plans](competing-plans.md). |
 | Each gateway samples into its own memory | Chosen. No stored state and no conflict. Each gateway pays for its own samples, and gateways can differ. |
 
 No query waits for a sample: the wait would appear as a latency spike after every restart, and under a store failure.
@@ -37,15 +37,19 @@ The old `ANALYZE` sent every row of its ranges to the gateway. The stores now dr
 leading zeros, and the gateway asks for one more zero whenever its sample is full. That needs no row count beforehand.
 
 An automatic sample can be from the middle of a load through another gateway. A slow plan is then corrected within
-seconds, but a plan that buffers too much would fail with 53200. So such estimates never justify hashing a table that an
-index serves, or sorting a whole table that an index orders.
+seconds, but a plan that buffers too much would fail with 53200. So such a table counts as twice its size, and
+a statement that runs out of memory changes to a plan that streams.
 
 ## Plans per value
 
 Planning for each execution, as PostgreSQL does at first, costs 80 to 330 µs ([plan cache](plan-cache.md)), which is more
 than most pages. Instead the planner records which values it would have liked to know, each execution puts them in classes a
-factor of 4 (equalities) or 8 (ranges) wide, and each combination of classes gets a plan. The first-page sizes are
+factor of 4 wide, and each combination of classes gets a plan. The first-page sizes are
 learned per plan, so frequent and rare values also stop sharing those.
+
+Which values matter depends on earlier ones: with `$1 IS NULL OR a = $1`, the frequency of `$1` matters only if it is not NULL. So the planner
+records its questions in the order asked, and the cache is a decision tree of them. The first version had a flat list and kept the first 32 plans
+for ever, so a search form with more combinations planned the rest without their values.
 
 ## Wrong guesses
 
@@ -59,4 +63,5 @@ learned per plan, so frequent and rare values also stop sharing those.
 ## Left as it is
 
 Columns are assumed independent, and rows that pass a filter to be spread evenly along an index. Histograms cover numbers
-and times in the first column of an index. For a table of over a million rows they come from the first rows of 64 ranges.
+and times in the first column of an index. For a table of over a million rows they come from the first rows of 64 ranges, and
+from the table's last rows, without which the newest week looked empty.

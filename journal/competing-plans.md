@@ -1,0 +1,58 @@
+# Competing plans
+
+## Problem
+
+Of 90 ordinary order-history queries on 2 million orders, 11 took over 100 times PostgreSQL's time. Most had a `LIMIT` and a choice between an
+index with the order and an index with a filter. Estimates cannot settle that: held orders are rare but all new, and one customer may have a
+tenth of all orders. 100 [shop queries](../internal/testing/benchmark/shopqueries/queries.sql) were committed before any change.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Better statistics | Done too, but they are stale after a load, and say nothing about where in an index the matches lie. |
+| Abandon a plan after N keys, and restart with the next and twice the limit | Not built. Every restart repeats work, and its round trips are sequential. |
+| Count the matches of each index first | Not built. It adds a round trip to every page, and cannot measure a join. |
+| Run several plans side by side under growing key limits, holding their rows back | Chosen. Nothing is repeated, and a page that ends within the head start pays nothing. |
+
+Competitors are chosen by dominance, not by cost, since cost is what cannot be trusted: a plan is left out only if another narrows its first read
+by the same columns and gives as much of the order.
+
+## Measurements
+
+Times are from single runs on a machine with three to four times more runnable threads than cores. They show orders of magnitude.
+
+| State | Geometric mean of the 100 queries' latency, over PostgreSQL's |
+| --- | --: |
+| Before, with four queries cut off at 6 s (PostgreSQL 15) | 1.57 |
+| Competing plans, plans by value, and the rewrites (PostgreSQL 15) | 0.57 |
+| Expressions and top N at the stores, ranges scanned in parallel (PostgreSQL 18) | 0.47 |
+
+62 further queries, written afterwards, gave 0.75 in their first run. They led to merge joins (an anti-join of 2 million rows: 5.5 s to 1.0 s), merged
+unions (over 6 s to 0.4 ms), and a table scan as a competitor of fetches (5.4 s to 1.2 s).
+
+About ten of the 100 take over 10 ms and over three times PostgreSQL's time. Most fetch tens of thousands of rows by primary key, which costs a
+microsecond each in one goroutine of the gateway, where PostgreSQL uses three workers. The others pay for a competitor that loses.
+
+The generator of `internal/testing/regret` counts keys, so load does not affect it much. Its target is 4 times the best candidate's keys plus 1,000.
+
+| Change | Pages that miss the target |
+| --- | --- |
+| Limits checked between requests only | 36 of 300 |
+| Stores stop at a number of examined keys | 11 of 300 |
+| Duplicate ordered scans dropped, reserved keys returned | 12 of 1,000, and with other seeds 30 of 2,000 |
+
+## Wrong guesses
+
+- **The preferred plan should get a larger share.** Each of its keys is wasted when it is wrong, which is the case that the bound is about. Reverted.
+- **A limit on rows limits keys.** A store filter that keeps nothing reads a whole range for one request.
+- **1,000 generated pages are enough.** Their misses were all near the target. The next 2,000 had pages that read 20,000 keys for 1: a subquery read in the
+  page's order was taken to dominate the same subquery read by its filter.
+- **Competitors should start together.** A scan with a sort cannot win before it has read its table. Started at once, it added 149,000 keys to
+  a page that needed 66,000. It now waits until the others have read an eighth of its table.
+- **Every `LIMIT` is a page.** No plan for the ten best sellers can stop early, so two of them doubled the keys.
+
+## Left as it is
+
+A join of five tables can have more than four promising drivers, and competitors within competitors multiply their factors. Plans with the same driver
+but another join order do not compete. Intersecting two indexes by primary key would save fetches that PostgreSQL's bitmap scans save.
