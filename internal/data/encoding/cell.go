@@ -34,7 +34,8 @@ const (
 	cellKeyFixedHigh
 	cellKeyFixedHighDescending
 	cellKeyFixedLow
-	cellValueInteger
+	// CellInteger is a field of a value that is the scalar with those bits.
+	CellInteger
 	// cellValueDecimal + scale is a numeric whose payload is its value times 10^scale.
 	cellValueDecimal
 )
@@ -129,7 +130,7 @@ func convertField(field types.Datum) (cell Cell, canonicalLength int) {
 	case field.IsNull():
 		return Cell{Kind: CellNull}, 1
 	case field.IsScalar():
-		return Cell{Kind: cellValueInteger, Integer: field.Int()}, len(types.AppendPackedScalar(scratch[:0], field.Int()))
+		return Cell{Kind: CellInteger, Integer: field.Int()}, len(types.AppendPackedScalar(scratch[:0], field.Int()))
 	}
 	text := field.Bytes()
 	canonicalLength = len(types.AppendPackedLength(scratch[:0], len(text))) + len(text)
@@ -174,7 +175,7 @@ func AppendScalarCell(buffer []byte, kind CellKind, integer int64) []byte {
 		return binary.BigEndian.AppendUint64(append(buffer, ^byte(tagFixed)), uint64(integer)^signBit)
 	case cellKeyFixedLow:
 		return binary.BigEndian.AppendUint64(buffer, uint64(integer)^signBit)
-	case cellValueInteger:
+	case CellInteger:
 		return types.AppendPackedScalar(buffer, integer)
 	}
 	buffer = appendDecimal(StartTextCell(buffer, cellValueBytes), integer, int(kind-cellValueDecimal))

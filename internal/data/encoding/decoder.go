@@ -146,6 +146,12 @@ func (d *Decoder) GetFieldMask() (mask uint64) {
 	return mask
 }
 
+// FindField returns the index of the value's field that d decodes into slot.
+func (d *Decoder) FindField(slot int) (field int, found bool) {
+	field = slices.Index(d.valueSlots, slot)
+	return field, field >= 0
+}
+
 // ListSkippedTypes returns the types of the stored columns of layout that d leaves out.
 func (d *Decoder) ListSkippedTypes(layout *IndexLayout) (skipped []types.Type) {
 	index := -len(layout.StoredColumns)

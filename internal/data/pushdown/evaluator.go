@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -26,7 +27,8 @@ type compiledTemplate struct {
 	aggregation   *compiledAggregation
 	sampleLevel   int
 	// skippedFields is the complement of the decoders' field masks.
-	skippedFields uint64
+	skippedFields   uint64
+	fieldConditions []segment.FieldCondition
 }
 
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
@@ -54,6 +56,7 @@ func (e *Evaluator) Load(program []byte) error {
 		if template, err = compileTemplate(bytes.Clone(source.Bytes())); err != nil {
 			return err
 		}
+		template.fieldConditions = e.buildFieldConditions(template)
 		e.cachedBytes += len(template.source)
 		if e.cache == nil || e.cachedBytes > maxCachedBytes {
 			e.cache, e.cachedBytes = map[string]*compiledTemplate{}, len(template.source)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 func TestEveryBitFlipIsDetected(t *testing.T) {
@@ -92,7 +94,7 @@ func readEverything(file *testFile, index *Index) {
 		_, _ = iterator.Key(), iterator.Value()
 	}
 	key := file.summary.FirstKey
-	iterator.Reset(file, index, IteratorOptions{Start: key, End: file.summary.LastKey})
+	iterator.Reset(file, index, IteratorOptions{Start: key, End: file.summary.LastKey, Conditions: []FieldCondition{{0, types.Datum.IsNull}, {3, types.Datum.IsNull}}})
 	iterator.SeekLT(append(key[:len(key):len(key)], 0))
 	iterator.Prev()
 	_, _, _ = iterator.Get(key)

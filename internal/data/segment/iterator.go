@@ -21,6 +21,8 @@ type IteratorOptions struct {
 	Source PageSource
 	// SkippedFields need not be decoded.
 	SkippedFields FieldMask
+	// Conditions permit every move to skip entries that fail one of them.
+	Conditions []FieldCondition
 }
 
 // Iterator reads a file in either direction with blocking reads. A seek reads one page, and the size of
@@ -37,6 +39,7 @@ type Iterator struct {
 	page               Page
 	pageNumber         int
 	firstRow, rowLimit int
+	selection          selection
 
 	// rows has the rows of page from firstDecodedRow on.
 	rows            Rows
@@ -59,6 +62,7 @@ func (it *Iterator) Reset(file io.ReaderAt, index *Index, options IteratorOption
 	it.index, it.options = index, options
 	it.err = nil
 	it.pageNumber = -1
+	it.selection = selection{}
 	it.isValid = false
 	it.firstPage, it.pageLimit = index.FindPages(options.Start, options.End)
 }
@@ -136,6 +140,9 @@ func (it *Iterator) moveTo(row, direction int) bool {
 			row = it.rowLimit - 1
 		}
 	}
+	if len(it.options.Conditions) > 0 {
+		row = it.skipRejectedRows(row, direction)
+	}
 	it.row = row
 	it.isValid = true
 	if row < it.firstDecodedRow || row >= it.firstDecodedRow+it.rows.Len() {
@@ -175,6 +182,7 @@ func (it *Iterator) loadPage(number, direction int) bool {
 	}
 	it.pageNumber = number
 	it.rows.Reset()
+	it.selection.limit = 0
 	it.firstRow, it.rowLimit = 0, it.page.RowCount()
 	if number == it.firstPage && len(it.options.Start) > 0 {
 		it.firstRow, _ = it.page.SeekKey(it.options.Start)

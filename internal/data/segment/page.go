@@ -38,9 +38,9 @@ type Page struct {
 	rowCount, keyStreamCount int
 	streams                  []streamReader
 
-	cells  []encoding.Cell
-	values []int64
-	key    []byte
+	cells   []encoding.Cell
+	values  []int64
+	scratch []byte
 }
 
 // Load parses the stream headers of data, a page of index that has passed Index.VerifyPage. p retains data.
@@ -97,8 +97,8 @@ func (p *Page) SeekKey(target []byte) (row int, isEqual bool) {
 		return low, low < high
 	}
 	compareKey := func(row int) int {
-		p.key = p.appendCells(p.key[:0], p.streams[:p.keyStreamCount], row, AllFields)
-		order := bytes.Compare(p.key, target)
+		p.scratch = p.appendCells(p.scratch[:0], p.streams[:p.keyStreamCount], row, AllFields)
+		order := bytes.Compare(p.scratch, target)
 		isEqual = isEqual || order == 0
 		return order
 	}

@@ -187,6 +187,16 @@ func (s *streamReader) startScan(values []int64, page []byte, firstRow, endRow i
 	return values
 }
 
+// advanceScan moves valueIndex to the value of the next cell.
+func (s *streamReader) advanceScan(page []byte) {
+	if s.runsStart == 0 {
+		s.valueIndex++
+		return
+	}
+	s.valueIndex += getBit(page, s.runsStart, s.cellIndex)
+	s.cellIndex++
+}
+
 // appendNextCells appends the cells of row, which is the next row of the scan that startScan began.
 func appendNextCells(buffer []byte, streams []streamReader, page []byte, values []int64, row int) []byte {
 	for index := range streams {
@@ -198,12 +208,7 @@ func appendNextCells(buffer []byte, streams []streamReader, page []byte, values 
 			buffer = encoding.AppendScalarCell(buffer, s.outputKind, 0)
 			continue
 		}
-		if s.runsStart == 0 {
-			s.valueIndex++
-		} else {
-			s.valueIndex += getBit(page, s.runsStart, s.cellIndex)
-			s.cellIndex++
-		}
+		s.advanceScan(page)
 		if s.kind.HasText() {
 			buffer = s.appendTextCell(buffer, values[s.valueIndex:])
 		} else {

@@ -59,6 +59,7 @@ type Cursor struct {
 
 	pages         PageSource
 	skippedFields segment.FieldMask
+	conditions    []segment.FieldCondition
 }
 
 // PageSource is a segment.PageSource for any file. It reports the damage that it finds.
@@ -78,10 +79,17 @@ func (c *Cursor) Reset(list *List, delta *disk.Cursor, space disk.Space) {
 	*c = Cursor{list: list, delta: delta, space: space, iterator: c.iterator}
 }
 
-// SetPageSource replaces the cursor's reads of files until Reset, and lets it leave skippedFields undecoded.
-func (c *Cursor) SetPageSource(pages PageSource, skippedFields segment.FieldMask) {
-	c.pages, c.skippedFields = pages, skippedFields
+// SetPageSource replaces the cursor's reads of files until Reset.
+func (c *Cursor) SetPageSource(pages PageSource) { c.pages = pages }
+
+// SetSelection lets scans leave skippedFields undecoded, and skip settled entries that fail conditions, until Reset.
+func (c *Cursor) SetSelection(skippedFields segment.FieldMask, conditions []segment.FieldCondition) {
+	c.skippedFields, c.conditions = skippedFields, conditions
+	c.TakeSkippedCount()
 }
+
+// TakeSkippedCount returns the number of entries that were skipped since the last call.
+func (c *Cursor) TakeSkippedCount() int { return c.iterator.TakeSkippedCount() }
 
 // Err returns the first error since Reset.
 func (c *Cursor) Err() error {
@@ -98,7 +106,7 @@ func (c *Cursor) enter(extent Extent) bool {
 	}
 	if c.err == nil {
 		c.extent = extent
-		options := segment.IteratorOptions{Start: extent.Start, End: extent.End, SkippedFields: c.skippedFields}
+		options := segment.IteratorOptions{Start: extent.Start, End: extent.End, SkippedFields: c.skippedFields, Conditions: c.conditions}
 		if c.pages != nil {
 			options.Source = (*extentPages)(c)
 		}

@@ -62,7 +62,8 @@ func (e *executor) scanSpan(usesDelta bool) error {
 	header := &e.request.header
 	e.span.reset()
 	e.merged.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
-	e.merged.SetPageSource(&e.pages, segment.FieldMask(e.evaluator.GetSkippedFields()))
+	e.merged.SetPageSource(&e.pages)
+	e.merged.SetSelection(segment.FieldMask(e.evaluator.GetSkippedFields()), e.evaluator.GetFieldConditions())
 	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, e.span.mergeEntry)
 	err := e.merged.Err()
 	if _, isInterrupted := errors.AsType[interruption](err); isInterrupted {
@@ -123,7 +124,7 @@ func (w *spanWriter) addPendingWrite() bool {
 	return w.addKey(write.Key, write.Value, write.Kind.HasValue())
 }
 
-func isAtLimit(count, limit int) bool { return count == limit && limit > 0 }
+func isAtLimit(count, limit int) bool { return count >= limit && limit > 0 }
 
 // isAtOwnLimit reports whether the span has reached a limit that other items do not affect.
 func (w *spanWriter) isAtOwnLimit() bool {
@@ -153,6 +154,12 @@ func (w *spanWriter) addKey(key, value []byte, exists bool) bool {
 		return w.stopBefore(key)
 	}
 	w.keyCount++
+	// Skipped keys count only now, so that they cannot stop the span before it has made progress.
+	skippedCount := e.merged.TakeSkippedCount()
+	if skippedCount > 0 {
+		w.keyCount += skippedCount
+		e.chargeSkippedEntries(skippedCount)
+	}
 	return true
 }
 

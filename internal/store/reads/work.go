@@ -44,6 +44,7 @@ type scheduling struct {
 
 	// work is the estimate for the current request. The clock is read when it reaches nextCheckWork.
 	work, nextCheckWork int
+	lastEntryCost       int
 	firstCheckAt        time.Time
 }
 
@@ -61,6 +62,7 @@ func (e *executor) chargeEntry(value []byte) error {
 		cost += programLength + len(value)*(1+programLength/programBytesPerPass)
 	}
 	s.work += cost
+	s.lastEntryCost = cost
 	if s.work < s.nextCheckWork && len(value) <= maxSharedEntryBytes {
 		return nil
 	}
@@ -72,6 +74,12 @@ func (e *executor) chargeEntry(value []byte) error {
 		r.budget.keyCount = 0
 	}
 	return err
+}
+
+// chargeSkippedEntries counts entries that were rejected undecoded, and are assumed to resemble the last one.
+func (e *executor) chargeSkippedEntries(count int) {
+	e.request.budget.countKeys(count)
+	e.scheduling.work += count * (e.scheduling.lastEntryCost - entryCost)
 }
 
 // admitSize precedes the handling of a page or an entry.
