@@ -25,7 +25,9 @@ const (
 	// The block cache gets a quarter of the caches up to fullBlockCacheBytes, which holds the whole
 	// delta, or an eighth if that is more.
 	fullBlockCacheBytes = 256 << 20
-	heapCheckInterval   = 500 * time.Millisecond
+	// A collection holds an only core for milliseconds, so the heap uses its share to make them rare.
+	heapGrowthPercent = 300
+	heapCheckInterval = 500 * time.Millisecond
 )
 
 // memoryPlan divides --memory-limit. Every part is touched only as it fills.
@@ -68,6 +70,8 @@ func (m memoryPlan) limitHeap(ctx context.Context) {
 	limitBytes := m.heapBytes
 	previousLimitBytes := debug.SetMemoryLimit(limitBytes)
 	defer debug.SetMemoryLimit(previousLimitBytes)
+	previousPercent := debug.SetGCPercent(heapGrowthPercent)
+	defer debug.SetGCPercent(previousPercent)
 	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for range wait.Tick(ctx, heapCheckInterval) {
 		metrics.Read(liveBytes)
