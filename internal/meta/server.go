@@ -50,7 +50,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &server{config: config}
-	if s.node, err = transport.NewNode(config.Config); err != nil {
+	s.node, err = transport.NewNode(config.Config)
+	if err != nil {
 		return err
 	}
 	defer s.node.Close()
@@ -89,7 +90,8 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 	if index < 0 {
 		return nil, fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
 	}
-	if s.machine, err = state.Open(vfs.Default, s.config.DataDirectory); err != nil {
+	s.machine, err = state.Open(vfs.Default, s.config.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.adoptClusterVersion(); err != nil {

@@ -43,7 +43,8 @@ func (h *Host) FollowInstructions(instructions *replicationpb.StoreInstructions)
 				return
 			}
 			replica, err := h.getOrAddReplica(assignment.GetGroupId())
-			if h.stopOnError(err); err == nil {
+			h.stopOnError(err)
+			if err == nil {
 				replica.member.followAssignment(assignment)
 			}
 		})

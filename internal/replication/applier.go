@@ -91,7 +91,8 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 		a.entries = append(a.entries, command)
 	}
 	a.claimed = r.proposals.claim(a.entries, a.claimed)
-	if err = a.stateMachine.Apply(a.entries); err != nil {
+	err = a.stateMachine.Apply(a.entries)
+	if err != nil {
 		r.host.stopUnlessHalted(fmt.Errorf("apply the entries of group %d after %v: %w", r.groupID, applied, err))
 		failProposals(a.claimed, ErrStopped)
 	} else {
@@ -122,7 +123,9 @@ func (a *applier) applyAll(committed Position) {
 // applyCommitted leaves large batches to a goroutine, so that groups apply in
 // parallel, and a bulk load does not delay the appends that reads wait for.
 func (m *member) applyCommitted() {
-	a, committed, backlogBytes := &m.applier, m.committed, m.backlogBytes
+	a := &m.applier
+	committed := m.committed
+	backlogBytes := m.backlogBytes
 	isApplied := m.GetAppliedPosition().Index >= committed.Index
 	if isApplied {
 		m.backlogBytes = 0

@@ -43,7 +43,8 @@ func (h *Host) executeControl(request *replicationpb.ControlRequest) error {
 		return nil
 	case replicationpb.ControlRequest_ACTION_FENCE:
 		replica, err := h.getOrAddReplica(request.GetGroupId())
-		if h.stopOnError(err); err != nil {
+		h.stopOnError(err)
+		if err != nil {
 			return err
 		}
 		return replica.member.fence(request.GetEpoch())

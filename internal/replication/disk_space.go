@@ -45,7 +45,9 @@ func (h *Host) updateDiskLevel() {
 // that add data must then be refused.
 func (r *Replica) LacksSpace() bool {
 	current := r.getStatus()
-	voterCount, fullCount, silentCount := 1, 0, 0
+	voterCount := 1
+	fullCount := 0
+	silentCount := 0
 	if r.host.getDiskLevel() != diskHasSpace {
 		fullCount++
 	}

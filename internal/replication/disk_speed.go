@@ -41,7 +41,10 @@ func (m *member) resignIfDiskIsSlow() {
 	l := m.leading
 	if !m.host.HasSlowDisk() || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
 		l.slowDiskTickCount = 0
-	} else if l.slowDiskTickCount++; l.slowDiskTickCount >= slowDiskTicks {
+		return
+	}
+	l.slowDiskTickCount++
+	if l.slowDiskTickCount >= slowDiskTicks {
 		m.resign(m.canLeadWell)
 	}
 }

@@ -24,6 +24,6 @@
 // leader of the epoch has the source's log. A replica that has applied entries
 // outside that log is wiped when it is admitted. For a store group the
 // coordinator is meta, and the source must hold the group's required position.
-// Meta's members coordinate their own group, and need one member more than a
-// majority.
+// Meta's members coordinate their own group, and need one more than a majority of
+// its voters (meta_quorum.go).
 package replication

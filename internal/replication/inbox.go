@@ -31,7 +31,9 @@ func (w *work) reset() {
 	clear(w.tasks)
 	clear(w.messages)
 	clear(w.proposals)
-	w.tasks, w.messages, w.proposals = w.tasks[:0], w.messages[:0], w.proposals[:0]
+	w.tasks = w.tasks[:0]
+	w.messages = w.messages[:0]
+	w.proposals = w.proposals[:0]
 }
 
 // inbox is the only way into the loop.

@@ -166,7 +166,8 @@ func (m *member) transferToPreferredLeader() {
 		if follower.node.ID != voters[0].GetId() || !m.canLeadWell(follower) {
 			continue
 		}
-		if m.leading.preferredLeaderTickCount++; m.leading.preferredLeaderTickCount >= preferredLeaderTicks+int(m.replicaID%preferredLeaderTicks) {
+		m.leading.preferredLeaderTickCount++
+		if m.leading.preferredLeaderTickCount >= preferredLeaderTicks+int(m.replicaID%preferredLeaderTicks) {
 			m.leading.preferredLeaderTickCount = 0
 			m.transferLeadership(follower)
 		}

@@ -153,9 +153,9 @@ func (h *Host) syncLogs() error {
 	return err
 }
 
-// appendRaftMessage buffers a message. If isUrgent is set, flushLinks sends it.
-func (h *Host) appendRaftMessage(destination link, groupID uint32, message *raftpb.Message, isUrgent bool) error {
-	if isUrgent && !slices.Contains(h.unflushedLinks, destination) {
+// appendRaftMessage buffers a message. If needsFlush is set, flushLinks sends it.
+func (h *Host) appendRaftMessage(destination link, groupID uint32, message *raftpb.Message, needsFlush bool) error {
+	if needsFlush && !slices.Contains(h.unflushedLinks, destination) {
 		h.unflushedLinks = append(h.unflushedLinks, destination)
 	}
 	h.encodeBuffer = encodeRaftMessage(h.encodeBuffer[:0], groupID, message)

@@ -86,7 +86,9 @@ func (m *member) getMinEpoch() uint32 {
 func (m *member) restart() {
 	m.replicaID, m.replyLinks = newReplicaID(), map[uint64]link{}
 	m.configuration = &configuration{}
-	m.node, m.term, m.election = nil, 0, election{}
+	m.node = nil
+	m.term = 0
+	m.election = election{}
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
 	m.resumeFromApplied(0)
@@ -135,14 +137,18 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 	if err != nil {
 		panic(err) // NewRawNode has no failure of its own.
 	}
-	m.node, m.leaderID, m.held = node, raft.None, heldAcknowledgments{}
+	m.node = node
+	m.leaderID = raft.None
+	m.held = heldAcknowledgments{}
 	m.leaderContactTick.Store(m.host.tick.Load())
 	m.publishStatus()
 	m.markDirty()
 }
 
 func (m *member) stop() {
-	m.isStopped, m.leaderID, m.held = true, raft.None, heldAcknowledgments{}
+	m.isStopped = true
+	m.leaderID = raft.None
+	m.held = heldAcknowledgments{}
 	m.proposals.failAll(ErrStopped)
 	m.nextRound.fail(ErrStopped)
 	m.publishStatus()
@@ -323,7 +329,7 @@ func (m *member) evictAppliedEntries() {
 
 func (m *member) sendMessage(message *raftpb.Message) {
 	var destination link
-	recipient, isUrgent := m.configuration.getPeer(message.GetTo()), true
+	recipient, needsFlush := m.configuration.getPeer(message.GetTo()), true
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 	case raftpb.MsgSnap:
@@ -338,10 +344,10 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		}
 		if destination != nil && m.canDefer(recipient, message) {
 			// A store's replica needs the entries at once, for reads. Meta's does not.
-			message.Context, isUrgent = deferrableMark, m.groupID != metaGroupID
+			message.Context, needsFlush = deferrableMark, m.groupID != metaGroupID
 		}
 	}
-	if destination != nil && m.host.appendRaftMessage(destination, m.groupID, message, isUrgent) != nil && m.leading != nil {
+	if destination != nil && m.host.appendRaftMessage(destination, m.groupID, message, needsFlush) != nil && m.leading != nil {
 		m.node.ReportUnreachable(message.GetTo())
 	}
 }

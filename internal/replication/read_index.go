@@ -72,7 +72,9 @@ func (x *readIndexer) advanceAndUnlock() {
 	}
 	var round uint64
 	if len(x.inFlight) == 0 && len(x.waiting) > 0 {
-		x.inFlight, x.waiting, x.acknowledgers = x.waiting, nil, x.acknowledgers[:0]
+		x.inFlight = x.waiting
+		x.waiting = nil
+		x.acknowledgers = x.acknowledgers[:0]
 		round = x.round.Add(1)
 		if x.hasQuorum(current.configuration) {
 			confirmed, x.inFlight = append(confirmed, x.inFlight...), nil
@@ -110,7 +112,9 @@ func (x *readIndexer) sendRound(current *status, round uint64) {
 func (x *readIndexer) setTerm(term uint64) {
 	x.mutex.Lock()
 	failed := append(x.inFlight, x.waiting...)
-	x.term, x.inFlight, x.waiting = term, nil, nil
+	x.term = term
+	x.inFlight = nil
+	x.waiting = nil
 	x.mutex.Unlock()
 	for _, done := range failed {
 		done(Position{}, x.replica.newNotLeaderError())

@@ -19,7 +19,9 @@ const learnerSilenceTicks = 4 * followerSilenceTicks
 // replacement is added as a learner and promoted before the voter that it replaces
 // is removed, so a group never has fewer voters than it should.
 func (m *member) reconcileMembership() {
-	l, assignment, membership := m.leading, m.assignment.Load(), m.configuration.membership
+	l := m.leading
+	assignment := m.assignment.Load()
+	membership := m.configuration.membership
 	l.needsReconciliation = false
 	if !l.isEstablished || l.isChanging || assignment == nil || assignment.GetRecordVersion() < membership.GetRecordVersion() {
 		return
@@ -184,7 +186,9 @@ func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
 	m.node.ApplyConfChange(change)
 	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
 	if m.leading != nil {
-		m.leading.isChanging, m.leading.needsReconciliation, m.sendsEmptyAppends = false, true, true
+		m.leading.isChanging = false
+		m.leading.needsReconciliation = true
+		m.sendsEmptyAppends = true
 		m.logger.Info("changed the membership", "change", change.GetChanges()[0].GetType(), "member_count", len(membership.GetMembers()))
 	}
 }

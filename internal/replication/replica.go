@@ -64,7 +64,8 @@ func (r *Replica) getStatus() *status { return r.status.Load() }
 // replaceStatus runs on the loop. It does nothing if next is the current status.
 func (r *Replica) replaceStatus(next status) {
 	previous := r.getStatus()
-	if next.replaced = previous.replaced; next == *previous {
+	next.replaced = previous.replaced
+	if next == *previous {
 		return
 	}
 	next.replaced = make(chan struct{})

@@ -41,7 +41,9 @@ func (m *member) queueProposal(p proposal) {
 		return
 	}
 	round := &m.nextRound
-	round.proposals, round.sizeBytes, round.isDue = append(round.proposals, p), round.sizeBytes+len(p.data), round.isDue || !p.isLazy
+	round.proposals = append(round.proposals, p)
+	round.sizeBytes = round.sizeBytes + len(p.data)
+	round.isDue = round.isDue || !p.isLazy
 	if m.leading != nil {
 		m.leading.proposalCount++
 	}

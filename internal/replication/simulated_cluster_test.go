@@ -397,7 +397,8 @@ func (c *cluster) checkHealthy() error {
 	for _, m := range c.listMachines() {
 		if p := m.process.Load(); p != nil {
 			for _, report := range p.host.BuildReport().GetReplicas() {
-				if voterCount++; !report.GetIsVoter() || report.GetLeaderNodeId() == 0 {
+				voterCount++
+				if !report.GetIsVoter() || report.GetLeaderNodeId() == 0 {
 					return fmt.Errorf("%s is not a voter with a leader: %v", m.address, report)
 				}
 			}

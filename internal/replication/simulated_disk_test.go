@@ -51,7 +51,8 @@ func (m *listMachine) Apply(entries []replication.Entry) error {
 		if entry.Position.Index != m.current.Applied.Index+1 || entry.Position.Term < m.current.Applied.Term {
 			return fmt.Errorf("entry %v does not follow %v", entry.Position, m.current.Applied)
 		}
-		if m.current.Applied = entry.Position; len(entry.Data) > 0 {
+		m.current.Applied = entry.Position
+		if len(entry.Data) > 0 {
 			m.current.Commands = append(m.current.Commands, string(bytes.TrimSpace(entry.Data)))
 			entries[i].Result = fmt.Append(nil, len(m.current.Commands))
 		}

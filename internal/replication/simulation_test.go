@@ -18,7 +18,8 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); !*showLogs {
+	flag.Parse()
+	if !*showLogs {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
 	os.Exit(m.Run())
@@ -154,7 +155,8 @@ func (e *episode) loseDisk(victim *machine) {
 	e.crash(victim)
 	if isStore := victim.metaID == 0; !e.hasLostDisk[isStore] {
 		e.hasLostDisk[isStore] = true
-		if victim.disk = e.backups[victim]; victim.disk == nil || e.random.IntN(3) == 0 {
+		victim.disk = e.backups[victim]
+		if victim.disk == nil || e.random.IntN(3) == 0 {
 			victim.disk = newDisk(&e.counters)
 		}
 	}

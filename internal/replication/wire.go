@@ -26,8 +26,13 @@ func newMessage(fields messageFields) *raftpb.Message {
 		messageFields
 	}{messageFields: fields}
 	m := &holder.message
-	m.Type, m.To, m.From, m.Term = &holder.messageType, &holder.to, &holder.from, &holder.term
-	m.LogTerm, m.Index, m.Commit = &holder.logTerm, &holder.index, &holder.commit
+	m.Type = &holder.messageType
+	m.To = &holder.to
+	m.From = &holder.from
+	m.Term = &holder.term
+	m.LogTerm = &holder.logTerm
+	m.Index = &holder.index
+	m.Commit = &holder.commit
 	m.RejectHint, m.Reject = &holder.hint, &holder.reject
 	return m
 }

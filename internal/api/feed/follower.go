@@ -58,7 +58,9 @@ func (f *Follower) GetClusterID() uint64 { return f.clusterID }
 // ApplyReply applies the reply to a request that named the current view or an earlier one.
 func (f *Follower) ApplyReply(reply []byte) error {
 	input := varint.NewReader(reply)
-	timestamp, watermark, clusterID := input.ReadFixed64(), input.ReadFixed64(), input.ReadFixed64()
+	timestamp := input.ReadFixed64()
+	watermark := input.ReadFixed64()
+	clusterID := input.ReadFixed64()
 	if input.Err() != nil {
 		return errMalformed
 	}
@@ -90,7 +92,9 @@ func (f *Follower) applyCommit(next *View, timestamp uint64, input *varint.Reade
 	commit := &f.commit
 	*commit = Commit{timestamp, commit.Prepares[:0], commit.WrittenIndexIDs[:0], commit.WrittenPrefixHashes[:0]}
 	for count := input.ReadUint64(); count > 0 && input.Err() == nil; count-- {
-		groupID, term, index := input.ReadUint64(), input.ReadUint64(), input.ReadUint64()
+		groupID := input.ReadUint64()
+		term := input.ReadUint64()
+		index := input.ReadUint64()
 		next.Topology.RaiseRequired(uint32(groupID), term, index)
 		commit.Prepares = append(commit.Prepares, Prepare{uint32(groupID), index})
 	}

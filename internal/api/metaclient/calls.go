@@ -21,7 +21,7 @@ import (
 func (c *Client) Abort(ctx context.Context, transactions []*metapb.TransactionRef, onlyAbandoned bool) (*metapb.StatusReply, error) {
 	reply := &metapb.StatusReply{}
 	request := &metapb.AbortRequest{Transactions: transactions, OnlyAbandoned: onlyAbandoned}
-	return reply, c.callProto(ctx, metapb.MethodAbort, urgentProbeDelay, request, reply)
+	return reply, c.callProto(ctx, metapb.MethodAbort, queryProbeDelay, request, reply)
 }
 
 // GetStatuses asks any member that has applied timestamp (I4), so it needs no leader. The caller
@@ -37,7 +37,7 @@ func (c *Client) GetStatuses(ctx context.Context, transactions []*metapb.Transac
 	if last := c.statusAddress.Load(); last != nil && *last != addresses[0] {
 		addresses = []string{*last, addresses[0]}
 	}
-	for timeout := urgentProbeDelay; ; timeout = min(timeout*3/2, 10*backgroundProbeDelay) {
+	for timeout := queryProbeDelay; ; timeout = min(timeout*3/2, 10*backgroundProbeDelay) {
 		for _, address := range addresses {
 			if reply := c.askForStatuses(ctx, address, request, timeout); reply != nil {
 				c.statusAddress.Store(&address)
@@ -47,7 +47,7 @@ func (c *Client) GetStatuses(ctx context.Context, transactions []*metapb.Transac
 				return nil, fmt.Errorf("no meta member reports statuses at timestamp %d: %w", timestamp, cause)
 			}
 		}
-		if timeout > urgentProbeDelay {
+		if timeout > queryProbeDelay {
 			time.Sleep(retryDelay)
 		}
 		addresses = c.leaders.listMembers()
@@ -75,7 +75,7 @@ func (c *Client) askForStatuses(ctx context.Context, address string, request []b
 func (c *Client) ReserveCounter(ctx context.Context, name string, count, minimum uint64) (uint64, error) {
 	reply := &metapb.CounterReply{}
 	request := &metapb.CounterRequest{Name: name, Count: count, Minimum: minimum}
-	err := c.callProto(ctx, metapb.MethodReserveCounter, urgentProbeDelay, request, reply)
+	err := c.callProto(ctx, metapb.MethodReserveCounter, queryProbeDelay, request, reply)
 	return reply.First, err
 }
 
@@ -102,7 +102,7 @@ func (c *Client) GetTopology(ctx context.Context, groupIDs ...uint32) (*metapb.T
 // UpdateFollower brings follower up to a fresh snapshot, without pinning it.
 func (c *Client) UpdateFollower(ctx context.Context, follower *feed.Follower) error {
 	request := feed.Request{Since: follower.GetView().Timestamp}.AppendTo(nil)
-	reply, err := c.callLeader(ctx, &leaderCall{method: metapb.MethodSnapshot, request: request, probeDelay: urgentProbeDelay})
+	reply, err := c.callLeader(ctx, &leaderCall{method: metapb.MethodSnapshot, request: request, probeDelay: queryProbeDelay})
 	if err == nil {
 		reply, err = new(feed.Claim).Decode(reply)
 	}

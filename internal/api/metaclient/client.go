@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// urgentProbeDelay is how long a call that delays queries waits before it looks for another leader.
-	urgentProbeDelay = 100 * time.Millisecond
+	// queryProbeDelay is how long a call that delays queries waits before it looks for another leader.
+	queryProbeDelay = 100 * time.Millisecond
 	// backgroundProbeDelay is the same for other calls. It keeps 1,000 stores from probing at every hiccup.
 	backgroundProbeDelay = 500 * time.Millisecond
 	// retryDelay separates repeated failures.

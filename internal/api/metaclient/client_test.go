@@ -116,7 +116,8 @@ func (g *mockGroup) answerSnapshot(member *mockMember, encoded []byte) []byte {
 	request, err := feed.DecodeRequest(encoded)
 	require.NoError(g.t, err)
 	if !request.HasWitnesses {
-		if g.readIndexCount++; member.term < g.members[4].term {
+		g.readIndexCount++
+		if member.term < g.members[4].term {
 			return metapb.EncodeReply(nil, metapb.ErrRetry)
 		}
 	}
@@ -177,7 +178,7 @@ func TestPausedWitnessesAreReplaced(t *testing.T) {
 	g := newMockGroup(t)
 	mirror := g.openMirror()
 	mirror.snapshots.mutex.Lock()
-	witnesses := slices.Clone(mirror.snapshots.panel.candidates)
+	witnesses := slices.Clone(mirror.snapshots.witnesses.candidates)
 	mirror.snapshots.mutex.Unlock()
 	witnesses = slices.DeleteFunc(witnesses, func(address string) bool { return address == g.members[0].address })[:2]
 	g.change(func() {

@@ -102,7 +102,7 @@ func (c *Client) sendCommits() {
 func (c *Client) sendBatch(batch []*pendingCommit, request []byte) {
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
-	call := &leaderCall{method: metapb.MethodCommit, request: request, probeDelay: urgentProbeDelay}
+	call := &leaderCall{method: metapb.MethodCommit, request: request, probeDelay: queryProbeDelay}
 	payload, err := c.callLeader(ctx, call)
 	reply := &metapb.CommitReply{}
 	if err == nil && (proto.Unmarshal(payload, reply) != nil || len(reply.Results) != len(batch)) {

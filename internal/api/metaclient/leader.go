@@ -99,7 +99,8 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isProbing[address] = false
-	if t.probeError = err; err != nil {
+	t.probeError = err
+	if err != nil {
 		return
 	}
 	if reply.Term > t.get().term {

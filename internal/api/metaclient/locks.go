@@ -14,7 +14,7 @@ func (c *Client) WaitForLock(ctx context.Context, request *metapb.LockWaitReques
 
 // ReleaseLocks tells the lock queues that a running transaction has released locks or stopped waiting.
 func (c *Client) ReleaseLocks(ctx context.Context, request *metapb.LockReleaseRequest) error {
-	return c.callProto(ctx, metapb.MethodReleaseLocks, urgentProbeDelay, request, &metapb.Empty{})
+	return c.callProto(ctx, metapb.MethodReleaseLocks, queryProbeDelay, request, &metapb.Empty{})
 }
 
 // Retain adds a pin, for a caller that already holds one.
@@ -23,7 +23,7 @@ func (s *Snapshot) Retain() { s.pinCount.Add(1) }
 // GetLastWrite returns the timestamp of the last commit that used one of the tables, or 0.
 func (c *Client) GetLastWrite(ctx context.Context, request *metapb.LastWriteRequest) (uint64, error) {
 	reply := &metapb.LastWriteReply{}
-	err := c.callProto(ctx, metapb.MethodGetLastWrite, urgentProbeDelay, request, reply)
+	err := c.callProto(ctx, metapb.MethodGetLastWrite, queryProbeDelay, request, reply)
 	return reply.Timestamp, err
 }
 
@@ -37,18 +37,18 @@ func (c *Client) ListLocks(ctx context.Context, request *metapb.LockListRequest)
 // AddAdvisoryOwner returns the ID of a new owner. A repeated call adds an unused one, which lasts as long as the gateway.
 func (c *Client) AddAdvisoryOwner(ctx context.Context, owner *metapb.AdvisoryOwner) (uint64, error) {
 	reply := &metapb.AdvisoryVersion{}
-	err := c.callProto(ctx, metapb.MethodAddAdvisoryOwner, urgentProbeDelay, owner, reply)
+	err := c.callProto(ctx, metapb.MethodAddAdvisoryOwner, queryProbeDelay, owner, reply)
 	return reply.OwnerId, err
 }
 
 // ChangeAdvisoryLocks logs a change.
 func (c *Client) ChangeAdvisoryLocks(ctx context.Context, change *metapb.AdvisoryChange) (metapb.AdvisoryResult, error) {
 	reply := &metapb.AdvisoryReply{}
-	err := c.callProto(ctx, metapb.MethodChangeAdvisoryLocks, urgentProbeDelay, change, reply)
+	err := c.callProto(ctx, metapb.MethodChangeAdvisoryLocks, queryProbeDelay, change, reply)
 	return reply.Result, err
 }
 
 // RemoveAdvisoryOwner removes an owner with its locks.
 func (c *Client) RemoveAdvisoryOwner(ctx context.Context, id uint64) error {
-	return c.callProto(ctx, metapb.MethodRemoveAdvisoryOwners, urgentProbeDelay, &metapb.AdvisoryOwnerIds{Ids: []uint64{id}}, &metapb.Empty{})
+	return c.callProto(ctx, metapb.MethodRemoveAdvisoryOwners, queryProbeDelay, &metapb.AdvisoryOwnerIds{Ids: []uint64{id}}, &metapb.Empty{})
 }

@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // The parts of a mirrored view.
@@ -117,14 +118,7 @@ func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 }
 
 func (m *Mirror) sendHeartbeats(ctx context.Context) {
-	ticker := time.NewTicker(metapb.HeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range wait.Tick(ctx, metapb.HeartbeatInterval) {
 		// Without queries, only this call advances the latest view, and with it the pin.
 		m.RequestSnapshot().Release()
 		if err := m.sendPin(ctx, m.snapshots.getOldestPin()); err != nil && ctx.Err() == nil {

@@ -79,7 +79,7 @@ type snapshotBatcher struct {
 	attempt   uint64
 	target    *leader
 	phase     attemptPhase
-	panel     witnessPanel
+	witnesses witnessSet
 	isWatched bool
 	isClosed  bool
 	// pinned has the completed snapshots that may have holders, oldest first.
@@ -120,7 +120,9 @@ func (b *snapshotBatcher) sendNextAndUnlock() {
 		b.mutex.Unlock()
 		return
 	}
-	b.sent, b.next, b.isNextDue = b.next, nil, false
+	b.sent = b.next
+	b.next = nil
+	b.isNextDue = false
 	b.callCount++
 	if !b.isWatched {
 		b.isWatched = true
@@ -134,8 +136,8 @@ func (b *snapshotBatcher) sendAttemptAndUnlock(isFirst bool) {
 	b.attempt++
 	attempt, target := b.attempt, b.client.leaders.get()
 	b.target, b.phase = target, phaseSent
-	b.panel.begin(b.client.leaders, target, isFirst)
-	witnesses := append(make([]string, 0, 4), b.panel.asked...)
+	b.witnesses.begin(b.client.leaders, target, isFirst)
+	witnesses := append(make([]string, 0, 4), b.witnesses.asked...)
 	b.mutex.Unlock()
 	if target.address == "" {
 		b.client.leaders.probe()
@@ -145,7 +147,7 @@ func (b *snapshotBatcher) sendAttemptAndUnlock(isFirst bool) {
 	b.startCall(attempt, target.address, metapb.MethodSnapshot, request.AppendTo(make([]byte, 0, feed.RequestLength)), b.applyReplyAndUnlock)
 	for position, address := range witnesses {
 		b.startCall(attempt, address, metapb.MethodWitness, nil, func(reply []byte, err error) {
-			b.panel.record(position, reply, err)
+			b.witnesses.record(position, reply, err)
 			b.completeAndUnlock()
 		})
 	}
@@ -171,14 +173,15 @@ func (b *snapshotBatcher) startCall(attempt uint64, address string, method trans
 
 func (b *snapshotBatcher) applyReplyAndUnlock(reply []byte, err error) {
 	if err == nil {
-		reply, err = b.panel.leaderClaim.Decode(reply)
+		reply, err = b.witnesses.leaderClaim.Decode(reply)
 	}
 	if err == nil {
 		// The reply holds committed state even if its sender was deposed, so it needs no confirmation to
 		// be applied. A complete view takes milliseconds to decode, and request must not block.
 		b.phase = phaseApplying
 		b.mutex.Unlock()
-		if err = b.follower.ApplyReply(reply); err != nil {
+		err = b.follower.ApplyReply(reply)
+		if err != nil {
 			slog.Error("cannot apply a snapshot reply", "error", err)
 		}
 		b.mutex.Lock()
@@ -197,18 +200,19 @@ func (b *snapshotBatcher) applyReplyAndUnlock(reply []byte, err error) {
 // completeAndUnlock wakes the batch in flight once the leader's reply is applied and confirmed.
 func (b *snapshotBatcher) completeAndUnlock() {
 	switch {
-	case b.phase == phaseConfirming && b.panel.isConfirmed():
-		b.panel.noteSuccess()
+	case b.phase == phaseConfirming && b.witnesses.isConfirmed():
+		b.witnesses.recordSuccess()
 		snapshot := b.sent
 		b.sent, snapshot.view = nil, b.latest.Load()
 		b.attempt++
-		if b.pinned = append(b.pinned, snapshot); len(b.pinned) > b.pruneLength {
+		b.pinned = append(b.pinned, snapshot)
+		if len(b.pinned) > b.pruneLength {
 			b.prunePins()
 		}
 		b.sendNextAndUnlock()
 		close(snapshot.done)
-	case b.phase == phaseConfirming && b.panel.pendingCount == 0:
-		b.panel.noteFailure()
+	case b.phase == phaseConfirming && b.witnesses.pendingCount == 0:
+		b.witnesses.recordFailure()
 		b.sendAttemptAndUnlock(false)
 	default:
 		b.mutex.Unlock()
@@ -225,7 +229,8 @@ func (b *snapshotBatcher) prunePins() {
 func (b *snapshotBatcher) getOldestPin() uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.prunePins(); len(b.pinned) > 0 {
+	b.prunePins()
+	if len(b.pinned) > 0 {
 		return b.pinned[0].view.Timestamp
 	}
 	return b.latest.Load().Timestamp
@@ -234,7 +239,8 @@ func (b *snapshotBatcher) getOldestPin() uint64 {
 // failAll fails the waiting batches, except one whose reply is being applied.
 func (b *snapshotBatcher) failAll(err error) {
 	failed := []*Snapshot{b.next}
-	if b.next, b.isNextDue = nil, false; b.phase != phaseApplying {
+	b.next, b.isNextDue = nil, false
+	if b.phase != phaseApplying {
 		failed, b.sent = append(failed, b.sent), nil
 		b.attempt++
 	}
@@ -279,7 +285,9 @@ func (b *snapshotBatcher) supervise(ctx context.Context) {
 		now := time.Now()
 		b.mutex.Lock()
 		if b.callCount != seenCallCount {
-			seenCallCount, seenAt, retriedAt = b.callCount, now, time.Time{}
+			seenCallCount = b.callCount
+			seenAt = now
+			retriedAt = time.Time{}
 		} else if isTick && b.sent == nil {
 			b.isWatched = false
 			ticker.Stop()
@@ -293,14 +301,14 @@ func (b *snapshotBatcher) supervise(ctx context.Context) {
 				b.client.leaders.probe()
 			}
 		case b.phase == phaseConfirming && now.Sub(seenAt) >= watchInterval/2:
-			b.panel.noteFailure()
+			b.witnesses.recordFailure()
 			b.sendAttemptAndUnlock(false)
 			continue
 		case (b.phase == phaseFailed || b.target != known) && now.Sub(retriedAt) >= retryDelay:
 			retriedAt = now
 			b.sendAttemptAndUnlock(false)
 			continue
-		case now.Sub(seenAt) >= urgentProbeDelay:
+		case now.Sub(seenAt) >= queryProbeDelay:
 			b.client.leaders.probe()
 		}
 		b.mutex.Unlock()

@@ -15,10 +15,10 @@ const (
 	witnessBackoff     = 10 * time.Second
 )
 
-// witnessPanel confirms the leader's snapshots (I1). ReadIndex at the leader takes two round trips
+// witnessSet confirms the leader's snapshots (I1). ReadIndex at the leader takes two round trips
 // and wakes every member. Asking the leader and just enough followers in parallel takes one, and is
-// the same proof. The panel keeps its followers until one fails, so a dead one costs a single delay.
-type witnessPanel struct {
+// the same proof. The set keeps its followers until one fails, so a dead one costs a single delay.
+type witnessSet struct {
 	// candidates lists the members, those that failed last at the end.
 	candidates []string
 	// asked has the witnesses of the current attempt, and answers their claims; term 0 is no claim.
@@ -33,7 +33,7 @@ type witnessPanel struct {
 }
 
 // begin starts an attempt, and chooses its witnesses. Without any, the leader confirms itself.
-func (p *witnessPanel) begin(leaders *leaderTracker, target *leader, isFirstAttempt bool) {
+func (p *witnessSet) begin(leaders *leaderTracker, target *leader, isFirstAttempt bool) {
 	p.asked, p.pendingCount = p.asked[:0], 0
 	if p.failureCount >= maxWitnessFailures && time.Now().After(p.backoffUntil) {
 		p.failureCount, p.candidates = 0, nil
@@ -63,8 +63,9 @@ func (p *witnessPanel) begin(leaders *leaderTracker, target *leader, isFirstAtte
 }
 
 // record stores the reply of asked[position].
-func (p *witnessPanel) record(position int, reply []byte, err error) {
-	if p.pendingCount--; err == nil {
+func (p *witnessSet) record(position int, reply []byte, err error) {
+	p.pendingCount--
+	if err == nil {
 		_, err = p.answers[position].Decode(reply)
 	}
 	if err != nil {
@@ -73,18 +74,18 @@ func (p *witnessPanel) record(position int, reply []byte, err error) {
 }
 
 // isConfirmed reports whether the leader's reply to the current attempt may be used.
-func (p *witnessPanel) isConfirmed() bool {
+func (p *witnessSet) isConfirmed() bool {
 	return len(p.asked) == 0 || p.leaderClaim.IsConfirmedBy(p.answers)
 }
 
-func (p *witnessPanel) noteSuccess() {
+func (p *witnessSet) recordSuccess() {
 	if len(p.asked) > 0 {
 		p.failureCount = 0
 	}
 }
 
-// noteFailure moves the witnesses that did not support the leader to the end of the candidates.
-func (p *witnessPanel) noteFailure() {
+// recordFailure moves the witnesses that did not support the leader to the end of the candidates.
+func (p *witnessSet) recordFailure() {
 	for i, address := range p.asked {
 		if !p.leaderClaim.IsSupportedBy(p.answers[i]) {
 			p.candidates = append(slices.DeleteFunc(p.candidates, func(candidate string) bool { return candidate == address }), address)

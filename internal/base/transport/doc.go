@@ -14,6 +14,8 @@
 // bounded; a closed connection fails every call in flight; a peer that stays silent while it owes
 // an answer is disconnected after Config.PeerTimeout; nodes of different clusters refuse each other.
 //
+// A connection to an address that only a third node can reach goes through that node (relay.go).
+//
 // There is no writer goroutine. Whoever flushes performs a non-blocking write, and frames that
 // other goroutines append in the meantime leave in the next write.
 package transport

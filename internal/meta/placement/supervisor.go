@@ -209,7 +209,9 @@ func (r *run) runRound(ctx context.Context) []*replicationpb.GroupRecord {
 	current := newLayout(stores, records, r.observations, r.config.RepairDelay, now)
 	current.setSizes(r.config.Directory)
 	if !slices.Equal(stores, r.stores) || !slices.Equal(records, r.records) {
-		r.stores, r.records, r.assignments = stores, records, current.buildAssignments()
+		r.stores = stores
+		r.records = records
+		r.assignments = current.buildAssignments()
 	}
 	for _, group := range slices.Concat(current.groups, current.droppedGroups) {
 		if observed := group.observed; group.leader != nil && !observed.isBusy && !observed.leaderlessSince.IsZero() {

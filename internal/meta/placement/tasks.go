@@ -35,7 +35,9 @@ func (r *run) startTask(ctx context.Context, group *observedGroup, execute task)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.taskCount--
-		group.isBusy, group.nextTaskTime, group.problem = false, time.Now().Add(retryDelay), ""
+		group.isBusy = false
+		group.nextTaskTime = time.Now().Add(retryDelay)
+		group.problem = ""
 		if problem != nil {
 			group.problem = problem.Error()
 		}
@@ -107,7 +109,9 @@ type recovery struct {
 }
 
 func (r recovery) execute(ctx context.Context) (hasFormed bool, problem error) {
-	groupID, coordinator, directory := r.record.GetId(), r.config.Coordinator, r.config.Directory
+	groupID := r.record.GetId()
+	coordinator := r.config.Coordinator
+	directory := r.config.Directory
 	responses := coordinator.Inspect(ctx, groupID, directory.GetRequiredPosition(groupID), r.candidates)
 	survey := replication.SurveyGroup(responses, r.record.GetEpoch())
 	if survey.HasLeader || 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {

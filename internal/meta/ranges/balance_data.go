@@ -40,7 +40,8 @@ func (p *plan) balanceData(x *indexStatistics, floor int) {
 	compareSizes := func(a, b uint32) int { return cmp.Compare(sizes[a], sizes[b]) }
 	var owned [][]*rangeStatistics
 	for step := range maxRoundSteps {
-		if candidates = p.removeExhaustedGroups(candidates); len(candidates) < 2 {
+		candidates = p.removeExhaustedGroups(candidates)
+		if len(candidates) < 2 {
 			return
 		}
 		source := slices.MaxFunc(candidates, compareSizes)

@@ -76,7 +76,10 @@ func (r *rangeStatistics) isAccurate() bool {
 func (r *rangeStatistics) getSpan() *storepb.Span { return &storepb.Span{Start: r.Start, End: r.End} }
 
 func (r *rangeStatistics) setMeasurement(size *storepb.SpanSize) {
-	r.baseBytes, r.keyCount, r.writtenBytes, r.writtenKeys = float64(size.Bytes), float64(size.KeyCount), 0, 0
+	r.baseBytes = float64(size.Bytes)
+	r.keyCount = float64(size.KeyCount)
+	r.writtenBytes = 0
+	r.writtenKeys = 0
 	r.isKnown, r.isMeasured = true, true
 }
 

@@ -226,7 +226,8 @@ func (m *Machine) writeCheckpoint(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return err
 	}
 	if err := m.fileSystem.Rename(temporaryPath, path); err != nil {

@@ -27,7 +27,10 @@ func (s *state) registerStore(request *metapb.RegisterStoreRequest) (*metapb.Reg
 			update.Stores = append(update.Stores, replaced)
 		}
 	}
-	registered.Address, registered.Zone, registered.Live, registered.Replaced = request.Address, request.Zone, true, false
+	registered.Address = request.Address
+	registered.Zone = request.Zone
+	registered.Live = true
+	registered.Replaced = false
 	if !proto.Equal(registered, s.view.Topology.GetStore(registered.Id)) {
 		update.Stores = append(update.Stores, registered)
 		s.publish(update)

@@ -209,7 +209,8 @@ func (l *Log) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	first, entryCount := int(low-l.baseIndex-1), int(high-low)
 	var totalBytes uint64
 	for i := range entryCount {
-		if totalBytes += uint64(l.locations.get(first + i).size); totalBytes > maxBytes && i > 0 {
+		totalBytes += uint64(l.locations.get(first + i).size)
+		if totalBytes > maxBytes && i > 0 {
 			entryCount = i
 			break
 		}

@@ -56,7 +56,10 @@ func NewEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *raft
 		entryType   raftpb.EntryType
 	}{term: term, index: index, entryType: entryType}
 	entry := &holder.entry
-	entry.Term, entry.Index, entry.Type, entry.Data = &holder.term, &holder.index, &holder.entryType, data
+	entry.Term = &holder.term
+	entry.Index = &holder.index
+	entry.Type = &holder.entryType
+	entry.Data = data
 	return entry
 }
 

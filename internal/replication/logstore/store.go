@@ -87,7 +87,8 @@ func (s *Store) recoverSegments() error {
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil {
 			continue
 		}
-		if content, err = s.replaySegment(number); err != nil {
+		content, err = s.replaySegment(number)
+		if err != nil {
 			return err
 		}
 	}
@@ -117,7 +118,8 @@ func (s *Store) replaySegment(number uint32) (content []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if content, err = current.readContent(); err != nil {
+	content, err = current.readContent()
+	if err != nil {
 		return nil, err
 	}
 	previousLength, err := current.checkHeader(content)
@@ -270,7 +272,8 @@ func (s *Store) writeFrame() error {
 	if err := s.getActiveSegment().writeFrame(s.frame, s.segmentBytes/growthStepsPerSegment); err != nil {
 		return err
 	}
-	if s.frame = s.frame[:frameHeaderBytes]; cap(s.frame) > maxRetainedFrameBytes {
+	s.frame = s.frame[:frameHeaderBytes]
+	if cap(s.frame) > maxRetainedFrameBytes {
 		s.frame = make([]byte, frameHeaderBytes)
 	}
 	return nil

@@ -47,7 +47,8 @@ func RunCampaign(ctx context.Context, options CampaignOptions) (CampaignResult, 
 		runOptions := options.RunOptions
 		runOptions.Seed += uint64(index)
 		group.Go(func() (err error) {
-			if runOptions.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("seed-%d-", runOptions.Seed)); err != nil {
+			runOptions.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("seed-%d-", runOptions.Seed))
+			if err != nil {
 				return err
 			}
 			result, runErr := Run(ctx, runOptions)

@@ -56,7 +56,9 @@ func (c *client) advanceFeeds(ctx context.Context, event *history.Event) error {
 
 func (c *client) readFeeds(ctx context.Context, event *history.Event) error {
 	rowCount, err := c.query(ctx, func(values row) {
-		count, lowest, highest := values.getNumber("count"), values.getNumber("min"), values.getNumber("max")
+		count := values.getNumber("count")
+		lowest := values.getNumber("min")
+		highest := values.getNumber("max")
 		if count != feedLength || highest-lowest+1 != feedLength {
 			event.AddViolation(history.Completeness, fmt.Sprintf("feed %d has %d rows with positions %d to %d; expected %d consecutive ones",
 				values.getNumber("feed_id"), count, -highest, -lowest, feedLength))

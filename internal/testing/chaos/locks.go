@@ -28,7 +28,8 @@ func (c *client) incrementGuarded(ctx context.Context, event *history.Event) err
 	}
 	var clientCount int64
 	_, err := c.query(ctx, func(values row) {
-		if clientCount = values.getNumber("client_count"); clientCount != values.getNumber("server_count") {
+		clientCount = values.getNumber("client_count")
+		if clientCount != values.getNumber("server_count") {
 			event.AddViolation(history.Snapshot, fmt.Sprintf("an update under advisory lock %d was lost", id))
 		}
 	}, `SELECT * FROM chaos_guarded WHERE id = $1`, id)

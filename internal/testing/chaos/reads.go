@@ -155,7 +155,9 @@ func (c *client) setLimits(ctx context.Context, event *history.Event, budget str
 
 // scanItems sweeps the budget and the timeout, either of which may end the result at any row.
 func (c *client) scanItems(ctx context.Context, event *history.Event) error {
-	budget, timeoutMilliseconds, queryIndex := drawElement(c.random, "48kB", "128kB", "256kB", "1MB", "16MB"), 0, c.random.IntN(len(scanQueries))
+	budget := drawElement(c.random, "48kB", "128kB", "256kB", "1MB", "16MB")
+	timeoutMilliseconds := 0
+	queryIndex := c.random.IntN(len(scanQueries))
 	if c.isFinal {
 		budget, queryIndex = "1MB", 0
 	} else if c.random.IntN(6) == 0 {
@@ -196,7 +198,9 @@ func (c *client) sortBeyondBudget(ctx context.Context, event *history.Event) err
 
 func (c *client) readBatch(ctx context.Context, event *history.Event) error {
 	_, err := c.query(ctx, func(values row) {
-		rowCount, lowest, highest := values.getNumber("count"), values.getNumber("min"), values.getNumber("max")
+		rowCount := values.getNumber("count")
+		lowest := values.getNumber("min")
+		highest := values.getNumber("max")
 		description := fmt.Sprintf("chaos_batches has %d rows of batches %d to %d; expected %d of one batch", rowCount, lowest, highest, batchRowCount)
 		switch {
 		case lowest != highest:

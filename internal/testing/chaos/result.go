@@ -103,7 +103,8 @@ func (r *Result) String() string {
 		r.Actions[pageAction.name][history.Succeeded], r.Actions[advanceAction.name][history.Succeeded], r.RecoverySeconds, verdict)
 	shownCounts := map[history.Promise]int{}
 	for _, violation := range slices.SortedStableFunc(slices.Values(r.Violations), func(a, b history.Violation) int { return cmp.Compare(a.Promise, b.Promise) }) {
-		if shownCounts[violation.Promise]++; shownCounts[violation.Promise] <= 3 {
+		shownCounts[violation.Promise]++
+		if shownCounts[violation.Promise] <= 3 {
 			fmt.Fprintf(&text, "\n  %s", violation.Error())
 		}
 	}

@@ -93,7 +93,9 @@ func (r *resultChecker) startItem(i item) {
 	if span.count == 0 {
 		span.lowest = i.ordinal
 	}
-	span.lowest, span.highest, span.count = min(span.lowest, i.ordinal), max(span.highest, i.ordinal), span.count+1
+	span.lowest = min(span.lowest, i.ordinal)
+	span.highest = max(span.highest, i.ordinal)
+	span.count = span.count + 1
 }
 
 func (r *resultChecker) checkLine(line, value int64) {

@@ -107,12 +107,14 @@ func (r *run) start(ctx context.Context) (err error) {
 	if len(r.options.DSNs) > 0 {
 		return r.load.prepare(ctx)
 	}
-	if r.testbed, err = startTestbed(ctx, r.options, r.load.history); err != nil {
+	r.testbed, err = startTestbed(ctx, r.options, r.load.history)
+	if err != nil {
 		return err
 	}
 	r.load.dsns = r.testbed.cluster.DSNs
 	r.load.backupDirectory = filepath.Join(r.testbed.cluster.DataDirectory, "backups")
-	if err = r.load.prepare(ctx); err == nil && r.options.hasFault("rollback") {
+	err = r.load.prepare(ctx)
+	if err == nil && r.options.hasFault("rollback") {
 		err = r.testbed.copyFaultyDisk()
 	}
 	if err != nil {

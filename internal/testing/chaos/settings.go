@@ -49,19 +49,19 @@ type settings struct {
 	storeCount int
 	hasTLS     bool
 	flags      map[cluster.Role][]string
-	// faultLaneCount faults can overlap, besides topology changes.
-	faultLaneCount                     int
+	// injectorCount faults can overlap, besides topology changes.
+	injectorCount                      int
 	maxFaultDuration, maxFaultInterval time.Duration
 }
 
 func drawSettings(random *rand.Rand) settings {
 	s := settings{
 		storeCount: drawElement(random, 3, 4, 6, 6, 6, 9), hasTLS: random.IntN(8) == 0, flags: map[cluster.Role][]string{},
-		faultLaneCount: drawElement(random, 2, 2, 3, 4),
+		injectorCount: drawElement(random, 2, 2, 3, 4),
 	}
 	// Short faults interrupt the recovery from earlier ones; long ones outlast timeouts and start repairs.
 	s.maxFaultDuration = drawElement(random, time.Second, 4*time.Second, 4*time.Second, 8*time.Second)
-	s.maxFaultInterval = s.maxFaultDuration * time.Duration(s.faultLaneCount) * 3 / 4
+	s.maxFaultInterval = s.maxFaultDuration * time.Duration(s.injectorCount) * 3 / 4
 	for _, role := range []cluster.Role{cluster.RoleMeta, cluster.RoleStore, cluster.RoleGateway} {
 		for _, choices := range flagChoices[role] {
 			if flag := drawElement(random, choices...); flag != "" {

@@ -60,11 +60,13 @@ func startTestbed(ctx context.Context, options RunOptions, record *history.Histo
 		return append([]string{"--proxy", proxyAddress}, options.Flags[process.Role]...)
 	}
 	var err error
-	if t.cluster, err = cluster.Start(ctx, clusterOptions); err != nil {
+	t.cluster, err = cluster.Start(ctx, clusterOptions)
+	if err != nil {
 		t.network.Close()
 		return nil, errors.Join(proxyErr, err)
 	}
-	if t.admin, err = admin.Open(t.cluster.ClientConfig); err != nil {
+	t.admin, err = admin.Open(t.cluster.ClientConfig)
+	if err != nil {
 		t.cluster.Kill()
 		t.network.Close()
 		return nil, err
@@ -90,8 +92,8 @@ func (t *testbed) disturb(ctx context.Context, abort context.CancelCauseFunc) {
 		}
 	}
 	var group sync.WaitGroup
-	for lane := 0; lane < t.settings.faultLaneCount && len(kinds) > 0; lane++ {
-		name := fmt.Sprintf("faults-%d", lane)
+	for index := 0; index < t.settings.injectorCount && len(kinds) > 0; index++ {
+		name := fmt.Sprintf("faults-%d", index)
 		random := newRandom(t.options.Seed, name)
 		group.Go(func() {
 			for sleepRandomly(ctx, random, t.settings.maxFaultInterval) {
@@ -105,8 +107,8 @@ func (t *testbed) disturb(ctx context.Context, abort context.CancelCauseFunc) {
 	group.Wait()
 }
 
-func (t *testbed) injectFault(ctx context.Context, lane string, kind faultKind, random *rand.Rand) error {
-	event := &history.Event{Client: lane, Action: kind.name, Outcome: history.Succeeded}
+func (t *testbed) injectFault(ctx context.Context, injectorName string, kind faultKind, random *rand.Rand) error {
+	event := &history.Event{Client: injectorName, Action: kind.name, Outcome: history.Succeeded}
 	defer t.history.Add(event)
 	var f fault
 	err := t.runExclusively(func() (err error) {
@@ -114,7 +116,8 @@ func (t *testbed) injectFault(ctx context.Context, lane string, kind faultKind, 
 		f, err = kind.start(t, random)
 		return err
 	})
-	if event.Detail = f.detail; err != nil || f.end == nil {
+	event.Detail = f.detail
+	if err != nil || f.end == nil {
 		return err
 	}
 	sleepRandomly(ctx, random, t.settings.maxFaultDuration)

@@ -85,7 +85,9 @@ func (c *client) raiseVersion(ctx context.Context, event *history.Event, stream 
 // replaceItems takes the rows of a stream from version to the next; see item.
 func (c *client) replaceItems(ctx context.Context, event *history.Event, stream, version int64) error {
 	windowSize := windowSizes[stream]
-	deleted, inserted, updated := item{stream, 2*version + 1}, item{stream, 2*version + windowSize}, item{stream, 2*version + windowSize + 1}
+	deleted := item{stream, 2*version + 1}
+	inserted := item{stream, 2*version + windowSize}
+	updated := item{stream, 2*version + windowSize + 1}
 	type statement struct {
 		rowCount   int64
 		sql        string

@@ -68,7 +68,8 @@ func (c *Client) Decommission(ctx context.Context, storeIDs []uint32, progress P
 		}
 		replicaCount, isRemoved, err := inspectDecommission(view.Topology, storeIDs)
 		total = max(total, replicaCount)
-		if progress.report("moving replicas", total-replicaCount, total); isRemoved || err != nil {
+		progress.report("moving replicas", total-replicaCount, total)
+		if isRemoved || err != nil {
 			return err
 		}
 		if err := wait.Sleep(ctx, 4*pollInterval); err != nil {

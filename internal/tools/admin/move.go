@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxMovesPerWave leaves room in meta for the balancer and for other commands.
+	// maxMovesPerWave leaves capacity in meta for the balancer and for other commands.
 	maxMovesPerWave = state.MaxActiveMoves / 2
 	maxSpansPerMove = 128
 	// moveStallTimeout is how long moves may keep being cancelled before MoveRanges gives up.
@@ -93,7 +93,8 @@ func (c *Client) MoveRanges(ctx context.Context, targets []rangemap.Range, progr
 		previousCount := len(pending)
 		pending = slices.DeleteFunc(pending, func(target rangemap.Range) bool { return !wave.add(view, target) })
 		doneCount := len(targets) - len(pending)
-		if progress.report("moving ranges", doneCount, len(targets)); len(pending) == 0 {
+		progress.report("moving ranges", doneCount, len(targets))
+		if len(pending) == 0 {
 			return nil
 		}
 		if i := slices.IndexFunc(pending, func(target rangemap.Range) bool { return view.Topology.GetGroup(target.GroupID) == nil }); i >= 0 {
@@ -119,7 +120,7 @@ type moveWave struct {
 	open map[[2]uint32]*storepb.Move
 }
 
-// add adds the parts of target that another group owns, if there is room, and reports whether there are any.
+// add adds the parts of target that another group owns, if the wave has capacity, and reports whether there are any.
 func (w *moveWave) add(view *feed.View, target rangemap.Range) (isPending bool) {
 	for current := range view.Ranges.Clip(target.Start, target.End) {
 		if current.GroupID == target.GroupID {

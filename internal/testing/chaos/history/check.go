@@ -106,7 +106,8 @@ func (c *checker) checkReadsAreCommitted() {
 				unexplainedVersions[stream] = map[int64]bool{}
 			}
 			if seen := unexplainedVersions[stream]; !seen[version] {
-				if seen[version] = true; len(seen) > countFunc(c.attempts[write{stream, AnyVersion}], hasBegun) {
+				seen[version] = true
+				if len(seen) > countFunc(c.attempts[write{stream, AnyVersion}], hasBegun) {
 					c.report(Snapshot, event, fmt.Sprintf("stream %d was read at version %d, which no client had committed", stream, version))
 				}
 			}

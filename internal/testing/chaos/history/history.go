@@ -154,7 +154,8 @@ func (h *History) WriteFile(path string) error {
 	buffer := bufio.NewWriter(file)
 	encoder := json.NewEncoder(buffer)
 	for _, event := range h.GetEvents() {
-		if err = encoder.Encode(event); err != nil {
+		err = encoder.Encode(event)
+		if err != nil {
 			break
 		}
 	}

@@ -41,7 +41,9 @@ func (n *Network) AddProcess(name, address string) (proxyAddress string, err err
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.namesByAddress == nil {
-		n.namesByAddress, n.tunnels, n.changed = map[string]string{}, map[*tunnel]struct{}{}, make(chan struct{})
+		n.namesByAddress = map[string]string{}
+		n.tunnels = map[*tunnel]struct{}{}
+		n.changed = make(chan struct{})
 	}
 	n.namesByAddress[address] = name
 	n.listeners = append(n.listeners, listener)
