@@ -124,8 +124,11 @@ Not explained:
 
 - For about three minutes of the fault run, all gateways had a late second together every 5 to 10 s. A later trace of the
   meta leader showed no pause over 7 ms, and by then the pattern was gone.
-- During the load, the groups of a few copysets had no leader for over 15 s. Each time it was one copyset, so skew is the
-  likely cause, such as the largest seller's 3 million entries in one range.
+
+During the load, writes to a few copysets failed with "no leader", one copyset at a time. The code of that version shows a
+path that needs no lost leader: a store whose compactions were behind refused bulk writes with the code for "not the leader",
+and the gateway gave up at its timeout. All groups of a copyset share one leader, and skew, such as the largest seller's
+3 million entries in one range, overloads one. The fleet's logs are gone, so this is inferred. Overload is now a reply of its own.
 
 The log of the fault run's writes was checked only after later runs had updated the same orders, so that check failed on
 updated orders and shows nothing. Durability at this scale rests on the driver's checks during the run and on the first fleet's power loss.

@@ -82,3 +82,22 @@ on a machine at load 100:
 
 Without branches the processor cannot speculate past a cache miss, so the large map gained nothing; the sparse level is
 there to limit those misses. The noise is too large to rank the three at that size.
+
+## New stores
+
+Three stores with 2 million orders became nine, under `peak` at 1,500 reads/s through three gateways. One run each, on a busy
+machine, at 122 and 142 s after the start of the new stores:
+
+| Version | Data per store, against the mean | Reads of the busiest store, against its zone's mean |
+| --- | --- | --- |
+| "Busy" judged by the mean load of a group instead of the sum, and a tolerance of 20% | -18% to +14% | +29% to +57% |
+| Whole ranges move until groups differ by 4%, chosen by load per byte (chosen) | -5% to +5% | +9% to +21% |
+
+The two parts of the second change were not measured apart. Balancing finished within 62 s in both runs.
+
+## Sizes after a change of leader
+
+Scanning 1 MiB/s for the whole cluster would take days for 400,000 ranges. Logging the sizes in meta was not built: settled ranges
+are measured from the indexes of their files, and imported ones need measuring anyway. Each group is asked for batches of about
+100 ms, with pauses that keep a store under a tenth of a core. 40,029 ranges on 30 stores of one busy machine took under 150 s,
+although they were so small (17 KB) that each was read.

@@ -34,3 +34,13 @@ applies and serves reads, so a leader has little extra work, while three leaders
 With the real code on a simulated clock (1 ms network, no data), 300 stores created 1,200 groups in 1.2 s, recovered from
 a full restart in 0.9 s, and repaired 10 lost stores in 2.2 s beyond the delay (`TestFleetRecovers -fleet-stores 300`).
 One idle planning round for 1,000 stores and 4,000 groups took 7 ms on a loaded machine; it runs twice a second.
+
+## Groups sized by their data
+
+With one group per store, a lost store among 30 had three replicas and one sender. The count now reaches four per store at 28
+stores instead of 200. A large replica goes to an idle store rather than the emptiest, so an emptied store's twelve replicas are
+rebuilt at once on ten receivers. Balancing later copies them back, which doubles the bytes but not the time without redundancy.
+
+The first rule for data doubled the groups above a mean of 2 GiB. It was wrong: after an import of 13 GB per store on six stores,
+6 groups became 24, three quarters of the data began to move, and pages had a p99 of 290 ms. Six stores have one receiver per zone,
+so no repair could have gained from it. The threshold is now 16 GiB.
