@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
 
@@ -59,6 +60,8 @@ type Cache struct {
 	// Frames are taken from memory in order, so that only the used part of it is resident.
 	memory     []byte
 	frameCount atomic.Uint32
+	// growth is nil if there are several cores.
+	growth *growthPacer
 }
 
 // New returns a cache of about size bytes.
@@ -68,7 +71,11 @@ func New(size int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for the page cache: %w", size, err)
 	}
-	return &Cache{sets: make([]set, setCount), memory: memory}, nil
+	c := &Cache{sets: make([]set, setCount), memory: memory}
+	if machine.GetCoreCount() == 1 {
+		c.growth = &growthPacer{}
+	}
+	return c, nil
 }
 
 // Close releases the memory. The cache must not be in use.
@@ -151,23 +158,38 @@ func (c *Cache) putUnit(k key, data []byte, isScan bool) {
 	if k.findWayLocked() >= 0 {
 		return
 	}
-	index := int(s.usedCount)
-	if index < wayCount {
-		s.ways[index].frame = c.frameCount.Add(1) - 1
-		s.usedCount++
-	} else {
-		index = s.chooseVictim(isScan)
-	}
-	if index < 0 {
+	if s.usedCount < wayCount {
+		c.addWayLocked(k, data, isScan)
 		return
 	}
-	s.hashes[index] = k.hash
-	victim := &s.ways[index]
-	victim.tag, s.ages[index] = k.tag, insertedAge
+	victim := s.chooseVictim(isScan)
+	if victim >= 0 {
+		c.fillWayLocked(k, victim, data, isScan)
+	}
+}
+
+func (c *Cache) addWayLocked(k key, data []byte, isScan bool) {
+	if c.growth != nil && c.frameCount.Load() >= unpacedFrameCount {
+		start := monotonic.Now()
+		if !c.growth.mayGrow(start) {
+			return
+		}
+		defer func() { c.growth.recordGrowth(start, monotonic.Now()) }()
+	}
+	index := int(k.set.usedCount)
+	k.set.usedCount++
+	k.set.ways[index].frame = c.frameCount.Add(1) - 1
+	c.fillWayLocked(k, index, data, isScan)
+}
+
+func (c *Cache) fillWayLocked(k key, index int, data []byte, isScan bool) {
+	s := k.set
+	s.hashes[index], s.ways[index].tag = k.hash, k.tag
+	s.ages[index] = insertedAge
 	if isScan {
 		s.ages[index] = scannedAge
 	}
-	copy(c.getFrame(victim), data)
+	copy(c.getFrame(&s.ways[index]), data)
 }
 
 // chooseVictim returns the index of the oldest way, or -1 if a scan may not replace it. Equal ways take turns.

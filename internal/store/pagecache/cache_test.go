@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,5 +99,20 @@ func TestUnitsOfDeletedFilesAreReclaimed(t *testing.T) {
 			readUnits(cache, 2, unitCapacity/2, isScan)
 		}
 		require.Greater(t, readUnits(cache, 2, unitCapacity/2, isScan), 0.9)
+	}
+}
+
+func TestGrowthTakesBoundedShareOfTime(t *testing.T) {
+	const arrivalInterval, arrivalCount = 40 * time.Microsecond, 100_000
+	for faultTime, expectedShare := range map[time.Duration]float64{time.Microsecond: 1, 20 * time.Microsecond: 0.2} {
+		var pacer growthPacer
+		frameCount := 0
+		for now := time.Duration(0); now < arrivalCount*arrivalInterval; now += arrivalInterval {
+			if pacer.mayGrow(now) {
+				pacer.recordGrowth(now, now+faultTime)
+				frameCount++
+			}
+		}
+		require.InDelta(t, expectedShare, float64(frameCount)/arrivalCount, 0.01)
 	}
 }
