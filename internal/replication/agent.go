@@ -18,7 +18,9 @@ func (r *Replica) buildReport() *replicationpb.ReplicaReport {
 	report := &replicationpb.ReplicaReport{
 		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
 		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
-		StaleReplicaId: r.staleReplicaID.Load(),
+	}
+	if stale := r.stale.Load(); stale != nil {
+		report.StaleReplicaId, report.CopiedIndex = stale.replicaID, stale.copiedIndex
 	}
 	term, members := r.AppendMembers(nil)
 	for _, voter := range members {

@@ -53,7 +53,8 @@ func (h *Host) executeControl(request *replicationpb.ControlRequest) error {
 			return replica.member.form(request.GetMembership())
 		}
 	case replicationpb.ControlRequest_ACTION_REMOVE:
-		if isAddressee && replica.member.getMinEpoch() <= request.GetEpoch() && replica.assignment.Load().GetRecordVersion() <= request.GetRecordVersion() {
+		if isAddressee && getLastPosition(replica.log).Index <= request.GetMaxIndex() &&
+			replica.member.getMinEpoch() <= request.GetEpoch() && replica.assignment.Load().GetRecordVersion() <= request.GetRecordVersion() {
 			err := h.removeReplica(replica)
 			h.stopOnError(err)
 			return err

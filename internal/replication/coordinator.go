@@ -136,11 +136,11 @@ func (c *Coordinator) formFrom(ctx context.Context, groupID uint32, source Respo
 	return err
 }
 
-// Remove deletes a replica that record does not name, unless it knows of a later record.
-func (c *Coordinator) Remove(ctx context.Context, node Node, record *replicationpb.GroupRecord, replicaID uint64) error {
+// Remove deletes a replica, unless it knows of a later record or has an entry above maxIndex.
+func (c *Coordinator) Remove(ctx context.Context, node Node, record *replicationpb.GroupRecord, replicaID, maxIndex uint64) error {
 	_, err := c.call(ctx, node, &replicationpb.ControlRequest{
 		Action: replicationpb.ControlRequest_ACTION_REMOVE, GroupId: record.GetId(), ReplicaId: replicaID,
-		Epoch: record.GetEpoch(), RecordVersion: record.GetVersion(),
+		Epoch: record.GetEpoch(), RecordVersion: record.GetVersion(), MaxIndex: maxIndex,
 	})
 	return err
 }

@@ -66,8 +66,8 @@ func TestExhaustedFollowerGetsEntriesOnlyIfAQuorumNeedsIt(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		before := getReplica(followers[0], 1).GetAppliedPosition()
 		c.writeValues(1, 3)
-		time.Sleep(2 * time.Second)
-		assert.Equal(t, before, getReplica(followers[0], 1).GetAppliedPosition())
+		assert.False(t, getReplica(followers[0], 1).TryApply(getReplica(c.findLeaderMachine(1), 1).GetAppliedPosition()))
+		assert.True(t, before.Covers(followers[0].disk.getMachine(1).GetAppliedPosition()))
 		c.crash(followers[1])
 		c.writeValues(1, 1)
 		c.start(followers[1])
@@ -89,17 +89,15 @@ func TestSnapshotThatDoesNotFitIsRefused(t *testing.T) {
 	})
 }
 
-func TestReplicaThatCannotCatchUpIsReportedAsStale(t *testing.T) {
+func TestReplicaThatCannotCatchUpIsCopiedAgain(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
-		getStaleID := func() uint64 { return leader.process.Load().host.BuildReport().GetReplicas()[0].GetStaleReplicaId() }
-		followers[0].disk.usedPercent.Store(99)
-		time.Sleep(3 * time.Second)
-		assert.Zero(t, getStaleID(), "the replica has every entry")
+		full := c.listFollowers(1)[0].disk
+		full.usedPercent.Store(99)
+		time.Sleep(5 * time.Second)
+		assert.Zero(t, c.counters.wipeCount.Load(), "the replica has every entry")
 		c.writeValues(1, 1)
-		time.Sleep(time.Second)
-		replicaID, _ := getReplica(followers[0], 1).GetWitness()
-		assert.Equal(t, replicaID, getStaleID())
-		followers[0].disk.usedPercent.Store(0)
+		time.Sleep(5 * time.Second)
+		assert.Positive(t, c.counters.wipeCount.Load())
+		full.usedPercent.Store(0)
 	})
 }

@@ -72,27 +72,25 @@ func (m *member) withholdsEntries(follower *peer) bool {
 	})
 }
 
-// findStaleReplica returns the ID for ReplicaReport.StaleReplicaId, or 0.
-func (m *member) findStaleReplica() uint64 {
+// staleReplica is a member that cannot catch up for lack of space. All other voters have the log up to copiedIndex.
+type staleReplica struct{ replicaID, copiedIndex uint64 }
+
+func (m *member) findStaleReplica() *staleReplica {
 	peers := m.configuration.peers
 	index := slices.IndexFunc(peers, m.cannotCatchUp)
 	if index < 0 {
-		return 0
+		return nil
 	}
-	stale := peers[index]
-	// An earlier incarnation on the same disk may have acknowledged more.
-	heldIndex, copiedIndex := m.leading.inheritedIndex, m.committed.Index
+	stale, copiedIndex := peers[index], m.committed.Index
 	for _, other := range peers {
-		if other.node.ID == stale.node.ID {
-			heldIndex = max(heldIndex, m.getMatchIndex(other))
-		} else if !other.isLearner {
+		if other.node.ID != stale.node.ID && !other.isLearner {
 			copiedIndex = min(copiedIndex, m.getMatchIndex(other))
 		}
 	}
-	if copiedIndex <= heldIndex {
-		return 0
+	if copiedIndex <= m.getMatchIndex(stale) {
+		return nil
 	}
-	return stale.replicaID
+	return &staleReplica{stale.replicaID, copiedIndex}
 }
 
 func (m *member) cannotCatchUp(follower *peer) bool {

@@ -68,7 +68,7 @@ func (m *member) establishLeadership() {
 
 func (m *member) endLeadership(ended *leadership) {
 	ended.cancel()
-	m.staleReplicaID.Store(0)
+	m.stale.Store(nil)
 	m.reads.setTerm(0)
 	m.proposals.failAll(ErrOutcomeUnknown)
 	m.leaderContactTick.Store(m.host.tick.Load())
@@ -87,7 +87,7 @@ func (m *member) handleLeaderTick() {
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
 	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
 	m.handleRoundTick()
-	m.staleReplicaID.Store(m.findStaleReplica())
+	m.stale.Store(m.findStaleReplica())
 	for _, follower := range m.configuration.peers {
 		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil && !m.withholdsEntries(follower)
 		if follower.hasLog.Swap(hasLog) != hasLog {

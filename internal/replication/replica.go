@@ -23,7 +23,7 @@ type Replica struct {
 	// processedIndex is the committed index up to which configuration changes
 	// are reflected in status.
 	processedIndex atomic.Uint64
-	staleReplicaID atomic.Uint64
+	stale          atomic.Pointer[staleReplica]
 
 	isDamaged atomic.Bool
 	idleness  idleness

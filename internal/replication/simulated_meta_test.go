@@ -127,7 +127,9 @@ func (d *metaDirectory) ListGroups() []*replicationpb.GroupRecord {
 
 func (*metaDirectory) GetGroupBytes(uint32) uint64 { return 0 }
 
-func (*metaDirectory) GetDiskUsage(uint32) diskspace.Usage { return diskspace.Usage{} }
+func (*metaDirectory) GetDiskUsage(uint32) diskspace.Usage {
+	return diskspace.Usage{CapacityBytes: 1 << 30, AvailableBytes: 1 << 30}
+}
 
 func (d *metaDirectory) GetRequiredPosition(groupID uint32) replication.Position {
 	required, _ := d.getCommits(groupID)

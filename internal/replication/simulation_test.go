@@ -94,7 +94,7 @@ func (e *episode) chooseMachine() *machine {
 
 func (e *episode) injectFault() {
 	victim := e.chooseMachine()
-	switch e.random.IntN(16) {
+	switch e.random.IntN(17) {
 	case 0:
 		e.crash(victim)
 	case 1, 2:
@@ -135,6 +135,11 @@ func (e *episode) injectFault() {
 			e.isolate(e.metas[i], true, e.random.IntN(2) == 0)
 		}
 		time.Sleep(1900 * time.Millisecond)
+	case 13:
+		for _, store := range e.listStores() {
+			store.disk.usedPercent.Store(90 + e.random.Uint64N(10))
+		}
+		time.Sleep(2 * time.Second)
 	default:
 		e.heal()
 	}
@@ -166,6 +171,7 @@ func (e *episode) heal() {
 	e.network.Heal()
 	for _, m := range e.listMachines() {
 		m.disk.syncDelay.Store(0)
+		m.disk.usedPercent.Store(0)
 	}
 	e.start(e.listMachines()...)
 }

@@ -30,7 +30,7 @@ const (
 	ControlRequest_ACTION_FENCE ControlRequest_Action = 1
 	// Start the epoch of membership from the log of replica_id.
 	ControlRequest_ACTION_FORM ControlRequest_Action = 2
-	// Delete replica_id, unless it has seen a later epoch or record_version.
+	// Delete replica_id, unless it has seen a later epoch or record_version, or has an entry above max_index.
 	ControlRequest_ACTION_REMOVE ControlRequest_Action = 3
 )
 
@@ -652,6 +652,7 @@ type ControlRequest struct {
 	ReplicaId     uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Membership    *Membership            `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	RecordVersion uint64                 `protobuf:"varint,8,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	MaxIndex      uint64                 `protobuf:"varint,9,opt,name=max_index,json=maxIndex,proto3" json:"max_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +739,13 @@ func (x *ControlRequest) GetMembership() *Membership {
 func (x *ControlRequest) GetRecordVersion() uint64 {
 	if x != nil {
 		return x.RecordVersion
+	}
+	return 0
+}
+
+func (x *ControlRequest) GetMaxIndex() uint64 {
+	if x != nil {
+		return x.MaxIndex
 	}
 	return 0
 }
@@ -887,7 +895,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x12I\n" +
 	"\x10committed_change\x18\n" +
-	" \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xb1\x03\n" +
+	" \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xce\x03\n" +
 	"\x0eControlRequest\x12@\n" +
 	"\x06action\x18\x01 \x01(\x0e2(.ordex.replication.ControlRequest.ActionR\x06action\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
@@ -899,7 +907,8 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x12%\n" +
-	"\x0erecord_version\x18\b \x01(\x04R\rrecordVersion\"R\n" +
+	"\x0erecord_version\x18\b \x01(\x04R\rrecordVersion\x12\x1b\n" +
+	"\tmax_index\x18\t \x01(\x04R\bmaxIndex\"R\n" +
 	"\x06Action\x12\x12\n" +
 	"\x0eACTION_INSPECT\x10\x00\x12\x10\n" +
 	"\fACTION_FENCE\x10\x01\x12\x0f\n" +

@@ -197,8 +197,9 @@ type ReplicaReport struct {
 	// Set by the leader: the nodes of all voters, and of those that respond and have caught up.
 	VoterNodeIds   []uint32 `protobuf:"varint,8,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
 	HealthyNodeIds []uint32 `protobuf:"varint,9,rep,packed,name=healthy_node_ids,json=healthyNodeIds,proto3" json:"healthy_node_ids,omitempty"`
-	// Set by the leader: a voter that gets no entries for lack of space, and whose whole log all others have.
+	// Set by the leader: a voter that gets no entries for lack of space, and an index that all others have.
 	StaleReplicaId uint64 `protobuf:"varint,12,opt,name=stale_replica_id,json=staleReplicaId,proto3" json:"stale_replica_id,omitempty"`
+	CopiedIndex    uint64 `protobuf:"varint,13,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -299,6 +300,13 @@ func (x *ReplicaReport) GetHealthyNodeIds() []uint32 {
 func (x *ReplicaReport) GetStaleReplicaId() uint64 {
 	if x != nil {
 		return x.StaleReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
 	}
 	return 0
 }
@@ -498,7 +506,7 @@ const file_internal_api_replicationpb_placement_proto_rawDesc = "" +
 	"is_dropped\x18\b \x01(\bR\tisDropped\"0\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd5\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf8\x02\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -510,7 +518,8 @@ const file_internal_api_replicationpb_placement_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\a \x01(\rR\fleaderNodeId\x12$\n" +
 	"\x0evoter_node_ids\x18\b \x03(\rR\fvoterNodeIds\x12(\n" +
 	"\x10healthy_node_ids\x18\t \x03(\rR\x0ehealthyNodeIds\x12(\n" +
-	"\x10stale_replica_id\x18\f \x01(\x04R\x0estaleReplicaId\"K\n" +
+	"\x10stale_replica_id\x18\f \x01(\x04R\x0estaleReplicaId\x12!\n" +
+	"\fcopied_index\x18\r \x01(\x04R\vcopiedIndex\"K\n" +
 	"\vStoreReport\x12<\n" +
 	"\breplicas\x18\x01 \x03(\v2 .ordex.replication.ReplicaReportR\breplicas\"\xf0\x01\n" +
 	"\n" +

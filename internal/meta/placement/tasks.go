@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -60,14 +61,14 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 			strays = append(strays, store)
 		}
 	}
-	obsolete := l.findStaleStore(group)
+	obsolete, maxIndex := l.findStaleStore(group), group.leader.GetCopiedIndex()
 	if (group.isHealthy() || record.GetIsDropped()) && len(strays) > 0 {
-		obsolete = strays[0]
+		obsolete, maxIndex = strays[0], math.MaxUint64
 	}
 	if obsolete != nil {
 		node, replicaID := obsolete.getNode(), observed.reports[obsolete.ID].GetReplicaId()
 		return func(ctx context.Context) (bool, error) {
-			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID) // The store reports the replica until it is gone.
+			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID, maxIndex) // The store reports the replica until it is gone.
 			return false, nil
 		}
 	}

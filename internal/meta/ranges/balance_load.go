@@ -40,7 +40,10 @@ func (p *plan) balanceLoad(indexes []*indexStatistics, hotSince map[uint32]time.
 		if r == nil || p.now.Before(r.movableAt) {
 			continue
 		}
-		destination, _ := p.chooseDestination(p.groupIDs, p.groupLoads) // Some healthy group has space.
+		destination, found := p.chooseDestination(p.groupIDs, p.groupLoads)
+		if !found {
+			return
+		}
 		switch gap := p.groupLoads[source] - p.groupLoads[destination]; {
 		case canNarrowGap(r.load, gap):
 			p.move(x, r, destination)

@@ -134,6 +134,9 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	p := newPlan(b.config, now, b.random, groupIDs, len(view.Topology.Groups), indexes)
 	p.topology = view.Topology
 	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
+	for _, groupID := range groupIDs {
+		p.isLowOnSpace[groupID] = p.isLowOnSpace[groupID] || b.cluster.isNearReserve(view.Topology.GetGroup(groupID))
+	}
 	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
 	b.scrubBudget = min(b.scrubBudget, 0) + scrubBytesPerSecond*elapsed.Seconds()
 	for _, x := range indexes {

@@ -3,6 +3,8 @@ package ranges
 import (
 	"cmp"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
 )
 
 // A disk takes no more ranges below lowSpaceShare, and gives ranges away below criticalSpaceShare. The
@@ -64,4 +66,8 @@ func (p *plan) shedData(x *indexStatistics) {
 		p.move(x, r, destination)
 		moveCount++
 	}
+}
+
+func (c Cluster) isNearReserve(group *feed.Group) bool {
+	return slices.ContainsFunc(group.StoreIds, func(storeID uint32) bool { return c.GetDiskUsage(storeID).IsNearReserve() })
 }

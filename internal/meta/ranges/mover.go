@@ -147,10 +147,8 @@ func (r *moveRunner) decide(ctx context.Context) error {
 }
 
 func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
-	for _, storeID := range r.cluster.Machine.GetView().Topology.GetGroup(r.move.DestinationGroupId).StoreIds {
-		if r.cluster.GetDiskUsage(storeID).IsNearReserve() {
-			return nil, fmt.Errorf("the disk of store %d is near its reserve", storeID)
-		}
+	if r.cluster.isNearReserve(r.cluster.Machine.GetView().Topology.GetGroup(r.move.DestinationGroupId)) {
+		return nil, fmt.Errorf("a disk of group %d is near its reserve", r.move.DestinationGroupId)
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()

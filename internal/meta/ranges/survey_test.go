@@ -73,3 +73,11 @@ func TestSmallImportedIndexIsLeftAlone(t *testing.T) {
 	s.end = rowCount
 	s.requireCalm(100, nil)
 }
+
+func TestNoRangeMovesWhileAllDisksAreNearTheirReserve(t *testing.T) {
+	s := newSimulation(t, 2)
+	s.usedDiskShares = map[uint32]float64{1: 0.999, 2: 0.999}
+	s.load(200 * rowsPerMiB)
+	s.run(100, nil)
+	require.Zero(t, s.movedRows)
+}
