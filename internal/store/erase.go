@@ -27,17 +27,17 @@ func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest)
 			return nil, fmt.Errorf("erase in group %d: %w", reference.GroupId, err)
 		}
 	}
-	unlisted := s.listUnlistedFiles()
+	unlisted := s.omitListed(s.files.ListChecksums())
 	err := errors.Join(s.host.PurgeLog(ctx), s.engine.ReleaseUnlisted(), s.db.Purge(ctx))
 	for err == nil && s.files.EndGrace(unlisted) > 0 {
 		err = errors.Join(s.files.RemoveUnreferenced(time.Now()), wait.Sleep(ctx, erasePollInterval))
+		unlisted = s.omitListed(unlisted)
 	}
 	// This call waits for a removal that another goroutine has begun.
 	return &storepb.EraseReply{}, errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
 }
 
-func (s *server) listUnlistedFiles() []segment.Checksum {
-	present := s.files.ListChecksums()
+func (s *server) omitListed(checksums []segment.Checksum) []segment.Checksum {
 	listed := s.engine.ListFiles()
-	return slices.DeleteFunc(present, func(checksum segment.Checksum) bool { return listed[checksum] })
+	return slices.DeleteFunc(checksums, func(checksum segment.Checksum) bool { return listed[checksum] })
 }

@@ -130,8 +130,8 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 					_ = db.checkRead(err)
 				}
 			},
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.pacer.urgentCount.Add(1) },
-			WriteStallEnd:   func() { db.pacer.urgentCount.Add(-1) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.pacer.waitingWriterCount.Add(1) },
+			WriteStallEnd:   func() { db.pacer.waitingWriterCount.Add(-1) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.damaged.add(info.Path, info.Details) },
 		},
 	}
@@ -224,8 +224,8 @@ func (db *DB) Flush() error {
 
 // WaitForCapacity blocks while compactions are behind.
 func (db *DB) WaitForCapacity(ctx context.Context) error {
-	db.pacer.urgentCount.Add(1)
-	defer db.pacer.urgentCount.Add(-1)
+	db.pacer.waitingWriterCount.Add(1)
+	defer db.pacer.waitingWriterCount.Add(-1)
 	for limit := db.scheduler.getThrottleSublevels(); db.isBacklogged(limit); {
 		select {
 		case <-ctx.Done():

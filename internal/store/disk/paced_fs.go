@@ -47,7 +47,7 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	switch p := f.task.pacer; {
-	case p.urgentCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
+	case p.waitingWriterCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
 	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
 		f.task.pauseAfter(longSlice, pacePause)
 	default:

@@ -40,8 +40,8 @@ type pacer struct {
 	sampledCount, sampledAt, servingUntil atomic.Int64
 	wasSampleBusy                         atomic.Bool
 	copyLimiter                           *rate.Limiter
-	// urgentCount is the number of writers that wait for flushes or compactions.
-	urgentCount atomic.Int32
+	// waitingWriterCount is the number of writers that wait for flushes or compactions.
+	waitingWriterCount atomic.Int32
 
 	sharedMutex sync.Mutex
 	shared      TaskPacer

@@ -140,9 +140,13 @@ func (c *client) incrementCounter(ctx context.Context, event *history.Event) err
 	return nil
 }
 
-// claimName inserts a unique name that all clients try in the same 100 ms.
+// claimName inserts a unique name that all clients try in the same 100 ms, or an earlier one, which may have settled.
 func (c *client) claimName(ctx context.Context, event *history.Event) error {
-	event.Claim = &history.Claim{ID: scatter(c.claimCount.Add(1)), Name: scatter(int64(event.Start / (100 * time.Millisecond)))}
+	interval := int64(event.Start / (100 * time.Millisecond))
+	if c.random.IntN(3) == 0 {
+		interval = c.random.Int64N(interval + 1)
+	}
+	event.Claim = &history.Claim{ID: scatter(c.claimCount.Add(1)), Name: scatter(interval)}
 	event.CommitStart = event.Start
 	return c.executeExactly(ctx, event, 1, `INSERT INTO chaos_claims VALUES ($1, $2)`, event.Claim.ID, event.Claim.Name)
 }

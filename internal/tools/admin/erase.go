@@ -19,10 +19,31 @@ func (c *Client) Erase(ctx context.Context, progress Progress) error {
 	if err != nil {
 		return err
 	}
-	timestamp := view.Timestamp
+	// A move or a new replica can take rows from a store that has not finished to one that has.
+	for erased := ""; ; {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		moveIDs, err := c.listMoves(ctx)
+		placement := fmt.Sprint(status.CompletedMoveCount, moveIDs)
+		for _, group := range status.Groups {
+			placement += fmt.Sprint(group.StoreIDs)
+		}
+		if err != nil || placement == erased {
+			return err
+		}
+		if err := c.eraseOnStores(ctx, view.Timestamp, progress); err != nil {
+			return err
+		}
+		erased = placement
+	}
+}
+
+func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress Progress) error {
 	const stage = "waiting for older snapshots and moves"
 	progress.report(stage, 0, 1)
-	view, err = c.waitUntilUnreadable(ctx, timestamp)
+	view, err := c.waitUntilUnreadable(ctx, timestamp)
 	if err != nil {
 		return err
 	}
