@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
@@ -66,4 +67,21 @@ func TestImportSurvivesLossOfRuns(t *testing.T) {
 			f.expectRows(2000)
 		})
 	}
+}
+
+func TestImportRestartsWithoutLostStore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1})
+	f := newFixture(t, c, notesDefinition)
+	f.options.ConnectionCount = 1
+	input, err := f.scanContents(formatRows(0, 100), formatRows(100, 200))
+	require.NoError(t, err)
+	interceptPart(input, 1, func() error {
+		c.Stores[0].Kill()
+		return nil
+	})
+	result, err := Run(t.Context(), f.options, input)
+	require.NoError(t, err)
+	require.Positive(t, result.RetryCount)
+	f.expectRows(200)
 }
