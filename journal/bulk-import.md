@@ -78,7 +78,7 @@ p99 of `newest` on three one-core stores, as a multiple of the same round withou
 
 Files are named by their checksum, so an incremental backup is a full one that skips the files that exist. After 1% of the orders and
 line items changed it wrote 1.1% of the first. A minute later it wrote 24%, because the stores had merged the two indexes, in which a
-changed row counts twice.
+changed row counts twice. Idle stores no longer merge so small a change, and that backup now writes 256 KiB.
 
 Keys hold their index ID, so a restore under new IDs must rewrite every file: 1.04 µs a row against 0.23. It therefore keeps the IDs
 that the cluster has never used. Ranges with a delta are still rewritten, since an extent has only one file.
