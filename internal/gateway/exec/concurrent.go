@@ -8,6 +8,8 @@ import (
 
 const (
 	maxTaskCount = 1024
+	// After tasksPerBatch tasks their requests are sent, so that the stores work while the others run.
+	tasksPerBatch = 128
 	// maxRetainedTaskCount bounds the tasks and expansions that an idle, reusable query keeps.
 	maxRetainedTaskCount = 64
 	// maxRetainedTaskPositions bounds the buffer that a lookup keeps between two tasks.
@@ -205,6 +207,9 @@ func (c *concurrentExpand) speculate(firstIndex int) {
 	b.isSpeculative = true
 	for i := firstIndex; i < min(len(c.tasks), c.headIndex+c.runLimit); i++ {
 		c.holdRows(i)
+		if q := c.query; (i+1)%tasksPerBatch == 0 && !q.isConcurrent {
+			q.startSharedBatches()
+		}
 		if b.refusalCount > refusalCount {
 			b.refusalCount = refusalCount
 			c.abandonTasks(i)

@@ -3,6 +3,9 @@ package exec
 // memoEntryBytes is the memory of a memoEntry besides its key and its rows.
 const memoEntryBytes = 192
 
+// After maxMemoMissCount misses in a row, only one input in memoSampleInterval is recorded.
+const maxMemoMissCount, memoSampleInterval = 4096, 16
+
 // memoEntry has the rows of a plan.Nested for one value of the slots that it reads.
 type memoEntry struct {
 	rows rowBuffer
@@ -15,22 +18,27 @@ type memoTable struct {
 	account *account
 	entries map[string]*memoEntry
 	key     []byte
+	// missCount is the number of inputs since the last one that was found.
+	missCount int
 }
 
 // tryReserve empties a full table, since later input rows tend to repeat the recent keys.
 func (t *memoTable) tryReserve(byteCount int) bool {
 	a := t.account
 	if a.usedBytes+byteCount > a.budget.limitBytes/8 || !a.tryGrow(byteCount) {
-		t.close()
+		t.discardReadAhead()
 		return false
 	}
 	a.add(byteCount)
 	return true
 }
 
-func (t *memoTable) discardReadAhead() { t.close() }
-
 func (t *memoTable) close() {
+	t.discardReadAhead()
+	t.missCount = 0
+}
+
+func (t *memoTable) discardReadAhead() {
 	for _, entry := range t.entries {
 		entry.isRecording = false
 	}
@@ -59,10 +67,12 @@ func (m *memoExpansion) start() error {
 	}
 	m.entry, m.emittedCount = t.entries[string(t.key)], 0
 	if m.entry != nil && (m.entry.isComplete || m.entry.isRecording) {
+		t.missCount = 0
 		return nil
 	}
 	m.entry = nil
-	if t.tryReserve(len(t.key) + memoEntryBytes) {
+	t.missCount++
+	if (t.missCount < maxMemoMissCount || t.missCount%memoSampleInterval == 0) && t.tryReserve(len(t.key)+memoEntryBytes) {
 		if t.entries == nil {
 			t.entries = map[string]*memoEntry{}
 		}

@@ -24,7 +24,13 @@ type sortPrefix struct {
 // trySortByPrefixes sorts a large run if there is spare memory for its prefixes.
 func (s *sorter) trySortByPrefixes() bool {
 	byteCount := len(s.order) * int(unsafe.Sizeof(sortPrefix{}))
-	if len(s.order) < minPrefixSortCount || !s.account.tryGrow(byteCount) {
+	if len(s.order) < minPrefixSortCount {
+		return false
+	}
+	if !s.account.tryGrow(byteCount) {
+		s.query.budget.releaseUnusedCapacity()
+	}
+	if !s.account.tryGrow(byteCount) {
 		return false
 	}
 	s.account.add(byteCount)
