@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-// capacityStepBytes is the unit in which a stage draws on the pool.
+// capacityStepBytes is the unit in which a stage draws on the pool, unless the budget is small.
 const capacityStepBytes = 64 << 10
 
 // errSpeculationRefused ends a speculative task. It never reaches a client, since the task starts again.
@@ -72,7 +72,7 @@ func (m *stageMemory) tryAddStep(byteCount int, priority Priority) bool {
 	if missingBytes <= 0 {
 		return true
 	}
-	stepBytes := min(max(missingBytes, capacityStepBytes), m.budget.limitBytes-m.budget.capacityBytes)
+	stepBytes := min(max(missingBytes, min(capacityStepBytes, m.budget.limitBytes/64)), m.budget.limitBytes-m.budget.capacityBytes)
 	if stepBytes < missingBytes || !m.budget.pool.TryReserve(priority, stepBytes) {
 		return false
 	}

@@ -265,6 +265,7 @@ func (a *alternativesExpansion) findOnlyScan() (scan *branch) {
 // eliminateBranch replaces the only running branch. It returns cause if no other is left.
 func (a *alternativesExpansion) eliminateBranch(b *branch, cause error) error {
 	a.stopBranch(b, branchEliminated)
+	a.query.budget.releaseUnusedCapacity()
 	if a.countBranches(branchWaiting) > 0 {
 		a.grantKeys()
 		return nil

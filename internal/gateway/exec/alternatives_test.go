@@ -49,6 +49,7 @@ func TestOrdinaryPageStartsOnlyThePreferredPlan(t *testing.T) {
 func TestCompetingPlansOfManyRowsShareTheirRoundTrips(t *testing.T) {
 	const outerRowCount, bestCost = 300, 40
 	d := newDoubleRead(t, 5000, getSmallPayload)
+	d.storage.hasFixedLatency = true
 	step, result := d.newCompetingScans(5000, bestCost)
 	rows, err := d.run(d.compile([]plan.Step{&plan.Values{Rows: make([][]expr.Expr, outerRowCount)}, step}, result), Options{})
 	require.NoError(t, err)

@@ -18,6 +18,10 @@ func (f *fetcher) newContinuations(sizer *pageSizer, maxCount int) continuations
 // getContinuationBytes returns the byte cap of one of many unfinished positions.
 func (f *fetcher) getContinuationBytes(member *position, sizer *pageSizer) int {
 	capBytes := (2*f.replyBytes + 256) << min(2*member.pageCount+min(member.pageCount, 1), 12)
+	if member.pageCount > 0 && sizer.firstRowLimit > 0 {
+		entryBytes := max(f.replyBytes/sizer.firstRowLimit, len(member.start))
+		capBytes = min(capBytes, 2*entryBytes*sizer.getRowLimit(member))
+	}
 	return max(min(capBytes, sizer.spanByteLimit), int(member.neededBytes))
 }
 

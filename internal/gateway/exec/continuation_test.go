@@ -111,7 +111,8 @@ func TestMergesOfManyRowsShareTheirRequests(t *testing.T) {
 	merge, ids := f.newLookup(secondaryLayout, f.parent, 3, idColumn)
 	merge.Merge = true
 	f.requireReferenceResult([]plan.Step{f.parents, &plan.Nested{Steps: []plan.Step{merge, newLimit(5)}}}, Options{}, ids[0])
-	require.LessOrEqual(t, f.storage.batchCount, 3)
+	require.Equal(t, 1, f.storage.roundTripCount)
+	require.LessOrEqual(t, f.storage.batchCount, 5)
 }
 
 func TestMemoizedSubqueryRunsOncePerKey(t *testing.T) {

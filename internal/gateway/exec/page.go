@@ -40,6 +40,8 @@ type batch struct {
 	options                             kv.ReadOptions
 	isStarted                           bool
 	pageCount, itemCount, reservedBytes int
+	// expectedKeyCount counts the points and the row limits of the spans.
+	expectedKeyCount int
 	// unusedBytes sums the caps of the settled pages less their replies.
 	unsettledPageCount, unusedBytes int
 	// roundTripNumber is 1 + the highest number among the batches that had completed when it started.
@@ -94,6 +96,7 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 	isShared := q.isConcurrent && (q.budget.isSpeculative || p.positions[0].stallCount < maxStallCount)
 	b := f.getBatch(len(p.positions), isShared)
 	b.pageCount++
+	b.expectedKeyCount += len(p.positions) - p.spanCount
 	b.unsettledPageCount++
 	b.reservedBytes += p.keyBytes + p.capBytes
 	b.options.MaxBytes += p.capBytes
@@ -106,9 +109,14 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 		p.meter.charge(p.chargedKeyCount, p.chargedKeyCount-len(p.positions))
 	}
 	f.addItems(p, sizer)
-	if !isShared {
-		b.start()
+	if isShared && b.expectedKeyCount < maxChunkPositions {
+		return nil
 	}
+	if isShared {
+		// A store ends a request after some thousand keys, and the rest would need another round trip.
+		f.sharedBatch = nil
+	}
+	b.start()
 	return nil
 }
 
@@ -150,7 +158,9 @@ func (f *fetcher) addItems(p *page, sizer *pageSizer) {
 	for index, member := range p.positions {
 		member.state, member.page = positionRequested, p
 		if member.end != nil {
-			b.AddSpan(member.start, member.end, sizer.getRowLimit(member))
+			rowLimit := sizer.getRowLimit(member)
+			b.expectedKeyCount += rowLimit
+			b.AddSpan(member.start, member.end, rowLimit)
 		} else if earlier := f.findEqualPoint(p, index); earlier >= 0 {
 			p.itemIndexes = append(p.itemIndexes, p.itemIndexes[earlier])
 			continue

@@ -31,6 +31,7 @@ func TestShortCampaign(t *testing.T) {
 	require.Empty(t, result.FailedSeeds)
 	require.Equal(t, 3, result.RunCount)
 	require.Positive(t, result.MoveCount)
+	require.Positive(t, result.PlanChangeCount)
 }
 
 func TestServiceContinuesWithAHealthyMajority(t *testing.T) {

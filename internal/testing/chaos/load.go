@@ -27,6 +27,7 @@ var (
 	transactionAction = action{name: "read_transaction", run: (*client).readInTransaction, timeout: longTimeout}
 	scanAction        = action{name: "scan", run: (*client).scanItems, timeout: longTimeout}
 	exportAction      = action{name: "export", run: (*client).exportItems, timeout: longTimeout}
+	competeAction     = action{name: "competing_plans", run: (*client).readWithCompetingPlans, timeout: longTimeout}
 	sortAction        = action{name: "oversized_sort", run: (*client).sortBeyondBudget, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.OutOfMemory}}
 	readBatchAction   = action{name: "read_batch", run: (*client).readBatch, timeout: longTimeout}
 	probeBatchAction  = action{name: "probe_batch", run: (*client).probeBatch, timeout: shortTimeout}
@@ -58,6 +59,7 @@ var clientKinds = []clientKind{
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"locker", []action{incrementGuardedAction}, 40 * time.Millisecond, 1},
 	{"referrer", []action{changeReferenceAction, changeReferenceAction, findOrphansAction}, 20 * time.Millisecond, 1},
+	{"plan_changer", []action{competeAction}, 100 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
 	{"subscriber", []action{readFeedsAction}, 500 * time.Millisecond, 1},
@@ -72,7 +74,7 @@ var clientKinds = []clientKind{
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
 	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction}
-	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction}
+	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction, competeAction}
 )
 
 // load holds what the clients of a run share.

@@ -36,6 +36,8 @@ type Totals struct {
 	SQLStates map[string]int64 `json:"sqlstates"`
 	RowCount  int64            `json:"row_count"`
 	MoveCount uint64           `json:"move_count"`
+	// PlanChangeCount misses the changes on gateways that were restarted afterwards.
+	PlanChangeCount uint64 `json:"plan_change_count"`
 }
 
 func (t *Totals) addAction(name string, outcome history.Outcome, count int64) {
@@ -59,6 +61,7 @@ func (t *Totals) add(other Totals) {
 	}
 	t.RowCount += other.RowCount
 	t.MoveCount += other.MoveCount
+	t.PlanChangeCount += other.PlanChangeCount
 }
 
 // WriteReport prints the totals as text.
@@ -70,7 +73,7 @@ func (t *Totals) WriteReport(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t\n", name, counts[history.Succeeded], counts[history.Failed], counts[history.Unknown])
 	}
 	_ = table.Flush()
-	fmt.Fprintf(output, "%d rows checked, %d range moves; errors by SQLSTATE: %v\n", t.RowCount, t.MoveCount, t.SQLStates)
+	fmt.Fprintf(output, "%d rows checked, %d range moves, %d changes of plan; errors by SQLSTATE: %v\n", t.RowCount, t.MoveCount, t.PlanChangeCount, t.SQLStates)
 }
 
 func (r *Result) summarize(events []*history.Event) {

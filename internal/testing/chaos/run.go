@@ -148,6 +148,7 @@ func (r *run) execute(ctx context.Context) error {
 	defer cancelRecovery()
 	err := r.load.demandProgress(recoveryContext)
 	if err == nil && r.testbed != nil {
+		r.result.PlanChangeCount = r.testbed.countPlanChanges(recoveryContext)
 		r.result.MoveCount, err = r.testbed.demandRecovery(recoveryContext)
 	}
 	if r.testbed != nil {

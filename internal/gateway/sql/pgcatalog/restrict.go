@@ -83,6 +83,19 @@ func restrictScan(step plan.Step, following []plan.Step) *plan.Generate {
 	return nil
 }
 
+// EstimateRowCount returns the rows that the scan produces before conditions filter them.
+func (s *Scan) EstimateRowCount(conditions []expr.Expr) float64 {
+	const rowsPerTable, minTableCount = 3, 10
+	hasKey := func(condition expr.Expr) bool { return s.findKey(condition) != nil }
+	switch {
+	case s.Relation.listTableRows == nil:
+		return rowsPerTable * minTableCount
+	case slices.ContainsFunc(conditions, hasKey):
+		return rowsPerTable
+	}
+	return float64(rowsPerTable * max(len(s.Objects.tables), minTableCount))
+}
+
 // findKey returns the value to which condition equates a key column, or nil.
 func (s *Scan) findKey(condition expr.Expr) expr.Expr {
 	comparison, isComparison := condition.(*expr.Comparison)

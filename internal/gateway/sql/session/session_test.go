@@ -33,6 +33,8 @@ func TestSessions(t *testing.T) {
 		"error positions count characters":      testErrorPosition,
 		"COPY names the line of a bad row":      testCopyLine,
 		"EXPLAIN ANALYZE runs the statement":    testExplain,
+		"subqueries share their round trips":    testRoundTrips,
+		"a catalog query reads only its table":  testCatalogLookups,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])) })
 	}

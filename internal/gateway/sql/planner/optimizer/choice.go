@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -109,6 +110,11 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 	g.generatedSlots.AddAll(node.outputs)
 	if len(node.Arguments) > 0 && node.Arguments[0].Type().IsArray {
 		choice.rowCount = g.estimateLength(node.Arguments[0])
+	}
+	if node.Generate != nil {
+		if scan, isScan := node.Generate.Generator.(*pgcatalog.Scan); isScan {
+			choice.rowCount = scan.EstimateRowCount(conditions)
+		}
 	}
 	if node.Values != nil {
 		choice.rowCount = float64(len(node.Values.Rows))
