@@ -1,4 +1,4 @@
-# System catalogs by rewriting
+# System catalogs
 
 **Problem.** psql's `\d table` sends about ten queries on `pg_catalog`, with outer joins, correlated subqueries, regular
 expressions, `regclass` casts, unions and array functions. Their text differs between psql versions.
@@ -16,3 +16,16 @@ syntax, and are replaced by an empty result without being bound.
 
 psql 15 and 18 and JDBC's `getTables` run on it. The cost grows with the schema, since each execution plans the whole list
 again; it was not measured on large schemas.
+
+## Replaced by virtual tables
+
+The unmeasured cost was the problem. Thirty clients that read `information_schema.columns` of 5,000 tables took a gateway with a
+limit of 256 MiB to 3,200 MiB, and `dump` was quadratic. The empty replacement also accepted any column or function name.
+
+The third option turned out small, because the executor already had generators: the binder needed one file. Rows are produced one
+table at a time, and the same trigger now peaks at 227 MiB, nearly all garbage. A pass over the finished plan gives a scan the
+key that a later filter compares it with. That pass knows nothing of the optimizer, but the optimizer had to learn that a keyed scan is
+cheap: with equal estimates it started psql's joins from `pg_attribute`.
+
+Binding psql's queries in full needed `ARRAY(query)`, array concatenation and the columns of 17 empty relations. `regclass` is still no
+type, since its output needs the catalog: a cast gives an OID or a name, and the binder converts between them by context.
