@@ -9,9 +9,14 @@ import (
 // minHugePageMappingBytes keeps the rounding to huge pages small beside the mapping.
 const minHugePageMappingBytes = 32 << 20
 
-// MapMemory returns size zero bytes outside the Go heap. They become resident as they are touched.
+// MapSparseMemory returns size zero bytes outside the Go heap. They become resident as they are touched.
+func MapSparseMemory(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+}
+
+// MapMemory is MapSparseMemory for memory that is filled from its start, and so can use huge pages.
 func MapMemory(size int) ([]byte, error) {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	memory, err := MapSparseMemory(size)
 	// The first touch of a huge page can take 10 ms on a virtual machine, which would stall an only core.
 	if err == nil && size >= minHugePageMappingBytes && runtime.NumCPU() > 1 {
 		requestHugePages(memory)
@@ -19,5 +24,5 @@ func MapMemory(size int) ([]byte, error) {
 	return memory, err
 }
 
-// UnmapMemory releases the result of MapMemory.
+// UnmapMemory releases a mapping.
 func UnmapMemory(memory []byte) error { return unix.Munmap(memory) }

@@ -9,10 +9,12 @@
 package pagecache
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
@@ -56,7 +58,9 @@ type way struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	sets []set
+	// sets is a view of setMemory.
+	sets      []set
+	setMemory []byte
 	// Frames are taken from memory in order, so that only the used part of it is resident.
 	memory     []byte
 	frameCount atomic.Uint32
@@ -66,12 +70,18 @@ type Cache struct {
 
 // New returns a cache of about size bytes.
 func New(size int64) (*Cache, error) {
-	setCount := max(size/(wayCount*segment.UnitSize), 1)
-	memory, err := machine.MapMemory(int(setCount) * wayCount * segment.UnitSize)
+	setCount := int(max(size/(wayCount*segment.UnitSize), 1))
+	frameBytes := setCount * wayCount * segment.UnitSize
+	memory, err := machine.MapMemory(frameBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for the page cache: %w", size, err)
 	}
-	c := &Cache{sets: make([]set, setCount), memory: memory}
+	// On the heap, the sets of a large and mostly unused cache would permit as much garbage as live objects do.
+	setMemory, err := machine.MapSparseMemory(setCount * int(unsafe.Sizeof(set{})))
+	if err != nil {
+		return nil, errors.Join(err, machine.UnmapMemory(memory))
+	}
+	c := &Cache{sets: unsafe.Slice((*set)(unsafe.Pointer(&setMemory[0])), setCount), setMemory: setMemory, memory: memory}
 	if machine.GetCoreCount() == 1 {
 		c.growth = &growthPacer{}
 	}
@@ -79,7 +89,9 @@ func New(size int64) (*Cache, error) {
 }
 
 // Close releases the memory. The cache must not be in use.
-func (c *Cache) Close() error { return machine.UnmapMemory(c.memory) }
+func (c *Cache) Close() error {
+	return errors.Join(machine.UnmapMemory(c.memory), machine.UnmapMemory(c.setMemory))
+}
 
 // GetUsedBytes returns the size of the cached units.
 func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segment.UnitSize }

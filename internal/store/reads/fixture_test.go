@@ -196,14 +196,15 @@ func writeFiles(t testing.TB, directory *files.Directory, options fixtureOptions
 	return list
 }
 
+func (f *fixture) newNode() *transport.Node {
+	node, err := transport.NewNode(transport.Config{ListenAddress: "127.0.0.1:0", PeerTimeout: time.Minute})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { node.Close() })
+	return node
+}
+
 func (f *fixture) connect() {
-	newNode := func() *transport.Node {
-		node, err := transport.NewNode(transport.Config{ListenAddress: "127.0.0.1:0", PeerTimeout: time.Minute})
-		require.NoError(f.t, err)
-		f.t.Cleanup(func() { node.Close() })
-		return node
-	}
-	server, client := newNode(), newNode()
+	server, client := f.newNode(), f.newNode()
 	f.service.Register(server)
 	require.NoError(f.t, server.Listen())
 	server.Serve()

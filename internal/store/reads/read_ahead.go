@@ -13,6 +13,8 @@ const (
 	// A span reads up to firstReadAheadSize at first, and four times as much after each miss.
 	firstReadAheadSize = 32 << 10
 	maxReadAheadSize   = 512 << 10
+	// maxDeltaProbeCount bounds the work of planning if most keys are in the delta.
+	maxDeltaProbeCount = 64
 )
 
 // readPlanner predicts the pages that the items of a request will miss. A wrong prediction costs only
@@ -20,7 +22,8 @@ const (
 type readPlanner struct {
 	*executor
 	// keyCount is at least what the planned items leave of the budget.
-	keyCount int
+	keyCount        int
+	deltaProbeCount int
 }
 
 func getMeanEntrySize(file *files.File) int {
@@ -99,9 +102,10 @@ func (p *readPlanner) isInDelta(point *locatedItem) bool {
 		return false
 	}
 	// A span may be in the middle of using the cursor.
-	if p.item.End != nil || !p.mayReadDelta() {
+	if p.item.End != nil || p.deltaProbeCount == maxDeltaProbeCount || !p.mayReadDelta() {
 		return summary.IsComplete()
 	}
+	p.deltaProbeCount++
 	p.refreshDelta()
 	return p.delta.GetVersion(point.view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
 }

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
@@ -193,5 +195,81 @@ func TestRowsLargerThanAllBuffersAreServed(t *testing.T) {
 		rowID := int(id-1) % 3
 		require.True(t, slices.Equal(buildValue(rowID, getText(rowID)), results[0].Data))
 		require.Equal(t, readwire.Resume, results[1].Code)
+	}
+}
+
+func TestEvictionDuringWaitCausesNoFurtherReads(t *testing.T) {
+	f := newFixture(t, fixtureOptions{rowCount: 60_000, getText: getShortText})
+	points := buildScatteredPoints(120)
+	f.readItems(readwire.Header{}, points[40], points[60], points[80])
+	getReadCount := trackMetric(t, "device_reads_total", "")
+	f.readItems(readwire.Header{}, points...)
+	require.Equal(t, len(points)-3, getReadCount())
+}
+
+func TestSortedKeysShareReadsOfAdjacentPages(t *testing.T) {
+	f := newFixture(t, fixtureOptions{rowCount: 20_000, getText: getShortText})
+	var points []readwire.Item
+	for id := 0; id < 20_000; id += 100 {
+		points = append(points, buildPoint(id))
+	}
+	getReadCount := trackMetric(t, "device_reads_total", "")
+	for index, result := range f.readItems(readwire.Header{}, points...) {
+		require.Equal(t, buildValue(100*index, getShortText(100*index)), result.Data)
+	}
+	require.Less(t, getReadCount(), 10)
+}
+
+func TestFullReplyReadsNoFurtherPages(t *testing.T) {
+	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText})
+	getReadCount := trackMetric(t, "device_reads_total", "")
+	for _, result := range f.readItems(readwire.Header{MaxBytes: 1}, buildScatteredPoints(200)...) {
+		require.Equal(t, readwire.Resume, result.Code)
+		require.Positive(t, result.NeededBytes)
+	}
+	require.Equal(t, maxPageSetSize/device.Alignment, getReadCount())
+}
+
+// stalledReceiver is a gateway that stops reading at its first reply, until isReleased is closed.
+type stalledReceiver struct {
+	*fixture
+	replyCount *atomic.Int64
+	isReleased chan struct{}
+}
+
+func (r stalledReceiver) HandleMessage([]byte) error {
+	r.replyCount.Add(1)
+	<-r.isReleased
+	return nil
+}
+
+func TestStalledGatewayHoldsNoAdmissionAndFewReplies(t *testing.T) {
+	const requestCount = 100
+	f := newFixture(t, fixtureOptions{rowCount: 1, getText: func(int) string { return strings.Repeat("x", 1<<20) }})
+	stalled := stalledReceiver{f, new(atomic.Int64), make(chan struct{})}
+	node := f.newNode()
+	node.HandleMessages(readwire.MethodReply, func(*transport.Conn) transport.MessageHandler { return stalled })
+	getItemCount := trackMetric(t, "read_items_total", "")
+	header := readwire.Header{Bulk: true}
+	for range requestCount {
+		require.NoError(t, node.GetPeer(f.peer.Address(), transport.ClassRead).Send(readwire.MethodRequest, f.buildRequest(header, 0, buildPoint(0))))
+	}
+	require.Eventually(t, func() bool { return stalled.replyCount.Load() == 1 }, time.Minute, time.Millisecond)
+	results := f.readItems(header, buildPoint(0))
+	itemCount := getItemCount()
+	close(stalled.isReleased)
+	require.Equal(t, readwire.Complete, results[0].Code)
+	require.Less(t, itemCount, requestCount*2/3)
+	require.Eventually(t, func() bool { return stalled.replyCount.Load() == requestCount }, time.Minute, time.Millisecond)
+}
+
+func TestMalformedRequestClosesConnection(t *testing.T) {
+	for _, isBulk := range []bool{false, true} {
+		f := newFixture(t, fixtureOptions{rowCount: 10, getText: getShortText})
+		require.Equal(t, []string{"failed"}, f.readToEnd(readwire.Header{Bulk: isBulk}, readwire.Item{Start: []byte{1}}))
+		conn, err := f.peer.GetConn()
+		require.NoError(t, err)
+		f.sendMessages(readwire.MethodRequest, append(f.buildRequest(readwire.Header{Bulk: isBulk}, 0, buildPoint(1)), 0xff))
+		<-conn.Context().Done()
 	}
 }
