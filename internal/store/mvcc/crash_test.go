@@ -69,7 +69,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 					return errors.ErrUnsupported
 				}
 				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-					r.recordCrash(operation, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * lossRandom.IntN(3), RNG: lossRandom})
+					r.recordCrash(operation, lossRandom)
 				}
 				return nil
 			}))
@@ -87,9 +87,10 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	}
 }
 
-func (r *crashRun) recordCrash(operation errorfs.Op, config vfs.CrashCloneCfg) {
+func (r *crashRun) recordCrash(operation errorfs.Op, random *rand.Rand) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
 	r.disks = append(r.disks, crashedDisk{r.fs.CrashClone(config), fmt.Sprintf("%+v", operation), [3][]loggedEntry{1: slices.Clone(r.logs[1]), 2: slices.Clone(r.logs[2])}})
 }
 
