@@ -91,3 +91,21 @@ busy. A slow burst with misses is now spread over goroutines whenever the store 
 | After | 4,430 to 4,490 | 776 to 908 | 1,320 to 1,430 |
 
 The two versions ran one after the other, each alternating with PostgreSQL but not with each other.
+
+## After segments
+
+The cache above, its warmer and its lock are gone. The question was whether any row cache still pays beside a cache of compressed pages.
+Store CPU µs per query for 1 million cached orders, with the gateway's cache off, alternating with the released version on a busy machine:
+
+| Version | `newest` | `history` |
+| --- | --- | --- |
+| Released | 24-41 | 44-63 |
+| Page cache alone | 203, 205 | 362-376 |
+| A row cache of segment contents, indexed by a Go map | 89, 93 | 167, 185 |
+| Whole span results, and prefetching in a table of its own | 63, 71 | 108, 113 |
+| Huge pages, and lists searched by 16-byte heads | 54, 55 | 100, 100 |
+| Prefetch loads in a loop by themselves | 47, 51 | 93, 111 |
+
+Without one, a cached page would cost twice as much over all processes, so it stays, with 15% of the memory. Its keys name immutable files, so it needs no
+invalidation, and a miss costs 4 µs, so it needs no warmer. A hit still costs nearly twice the old one, because it first finds the extent
+and probes the delta's filter. With the gateway's cache on, the totals differed by less than their noise. Rows in the delta are not cached, and cost a Pebble lookup until they settle.
