@@ -40,7 +40,8 @@ The generator of `internal/testing/regret` counts keys, so load does not affect 
 | --- | --- |
 | Limits checked between requests only | 36 of 300 |
 | Stores stop at a number of examined keys | 11 of 300 |
-| Duplicate ordered scans dropped, reserved keys returned | 12 of 1,000, and with other seeds 30 of 2,000 |
+| Duplicate ordered scans dropped, reserved keys returned | 12 of 1,000, and with other seeds 30 of 2,000, 12 of them by over a factor of 2 |
+| A subquery's own indexes count in dominance (e255b97, new seeds) | 129 of 10,002, 22 of them by over a factor of 2 |
 
 ## Wrong guesses
 
