@@ -79,7 +79,8 @@ func (a *aggregator) readParts(partial []byte) (err error) {
 		a.parts = append(a.parts, combinedValues{repeatCount: rows.Count})
 	}
 	for _, index := range a.step.Partial.CallIndexes {
-		if a.parts[index].repeatCount = 0; err == nil {
+		a.parts[index].repeatCount = 0
+		if err == nil {
 			a.parts[index].Part, partial, err = pushdown.ReadPart(partial)
 		}
 	}
@@ -117,7 +118,8 @@ func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, 
 		if call.Distinct {
 			a.distinctKey = binary.AppendUvarint(a.distinctKey[:0], uint64(accumulatorIndex))
 			a.distinctKey = encoding.KeyColumn{Type: argument.Type()}.Append(a.distinctKey, value)
-			if _, byteCount = a.distinctValues.add(a.distinctKey); byteCount == 0 {
+			_, byteCount = a.distinctValues.add(a.distinctKey)
+			if byteCount == 0 {
 				return 0, nil
 			}
 		}
@@ -153,7 +155,8 @@ func (a *aggregator) emit(index int) (err error) {
 		a.firstRows.restoreRow(index, row)
 	}
 	for i, call := range a.step.Calls {
-		if row[call.Slot], err = a.accumulators[index*len(a.step.Calls)+i].GetResult(); err != nil {
+		row[call.Slot], err = a.accumulators[index*len(a.step.Calls)+i].GetResult()
+		if err != nil {
 			return err
 		}
 	}

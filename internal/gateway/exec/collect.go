@@ -86,7 +86,9 @@ func (c *collect) takeInput(isRequired bool) error {
 
 func (c *collect) discardRun() {
 	c.collector.reset()
-	c.hasRows, c.outputIndex, c.outputEnd = false, 0, 0
+	c.hasRows = false
+	c.outputIndex = 0
+	c.outputEnd = 0
 }
 
 func (c *collect) skipGroup(depth int) {

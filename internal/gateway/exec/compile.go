@@ -229,7 +229,8 @@ func getReadSlots(step plan.Step) []int {
 	case *plan.Sort:
 		return appendColumnSlots(nil, getSortColumns(step.Keys))
 	case *plan.Aggregate:
-		if slots = appendColumnSlots(slots, step.Keys); step.Partial != nil {
+		slots = appendColumnSlots(slots, step.Keys)
+		if step.Partial != nil {
 			slots = append(slots, step.Partial.Slot)
 		}
 	}

@@ -64,7 +64,8 @@ func (c *cursor) advance() bool {
 // takePartial returns the partial result that follows the current entry, or NULL.
 func (c *cursor) takePartial() types.Datum {
 	var partial []byte
-	if partial, c.remaining = readwire.CutPartial(c.remaining); partial == nil {
+	partial, c.remaining = readwire.CutPartial(c.remaining)
+	if partial == nil {
 		return types.Null
 	}
 	return types.NewBytes(partial)

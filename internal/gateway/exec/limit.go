@@ -58,7 +58,8 @@ func (d demand) applyLimit(depth int, rowCount, offset int64) demand {
 }
 
 func (l *limit) evaluateBounds() (err error) {
-	if l.rowsToSkip, err = l.evaluateBound(l.step.Offset, 0, "OFFSET", pgerrcode.InvalidRowCountInResultOffsetClause); err != nil {
+	l.rowsToSkip, err = l.evaluateBound(l.step.Offset, 0, "OFFSET", pgerrcode.InvalidRowCountInResultOffsetClause)
+	if err != nil {
 		return err
 	}
 	l.rowsToEmit, err = l.evaluateBound(l.step.Count, math.MaxInt64, "LIMIT", pgerrcode.InvalidRowCountInLimitClause)
@@ -100,7 +101,8 @@ func (l *limit) next(isRequired bool) (event, error) {
 				return e, err
 			}
 		}
-		switch l.hasGroup = e == eventRow; {
+		l.hasGroup = e == eventRow
+		switch {
 		case e != eventRow:
 			return e, nil
 		case l.rowsToEmit == 0:

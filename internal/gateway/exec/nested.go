@@ -87,7 +87,8 @@ func (g *groupEnd) next(isRequired bool) (event, error) {
 			return e, err
 		}
 		hadMatch := g.hasMatch
-		switch g.hasMatch = e == eventRow; {
+		g.hasMatch = e == eventRow
+		switch {
 		case e == eventRow:
 			if hadMatch && g.kind == plan.Single {
 				return e, sqlerror.New(pgerrcode.CardinalityViolation, "more than one row returned by a subquery used as an expression")

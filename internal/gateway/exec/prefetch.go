@@ -152,7 +152,9 @@ func (l *lookup) adoptPrefetchedReads(s *chunk) {
 			break
 		}
 		match := &prefetched.positions[prefetched.headIndex]
-		match.start, match.end, match.rowIndex = own.start, own.end, own.rowIndex
+		match.start = own.start
+		match.end = own.end
+		match.rowIndex = own.rowIndex
 		*own = *match
 		if own.page != nil {
 			// The one prefetched page has the first positions, in order.

@@ -28,7 +28,8 @@ type computedValues struct{ heldBytes int }
 func (v *computedValues) evaluate(q *Query, expressions []expr.Expr, slots []int) (err error) {
 	rowBytes := 0
 	for i, expression := range expressions {
-		if q.row[slots[i]], err = expression.Eval(q.context, q.row); err != nil {
+		q.row[slots[i]], err = expression.Eval(q.context, q.row)
+		if err != nil {
 			return err
 		}
 		rowBytes += len(q.row[slots[i]].Bytes())

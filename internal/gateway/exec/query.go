@@ -94,7 +94,9 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	if err := q.budget.admit(ctx, options.Pool, options.BudgetBytes, options.OutputBytes); err != nil {
 		return nil, err
 	}
-	q.options, q.storage, q.context = options, storage, options.Context
+	q.options = options
+	q.storage = storage
+	q.context = options.Context
 	q.receivedBytes, q.longestWait = 0, 0
 	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
 	q.isEnded, q.err = false, nil
@@ -123,12 +125,14 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 	q.ctx = ctx
 	for q.err == nil && !q.isEnded {
 		var e event
-		if e, q.err = q.pipeline.root.next(true); q.err != nil {
+		e, q.err = q.pipeline.root.next(true)
+		if q.err != nil {
 			break
 		}
 		switch e {
 		case eventRow:
-			if q.err = q.fillOutput(); q.err == nil {
+			q.err = q.fillOutput()
+			if q.err == nil {
 				return q.output, nil
 			}
 		case eventPending:
@@ -181,7 +185,8 @@ func (q *Query) discardReadAhead() {
 
 // countWork returns the cause of the context's end, but looks at the context only now and then.
 func (q *Query) countWork() error {
-	if q.workCount++; q.workCount%cancelCheckInterval != 0 {
+	q.workCount++
+	if q.workCount%cancelCheckInterval != 0 {
 		return nil
 	}
 	return q.checkCanceled()
@@ -210,7 +215,10 @@ func (q *Query) Close() (keyCount int) {
 	if q.profiles == nil {
 		clear(q.row)
 		clear(q.output)
-		q.options, q.storage, q.ctx, q.context = Options{}, nil, nil, nil
+		q.options = Options{}
+		q.storage = nil
+		q.ctx = nil
+		q.context = nil
 		q.program.idleQueries.Put(q)
 	}
 	return keyCount

@@ -62,12 +62,16 @@ func (b *rowBuffer) restoreRow(index int, row []types.Datum) {
 // reset invalidates all rows and keeps the memory for the next ones.
 func (b *rowBuffer) reset() {
 	clear(b.datums)
-	b.datums, b.block, b.rowCount = b.datums[:0], b.block[:0], 0
+	b.datums = b.datums[:0]
+	b.block = b.block[:0]
+	b.rowCount = 0
 }
 
 // close is reset, but gives up a large buffer.
 func (b *rowBuffer) close() {
-	b.datums, b.block, b.rowCount = resetSlice(b.datums), b.block[:0], 0
+	b.datums = resetSlice(b.datums)
+	b.block = b.block[:0]
+	b.rowCount = 0
 }
 
 func scatterSlots(row []types.Datum, slots []int, values []types.Datum) {

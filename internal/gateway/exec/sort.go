@@ -98,7 +98,8 @@ func (s *sorter) truncate() error {
 		}
 		s.order[i] = int32(i)
 	}
-	s.rows, s.spare, s.isTruncated = s.spare, s.rows, true
+	s.rows, s.spare = s.spare, s.rows
+	s.isTruncated = true
 	s.spare.close()
 	s.account.release(oldBytes)
 	return nil

@@ -89,7 +89,7 @@ func TestPageDoesNotAllocate(t *testing.T) {
 	c.encoders = []types.OutputFunc{types.GetOutputFunc(types.Int8, types.TextFormat), nil, types.GetOutputFunc(types.Text, types.BinaryFormat)}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		if decodeBind(body, &binding) == nil {
-			_, _ = c.SendRow(row) // The decoded message below shows an error.
+			_, _ = c.SendRow(row, false) // The decoded message below shows an error.
 			out.writeCommandComplete("SELECT", 1)
 		}
 	}))

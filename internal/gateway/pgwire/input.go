@@ -55,7 +55,8 @@ func (in *input) readHeader() (messageType byte, err error) {
 	in.releaseBody()
 	if in.unreadBytes > 0 {
 		skippedBytes, err := in.reader.Discard(in.unreadBytes)
-		if in.unreadBytes -= skippedBytes; err != nil {
+		in.unreadBytes -= skippedBytes
+		if err != nil {
 			return 0, err
 		}
 	}

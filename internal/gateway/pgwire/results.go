@@ -19,13 +19,15 @@ func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.F
 	if c.isSimpleQuery {
 		c.output.writeRowDescription(columns, formats)
 	}
-	c.encoders, c.environment, c.outputLimitBytes = c.encoders[:0], environment, c.session.GetOutputLimitBytes()
+	c.encoders = c.encoders[:0]
+	c.environment = environment
+	c.outputLimitBytes = c.session.GetOutputLimitBytes()
 	for i := range columns {
 		c.encoders = append(c.encoders, types.GetOutputFunc(columns[i].Type, session.GetFormat(formats, i)))
 	}
 }
 
-func (c *connection) SendRow(row []types.Datum) (isFull bool, err error) {
+func (c *connection) SendRow(row []types.Datum, isReserved bool) (isFull bool, err error) {
 	o := &c.output
 	o.acquireBlock()
 	lengthOffset := len(o.buffer) + 1
@@ -37,7 +39,7 @@ func (c *connection) SendRow(row []types.Datum) (isFull bool, err error) {
 			continue
 		}
 		// Growing the buffer needs the old and the new one at once.
-		if neededBytes := 2*cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes {
+		if neededBytes := 2*cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes && !isReserved {
 			if err := c.ReserveOutput(neededBytes); err != nil {
 				return false, err
 			}

@@ -45,7 +45,8 @@ type socket struct {
 }
 
 func (s *socket) open() (err error) {
-	if s.raw, err = s.SyscallConn(); err != nil {
+	s.raw, err = s.SyscallConn()
+	if err != nil {
 		return err
 	}
 	s.waitForInput, s.stopWaiting = iter.Pull(func(yield func(error) bool) {

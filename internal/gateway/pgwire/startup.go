@@ -54,7 +54,8 @@ func (c *connection) startUp() error {
 	if err != nil {
 		return err
 	}
-	if c.session, err = c.server.engine.OpenSession(c, c.socket.RemoteAddr().String(), settings); err != nil {
+	c.session, err = c.server.engine.OpenSession(c, c.socket.RemoteAddr().String(), settings)
+	if err != nil {
 		return err
 	}
 	c.socket.setDeadline(time.Time{})

@@ -60,7 +60,10 @@ func (c *Cache) takeCounterValue(ctx context.Context, sequence catalog.Sequence)
 		if err != nil {
 			return 0, err
 		}
-		block.next, block.end, block.size, block.reserveTime = first, first+size, size, time.Now()
+		block.next = first
+		block.end = first + size
+		block.size = size
+		block.reserveTime = time.Now()
 	}
 	block.next++
 	return block.next - 1, nil

@@ -33,17 +33,21 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 		return err
 	}
 	// The cursor outlives p, whose buffers the next statement reuses.
-	cursor.context, cursor.parameterMemory, cursor.isStarted = p.context, p.parameterMemory, true
+	cursor.context = p.context
+	cursor.parameterMemory = p.parameterMemory
+	cursor.isStarted = true
 	cursor.context.Memory = &cursor.valueMemory
 	cursor.planMemory, p.planMemory = p.planMemory, cursor.planMemory
-	p.context.Parameters, p.parameterData, p.parameterMemory = nil, nil, exec.Reservation{}
+	p.context.Parameters = nil
+	p.parameterData = nil
+	p.parameterMemory = exec.Reservation{}
 	if err = cursor.startQuery(plan, false); err == nil {
 		err = cursor.admitClientWait()
 	}
 	if err != nil {
 		// A restart of the statement needs the parameters, and the name.
 		p.context.Parameters, p.parameterMemory = cursor.context.Parameters, cursor.parameterMemory
-		cursor.parameterMemory = exec.Reservation{}
+		cursor.context.Parameters, cursor.parameterMemory = nil, exec.Reservation{}
 		p.portals.remove([]byte(node.Portalname))
 		return err
 	}
@@ -74,7 +78,9 @@ func (p *portal) runFetch(node *pg.FetchStmt) error {
 	}
 	p.fetchCount = fetchCount
 	if !node.Ismove {
-		p.command, p.columns, p.countsSentRows = "FETCH", cursor.columns, true
+		p.command = "FETCH"
+		p.columns = cursor.columns
+		p.countsSentRows = true
 		return nil
 	}
 	p.command = "MOVE"

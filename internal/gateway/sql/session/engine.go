@@ -55,7 +55,8 @@ type Client interface {
 	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
 	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
 	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.
-	SendRow(row []types.Datum) (isFull bool, err error)
+	// isReserved reports that ReserveOutput has covered the row, which then cannot be refused.
+	SendRow(row []types.Datum, isReserved bool) (isFull bool, err error)
 	// ReserveOutput pays, until the current message is answered, for an output buffer of byteCount bytes.
 	ReserveOutput(byteCount int) error
 	// TryFlush sends the byteCount buffered bytes as far as it can without blocking, unless they exceed maxBytes.

@@ -176,7 +176,9 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 // startQuery leaves a read in p.query, to be streamed. It runs a write to its end and holds its rows,
 // so that a conflict or a violation is known before the client sees any.
 func (p *portal) startQuery(plan *cachedPlan, isLast bool) (err error) {
-	p.kind, p.command, p.columns = kindRead, queryCommands[plan.Kind], getResultColumns(plan.Statement)
+	p.kind = kindRead
+	p.command = queryCommands[plan.Kind]
+	p.columns = getResultColumns(plan.Statement)
 	p.countsSentRows = p.columns != nil
 	p.query, err = p.openQuery(plan, false)
 	if err != nil || !isWriting(plan) {
@@ -243,7 +245,7 @@ func (p *portal) sendResult(maxRowCount int64) error {
 		case ctx.Err() != nil && !p.isCommitted:
 			return p.backend.GetCancellation()
 		}
-		isFull, err := p.client.SendRow(row)
+		isFull, err := p.client.SendRow(row, p.isCommitted)
 		if isFull {
 			err = p.flushRows()
 		}

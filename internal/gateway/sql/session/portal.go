@@ -143,7 +143,8 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 		row, p.held.rows = p.held.rows[0], p.held.rows[1:]
 		return row, nil
 	case p.query != nil:
-		if row, p.finalError = p.query.Next(p.getContext()); row != nil {
+		row, p.finalError = p.query.Next(p.getContext())
+		if row != nil {
 			return row, nil
 		}
 		p.closeQuery()

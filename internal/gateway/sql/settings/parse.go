@@ -19,7 +19,8 @@ func acceptText(_ *Values, value string) (string, error) { return value, nil }
 // acceptOnly returns the apply function of a setting whose other PostgreSQL values are not implemented.
 func acceptOnly(choices ...string) func(*Values, string) (string, error) {
 	return func(_ *Values, value string) (string, error) {
-		if value = strings.ToLower(value); !slices.Contains(choices, value) {
+		value = strings.ToLower(value)
+		if !slices.Contains(choices, value) {
 			return "", sqlerror.NewUnsupported("a value other than " + strings.Join(choices, ", "))
 		}
 		return value, nil
@@ -90,10 +91,12 @@ func parseQuantity(text string, units []unit, minimum int) (quantity int, canoni
 	if err != nil || index < 0 {
 		return 0, "", errors.New("the value is not a number with a valid unit")
 	}
-	if number = math.Ceil(number * float64(units[index].factor)); number < float64(minimum) || number > maximum {
+	number = math.Ceil(number * float64(units[index].factor))
+	if number < float64(minimum) || number > maximum {
 		return 0, "", fmt.Errorf("the value is outside the range from %d to %d", minimum, maximum)
 	}
-	if quantity = int(number); quantity == 0 {
+	quantity = int(number)
+	if quantity == 0 {
 		return 0, "0", nil
 	}
 	largest := units[slices.IndexFunc(units, func(u unit) bool { return quantity%u.factor == 0 })]

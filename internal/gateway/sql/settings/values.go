@@ -55,7 +55,8 @@ func (s *Values) getValue(setting definition) (value string, isSet bool) {
 	case isolationSetting:
 		return s.isolationLevel, true
 	}
-	if value, isSet = s.values[strings.ToLower(setting.name)]; !isSet {
+	value, isSet = s.values[strings.ToLower(setting.name)]
+	if !isSet {
 		value = setting.defaultValue
 	}
 	return value, isSet
