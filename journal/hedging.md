@@ -37,3 +37,32 @@ The delay is three times the 90th percentile, and a lower factor failed: when th
 looks slow ([fleet](fleet.md#attempts-on-the-remaining-tail)). A flush to 8 or more stores gives a better reference, since
 its writes share that link. A request that takes twice as long as three quarters of its flush is hedged, and its store is not
 avoided for that. With fewer stores per flush, a store that is slower than the others but within the delay is neither hedged nor avoided.
+
+That rule for stragglers was later removed: on 300 machines its gain was within the noise.
+
+## Amplification
+
+100 clients that each counted `ILIKE` matches in 50 MB all failed with 58000. Requests were resent after 5 s in a queue, stores
+finished the abandoned copies, and every store that counted as slow was exempt from the budget. Now only a silent connection is
+exempt or fails, bulk reads are not hedged while their store answers, and abandoned requests are cancelled. All 100 then
+finish in 2.7 s, with 15 hedges among 516 requests; the stores' new read service has a part in that time. On an overloaded machine
+with 300 stores, this change alone took hedges from 1.21 per query to 0.05.
+
+A refused request that the budget does not cover waits for a backoff, not for a token. Only new requests earn tokens, so a fixed
+set of clients that all waited for one would stop.
+
+## Slow start
+
+A restarted store used to get all its reads after three probes, which show neither a cold cache nor a busy disk, and the fleet's
+p99 rose from 170 to over 400 ms. It now regains its groups in eighths. With 30 stores on one machine, three kills and three
+pauses made no read late. That was not run with the old rule.
+
+The first version put every store that had been silent for one hedge delay through slow start. On shared machines that happened 25
+times a second among 90 stores, so by arithmetic about a quarter of them were always recovering, and each sent its groups to
+several stores in other zones. A silence under 100 ms now ends with the next reply.
+
+## A lost zone
+
+Each gateway chose its second zone by a hash, which splits four gateways evenly only 3 times in 8. Dividing the groups between both
+zones is even, but doubles the stores of a rotation. So gateways draw consecutive numbers per zone from meta and alternate, and only a
+small cluster divides by group. This is tested on route tables and was not measured on machines.

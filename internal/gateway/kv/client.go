@@ -72,7 +72,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 // GetCacheSizeBytes returns the memory that the hot cache takes. A disabled cache keeps a small
 // table of recent commits, for tentative reads.
 func (c Config) GetCacheSizeBytes() int {
-	if c.setDefaults(); c.DisableHotCache {
+	c.setDefaults()
+	if c.DisableHotCache {
 		return cache.MinSizeBytes
 	}
 	return c.HotCacheMebibytes << 20

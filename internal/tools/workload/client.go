@@ -121,7 +121,9 @@ func (c *client) queue(s *statement, arguments ...argument) {
 		c.buffer = appendBinaryValue(c.buffer, s.parameterTypes[index], value)
 		c.bind.Parameters = append(c.bind.Parameters, c.buffer[start:])
 	}
-	c.bind.PreparedStatement, c.bind.ParameterFormatCodes, c.bind.ResultFormatCodes = s.name, binaryFormat, binaryFormat
+	c.bind.PreparedStatement = s.name
+	c.bind.ParameterFormatCodes = binaryFormat
+	c.bind.ResultFormatCodes = binaryFormat
 	c.frontend.SendBind(&c.bind)
 	c.frontend.SendExecute(&pgproto3.Execute{})
 }

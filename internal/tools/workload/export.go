@@ -59,7 +59,8 @@ func (r ExportResult) add(other ExportResult) ExportResult {
 	r.ErrorCount += other.ErrorCount
 	r.OrderCount += other.OrderCount
 	r.RowCount += other.RowCount
-	if r.Seconds += other.Seconds; r.Seconds > 0 {
+	r.Seconds += other.Seconds
+	if r.Seconds > 0 {
 		r.RowsPerSecond = float64(r.RowCount) / r.Seconds
 	}
 	return r
@@ -143,7 +144,8 @@ func (e *exportConsumer) consumeRow(ctx context.Context, r *row) error {
 		return newWrongAnswer(fmt.Sprintf("export, after %d rows: %v; row %s", e.rowCount, err, r))
 	}
 	const rowsPerStep = 1000
-	if e.rowCount++; e.rowCount%rowsPerStep != 1 {
+	e.rowCount++
+	if e.rowCount%rowsPerStep != 1 {
 		return nil
 	}
 	e.reportProgress()
@@ -207,7 +209,9 @@ func (e *exportChecker) startOrder(id, createdAt int64) error {
 	if !e.shop.IsOrderID(id) || createdAt <= e.createdAt {
 		return fmt.Errorf("order %d is repeated, out of order or does not exist", id)
 	}
-	e.current, e.createdAt, e.lineMask = e.shop.GetOrder(id), createdAt, 0
+	e.current = e.shop.GetOrder(id)
+	e.createdAt = createdAt
+	e.lineMask = 0
 	e.orderCount++
 	if e.current.SellerID != shop.LargestSellerID || !isValidCreatedAt(&e.current, createdAt) {
 		return fmt.Errorf("order %d has seller %d and created_at %d", id, e.current.SellerID, e.current.CreatedAt)

@@ -162,7 +162,8 @@ func (p *pageChecker) checkSellerRow(r *row) error {
 	if err := p.checkOrderRow(r); err != nil {
 		return err
 	}
-	if p.scratch = p.shop.AppendCustomerName(p.scratch[:0], p.current.CustomerID); string(r.values[7]) != string(p.scratch) {
+	p.scratch = p.shop.AppendCustomerName(p.scratch[:0], p.current.CustomerID)
+	if string(r.values[7]) != string(p.scratch) {
 		return fmt.Errorf("order %d should have the customer name %q", p.current.ID, p.scratch)
 	}
 	return nil
@@ -181,7 +182,8 @@ func (p *pageChecker) checkHistoryRow(r *row) error {
 	} else if last := p.orders[len(p.orders)-1]; createdAt != last.createdAt || string(r.values[2]) != shop.StatusNames[last.status] {
 		return fmt.Errorf("the lines of order %d differ in created_at or status", id)
 	}
-	if p.lineNumber++; p.lineNumber > p.current.LineCount || r.getInt32(3) != int64(p.lineNumber) {
+	p.lineNumber++
+	if p.lineNumber > p.current.LineCount || r.getInt32(3) != int64(p.lineNumber) {
 		return fmt.Errorf("order %d has %d lines, and its row %d has line number %d", id, p.current.LineCount, p.lineNumber, r.getInt32(3))
 	}
 	item := p.shop.GetLineItem(id, p.lineNumber)

@@ -21,7 +21,10 @@ type recorder struct {
 
 func newRecorder(options *RunOptions) *recorder {
 	r := &recorder{options: options, result: newResult()}
-	r.result.Mix, r.result.Rate, r.result.ConnectionCount, r.result.Literal = options.Mix, options.Rate, options.ConnectionCount, options.Literal
+	r.result.Mix = options.Mix
+	r.result.Rate = options.Rate
+	r.result.ConnectionCount = options.ConnectionCount
+	r.result.Literal = options.Literal
 	for kind := range operationCount {
 		r.operations[kind] = newOperationResult(toMilliseconds(r.getLimit(kind)))
 	}

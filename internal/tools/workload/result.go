@@ -162,7 +162,9 @@ func MergeResults(results []*Result) (*Result, error) {
 		return nil, errors.New("there are no results to merge")
 	}
 	merged, first := newResult(), results[0]
-	merged.Mix, merged.Literal, merged.StartTime = first.Mix, first.Literal, first.StartTime
+	merged.Mix = first.Mix
+	merged.Literal = first.Literal
+	merged.StartTime = first.StartTime
 	for _, result := range results {
 		if result.Mix != first.Mix || result.StartTime.Sub(first.StartTime).Abs() >= time.Second {
 			return nil, fmt.Errorf("cannot merge mix %s started at %s with mix %s started at %s: give all shards the same --mix, --start-at and --warmup",

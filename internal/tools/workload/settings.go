@@ -54,7 +54,8 @@ func formatLoadedShardInsert(shard Shard) string {
 func (s *settings) isLoaded() bool {
 	finishedCounts := map[int]int{}
 	for shard := range s.loadedShards {
-		if finishedCounts[shard.Count]++; finishedCounts[shard.Count] == shard.Count {
+		finishedCounts[shard.Count]++
+		if finishedCounts[shard.Count] == shard.Count {
 			return true
 		}
 	}

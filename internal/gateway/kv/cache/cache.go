@@ -271,7 +271,7 @@ func (c *Cache) publish(key *Key, timestamp, position uint64) {
 	oldest.Store(key.PrefixHash&^positionMask | position | key.getVariantBits())
 }
 
-// allocate returns the position of a new entry and an empty slice with room for it.
+// allocate returns the position of a new entry and an empty slice with capacity for it.
 func (c *Cache) allocate(entryBytes int) (position uint64, entry []byte) {
 	for {
 		position = c.nextPosition.Add(uint64(entryBytes)) - uint64(entryBytes)

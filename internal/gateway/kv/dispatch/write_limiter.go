@@ -16,7 +16,9 @@ const (
 	writeTimeDivisor, minCoreCount = 16, 4
 	// A flush fills the network's queue up to targetQueuedWrites. Much of that delay can be the machines' and not the
 	// gateway's doing, so the limit then falls only by 1/congestionDivisor per further write, down to minWriteLimit.
-	targetQueuedWrites, congestionDivisor, minWriteLimit = 64, 4, 4
+	targetQueuedWrites = 64
+	congestionDivisor  = 4
+	minWriteLimit      = 4
 	// medianStepDivisor sets the relative step of a runningMedian.
 	medianStepDivisor = 32
 )

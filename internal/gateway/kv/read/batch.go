@@ -187,7 +187,9 @@ func (b *Batch) AddSpan(start, end []byte, rowLimit int) {
 	b.AddPoint(start)
 	b.keys = append(b.keys, truncateKey(end)...)
 	added := &b.items[len(b.items)-1]
-	added.isSpan, added.limitOffset, added.rowLimit = true, int32(len(b.keys)), int32(min(rowLimit, 1<<30))
+	added.isSpan = true
+	added.limitOffset = int32(len(b.keys))
+	added.rowLimit = int32(min(rowLimit, 1<<30))
 }
 
 // GetItem returns the bounds of item index. end is nil for a point.
@@ -205,7 +207,9 @@ func (b *Batch) Start(options Options) {
 	// A selective scan returns few bytes for much work. It would delay pages and look like a slow store.
 	options.Bulk = options.Bulk || b.reader.hasHitWorkLimit && len(options.Program) > 0 ||
 		b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
-	b.options, b.state, b.unsettledCount = options, batchDeferred, len(b.items)
+	b.options = options
+	b.state = batchDeferred
+	b.unsettledCount = len(b.items)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
 	b.findOwnWrites()
 	if b.reader.isTentative || b.getCache() != nil {
@@ -246,14 +250,18 @@ func (b *Batch) GetResult(index int) Result {
 	result := Result{Found: it.isFound, Filtered: it.isFiltered, Data: unsafe.Slice(it.data, it.dataLength)}
 	if it.resumeNumber > 0 {
 		resume := &b.resumes[it.resumeNumber-1]
-		result.Status, result.ResumeKey, result.NeededBytes = Resume, resume.key, resume.neededBytes
+		result.Status = Resume
+		result.ResumeKey = resume.key
+		result.NeededBytes = resume.neededBytes
 	}
 	return result
 }
 
 // settle gives an item its data, and marks it complete unless setResume follows.
 func (b *Batch) settle(it *item, data []byte) {
-	it.isSettled, it.data, it.dataLength = true, unsafe.SliceData(data), int32(len(data))
+	it.isSettled = true
+	it.data = unsafe.SliceData(data)
+	it.dataLength = int32(len(data))
 	b.unsettledCount--
 	b.dataBytes += len(data)
 	b.backoffCount = 0
@@ -292,7 +300,9 @@ func (b *Batch) Release() {
 // finish ends the batch, with an error or with every item settled.
 func (b *Batch) finish(err error) {
 	if b.state != batchDone {
-		b.state, b.err, b.retryTime = batchDone, err, 0
+		b.state = batchDone
+		b.err = err
+		b.retryTime = 0
 		b.reader.deactivate(b)
 		b.reader.hasCompletion = true
 		b.reader.examinedKeyCount += b.stats.KeysRead

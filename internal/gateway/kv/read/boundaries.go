@@ -15,7 +15,8 @@ func (r *Reader) FindBoundaries(start, end []byte, reverse bool, maxCount int) (
 		if boundary == nil {
 			break
 		}
-		if boundaries = append(boundaries, boundary); reverse {
+		boundaries = append(boundaries, boundary)
+		if reverse {
 			end = boundary
 		} else {
 			start = boundary

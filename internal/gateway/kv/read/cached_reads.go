@@ -43,7 +43,8 @@ func (b *Batch) hashPrefixes() {
 
 // readCache settles the items that the cache holds, and marks the hot ones among the others.
 func (b *Batch) readCache(hotCache *cache.Cache) {
-	if b.programHash = maphash.Bytes(programHashSeed, b.options.Program); b.options.Reverse {
+	b.programHash = maphash.Bytes(programHashSeed, b.options.Program)
+	if b.options.Reverse {
 		b.programHash = ^b.programHash
 	}
 	var key cache.Key

@@ -72,7 +72,8 @@ func (b *Batch) recordRefusal(current *request, m *member, isOverloaded bool) {
 // retryItem records that one request failed to settle an item.
 func (b *Batch) retryItem(itemIndex int32) {
 	it := &b.items[itemIndex]
-	if it.inFlightCount--; it.inFlightCount == 0 && !it.isSettled {
+	it.inFlightCount--
+	if it.inFlightCount == 0 && !it.isSettled {
 		b.unsent = append(b.unsent, itemIndex)
 	}
 }

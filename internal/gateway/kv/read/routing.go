@@ -14,15 +14,10 @@ const minSpreadItemsPerStore = 64
 
 // routeItems adds each item to the request of its best untried replica. It returns the items that have
 // none, in the memory of itemIndexes, and the group of one of them.
-//
-// In a large cluster each step misses the CPU cache. The misses of different items overlap only in short loops.
 func (r *requestBuilder) routeItems(itemIndexes []int32) (unroutable []int32, failedGroupID uint32) {
 	r.located = r.located[:0]
 	for _, index := range itemIndexes {
 		r.locateItem(index)
-	}
-	for i := range r.located {
-		r.routes.PrefetchGroup(r.located[i].groupID)
 	}
 	unroutable = itemIndexes[:0]
 	for _, added := range r.located {

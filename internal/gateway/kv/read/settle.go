@@ -38,7 +38,8 @@ func (b *Batch) handleEvents() {
 		prefetchBytes(run[:min(len(run), maxPrefetchBytes)])
 		for len(run) > 0 && b.state != batchDone {
 			var e dispatch.Event
-			if e, run = dispatch.DecodeEvent(run); e.Kind == dispatch.EventOverdue {
+			e, run = dispatch.DecodeEvent(run)
+			if e.Kind == dispatch.EventOverdue {
 				overdue = append(overdue, e.RequestIndex)
 			} else {
 				b.handleEvent(&e)

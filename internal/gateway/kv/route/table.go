@@ -1,7 +1,6 @@
 package route
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -143,16 +142,4 @@ func (t *Table) GetGroup(groupID uint32) *Group {
 		return t.groups[groupID]
 	}
 	return emptyRoute
-}
-
-// minPrefetchGroupCount groups no longer stay in the CPU cache.
-const minPrefetchGroupCount = 64
-
-// PrefetchGroup loads what a request to a group needs into the CPU cache. Atomic loads are never optimized away.
-func (t *Table) PrefetchGroup(groupID uint32) {
-	if group := t.GetGroup(groupID); len(t.groups) >= minPrefetchGroupCount && len(group.Replicas) > 0 {
-		group.Replicas[0].Store.Health.Load()
-		term, _ := group.Descriptor.GetRequired()
-		runtime.KeepAlive(term)
-	}
 }
