@@ -7,6 +7,10 @@ A child takes `KEY SHARE` on its parent. That alone is not enough: a child that 
 invisible to it. So the deleter looks for children at a snapshot taken after it holds the lock. The protocol model and `ordex chaos` both find
 orphans without that.
 
+A stored version does not say whether it changed a unique column, so at `REPEATABLE READ` the row's lock cannot prove that the referenced key is still the
+row's. The first remedy looked the key up again at a new snapshot. That was wrong: it accepted a key that had moved to another, unlocked row, whose deletion
+then left an orphan. The lock now covers the row's unique index entries too, which conflict with any newer version.
+
 Each check is a snapshot, a read and a replicated lock, which doubled the cost of a checkout. A transaction now remembers the last 32 parent keys
 that it inserted, and skips their checks. Server CPU per checkout in µs, with 64 pgbench clients and 3 stores on a busy machine:
 

@@ -29,6 +29,9 @@ type Statement struct {
 
 func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayChangeSnapshot }
 
+// RestartsOnConflict reports whether a version above its snapshot restarts the current statement.
+func (t *Transaction) RestartsOnConflict() bool { return t.statement.restartsOnConflict() }
+
 // BeginStatement precedes each attempt of a statement, once the reader has its snapshot.
 func (t *Transaction) BeginStatement(statement Statement) {
 	statement.start, statement.readTimestamp = t.GetSavepoint(), t.reader.Snapshot().Timestamp

@@ -2,7 +2,6 @@ package foreignkey
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -91,10 +90,9 @@ func (b *batch) check(host Host, mayBeOutdated bool) error {
 	return b.checkNoChild(host)
 }
 
-// listOrphans returns the indexes of the keys that have no parent.
-func (b *batch) listOrphans(host Host, lockingClause string, needsNewSnapshot bool) (indexes []int, err error) {
-	statement := b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.ParentName)+" p ON "+b.formatParentMatch()+lockingClause)
-	statement.NeedsNewSnapshot = needsNewSnapshot
+// listOrphans locks the parents, and returns the indexes of the keys that have none.
+func (b *batch) listOrphans(host Host) (indexes []int, err error) {
+	statement := b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.ParentName)+" p ON "+b.formatParentMatch()+" FOR KEY SHARE OF p")
 	rows, _, err := host.RunStatement(statement)
 	hasParent := make([]bool, len(b.columns[0]))
 	for _, row := range rows {
@@ -109,22 +107,9 @@ func (b *batch) listOrphans(host Host, lockingClause string, needsNewSnapshot bo
 }
 
 func (b *batch) lockParents(host Host, mayBeOutdated bool) error {
-	orphans, err := b.listOrphans(host, " FOR KEY SHARE OF p", false)
-	if err != nil {
+	orphans, err := b.listOrphans(host)
+	if err != nil || len(orphans) == 0 {
 		return err
-	}
-	// The lock proves that the row still exists, but not that its other unique keys are still those of the snapshot.
-	if !host.IsReadCommitted() && b.Parent.FindUniqueIndex(b.ParentColumns) != b.Parent.GetPrimaryIndex() {
-		current, err := b.listOrphans(host, "", true)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(current, func(index int) bool { return !slices.Contains(orphans, index) }) {
-			return errConcurrentChange
-		}
-	}
-	if len(orphans) == 0 {
-		return nil
 	}
 	if !mayBeOutdated {
 		return b.newViolation(orphans[0])

@@ -26,11 +26,29 @@ func appendLockKey(buffer []byte, lock planner.RowLock, row []types.Datum) []byt
 // bufferLocks buffers those of a row's locks that do not skip.
 func (e *Execution) bufferLocks(locks []planner.RowLock, row []types.Datum) {
 	for _, lock := range locks {
-		if lock.WaitPolicy != planner.SkipLocked && lock.KeyOffset != planner.NoOffset {
-			e.key = appendLockKey(e.key[:0], lock, row)
-			e.writtenBytes += len(e.key)
-			e.Sink.Lock(e.key, lock.Mode)
+		if lock.KeyOffset == planner.NoOffset {
+			continue
 		}
+		if lock.WaitPolicy != planner.SkipLocked {
+			e.key = appendLockKey(e.key[:0], lock, row)
+			e.lockKey(lock.Mode)
+		}
+		if len(lock.UniqueIndexes) > 0 && !e.Sink.RestartsOnConflict() {
+			e.lockUniqueEntries(lock, row)
+		}
+	}
+}
+
+// lockUniqueEntries makes a KEY SHARE lock conflict with a change of a unique key since the snapshot. The store
+// cannot tell that change from another update of the row, so it accepts both unless the statement can restart.
+func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
+	tableRow := make([]types.Datum, len(lock.Table.Columns))
+	for i, position := range lock.ListKeyPositions() {
+		tableRow[position] = row[lock.KeyOffset+i]
+	}
+	for _, index := range lock.UniqueIndexes {
+		e.key, _ = index.Layout.AppendKey(e.key[:0], tableRow)
+		e.lockKey(storepb.LockMode_LOCK_MODE_SHARE)
 	}
 }
 

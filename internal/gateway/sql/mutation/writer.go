@@ -23,6 +23,7 @@ type Sink interface {
 	Insert(key, value []byte)
 	Delete(key []byte)
 	Lock(key []byte, mode storepb.LockMode)
+	RestartsOnConflict() bool
 }
 
 // RowObserver learns of each changed row. oldRow is nil for an insert, and newRow for a deletion.
@@ -94,6 +95,10 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 
 func (w *Writer) lockTableRow(table *catalog.Table, row []types.Datum, mode storepb.LockMode) {
 	w.key, _ = table.GetPrimaryIndex().Layout.AppendKey(w.key[:0], row)
+	w.lockKey(mode)
+}
+
+func (w *Writer) lockKey(mode storepb.LockMode) {
 	w.writtenBytes += len(w.key)
 	w.Sink.Lock(w.key, mode)
 }

@@ -10,6 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
 // LockTaker takes the locks of plan steps. The Session of the expr.Context implements it.
@@ -79,20 +81,34 @@ func (b *binder) bindLockingClauses(s *scope, query *pg.SelectStmt, isOutermost 
 			lock.WaitPolicy = max(lock.WaitPolicy, WaitPolicy(clause.WaitPolicy))
 		}
 	}
-	for i, lock := range locker.locks {
-		primaryKey := lockedSources[i].table.ListPrimaryKey()
+	for i := range locker.locks {
+		keys := bindLockKeys(&locker.locks[i], lockedSources[i].table)
+		lock := locker.locks[i]
 		if isOutermost && !locker.MaySkipRows() && s.query.Offset == nil {
-			lock.KeyOffset = b.addOutput(primaryKey...)
+			lock.KeyOffset = b.addOutput(keys...)
 		} else {
 			s.query.Locker = locker
 			lock.KeyOffset, locker.locks[i].KeyOffset = NoOffset, len(locker.keys)
-			for _, column := range primaryKey {
+			for _, column := range keys {
 				locker.keys = append(locker.keys, column)
 			}
 		}
 		b.locks = append(b.locks, lock)
 	}
 	return nil
+}
+
+// bindLockKeys sets lock.UniqueIndexes, and returns the columns of table that lock needs.
+func bindLockKeys(lock *RowLock, table *logical.Table) (keys []*expr.Column) {
+	for _, index := range table.Indexes[1:] {
+		if lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE && index.Unique && index.State == catalog.IndexPublic {
+			lock.UniqueIndexes = append(lock.UniqueIndexes, index)
+		}
+	}
+	for _, position := range lock.ListKeyPositions() {
+		keys = append(keys, table.GetColumn(position))
+	}
+	return keys
 }
 
 var lockNames = map[pg.LockClauseStrength]string{

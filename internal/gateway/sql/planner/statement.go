@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -102,6 +104,18 @@ type RowLock struct {
 	KeyOffset  int
 	Mode       storepb.LockMode
 	WaitPolicy WaitPolicy
+	// UniqueIndexes are the secondary keys that a KEY SHARE lock protects. The values of their key columns
+	// follow those of the primary key.
+	UniqueIndexes []*catalog.Index
+}
+
+// ListKeyPositions returns the table's columns whose values start at KeyOffset.
+func (l *RowLock) ListKeyPositions() []int {
+	positions := l.Table.GetPrimaryIndex().ListKeyPositions()
+	for _, index := range l.UniqueIndexes {
+		positions = slices.Concat(positions, index.ListKeyPositions())
+	}
+	return positions
 }
 
 // WaitPolicy says what to do about a row that another transaction has locked. Of several, the highest applies.

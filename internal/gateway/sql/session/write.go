@@ -22,6 +22,9 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	for _, lock := range plan.Locks {
 		if lock.WaitPolicy == planner.NoWait {
 			options.NoWaitIndexIDs = append(options.NoWaitIndexIDs, lock.Table.GetPrimaryIndex().ID)
+			for _, index := range lock.UniqueIndexes {
+				options.NoWaitIndexIDs = append(options.NoWaitIndexIDs, index.ID)
+			}
 		}
 	}
 	p.transaction.BeginWrites(options)
