@@ -34,6 +34,9 @@ func newBackupCommand() *cobra.Command {
 func restoreBackup(command *cobra.Command, options backup.Options, selection backup.Selection) error {
 	startTime := time.Now()
 	result, err := backup.Restore(command.Context(), options, selection)
+	for _, warning := range result.Warnings {
+		command.PrintErrln("Warning:", warning)
+	}
 	if err == nil {
 		command.Printf("Restored %d tables from %s: %s in %.1f s\n", result.TableCount, result.Name, humanize.IBytes(result.ByteCount), time.Since(startTime).Seconds())
 	}

@@ -34,6 +34,7 @@ type Result struct {
 	Name string
 	// ByteCount is the size of the files that were written, without replicas.
 	TableCount, ByteCount uint64
+	Warnings              []string
 }
 
 // Write backs up all tables at one snapshot. It writes only the files that the location lacks.
@@ -64,7 +65,13 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	if err != nil {
 		return result, err
 	}
-	connection, err := pgconn.Connect(ctx, options.DSN)
+	config, err := pgconn.ParseConfig(options.DSN)
+	if err != nil {
+		return result, err
+	}
+	var warnings []string
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warnings = append(warnings, notice.Message) }
+	connection, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return result, err
 	}
@@ -93,7 +100,7 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 		options.OnProgress(stepCount, stepCount)
 	}
 	row := results[0].Rows[0]
-	return Result{string(row[0]), parseCount(row[1]), parseCount(row[2])}, nil
+	return Result{string(row[0]), parseCount(row[1]), parseCount(row[2]), warnings}, nil
 }
 
 // reportProgress reports all but the last step, and returns the step count if it has seen it.

@@ -36,7 +36,7 @@ func TestBackupAndRestore(t *testing.T) {
 	sourceOptions := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: filepath.Join(t.TempDir(), "shop's", "backups")}
 	targetOptions := Options{DSN: clustertest.Start(t, cluster.Options{MetaCount: 1, StoreCount: 6}).DSNs[0], Location: sourceOptions.Location}
 	source, target := loadShop(t, sourceOptions.DSN), sqltest.Connect(t, targetOptions.DSN)
-	source.MustRun("CREATE TABLE debits (id serial PRIMARY KEY); CREATE TABLE credits (amount int); CREATE TABLE unused (id int)")
+	source.MustRun("CREATE TABLE debits (id serial PRIMARY KEY); CREATE TABLE credits (amount int); CREATE TABLE unused (id int REFERENCES debits)")
 	expectedFirst := source.MustRun("SELECT * FROM orders ORDER BY id")
 	first, err := Write(t.Context(), sourceOptions)
 	require.NoError(t, err)
@@ -69,6 +69,11 @@ func TestBackupAndRestore(t *testing.T) {
 	_, err = Restore(t.Context(), sourceOptions, Selection{first.Name, "orders", "old_orders"})
 	require.NoError(t, err)
 	require.True(t, expectedFirst == source.MustRun("SELECT * FROM old_orders ORDER BY id"), "the rows of the first backup differ")
+
+	alone, err := Restore(t.Context(), sourceOptions, Selection{first.Name, "unused", "old_unused"})
+	require.NoError(t, err)
+	require.Len(t, alone.Warnings, 1)
+	require.Contains(t, alone.Warnings[0], `foreign key "unused_id_fkey" was not restored`)
 }
 
 func TestBadBackupIsRefusedByName(t *testing.T) {

@@ -21,6 +21,8 @@ type BackupSummary struct {
 	TableCount int
 	// ByteCount is the size of the files that were written.
 	ByteCount uint64
+	// OmittedForeignKeys are the keys to other tables of a table that was restored alone.
+	OmittedForeignKeys []catalog.ForeignKey
 }
 
 // BackUp writes all tables to an initialized location, at one snapshot.

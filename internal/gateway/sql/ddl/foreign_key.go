@@ -214,10 +214,17 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 	return tables, nil
 }
 
-// keepOwnForeignKeys drops the foreign keys to other tables from a table that is restored alone, under name.
-func keepOwnForeignKeys(table *catalog.Table, name string) {
-	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return key.ParentName != table.Name })
-	for i := range table.ForeignKeys {
-		table.ForeignKeys[i].ParentName = name
+// keepOwnForeignKeys drops and returns the foreign keys to other tables of a table that is restored alone, under name.
+func keepOwnForeignKeys(table *catalog.Table, name string) (omitted []catalog.ForeignKey) {
+	var kept []catalog.ForeignKey
+	for _, key := range table.ForeignKeys {
+		if key.ParentName == table.Name {
+			key.ParentName = name
+			kept = append(kept, key)
+		} else {
+			omitted = append(omitted, key)
+		}
 	}
+	table.ForeignKeys = kept
+	return omitted
 }

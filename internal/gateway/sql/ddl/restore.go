@@ -30,8 +30,8 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 	if err != nil {
 		return summary, err
 	}
-	tables, err := m.selectRestoredTables(ctx, manifest, tableName, newTableName)
-	summary = BackupSummary{Name: backupName, TableCount: len(tables)}
+	tables, omittedKeys, err := m.selectRestoredTables(ctx, manifest, tableName, newTableName)
+	summary = BackupSummary{Name: backupName, TableCount: len(tables), OmittedForeignKeys: omittedKeys}
 	if err != nil || len(tables) == 0 {
 		return summary, err
 	}
@@ -63,21 +63,21 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 }
 
 // selectRestoredTables fails early for a name that the commit would find taken.
-func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Manifest, tableName, newTableName string) (tables []*catalog.Table, err error) {
+func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Manifest, tableName, newTableName string) (tables []*catalog.Table, omittedKeys []catalog.ForeignKey, err error) {
 	if newTableName != "" && (tableName == "" || len(newTableName) > maxNameBytes) {
-		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore, and has at most %d bytes", maxNameBytes)
+		return nil, nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore, and has at most %d bytes", maxNameBytes)
 	}
 	var names []string
 	for _, descriptor := range manifest.TableDescriptors {
 		table, err := catalog.DecodeDescriptor(0, 0, descriptor)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if tableName != "" && table.Name != tableName {
 			continue
 		}
 		if tableName != "" {
-			keepOwnForeignKeys(table, cmp.Or(newTableName, tableName))
+			omittedKeys = keepOwnForeignKeys(table, cmp.Or(newTableName, tableName))
 		}
 		if newTableName != "" {
 			renameRestoredTable(table, newTableName)
@@ -91,9 +91,9 @@ func (m *Manager) selectRestoredTables(ctx context.Context, manifest *bulkpb.Man
 		}
 	}
 	if tableName != "" && len(tables) == 0 {
-		return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
+		return nil, nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
 	}
-	return tables, m.withSnapshot(ctx, func(reader *kv.Reader) error {
+	return tables, omittedKeys, m.withSnapshot(ctx, func(reader *kv.Reader) error {
 		schema, err := m.LoadCatalog(reader.Snapshot())
 		if err != nil {
 			return err

@@ -1,6 +1,12 @@
 package session
 
-import "ordex.invalid/ordex.git/internal/data/types"
+import (
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+)
 
 var backupColumnNames = []string{"backup_name", "table_count", "byte_count"}
 
@@ -14,6 +20,12 @@ func (p *portal) backUp(arguments []types.Datum) ([][]string, error) {
 func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
 	getText := func(index int) string { return string(arguments[index].Bytes()) }
 	summary, err := p.engine.services.Schemas.Restore(p.getContext(), getText(0), getText(1), getText(2), getText(3))
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range summary.OmittedForeignKeys {
+		p.sendWarning(pgerrcode.Warning, fmt.Sprintf(`foreign key "%s" was not restored, because its table was restored without "%s"; add it with ALTER TABLE`, key.Name, key.ParentName))
+	}
 	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
 }
 
