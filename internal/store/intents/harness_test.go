@@ -19,6 +19,7 @@ var testVersionSpace = disk.Space{GroupID: 1, Kind: 'v'}
 type testGroup struct {
 	t               *testing.T
 	limits          Limits
+	fileSystem      *vfs.MemFS
 	db              *disk.DB
 	batch           *disk.Batch
 	cursor          disk.Cursor
@@ -29,12 +30,17 @@ type testGroup struct {
 }
 
 func newTestGroup(t *testing.T, limits Limits) *testGroup {
-	db, err := disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: vfs.NewMem()})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	g := &testGroup{t: t, limits: limits, db: db, batch: db.NewBatch()}
-	g.loadTable()
+	g := &testGroup{t: t, limits: limits, fileSystem: vfs.NewCrashableMem()}
+	g.openDatabase()
+	t.Cleanup(func() { require.NoError(t, g.db.Close()) })
 	return g
+}
+
+func (g *testGroup) openDatabase() {
+	db, err := disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: g.fileSystem})
+	require.NoError(g.t, err)
+	g.db, g.batch = db, db.NewBatch()
+	g.loadTable()
 }
 
 func (g *testGroup) loadTable() {
@@ -52,6 +58,15 @@ func (g *testGroup) restart() {
 		require.NoError(g.t, g.batch.Commit())
 	}
 	g.loadTable()
+}
+
+// crash flushes a checkpoint, and reopens the database without its unsynced writes.
+func (g *testGroup) crash() {
+	g.restart()
+	require.NoError(g.t, g.db.Flush())
+	g.fileSystem = g.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(g.t, g.db.Close())
+	g.openDatabase()
 }
 
 func (g *testGroup) GetCursor() *disk.Cursor {

@@ -46,7 +46,7 @@ func TestKeyOrderResolutionSurvivesInterleavedCommands(t *testing.T) {
 		for isFirst := true; !s.applyResolveStep(1, timestamps[1], isFirst); isFirst = false {
 			require.NotEmpty(t, s.table.transactions[1].spilled.ResolveKey)
 			if random.IntN(4) == 0 {
-				s.restart()
+				s.crash()
 			}
 			if random.IntN(2) == 0 {
 				spill(2)

@@ -28,7 +28,7 @@ func TestRunBlocksAndThenConflictsWhateverItsFilter(t *testing.T) {
 	}
 	for name, disturb := range map[string]func(*testGroup){
 		"current": rotateFilters(0), "previous": rotateFilters(1), "dropped": rotateFilters(2),
-		"restarted": (*testGroup).restart,
+		"restarted": (*testGroup).crash,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestGroup(t, DefaultLimits)

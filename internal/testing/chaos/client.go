@@ -22,7 +22,7 @@ import (
 var documentedSQLStates = []string{
 	pgerrcode.SerializationFailure, pgerrcode.StatementCompletionUnknown, pgerrcode.DeadlockDetected,
 	pgerrcode.InsufficientResources, pgerrcode.OutOfMemory, pgerrcode.QueryCanceled, pgerrcode.AdminShutdown,
-	pgerrcode.CannotConnectNow, pgerrcode.SystemError, pgerrcode.DiskFull, "72000",
+	pgerrcode.CannotConnectNow, pgerrcode.SystemError, "72000",
 }
 
 // action is one kind of request. Its function fills the event and returns the request's error.
@@ -75,7 +75,7 @@ func (c *client) perform(ctx context.Context, a action) error {
 	event := &history.Event{Client: c.name, Action: a.name, Gateway: c.gateway, IsFinal: c.isFinal, Start: c.history.GetTime(), Outcome: history.Succeeded}
 	err := a.run(c, ctx, event)
 	if err != nil {
-		recordError(event, err, a.expectedSQLStates)
+		recordError(event, err, c.listAcceptedSQLStates(a))
 	}
 	c.history.Add(event)
 	if c.connection.TxStatus() != 'I' {
@@ -88,6 +88,14 @@ func (c *client) perform(ctx context.Context, a action) error {
 		return nil
 	}
 	return err
+}
+
+// listAcceptedSQLStates returns the errors that a may get besides documentedSQLStates.
+func (c *client) listAcceptedSQLStates(a action) []string {
+	if c.hasFilledDisks != nil && !c.hasFilledDisks.Load() {
+		return a.expectedSQLStates
+	}
+	return append([]string{pgerrcode.DiskFull}, a.expectedSQLStates...)
 }
 
 func recordError(event *history.Event, err error, expectedSQLStates []string) {

@@ -84,6 +84,7 @@ const storeDiskBytes = 2 << 30
 
 // fillDisks leaves some stores with a part of their reserve. It spares the faulty disk, whose copies would not be sparse.
 func (t *testbed) fillDisks(random *rand.Rand) (fault, error) {
+	t.hasFilledDisks.Store(true)
 	var names, paths []string
 	var err error
 	for _, store := range t.cluster.Stores {

@@ -85,7 +85,9 @@ type load struct {
 	isOrdex bool
 	// backupDirectory is empty for an external cluster.
 	backupDirectory string
-	claimCount      atomic.Int64
+	// hasFilledDisks is nil for an external cluster, whose disks may be full at any time.
+	hasFilledDisks *atomic.Bool
+	claimCount     atomic.Int64
 	// committedBatch is at most one behind the version of the bulk stream.
 	committedBatch atomic.Int64
 }

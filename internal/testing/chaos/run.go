@@ -112,6 +112,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.load.dsns = r.testbed.cluster.DSNs
+	r.load.hasFilledDisks = &r.testbed.hasFilledDisks
 	r.load.backupDirectory = filepath.Join(r.testbed.cluster.DataDirectory, "backups")
 	err = r.load.prepare(ctx)
 	if err == nil && r.options.hasFault("rollback") {

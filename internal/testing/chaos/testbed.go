@@ -38,6 +38,7 @@ type testbed struct {
 	// copyMutex is held while the faulty disk's process must stay paused.
 	copyMutex      sync.Mutex
 	hasStartedCopy bool
+	hasFilledDisks atomic.Bool
 	foreignCluster *cluster.Cluster
 	// isDiskCorrupt stays set, since a rollback can bring the damage back.
 	isDiskCorrupt bool

@@ -258,23 +258,28 @@ func (f writeFixture) testTransfersSurviveFaults(t *testing.T) {
 
 func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
 	client := kvtest.OpenClient(t, kvtest.StartCluster(t, 3), nil, kv.Config{})
-	index := kvtest.CreateIndex(t, client)
-	reader := kvtest.BeginReader(t, client)
-	aborted := client.BeginTransaction(reader)
-	aborted.Insert(index.MakeKey(1), []byte("a"))
-	require.NoError(t, aborted.EndStatement(t.Context()))
-	transaction.AbortAndRemoveIntents(t, aborted)
-	// Without the first intent, the store cannot tell that this is a duplicate.
-	aborted.Insert(index.MakeKey(1), []byte("b"))
-	require.NoError(t, aborted.EndStatement(t.Context()))
-	savepoint := aborted.GetSavepoint()
-	aborted.Insert(index.MakeKey(2), []byte("c"))
+	for _, readsBeforeCommit := range []bool{false, true} {
+		index := kvtest.CreateIndex(t, client)
+		reader := kvtest.BeginReader(t, client)
+		aborted := client.BeginTransaction(reader)
+		aborted.Insert(index.MakeKey(1), []byte("a"))
+		require.NoError(t, aborted.EndStatement(t.Context()))
+		transaction.AbortAndRemoveIntents(t, aborted)
+		// Without the first intent, the store cannot tell that this is a duplicate.
+		aborted.Insert(index.MakeKey(1), []byte("b"))
+		require.NoError(t, aborted.EndStatement(t.Context()))
+		savepoint := aborted.GetSavepoint()
+		aborted.Insert(index.MakeKey(2), []byte("c"))
 
-	require.NoError(t, aborted.RollBackTo(t.Context(), savepoint))
-	_, err := kvtest.ReadValues(t.Context(), reader, index.MakeKey(1))
-	kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
-	kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.RollBackTo(t.Context(), savepoint))
-	kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.Commit(t.Context()))
+		require.NoError(t, aborted.RollBackTo(t.Context(), savepoint))
+		// The undo runs in the background, so the next operation reports the abort.
+		if readsBeforeCommit {
+			_, err := kvtest.ReadValues(t.Context(), reader, index.MakeKey(1))
+			kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
+			kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.RollBackTo(t.Context(), savepoint))
+		}
+		kvtest.RequireCode(t, pgerrcode.SerializationFailure, aborted.Commit(t.Context()))
+	}
 }
 
 func TestAbortedTransactionDoesNotReportItsDeletedKeyAsDuplicate(t *testing.T) {
