@@ -142,7 +142,7 @@ func (t Type) ApplyModifier(value Datum, isExplicit bool) (Datum, error) {
 	case t.modifier == 0:
 		return value, nil
 	case t.Kind == KindNumeric:
-		return NewNumericResult(value.Numeric().Constrain(t.getPrecisionAndScale()))
+		return NewNumericResult(value.Numeric().Constrain(t.GetPrecisionAndScale()))
 	case t.Kind == KindVarchar:
 		return t.limitLength(value, isExplicit)
 	case t.Kind == KindInterval:

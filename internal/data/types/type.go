@@ -200,7 +200,7 @@ func (t Type) String() string {
 	case t.modifier == 0:
 		return name
 	case t.Kind == KindNumeric:
-		precision, scale := t.getPrecisionAndScale()
+		precision, scale := t.GetPrecisionAndScale()
 		return fmt.Sprintf("%s(%d,%d)", name, precision, scale)
 	case t.Kind == KindVarchar:
 		return fmt.Sprintf("%s(%d)", name, t.Modifier()-modifierOffset)
@@ -211,7 +211,8 @@ func (t Type) String() string {
 	}
 }
 
-func (t Type) getPrecisionAndScale() (precision, scale int) {
+// GetPrecisionAndScale returns the modifiers of a numeric type that has them.
+func (t Type) GetPrecisionAndScale() (precision, scale int) {
 	packed := int(t.Modifier() - modifierOffset)
 	return packed >> 16, (packed&0x7ff ^ 0x400) - 0x400
 }

@@ -48,8 +48,8 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		}
 		rowCount += tableRowCount
 	}
-	if err := writeForeignKeys(ctx, connection, output); err != nil {
-		return 0, fmt.Errorf("dump foreign keys: %w", err)
+	if err := writeFinalConstraints(ctx, connection, output); err != nil {
+		return 0, fmt.Errorf("dump constraints: %w", err)
 	}
 	fmt.Fprintf(output, "\n"+trailerFormat, rowCount)
 	return rowCount, output.Flush()
@@ -107,10 +107,10 @@ func writeIdentityRestarts(ctx context.Context, connection *pgx.Conn, output io.
 	return nil
 }
 
-// writeForeignKeys follows all tables, so that their order does not matter.
-func writeForeignKeys(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
+// writeFinalConstraints writes the foreign keys and the NOT VALID constraints, which must follow all rows.
+func writeFinalConstraints(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
 	rows, _ := connection.Query(ctx, `SELECT relname, conname, pg_get_constraintdef(k.oid)
-		FROM pg_constraint k JOIN pg_class t ON t.oid = conrelid WHERE contype = 'f' ORDER BY 1, 2`)
+		FROM pg_constraint k JOIN pg_class t ON t.oid = conrelid WHERE contype = 'f' OR NOT convalidated ORDER BY 1, 2`)
 	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ TableName, Name, Definition string }])
 	for _, key := range keys {
 		fmt.Fprintf(output, "ALTER TABLE %s ADD CONSTRAINT %s %s;\n", pgx.Identifier{key.TableName}.Sanitize(), pgx.Identifier{key.Name}.Sanitize(), key.Definition)

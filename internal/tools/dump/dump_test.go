@@ -23,13 +23,16 @@ name" (note, amount, data, ratio, at) VALUES (DEFAULT, 1.5, '\x00ff', 0.1, now()
 CREATE TABLE debits (amount int, padding text REFERENCES "odd;
 name" (note) ON DELETE SET NULL);
 CREATE TABLE credits (amount int, padding text);
-INSERT INTO credits SELECT 0, repeat('x', 1000) FROM generate_series(1, 5000)`
+INSERT INTO credits SELECT 0, repeat('x', 1000) FROM generate_series(1, 5000);
+CREATE TABLE migrated (id int, obsolete text, size int);
+INSERT INTO migrated VALUES (1, 'x', 0);
+ALTER TABLE migrated DROP obsolete, ALTER id TYPE bigint, ADD CHECK (size > 0) NOT VALID`
 
 func TestDumpAndRestore(t *testing.T) {
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client, writer := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
 	client.MustRun(schema)
-	const contentQuery = "SELECT * FROM \"odd;\nname\" ORDER BY id; SELECT count(*) FROM credits WHERE amount = 0"
+	const contentQuery = "SELECT * FROM \"odd;\nname\" ORDER BY id; SELECT count(*) FROM credits WHERE amount = 0; TABLE migrated"
 	const indexQuery = "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname"
 	expected := client.MustRun(contentQuery + "; " + indexQuery)
 
@@ -48,7 +51,7 @@ func TestDumpAndRestore(t *testing.T) {
 	require.NoError(t, err)
 
 	restore := func(dsn, text string) (int64, error) { return Restore(t.Context(), dsn, strings.NewReader(text), 3) }
-	client.MustRun("DROP TABLE credits, \"odd;\nname\" CASCADE")
+	client.MustRun("DROP TABLE credits, migrated, \"odd;\nname\" CASCADE")
 	_, err = restore(dsn, dump.String())
 	require.Equal(t, "42P07", sqltest.GetCode(err))
 	client.Expect("SELECT name FROM ordex_tables; DROP TABLE debits", "debits\nDROP TABLE")
@@ -69,6 +72,7 @@ func TestDumpAndRestore(t *testing.T) {
 		client.Expect("INSERT INTO \"odd;\nname\" (note) VALUES ('next') RETURNING id IN (21, 31)", "t\nINSERT 0 1")
 		client.Expect("INSERT INTO \"odd;\nname\" (note, amount) VALUES ('bad', -1)", "ERROR 23514")
 		client.Expect("INSERT INTO debits VALUES (0, 'absent')", "ERROR 23503")
+		client.Expect("INSERT INTO migrated VALUES (2, 0)", "ERROR 23514")
 	}
 	t.Run("into Ordex", func(t *testing.T) { verifyRestore(t, dsn) })
 	t.Run("into PostgreSQL", func(t *testing.T) { verifyRestore(t, clustertest.StartPostgres(t, "timezone=UTC").DSN) })

@@ -17,7 +17,7 @@ func QuoteName(name string) string {
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
-// FormatDefinition returns the CREATE TABLE statement of t, with its constraints but not its other indexes.
+// FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints but not its other indexes.
 func (t *Table) FormatDefinition() string {
 	var elements []string
 	for _, position := range t.ListVisibleColumns() {
@@ -33,7 +33,9 @@ func (t *Table) FormatDefinition() string {
 		}
 	}
 	for _, check := range t.Checks {
-		elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
+		if !check.IsNotValid {
+			elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
+		}
 	}
 	return "CREATE TABLE " + QuoteName(t.Name) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
 }
@@ -95,7 +97,12 @@ func (t *Table) FormatConstraint(index *Index) string {
 }
 
 // FormatConstraint returns the CHECK clause.
-func (c Check) FormatConstraint() string { return "CHECK (" + c.Expression + ")" }
+func (c Check) FormatConstraint() string {
+	if c.IsNotValid {
+		return "CHECK (" + c.Expression + ") NOT VALID"
+	}
+	return "CHECK (" + c.Expression + ")"
+}
 
 func (t *Table) formatIndexColumns(index *Index) string {
 	var keys, included []string

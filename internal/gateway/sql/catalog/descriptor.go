@@ -16,6 +16,8 @@ const (
 	bucketFormatVersion = 2
 	// foreignKeyFormatVersion does the same for foreign keys.
 	foreignKeyFormatVersion = 3
+	// migrationFormatVersion does the same for dropped columns and unvalidated CHECK constraints.
+	migrationFormatVersion = 4
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -31,13 +33,16 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if len(t.ForeignKeys) > 0 {
 		version = foreignKeyFormatVersion
 	}
+	if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.IsDropped }) || slices.ContainsFunc(t.Checks, func(c Check) bool { return c.IsNotValid }) {
+		version = migrationFormatVersion
+	}
 	return append([]byte{version}, body...), nil
 }
 
 // DecodeDescriptor returns the table that descriptor describes, with its layouts built.
 func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, error) {
-	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > foreignKeyFormatVersion {
-		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, foreignKeyFormatVersion)
+	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > migrationFormatVersion {
+		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, migrationFormatVersion)
 	}
 	table := &Table{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], table); err != nil {

@@ -52,9 +52,10 @@ type Column struct {
 	Identity Identity    `json:"identity,omitempty"`
 	// Sequence generates the values of a column whose Identity is not IdentityNone.
 	Sequence Sequence `json:"sequence,omitzero"`
-	// Hidden marks the key column of a table that was declared without a primary key. SQL cannot
-	// name it, and * omits it.
-	Hidden bool `json:"hidden,omitempty"`
+	// Hidden marks the key column of a table that was declared without a primary key, and a dropped
+	// column. SQL cannot name it, and * omits it.
+	Hidden    bool `json:"hidden,omitempty"`
+	IsDropped bool `json:"dropped,omitempty"`
 }
 
 // Sequence maps the values 1, 2, ... of a durable counter to First, First+Increment, ...
@@ -76,7 +77,15 @@ type Check struct {
 	Name string `json:"name"`
 	// Expression is SQL text over the columns of the table.
 	Expression string `json:"expression"`
+	// IsNotValid reports that the rows which predate the constraint were not checked.
+	IsNotValid bool `json:"not_valid,omitempty"`
+	// BuilderSnapshot is set until the statement that adds the constraint has checked those rows. Once the GC
+	// watermark has passed it, the constraint is abandoned.
+	BuilderSnapshot uint64 `json:"builder_snapshot,omitempty"`
 }
+
+// IsPending reports whether the statement that adds c has not succeeded yet. Writes enforce c all the same.
+func (c Check) IsPending() bool { return c.BuilderSnapshot != 0 }
 
 // IndexState says whether queries may read an index. Writes maintain it in every state.
 type IndexState uint8
@@ -157,6 +166,14 @@ func (t *Table) ListVisibleColumns() []int {
 		}
 	}
 	return positions
+}
+
+// GetColumnNumber returns PostgreSQL's attribute number, which counts dropped columns but not a hidden key.
+func (t *Table) GetColumnNumber(position int) int {
+	if key := t.GetPrimaryIndex().KeyColumns[0].Position; t.Columns[key].Hidden && key < position {
+		return position
+	}
+	return position + 1
 }
 
 // Clone returns a copy of t whose columns, indexes and constraints the caller may change.

@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
@@ -18,7 +19,8 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
 	}
-	s.isAlone = s.isAlone && len(node.Cmds) == 1 && node.Cmds[0].GetAlterTableCmd().Subtype == pg.AlterTableType_AT_AddConstraint
+	action := node.Cmds[0].GetAlterTableCmd().Subtype
+	s.isAlone = s.isAlone && len(node.Cmds) == 1 && (action == pg.AlterTableType_AT_AddConstraint || action == pg.AlterTableType_AT_SetNotNull)
 	for _, command := range node.Cmds {
 		table, err := s.resolveTable(node.Relation)
 		if err != nil {
@@ -36,6 +38,10 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	switch command.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
 		return s.addColumnToRows(table, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_DropColumn:
+		err = s.dropColumn(next, command.Name, command.MissingOk)
+	case pg.AlterTableType_AT_AlterColumnType:
+		return s.changeColumnType(table, command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_ColumnDefault:
 		err = changeDefault(next, command.Name, command.Def)
 	case pg.AlterTableType_AT_SetIdentity:
@@ -43,6 +49,9 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	case pg.AlterTableType_AT_DropConstraint:
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
+		if check := table.FindCheck(command.Name); check != nil && check.IsNotValid {
+			return s.validateCheck(table, command.Name)
+		}
 		return s.validateConstraint(table, command.Name)
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
@@ -106,11 +115,22 @@ func (s *statement) validateRows(table *catalog.Table) error {
 	if mayHaveRows, err := s.dependOnRows(table); !mayHaveRows || err != nil {
 		return err
 	}
-	compiled, err := mutation.Compile(table)
+	return s.checkRows(s.host.GetReader(), table)
+}
+
+func (s *statement) checkRows(reader *kv.Reader, table *catalog.Table) error {
+	compiled, err := compileValidConstraints(table)
 	if err != nil {
 		return err
 	}
-	return s.scanRows(table, keySpan{}, func(row []types.Datum) error { return compiled.CheckRow(s.evaluation, row) })
+	return s.scanRows(reader, table, func(row []types.Datum) error { return compiled.CheckRow(s.evaluation, row) })
+}
+
+// compileValidConstraints returns table with the constraints that its existing rows must satisfy.
+func compileValidConstraints(table *catalog.Table) (*mutation.Table, error) {
+	table = table.Clone()
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return check.IsNotValid })
+	return mutation.Compile(table)
 }
 
 func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull bool) error {
@@ -123,8 +143,13 @@ func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull b
 	if !isNotNull && (column.Identity != catalog.IdentityNone || slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), positions[0])) {
 		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" is in a primary key or is an identity column`, name)
 	}
+	needsScan := isNotNull && !column.NotNull && !hasNotNullCheck(table, name)
+	if needsScan && s.isAlone {
+		return s.setNotNullOnline(table, positions[0])
+	}
 	column.NotNull = isNotNull
-	if s.replaceTable(table, next, false); !isNotNull {
+	s.replaceTable(table, next, false)
+	if !needsScan {
 		return nil
 	}
 	return s.validateRows(next)
@@ -182,14 +207,19 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
 	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:
 		return s.addForeignKey(table.Name, constraint)
-	case constraint.SkipValidation:
-		return sqlerror.NewUnsupported("NOT VALID")
+	case s.isAlone && !constraint.SkipValidation:
+		return s.addCheckOnline(table, constraint.Constraint)
 	}
 	next := table.Clone()
-	if err := addCheck(next, constraint.Constraint); err != nil {
+	check, err := addCheck(next, constraint.Constraint)
+	if err != nil {
 		return err
 	}
+	check.IsNotValid = constraint.SkipValidation
 	s.replaceTable(table, next, false)
+	if check.IsNotValid {
+		return nil
+	}
 	return s.validateRows(next)
 }
 

@@ -64,6 +64,7 @@ func (m *Manager) describeTables(ctx context.Context, snapshot *kv.Snapshot, man
 	for _, table := range schema.ListTables() {
 		table = table.Clone()
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
+		table.Checks = slices.DeleteFunc(table.Checks, catalog.Check.IsPending)
 		for _, index := range table.Indexes {
 			indexIDs = append(indexIDs, index.ID)
 		}

@@ -21,6 +21,10 @@ func newDuplicateColumnError(table *catalog.Table, name string) error {
 	return sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" of relation "%s" already exists`, name, table.Name)
 }
 
+func newIdentityTypeError() error {
+	return sqlerror.New(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+}
+
 // addColumn appends the column to table, and returns its constraints that involve more than the column.
 func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constraints []tableConstraint, err error) {
 	if _, isTaken := table.FindColumn(node.Colname); isTaken {
@@ -113,7 +117,7 @@ func setDefault(column *catalog.Column, node *pg.Node) (err error) {
 
 func (s *statement) addIdentity(column *catalog.Column, identity catalog.Identity, options []*pg.Node) (err error) {
 	if !column.Type.IsInteger() {
-		return sqlerror.New(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+		return newIdentityTypeError()
 	}
 	column.Identity, column.NotNull, column.Sequence = identity, true, catalog.Sequence{Start: 1, Increment: 1}
 	for _, element := range options {

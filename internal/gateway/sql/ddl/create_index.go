@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -134,9 +135,14 @@ func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, default
 	if mayHaveRows, err := s.dependOnRows(next); !mayHaveRows || err != nil {
 		return err
 	}
-	err := s.writeEntries(next, index)
+	return convertDuplicateError(next, s.writeEntries(next, index))
+}
+
+// convertDuplicateError turns an error about a key of a new index of table into one about the index.
+func convertDuplicateError(table *catalog.Table, err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		return newDuplicateEntryError(index, mutation.DescribeKey(next, index, duplicate.Key)+" is duplicated.")
+		index := table.FindIndexByID(encoding.GetIndexID(duplicate.Key))
+		return newDuplicateEntryError(index, mutation.DescribeKey(table, index, duplicate.Key)+" is duplicated.")
 	}
 	return err
 }

@@ -12,7 +12,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // hiddenKeyName is the name of the key column of a table without a primary key.
@@ -64,7 +63,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		case pg.ConstrType_CONSTR_UNIQUE:
 			err = s.addUniqueConstraint(table, constraint)
 		case pg.ConstrType_CONSTR_CHECK:
-			err = addCheck(table, constraint.Constraint)
+			_, err = addCheck(table, constraint.Constraint)
 		}
 		if err != nil {
 			return err
@@ -201,38 +200,31 @@ func (s *statement) addNewIndex(table *catalog.Table, index *catalog.Index, defa
 	return err
 }
 
-func addCheck(table *catalog.Table, constraint *pg.Constraint) error {
+func addCheck(table *catalog.Table, constraint *pg.Constraint) (*catalog.Check, error) {
 	if _, err := planner.BindCheck(constraint.RawExpr, table); err != nil {
-		return err
+		return nil, err
 	}
 	text, err := parser.FormatExpression(constraint.RawExpr)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isTaken := func(name string) bool { return isConstraintNameTaken(table, name) }
 	name := constraint.Conname
 	if name == "" {
 		parts := []string{table.Name}
-		if columnNames := listReferencedColumns(constraint.RawExpr); len(columnNames) == 1 {
-			parts = append(parts, columnNames[0])
+		if positions := table.ListReferencedColumns(constraint.RawExpr); len(positions) == 1 {
+			parts = append(parts, table.Columns[positions[0]].Name)
 		}
 		name = chooseName(parts, "check", isTaken)
 	} else if isTaken(name) {
-		return newDuplicateConstraintError(table, name)
+		return nil, newDuplicateConstraintError(table, name)
 	}
-	// PostgreSQL tests the constraints in name order.
 	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text})
-	slices.SortFunc(table.Checks, func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
-	return nil
+	sortChecks(table)
+	return table.FindCheck(name), nil
 }
 
-func listReferencedColumns(node *pg.Node) (names []string) {
-	syntaxtree.Walk(node, func(node *pg.Node) bool {
-		if fields := listNames(node.GetColumnRef().GetFields()); len(fields) > 0 {
-			names = append(names, fields[len(fields)-1])
-		}
-		return true
-	})
-	slices.Sort(names)
-	return slices.Compact(names)
+// sortChecks puts the constraints in name order, in which PostgreSQL tests them.
+func sortChecks(table *catalog.Table) {
+	slices.SortFunc(table.Checks, func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
 }

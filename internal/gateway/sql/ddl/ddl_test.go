@@ -24,13 +24,15 @@ func TestSchemaChanges(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
 		"unenforced constraints are refused":           testRefusals,
 		"a change and a writer cannot both commit":     testChangeRacesWithWriter,
+		"migrations succeed despite writes":            testMigrationsUnderWrites,
+		"a new constraint has no violations in races":  testConstraintRacesWithViolation,
 		"pre-split tables":                             testSplitOptions,
 		"a build reports a duplicate in another range": testDistantDuplicate,
-		"hash buckets":                                 testHashBuckets,
-		"uncommitted changes are invisible":            testIsolation,
-		"an older writer cannot miss a new index":      testOlderWriter,
-		"an index is complete despite writes":          testIndexUnderWrites,
-		"a unique index has no duplicates in races":    testUniqueIndexUnderWrites,
+		"hash buckets":                              testHashBuckets,
+		"uncommitted changes are invisible":         testIsolation,
+		"an older writer cannot miss a new index":   testOlderWriter,
+		"an index is complete despite writes":       testIndexUnderWrites,
+		"a unique index has no duplicates in races": testUniqueIndexUnderWrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])) })
 	}
@@ -41,12 +43,16 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
 	survivor, victim, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
 	survivor.MustRun("CREATE TABLE kept (id int PRIMARY KEY, a int); INSERT INTO kept VALUES (1, 1)")
+	survivor.MustRun("CREATE TABLE constrained (a int); INSERT INTO constrained VALUES (1)")
 	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
 
 	// With the stores paused, the build stops after it has added the index.
 	for _, store := range c.Stores {
 		store.Pause()
 	}
+	sqltest.Connect(t, c.DSNs[1]).Exec(context.Background(), "ALTER TABLE constrained ALTER a SET NOT NULL")
+	const checkQuery = "SELECT relchecks FROM pg_class WHERE relname = 'constrained'"
+	survivor.WaitUntil(checkQuery, "1")
 	builder.Exec(context.Background(), "CREATE UNIQUE INDEX kept_by_a ON kept (a)")
 	const buildingQuery = "SELECT sum(building_index_count) FROM ordex_tables"
 	survivor.WaitUntil(buildingQuery, "1")
@@ -58,6 +64,8 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 	survivor.Expect("CREATE INDEX kept_by_a ON kept (a)", "CREATE INDEX")
 	survivor.Expect("CREATE TABLE lost (id int); SELECT count(*) FROM lost", "CREATE TABLE\n0")
 	survivor.WaitUntil(buildingQuery, "0")
+	survivor.WaitUntil(checkQuery, "0")
+	survivor.Expect("INSERT INTO constrained VALUES (NULL)", "INSERT 0 1")
 	survivor.Expect("INSERT INTO kept VALUES (3, 2); SELECT id FROM kept WHERE a = 2 ORDER BY id", "INSERT 0 1\n2\n3")
 }
 
@@ -72,9 +80,8 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		"CREATE TEMPORARY TABLE child (id int)",
 		"CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
 		"CREATE INDEX ON parent ((a + 1))",
-		"ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
-		"ALTER TABLE parent DROP COLUMN a",
+		"ALTER TABLE parent DROP COLUMN id",
 		"CREATE VIEW everything AS SELECT 1",
 	} {
 		client.Expect(text, "ERROR 0A000")

@@ -80,7 +80,45 @@ func removeIndex(table *catalog.Table, id uint32) {
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.ID == id })
 }
 
-// truncateTables gives every index a new ID. Older snapshots still read the old ones.
+// dropColumn hides the column, and drops the indexes and constraints of table that use it. It rewrites no row.
+func (s *statement) dropColumn(table *catalog.Table, name string, isOptional bool) error {
+	positions, err := findColumns(table, []string{name})
+	if err != nil {
+		return s.skipOrFail(err, isOptional)
+	}
+	position := positions[0]
+	column := &table.Columns[position]
+	if slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), position) || len(table.ListVisibleColumns()) == 1 {
+		return sqlerror.NewUnsupported("dropping a column of the primary key or the only column")
+	}
+	if column.Identity != catalog.IdentityNone {
+		s.droppedCounters = append(s.droppedCounters, column.Sequence.GetCounterName())
+	}
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(table.ListCheckColumns(check), position) })
+	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, position) })
+	*column = catalog.Column{Name: name, Type: column.Type, Hidden: true, IsDropped: true}
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return hasDroppedColumn(table, index) })
+	return nil
+}
+
+func hasDroppedColumn(table *catalog.Table, index *catalog.Index) bool {
+	return slices.ContainsFunc(append(index.ListKeyPositions(), index.IncludeColumns...), func(position int) bool { return table.Columns[position].IsDropped })
+}
+
+// replaceIndexes empties table by giving every index a new ID. Older snapshots still read the old ones.
+func (s *statement) replaceIndexes(table *catalog.Table) (err error) {
+	table.Statistics = nil
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
+	for _, index := range table.Indexes {
+		index.ID, err = s.manager.reserveID(s.ctx)
+		if err != nil {
+			return err
+		}
+		s.unstagedSplitKeys[index.ID] = listSplitKeys(table, index, splitOptions{})
+	}
+	return nil
+}
+
 func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 	tables, err := s.listTruncatedTables(node)
 	if err != nil {
@@ -88,13 +126,8 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 	}
 	for _, table := range tables {
 		next := table.Clone()
-		next.Statistics = nil
-		next.Indexes = slices.DeleteFunc(next.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
-		for _, index := range next.Indexes {
-			if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
-				return err
-			}
-			s.unstagedSplitKeys[index.ID] = listSplitKeys(next, index, splitOptions{})
+		if err := s.replaceIndexes(next); err != nil {
+			return err
 		}
 		for position := range next.Columns {
 			if column := &next.Columns[position]; node.RestartSeqs && column.Identity != catalog.IdentityNone {

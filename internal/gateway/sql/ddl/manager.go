@@ -10,8 +10,10 @@
 //   - CREATE INDEX as a transaction of its own is online: every writer maintains the index while a bulk job
 //     builds it.
 //
-// Any other change that relies on the rows, such as an index inside a larger transaction or a new
-// constraint, reads them at its snapshot, and its commit is refused if the table was written since.
+// ADD CHECK and SET NOT NULL as transactions of their own are online too (online_check.go).
+//
+// Any other change that relies on the rows, such as an index or a constraint inside a larger
+// transaction, reads them at its snapshot, and its commit is refused if the table was written since.
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
 // once the GC watermark has passed the snapshot that their transaction had pinned, or their job has ended.
@@ -213,6 +215,9 @@ func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.T
 
 // removeAbandonedIndexes removes the building indexes whose transaction can no longer commit, or whose job has ended.
 func (m *Manager) removeAbandonedIndexes(ctx context.Context, jobs []*metapb.Job) error {
+	if err := m.removeAbandonedChecks(ctx); err != nil {
+		return err
+	}
 	return m.removeBuildingIndexes(ctx, func(snapshot *kv.Snapshot, index *catalog.Index) bool {
 		if index.BuilderJobID == 0 {
 			return index.BuilderSnapshot < snapshot.GCWatermark

@@ -69,10 +69,11 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 	return b.commitEdit(job.StateSucceeded, b.publishIndex)
 }
 
-// commitEdit commits a new version of the table, and puts the job in state. It fails if the table was truncated.
+// commitEdit commits a new version of the table, and puts the job in state. It fails if the table was truncated, or
+// lost a column of the index.
 func (b *indexBuild) commitEdit(state metapb.JobState, apply func(*catalog.Catalog, *catalog.Table) error) error {
 	edit := tableEdit{keepsWriters: state == job.StateSucceeded, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
-		if current.GetPrimaryIndex().ID != b.table.GetPrimaryIndex().ID {
+		if current.GetPrimaryIndex().ID != b.table.GetPrimaryIndex().ID || hasDroppedColumn(current, b.index) {
 			return newConcurrentChangeError(current)
 		}
 		return apply(schema, current)

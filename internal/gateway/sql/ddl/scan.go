@@ -28,13 +28,13 @@ func (keySpan) GetInputSlots() []int { return nil }
 func (keySpan) IsSinglePoint() bool  { return false }
 func (keySpan) String() string       { return "" }
 
-// scanRows calls visit for each row in span that the transaction sees.
-func (s *statement) scanRows(table *catalog.Table, span keySpan, visit func(row []types.Datum) error) error {
+// scanRows calls visit for each row that reader sees.
+func (s *statement) scanRows(reader *kv.Reader, table *catalog.Table, visit func(row []types.Datum) error) error {
 	positions := make([]int, len(table.Columns))
 	for position := range positions {
 		positions[position] = position
 	}
-	return s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), positions, span, visit)
+	return s.scanIndex(reader, table, table.GetPrimaryIndex(), positions, keySpan{}, visit)
 }
 
 // scanIndex calls visit for each entry of index in span, with a table row in which positions are set.

@@ -94,6 +94,8 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE INDEX"
 	case *pg.Node_AlterTableStmt:
 		return "ALTER TABLE"
+	case *pg.Node_RenameStmt:
+		return getRenameCommand(node.RenameStmt)
 	case *pg.Node_AlterDatabaseSetStmt:
 		return "ALTER DATABASE"
 	case *pg.Node_TruncateStmt:
@@ -119,6 +121,8 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 		return s.createIndex(kind.IndexStmt)
 	case *pg.Node_AlterTableStmt:
 		return s.alterTable(kind.AlterTableStmt)
+	case *pg.Node_RenameStmt:
+		return s.renameObject(kind.RenameStmt)
 	case *pg.Node_AlterDatabaseSetStmt:
 		return s.alterDatabase(kind.AlterDatabaseSetStmt)
 	case *pg.Node_TruncateStmt:

@@ -23,7 +23,11 @@ type attribute struct {
 func listAttributes(objects []object) (attributes []attribute) {
 	for _, o := range objects {
 		for i, position := range o.listPositions() {
-			attributes = append(attributes, attribute{o, i + 1, &o.table.Columns[position]})
+			number := i + 1
+			if o.index == nil {
+				number = o.table.GetColumnNumber(position)
+			}
+			attributes = append(attributes, attribute{o, number, &o.table.Columns[position]})
 		}
 	}
 	return attributes
@@ -106,6 +110,10 @@ func describeConstraint(c constraint) row {
 	result := row{"oid": newInt(c.oid), "conname": types.NewText(c.name), "contype": types.NewText(c.kind), "conrelid": newInt(c.getTableOID())}
 	if c.index != nil {
 		result["conindid"], result["conkey"] = newInt(c.getOID()), newIntArray(c.listColumnNumbers(c.index.ListKeyPositions()))
+	}
+	if c.kind == "c" {
+		check := c.table.FindCheck(c.name)
+		result["convalidated"], result["conkey"] = types.NewBool(!check.IsNotValid), newIntArray(c.listColumnNumbers(c.table.ListCheckColumns(*check)))
 	}
 	for _, key := range c.table.references {
 		if c.kind == "f" && key.Name == c.name {

@@ -59,12 +59,11 @@ func (o object) listPositions() []int {
 	return slices.Concat(o.index.ListKeyPositions(), o.index.IncludeColumns)
 }
 
-// listColumnNumbers converts table positions to attribute numbers, which skip a hidden column.
+// listColumnNumbers converts table positions to attribute numbers.
 func (o object) listColumnNumbers(positions []int) []int {
-	visible := o.table.ListVisibleColumns()
 	numbers := make([]int, len(positions))
 	for i, position := range positions {
-		numbers[i] = slices.Index(visible, position) + 1
+		numbers[i] = o.table.GetColumnNumber(position)
 	}
 	return numbers
 }
@@ -144,7 +143,9 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 		}
 	}
 	for i, check := range table.Checks {
-		constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.FormatConstraint()})
+		if !check.IsPending() {
+			constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.FormatConstraint()})
+		}
 	}
 	for i, key := range table.references {
 		oid := table.firstCheckOID + uint32(len(table.Checks)+i)

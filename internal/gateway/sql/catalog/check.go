@@ -1,0 +1,39 @@
+package catalog
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+// FindCheck returns the CHECK constraint with the given name, or nil.
+func (t *Table) FindCheck(name string) *Check {
+	for i := range t.Checks {
+		if t.Checks[i].Name == name {
+			return &t.Checks[i]
+		}
+	}
+	return nil
+}
+
+// ListCheckColumns returns the positions of the columns that a constraint of t reads.
+func (t *Table) ListCheckColumns(check Check) []int {
+	root, _ := parser.ParseExpression(check.Expression) // The text was formatted from a syntax tree.
+	return t.ListReferencedColumns(root)
+}
+
+// ListReferencedColumns returns the positions of the columns in an expression over t, in order of first use.
+func (t *Table) ListReferencedColumns(root *pg.Node) (positions []int) {
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if fields := node.GetColumnRef().GetFields(); len(fields) > 0 {
+			if position, isFound := t.FindColumn(fields[len(fields)-1].GetString_().GetSval()); isFound && !slices.Contains(positions, position) {
+				positions = append(positions, position)
+			}
+		}
+		return true
+	})
+	return positions
+}

@@ -1,0 +1,159 @@
+package ddl
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+)
+
+// checkBuild adds a constraint to a table that other transactions may be writing, without blocking them:
+//
+//  1. A pending CHECK constraint is committed. Writers of older table versions can no longer commit, so
+//     every later commit enforces it.
+//  2. The rows are checked at a later snapshot.
+//  3. The constraint is published or, after a failure, removed.
+type checkBuild struct {
+	// add adds the constraint to the current version of the table.
+	add func(*catalog.Table) (*catalog.Check, error)
+	// publish records that all rows satisfy it.
+	publish func(*catalog.Table, *catalog.Check)
+}
+
+func markValid(_ *catalog.Table, check *catalog.Check) {
+	check.IsNotValid, check.BuilderSnapshot = false, 0
+}
+
+func (s *statement) addCheckOnline(table *catalog.Table, constraint *pg.Constraint) error {
+	return s.buildCheck(table, checkBuild{
+		add:     func(current *catalog.Table) (*catalog.Check, error) { return addCheck(current, constraint) },
+		publish: markValid,
+	})
+}
+
+func (s *statement) setNotNullOnline(table *catalog.Table, position int) error {
+	return s.buildCheck(table, checkBuild{
+		add: func(current *catalog.Table) (*catalog.Check, error) {
+			if current.Columns[position].IsDropped {
+				return nil, newConcurrentChangeError(current)
+			}
+			condition, err := parser.ParseExpression(formatNotNullTest(current.Columns[position].Name))
+			if err != nil {
+				return nil, err
+			}
+			return addCheck(current, &pg.Constraint{RawExpr: condition})
+		},
+		publish: func(current *catalog.Table, check *catalog.Check) {
+			current.Columns[position].NotNull = true
+			removeCheck(current, check)
+		},
+	})
+}
+
+func formatNotNullTest(columnName string) string {
+	return catalog.QuoteName(columnName) + " IS NOT NULL"
+}
+
+// hasNotNullCheck reports whether a valid constraint proves that the column has no NULL.
+func hasNotNullCheck(table *catalog.Table, columnName string) bool {
+	return slices.ContainsFunc(table.Checks, func(check catalog.Check) bool {
+		return !check.IsNotValid && check.Expression == formatNotNullTest(columnName)
+	})
+}
+
+func removeCheck(table *catalog.Table, check *catalog.Check) {
+	name := check.Name
+	table.Checks = slices.DeleteFunc(table.Checks, func(other catalog.Check) bool { return other.Name == name })
+}
+
+// newPendingCheckEdit returns the edit that applies change to a pending constraint. It fails if that is gone.
+func newPendingCheckEdit(pending catalog.Check, change func(*catalog.Table, *catalog.Check)) tableEdit {
+	return tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		check := current.FindCheck(pending.Name)
+		if check == nil || check.BuilderSnapshot != pending.BuilderSnapshot {
+			return newConcurrentChangeError(current)
+		}
+		change(current, check)
+		return nil
+	}}
+}
+
+func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
+	var pending catalog.Check
+	err := s.manager.editTable(s.ctx, table, tableEdit{apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		pending = catalog.Check{}
+		check, err := build.add(current)
+		if err == nil {
+			check.IsNotValid, check.BuilderSnapshot = true, s.host.GetReader().Snapshot().Timestamp
+			pending = *check
+		}
+		return err
+	}})
+	publication := newPendingCheckEdit(pending, build.publish)
+	if err == nil {
+		err = s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error { return s.validatePendingCheck(reader, table, publication) })
+	}
+	if err == nil {
+		err = s.manager.editTable(s.ctx, table, publication)
+	}
+	if err != nil && pending.IsPending() {
+		ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
+		defer cancel()
+		if err := s.manager.editTable(ctx, table, newPendingCheckEdit(pending, removeCheck)); err != nil {
+			slog.Warn("cannot remove the constraint of a failed statement until the GC watermark passes it", "constraint", pending.Name, "error", err)
+		}
+	}
+	return err
+}
+
+// validatePendingCheck checks the rows against the table as publication will leave it.
+func (s *statement) validatePendingCheck(reader *kv.Reader, table *catalog.Table, publication tableEdit) error {
+	schema, err := s.manager.LoadCatalog(reader.Snapshot())
+	if err != nil {
+		return err
+	}
+	current, isFound := schema.GetTable(table.Name)
+	if !isFound || current.ID != table.ID {
+		return newConcurrentChangeError(table)
+	}
+	current = current.Clone()
+	if err := publication.apply(schema, current); err != nil {
+		return err
+	}
+	return s.checkRows(reader, current)
+}
+
+// validateCheck runs VALIDATE CONSTRAINT. If the constraint is committed, concurrent writers enforce it.
+func (s *statement) validateCheck(table *catalog.Table, name string) error {
+	next, isEnforced := table.Clone(), !s.HasChanged(table)
+	markValid(next, next.FindCheck(name))
+	s.replaceTable(table, next, true)
+	if isEnforced {
+		return s.checkRows(s.host.GetReader(), next)
+	}
+	return s.validateRows(next)
+}
+
+// removeAbandonedChecks removes the pending constraints whose statement no longer pins its snapshot.
+func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
+	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		schema, err := m.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		for _, table := range schema.ListTables() {
+			for _, check := range table.Checks {
+				if check.IsPending() && check.BuilderSnapshot < reader.Snapshot().GCWatermark {
+					err = errors.Join(err, m.editTable(ctx, table, newPendingCheckEdit(check, removeCheck)))
+				}
+			}
+		}
+		return err
+	})
+}

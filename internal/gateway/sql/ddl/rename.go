@@ -1,0 +1,132 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+func getRenameCommand(node *pg.RenameStmt) string {
+	kind := node.RenameType
+	switch kind {
+	case pg.ObjectType_OBJECT_COLUMN:
+		kind = node.RelationType
+	case pg.ObjectType_OBJECT_TABCONSTRAINT:
+		kind = pg.ObjectType_OBJECT_TABLE
+	}
+	return "ALTER " + formatEnumName(kind.String(), "OBJECT_")
+}
+
+func (s *statement) renameObject(node *pg.RenameStmt) error {
+	if command := getRenameCommand(node); command != "ALTER TABLE" && command != "ALTER INDEX" {
+		return sqlerror.NewUnsupported(command)
+	}
+	// As in PostgreSQL, either command renames either kind of relation.
+	if table, index := s.schema.FindIndex(node.Relation.Relname); index != nil && node.Subname == "" && !isUndefinedSchema(node.Relation.Schemaname) {
+		return s.renameIndex(table, index.Name, node.Newname)
+	}
+	table, err := s.resolveTable(node.Relation)
+	switch {
+	case err != nil:
+		return s.skipOrFail(err, node.MissingOk)
+	case node.RenameType == pg.ObjectType_OBJECT_COLUMN:
+		return s.renameColumn(table, node.Subname, node.Newname)
+	case node.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
+		return s.renameConstraint(table, node.Subname, node.Newname)
+	}
+	return s.renameTable(table, node.Newname)
+}
+
+func (s *statement) renameTable(table *catalog.Table, newName string) error {
+	if s.schema.HasRelation(newName) {
+		return newDuplicateRelationError(newName)
+	}
+	next := table.Clone()
+	next.Name = newName
+	if err := rewriteChecks(table, next); err != nil {
+		return err
+	}
+	s.replaceTable(table, next, false)
+	for _, reference := range s.schema.ListReferences(table.Name) {
+		child, _ := s.schema.GetTable(reference.Child.Name)
+		nextChild := child.Clone()
+		nextChild.FindForeignKey(reference.Name).ParentName = newName
+		s.replaceTable(child, nextChild, false)
+	}
+	return nil
+}
+
+func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) error {
+	positions, err := findColumns(table, []string{oldName})
+	if err != nil {
+		return err
+	}
+	if _, isTaken := table.FindColumn(newName); isTaken {
+		return newDuplicateColumnError(table, newName)
+	}
+	next := table.Clone()
+	next.Columns[positions[0]].Name = newName
+	if err := rewriteChecks(table, next); err != nil {
+		return err
+	}
+	s.replaceTable(table, next, false)
+	return nil
+}
+
+// rewriteChecks replaces the column names of previous in the constraints of next by its own, without qualifiers.
+func rewriteChecks(previous, next *catalog.Table) error {
+	for i, check := range next.Checks {
+		root, err := parser.ParseExpression(check.Expression)
+		if err != nil {
+			return err
+		}
+		syntaxtree.Walk(root, func(node *pg.Node) bool {
+			if reference := node.GetColumnRef(); reference != nil {
+				position, _ := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1])
+				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
+			}
+			return true
+		})
+		next.Checks[i].Expression, err = parser.FormatExpression(root)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) error {
+	next := table.Clone()
+	index := next.FindIndex(oldName)
+	switch {
+	case s.schema.HasRelation(newName):
+		return newDuplicateRelationError(newName)
+	case index.IsConstraint && isConstraintNameTaken(table, newName):
+		return newDuplicateConstraintError(table, newName)
+	}
+	index.Name = newName
+	s.replaceTable(table, next, true)
+	return nil
+}
+
+func (s *statement) renameConstraint(table *catalog.Table, oldName, newName string) error {
+	next := table.Clone()
+	switch index, check, key := next.FindIndex(oldName), next.FindCheck(oldName), next.FindForeignKey(oldName); {
+	case index != nil && index.IsConstraint:
+		return s.renameIndex(table, oldName, newName)
+	case key == nil && (check == nil || check.IsPending()):
+		return newUndefinedConstraintError(table, oldName)
+	case isConstraintNameTaken(table, newName):
+		return newDuplicateConstraintError(table, newName)
+	case key != nil:
+		key.Name = newName
+	default:
+		check.Name = newName
+		sortChecks(next)
+	}
+	s.replaceTable(table, next, false)
+	return nil
+}
