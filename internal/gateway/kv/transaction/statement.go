@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 )
@@ -34,6 +35,10 @@ func (t *Transaction) RestartsOnConflict() bool { return t.statement.restartsOnC
 
 // BeginStatement precedes each attempt of a statement, once the reader has its snapshot.
 func (t *Transaction) BeginStatement(statement Statement) {
+	// A restart of this statement would discard those writes without repeating them.
+	if len(t.buffer.writes) > 0 {
+		_ = t.Fail(errors.New("kv: a statement began while the previous one had unprepared writes"))
+	}
 	statement.start, statement.readTimestamp = t.GetSavepoint(), t.reader.Snapshot().Timestamp
 	if statement.IsPlainInsert && statement.IsLastOfSnapshot {
 		statement.readTimestamp = math.MaxUint64

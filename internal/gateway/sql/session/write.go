@@ -84,7 +84,7 @@ func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, hold
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
 func (p *portal) endWrites(isLast bool) error {
-	if isLast && !p.transaction.HasKeyChanges() {
+	if isLast && !p.transaction.HasPendingKeyChecks() {
 		return nil
 	}
 	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))

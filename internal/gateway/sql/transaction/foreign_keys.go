@@ -19,8 +19,11 @@ func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
 	return t.keyChanges
 }
 
-// HasKeyChanges reports whether EnforceForeignKeys has checks or actions to run.
-func (t *Transaction) HasKeyChanges() bool { return t.keyChanges.GetSizeBytes() > 0 }
+// HasPendingKeyChecks reports whether checks or actions of foreign keys will run before the commit. They are
+// statements of their own, so the current one must have ended by then.
+func (t *Transaction) HasPendingKeyChecks() bool {
+	return t.keyChanges.GetSizeBytes() > 0 || t.foreignKeys.HasDeferredChecks()
+}
 
 // EnforceForeignKeys follows a client's statement, whose query is closed and whose writes are prepared.
 func (t *Transaction) EnforceForeignKeys() error {
