@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -73,11 +74,12 @@ func addsData(kind mvcc.CommandKind, request []byte) bool {
 }
 
 // estimateGroupBytes returns what a copy of group takes on disk.
-func (s *server) estimateGroupBytes(group *mvcc.Group) uint64 {
+func (s *server) estimateGroupBytes(group *mvcc.Group, pacer *disk.TaskPacer) uint64 {
 	sizeBytes := s.db.EstimateGroupBytes(group.ID())
 	view := group.AcquireView()
 	defer view.Release()
 	for _, extent := range view.Extents() {
+		pacer.PauseIfDue()
 		sizeBytes += uint64(extent.EstimateSettled().Size)
 	}
 	return sizeBytes

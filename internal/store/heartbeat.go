@@ -72,10 +72,11 @@ func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) 
 		LatencyNanoseconds: int64(s.host.GetLatency()),
 		HasSlowDisk:        s.host.HasSlowDisk(),
 	}
+	pacer := s.db.NewTaskPacer()
 	for _, group := range s.listLedGroups() {
 		size := sizes[group.ID()]
 		if time.Since(size.measuredAt) >= sizeRefreshInterval {
-			size = groupSize{s.estimateGroupBytes(group), time.Now()}
+			size = groupSize{s.estimateGroupBytes(group, &pacer), time.Now()}
 			sizes[group.ID()] = size
 		}
 		if report := buildGroupReport(group); report != nil {

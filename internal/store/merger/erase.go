@@ -20,7 +20,7 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 		if !slices.ContainsFunc(transactions, func(owner *intents.Transaction) bool { return owner.Record.Snapshot < timestamp }) {
 			break
 		}
-		if err := wait.Sleep(ctx, planInterval); err != nil {
+		if err := wait.Sleep(ctx, minPlanInterval); err != nil {
 			return err
 		}
 	}
@@ -51,7 +51,7 @@ func (p *plan) eraseExtent(ctx context.Context, group *mvcc.Group, key []byte, t
 	case !hasOldVersions && !extent.IsClipped():
 		return extent.End, nil
 	case hasOldVersions && group.GetMergeHorizon() < min(timestamp, delta.NewestTimestamp), isInside(*extent, view.FindUnmergeable(extent.Start, extent.End)):
-		return key, wait.Sleep(ctx, planInterval)
+		return key, wait.Sleep(ctx, minPlanInterval)
 	}
 	_, err = group.Merge(ctx, extent.Start, extent.End, p.FileBytes)
 	return key, err

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// planInterval is how often the store looks for work, and how long it follows one plan.
-	planInterval = 500 * time.Millisecond
+	// The store looks for work, and follows one plan, at an interval between these. A plan visits every
+	// extent, so a large store plans less often, for 1/planTimeShare of the time.
+	minPlanInterval, maxPlanInterval = 500 * time.Millisecond, 10 * time.Second
+	planTimeShare                    = 200
 	// failureDelay keeps a full disk from being written to in a loop.
 	failureDelay = 5 * time.Second
 )
@@ -30,7 +32,9 @@ var (
 // Run surveys and merges the groups of engine until ctx ends. hasSpace reports whether a file of that size may be written.
 func Run(ctx context.Context, engine *mvcc.Engine, settings Settings, hasSpace func(byteCount int64) bool) {
 	for planner := newPlanner(engine, settings); ctx.Err() == nil; {
-		p := planner.buildPlan(time.Now())
+		start := time.Now()
+		p := planner.buildPlan(start)
+		planInterval := min(max(time.Since(start)*planTimeShare, minPlanInterval), maxPlanInterval)
 		deltaBytes.Set(float64(p.deltaBytes))
 		hasWorked, err := p.execute(ctx, time.Now().Add(planInterval), hasSpace)
 		switch {

@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -46,12 +47,13 @@ type plan struct {
 	isMostlyUnused map[*files.File]bool
 }
 
-func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64) {
+func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64, pacer *disk.TaskPacer) {
 	view := group.AcquireView()
 	defer view.Release()
 	horizon := group.GetMergeHorizon()
 	var mergeEnd []byte
 	for _, extent := range slices.Backward(view.Extents()) {
+		pacer.PauseIfDue()
 		c := candidate{group: group, extent: extent, mergeEnd: mergeEnd, settled: extent.EstimateSettled()}
 		c.delta = extent.Delta.GetStatistics()
 		p.deltaBytes += c.delta.Bytes

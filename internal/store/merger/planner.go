@@ -16,6 +16,8 @@ type planner struct {
 	// histories has the samples of each group that are younger than IdleDelay, after the last older one.
 	histories         map[*mvcc.Group][]sample
 	mostlyUnusedSince map[*files.File]time.Time
+	// candidateCount and fileCount are those of the last plan, and size the next.
+	candidateCount, fileCount int
 }
 
 // sample is the newest timestamp of a group, and when a plan first found it.
@@ -29,19 +31,25 @@ func newPlanner(engine *mvcc.Engine, settings Settings) *planner {
 }
 
 func (n *planner) buildPlan(now time.Time) *plan {
-	p := &plan{Settings: n.settings, usedBytes: map[*files.File]int64{}, isMostlyUnused: map[*files.File]bool{}}
+	p := &plan{
+		Settings: n.settings, candidates: make([]candidate, 0, n.candidateCount+n.candidateCount/8),
+		usedBytes: make(map[*files.File]int64, n.fileCount), isMostlyUnused: map[*files.File]bool{},
+	}
+	pacer := n.engine.NewTaskPacer()
 	deltaDamage := n.engine.ListDeltaDamage()
 	for _, group := range n.engine.ListGroups() {
 		if !group.IsHalted() && deltaDamage[group.ID()] == nil {
-			p.addGroup(group, n.advanceHistory(group, now))
+			p.addGroup(group, n.advanceHistory(group, now), &pacer)
 		}
 	}
 	// Of equal candidates the first in key order comes first, since it absorbs the small ones after it.
 	slices.Reverse(p.candidates)
+	n.candidateCount, n.fileCount = len(p.candidates), len(p.usedBytes)
 	delete(p.usedBytes, nil)
 	var settledBytes int64
 	mostlyUnusedSince := map[*files.File]time.Time{}
 	for file, usedBytes := range p.usedBytes {
+		pacer.PauseIfDue()
 		settledBytes += usedBytes
 		if file.Err() == nil && usedBytes < file.Index.PageOffset(file.Index.PageCount())/2 {
 			mostlyUnusedSince[file] = cmp.Or(n.mostlyUnusedSince[file], now)

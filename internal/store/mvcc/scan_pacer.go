@@ -19,6 +19,9 @@ type scanPacer struct {
 	byteCount int
 }
 
+// NewTaskPacer returns the pacer of background work that starts now.
+func (e *Engine) NewTaskPacer() disk.TaskPacer { return e.db.NewTaskPacer() }
+
 func (e *Engine) newScanPacer(ctx context.Context) scanPacer {
 	return scanPacer{ctx: ctx, task: e.db.NewTaskPacer()}
 }

@@ -15,7 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-const pollInterval = 100 * time.Millisecond
+const pollInterval, maxPollInterval = 100 * time.Millisecond, time.Second
 
 // detachedProcess is a process that outlives the step that started it. Its value is the path of its .pid
 // and .log files, without the extension.
@@ -72,8 +72,9 @@ func (d detachedProcess) sendSignal(signal syscall.Signal) {
 }
 
 func (d detachedProcess) waitForExit(ctx context.Context) error {
-	for d.isRunning() {
-		if wait.Sleep(ctx, pollInterval) != nil {
+	// Each poll takes a store's only core for half a millisecond.
+	for backoff := wait.NewBackoff(pollInterval, maxPollInterval); d.isRunning(); {
+		if backoff.Sleep(ctx) != nil {
 			return fmt.Errorf("%s is still running: %s", filepath.Base(string(d)), d.readLastLogLine())
 		}
 	}
