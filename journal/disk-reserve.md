@@ -24,6 +24,13 @@ that compaction could never fit again. Letting a flush wait for a cancelled comp
 
 Disks of 64 MB were not tried again: four statements in flight are more than their reserve.
 
+## Repair
+
+| Setup | Result |
+| --- | --- |
+| Nine stores, 80% of 400 MB full, `peak` at 200 reads/s. A store is down for 90 s, then a zone with two meta members for 10 minutes. | No copy fits, so none starts. No other process ends and no request fails. An earlier run at 800 reads/s, at a load average of 350 on 32 cores, dropped a third of its reads in the driver's queue. |
+| Six stores, 45% full, `--repair-delay=5s` | A store that returns after 9 s cancels all three copies. A lost store is rebuilt on three receivers, which end 59% full. |
+
 ## Not built
 
 - A ballast file would also survive another program that fills the disk, but it takes real space for every store of a local cluster.

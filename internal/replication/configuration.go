@@ -58,6 +58,8 @@ func (h *Host) newConfiguration(membership *replicationpb.Membership, selfID uin
 			added.peerHealth = known.peerHealth
 		} else {
 			added.contactTick.Store(h.tick.Load())
+			// After a restart on full disks, no write is admitted before the followers have answered.
+			added.diskLevel.Store(min(h.getDiskLevel(), diskAtReserve))
 		}
 		c.peers = append(c.peers, added)
 	}

@@ -105,6 +105,7 @@ func (n *Node) getRelay(address string) string {
 // setRelay closes the connections to address, so that their calls are repeated on the new path.
 func (n *Node) setRelay(address, relayAddress string) (previous string) {
 	n.paths.mutex.Lock()
+	defer n.paths.mutex.Unlock()
 	previous = n.paths.relays[address]
 	n.paths.relays[address] = relayAddress
 	if relayAddress == "" {
@@ -113,7 +114,6 @@ func (n *Node) setRelay(address, relayAddress string) (previous string) {
 	} else {
 		slog.Warn("the link to a node is broken; using a relay", "address", address, "relay", relayAddress)
 	}
-	n.paths.mutex.Unlock()
 	for _, p := range n.listPeers() {
 		if c := p.conn.Load(); p.address == address && c != nil {
 			c.Close()

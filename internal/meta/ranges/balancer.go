@@ -121,7 +121,7 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	indexes := b.followView(&view, now)
 	groupIDs := b.listHealthyGroups(view.Topology)
 	b.applySamples()
-	b.surveyGroups(ctx, now, groupIDs, indexes)
+	b.surveyGroups(ctx, now, view.Topology, indexes)
 	for _, x := range indexes {
 		x.endRound(elapsed)
 	}

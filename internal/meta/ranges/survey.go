@@ -5,6 +5,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
 )
 
 // A new leader knows no sizes, and neither does it know those of an imported index. Settled ranges are measured
@@ -30,12 +32,13 @@ func (s *survey) recordDuration(now time.Time, duration time.Duration, rangeCoun
 	s.batchSize = max(min(affordableCount, surveyGrowthFactor*rangeCount, maxSurveyBatch), 1)
 }
 
-func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, groupIDs []uint32, indexes []*indexStatistics) {
+func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, topology *feed.Topology, indexes []*indexStatistics) {
 	quotas := map[uint32]int{}
-	for _, groupID := range groupIDs {
-		b.surveys[groupID] = cmp.Or(b.surveys[groupID], &survey{batchSize: 1})
-		if current := b.surveys[groupID]; !now.Before(current.resumeAt) {
-			quotas[groupID] = current.batchSize
+	for _, group := range topology.ListGroups() {
+		current := cmp.Or(b.surveys[group.Id], &survey{batchSize: 1})
+		b.surveys[group.Id] = current
+		if !now.Before(current.resumeAt) && b.cluster.GetGroupStatus(group.Id).LeaderStoreID != 0 {
+			quotas[group.Id] = current.batchSize
 		}
 	}
 	var measurements []measurement

@@ -39,11 +39,13 @@ func TestFullDisksRefuseOnlyWritesThatAddData(t *testing.T) {
 		return os.WriteFile(filepath.Join(directory, "filler"), make([]byte, diskBytes/2), 0o600)
 	})
 	c.waitForStatus(func(status *admin.Status) bool {
-		return status.UnderReplicatedGroupCount == 0 && strings.Contains(fmt.Sprint(status.Warnings), "disks at their reserve")
+		// A replica that had fallen behind stays behind while its snapshot does not fit.
+		return status.UnavailableGroupCount == 0 && strings.Contains(fmt.Sprint(status.Warnings), "disks at their reserve")
 	})
 	c.Expect("UPDATE first SET body = 'changed'", "ERROR 53100")
 	c.Expect("DELETE FROM first WHERE id > 100", "DELETE 200")
 	c.Expect("SELECT count(*) FROM first", "100")
 	c.MustRun("DROP TABLE large")
 	require.Eventually(t, func() bool { return c.Run("UPDATE first SET body = 'changed'") == "UPDATE 100" }, sqltest.Timeout, 100*time.Millisecond)
+	c.waitForStatus(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 })
 }
