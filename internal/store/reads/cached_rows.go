@@ -2,7 +2,9 @@ package reads
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 
+	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
@@ -17,67 +19,95 @@ const pointExists = 1
 // maxCachedProgramBytes bounds the program of a cached span, which is part of its key.
 const maxCachedProgramBytes = 256
 
+// One in deviceAdmissionInterval items that needed the device is cached.
+const deviceAdmissionInterval = 8
+
 // cachedRow is the row cache's record for an executor's current item.
 type cachedRow struct {
 	// key is empty if the item bypasses the cache.
 	key, record []byte
+	scratch     []byte
 	// hashes belong to the current item and those after it, and are part of hashBuffer.
 	hashes     []uint64
 	hashBuffer [rowcache.MaxPrefetchCount]uint64
 }
 
+// computeRecordHash leaves the file out, so that it needs no view.
+func (e *executor) computeRecordHash(item *readwire.Item) uint64 {
+	if item.End == nil {
+		return rowcache.Hash(e.evaluator.GetSkippedFields(), item.Start)
+	}
+	header := &e.request.header
+	seed := uint64(header.SpanKeyLimit)<<32 | uint64(item.RowLimit)
+	if header.Reverse {
+		seed = ^seed
+	}
+	seed = rowcache.Hash(seed, header.Program[:min(len(header.Program), maxCachedProgramBytes)])
+	return rowcache.Hash(rowcache.Hash(seed, item.End), item.Start)
+}
+
+// appendRecordKey appends nothing if item bypasses the cache, as it does if file is nil.
+func (e *executor) appendRecordKey(key []byte, file *files.File, item *readwire.Item) []byte {
+	header := &e.request.header
+	if e.RowCache == nil || file == nil || item.End != nil && len(header.Program) > maxCachedProgramBytes {
+		return key
+	}
+	key = varint.AppendBytes(varint.AppendBytes(binary.AppendUvarint(key, file.ID), item.Start), item.End)
+	if item.End == nil {
+		// The negated mask has a short encoding.
+		return binary.AppendUvarint(key, -e.evaluator.GetSkippedFields())
+	}
+	key = varint.AppendBytes(varint.Append(key, uint64(item.RowLimit), uint64(header.SpanKeyLimit)), header.Program)
+	if header.Reverse {
+		return append(key, 0)
+	}
+	return key
+}
+
 // advanceHashes follows each move to the next item.
 func (e *executor) advanceHashes() {
-	c, header := &e.cached, &e.request.header
+	c := &e.cached
 	if len(c.hashes) > 1 {
 		c.hashes = c.hashes[1:]
 		return
 	}
-	// The hash leaves the file out, so that it can be computed without a view.
-	pointSeed := e.evaluator.GetSkippedFields()
-	spanSeed := rowcache.Hash(uint64(header.SpanKeyLimit), header.Program)
-	if header.Reverse {
-		spanSeed = ^spanSeed
-	}
-	c.hashes = c.hashBuffer[:0]
-	item, items := e.item, e.request.items
-	for hasItem := true; hasItem; hasItem = len(c.hashes) < rowcache.MaxPrefetchCount && items.Next(&item) {
-		seed := pointSeed
-		if item.End != nil {
-			seed = rowcache.Hash(spanSeed+uint64(item.RowLimit), item.End)
-		}
-		c.hashes = append(c.hashes, rowcache.Hash(seed, item.Start))
+	c.hashes = append(c.hashBuffer[:0], e.computeRecordHash(&e.item))
+	var item readwire.Item
+	for items := e.request.items; len(c.hashes) < rowcache.MaxPrefetchCount && items.Next(&item); {
+		c.hashes = append(c.hashes, e.computeRecordHash(&item))
 	}
 	if len(c.hashes) > 1 {
 		e.RowCache.Prefetch(c.hashes)
 	}
 }
 
-// lookUpRecord sets e.cached for the current item, and reports whether the cache has its record. A nil file bypasses the cache.
+// lookUpRecord sets e.cached for the current item, and reports whether the cache has its record.
 func (e *executor) lookUpRecord(file *files.File) (found bool) {
-	c, header := &e.cached, &e.request.header
-	c.key, c.record = c.key[:0], c.record[:0]
-	if e.RowCache == nil || file == nil || e.item.End != nil && len(header.Program) > maxCachedProgramBytes {
-		return false
+	c := &e.cached
+	c.key, c.record = e.appendRecordKey(c.key[:0], file, &e.item), c.record[:0]
+	if len(c.key) > 0 {
+		c.record, found = e.RowCache.AppendValue(c.record, c.hashes[0], c.key)
 	}
-	c.key = varint.AppendBytes(varint.AppendBytes(binary.AppendUvarint(c.key, file.ID), e.item.Start), e.item.End)
-	if e.item.End == nil {
-		// The negated mask has a short encoding.
-		c.key = binary.AppendUvarint(c.key, -e.evaluator.GetSkippedFields())
-	} else {
-		c.key = varint.AppendBytes(varint.Append(c.key, uint64(e.item.RowLimit), uint64(header.SpanKeyLimit)), header.Program)
-		if header.Reverse {
-			c.key = append(c.key, 0)
-		}
-	}
-	c.record, found = e.RowCache.AppendValue(c.record, c.hashes[0], c.key)
 	return found
 }
 
-// shouldStoreRecord reports whether the current item is worth caching. Only a page that was already
-// cached shows that its rows may be read again, and bulk requests displace nothing.
+// hasRecord reports whether the cache has the record of a later item.
+func (e *executor) hasRecord(file *files.File, item *readwire.Item) (found bool) {
+	c := &e.cached
+	c.scratch = e.appendRecordKey(c.scratch[:0], file, item)
+	if len(c.scratch) > 0 {
+		c.scratch, found = e.RowCache.AppendValue(c.scratch, e.computeRecordHash(item), c.scratch)
+	}
+	return found
+}
+
+// shouldStoreRecord reports whether the current item is worth caching. Most rows from the device are not
+// read again, but a sample of them catches those that are, from more pages than the page cache holds.
 func (e *executor) shouldStoreRecord() bool {
-	return len(e.cached.key) > 0 && e.pages.isFromCache && (!e.request.header.Bulk || !e.RowCache.IsFull())
+	if len(e.cached.key) == 0 || e.request.header.Bulk && e.RowCache.IsFull() {
+		return false
+	}
+	return e.pages.isFromCache || rand.IntN(deviceAdmissionInterval) == 0
 }
 
 func (e *executor) storeRecord() { e.RowCache.Put(e.cached.hashes[0], e.cached.key, e.cached.record) }

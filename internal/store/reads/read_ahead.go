@@ -78,6 +78,8 @@ func (p *readPlanner) planItem(item *locatedItem) (isCovered bool) {
 		return true
 	case item.End == nil && item.hasDelta && p.isInDelta(item):
 		return true
+	case p.hasRecord(file, &item.Item) && (item.End == nil || !item.view.GetList().DeltaMayOverlap(item.Start, item.End)):
+		return true
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
 	}

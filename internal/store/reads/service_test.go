@@ -273,3 +273,13 @@ func TestMalformedRequestClosesConnection(t *testing.T) {
 		<-conn.Context().Done()
 	}
 }
+
+func TestRepeatedRowsAreCachedAlthoughTheirPagesDoNotFit(t *testing.T) {
+	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText, rowCacheBytes: 1})
+	for range 30 {
+		f.readItems(readwire.Header{}, buildScatteredPoints(200)...)
+	}
+	getReadCount := trackMetric(t, "device_reads_total", "")
+	f.readItems(readwire.Header{}, buildScatteredPoints(200)...)
+	require.Less(t, getReadCount(), 20)
+}

@@ -124,7 +124,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "keep_stale_store_cache", path: "internal/store/reads/cached_rows.go",
-		old: "binary.AppendUvarint(c.key, file.ID)", new: "c.key",
+		old: "binary.AppendUvarint(key, file.ID)", new: "key",
 		promise: history.Snapshot,
 	},
 	{
