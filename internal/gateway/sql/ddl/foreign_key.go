@@ -150,7 +150,10 @@ func (s *statement) validateConstraint(table *catalog.Table, name string) error 
 	case key == nil || !key.IsNotValid:
 		return nil
 	}
-	next, isEnforced := table.Clone(), !s.HasChanged(table)
+	// Adding the constraint in this transaction would have changed both tables.
+	parent, _ := s.schema.GetTable(key.ParentName)
+	isEnforced := !s.HasChanged(table) || !s.HasChanged(parent)
+	next := table.Clone()
 	next.FindForeignKey(name).IsNotValid = false
 	s.replaceTable(table, next, true)
 	return s.validateForeignKey(table.Name, name, isEnforced)
