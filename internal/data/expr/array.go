@@ -69,7 +69,7 @@ func NewSubscript(array, index Expr) (Expr, error) {
 	}
 	subscript := &function{name: "subscript", result: array.Type().Element(),
 		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
-			remaining := values[1].Int()
+			remaining := values[1].Int() - array.Type().GetFirstSubscript() + 1
 			for element := range values[0].Elements() {
 				remaining--
 				if remaining == 0 {

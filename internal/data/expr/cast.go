@@ -60,6 +60,9 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		return NewCast(typed, target, castContext)
 	}
 	found := findCast(source.Base(), target.Base())
+	if source.IsVector && target.IsText() {
+		found = newOutputCast(source, target.Base())
+	}
 	if castContext == Explicit && (source.IsInteger() && target == types.Bytea || source == types.Bytea && target.IsInteger()) {
 		return nil, sqlerror.NewUnsupported("a cast between bytea and an integer type")
 	}
@@ -192,12 +195,16 @@ func newInputCast(target types.Type) cast {
 
 func newOutputCast(source, target types.Type) cast {
 	format, parse := types.GetOutputFunc(source, types.TextFormat), types.GetInputFunc(target, types.TextFormat)
+	volatility := getFormatVolatility(source)
+	if source.Kind == types.KindInterval {
+		volatility = stable // IntervalStyle affects only the output.
+	}
 	return cast{Assignment, func(ctx *Context, value types.Datum) (types.Datum, error) {
 		if source == types.Bool {
 			return types.NewText(strconv.FormatBool(value.Bool())), nil
 		}
 		return parse(format(nil, value, &ctx.Environment), &ctx.Environment)
-	}, getFormatVolatility(source)}
+	}, volatility}
 }
 
 func newArrayConversion(convertElement conversion) conversion {

@@ -214,3 +214,12 @@ func newArrayBinaryInput(elementType Type) InputFunc {
 		return NewBytes(packed), nil
 	}
 }
+
+func appendVectorText(buffer []byte, vector Datum, environment *Environment) []byte {
+	separator := ""
+	for element := range vector.Elements() {
+		buffer = appendIntText(append(buffer, separator...), element, environment)
+		separator = " "
+	}
+	return buffer
+}

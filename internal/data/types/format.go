@@ -19,6 +19,8 @@ type Environment struct {
 	Location *time.Location
 	// TransactionTime is the timestamptz that now() returns; see ConvertFromTime.
 	TransactionTime int64
+	// HasISOIntervals reports that the IntervalStyle setting is iso_8601.
+	HasISOIntervals bool
 }
 
 // Format is a wire format code.
@@ -89,6 +91,8 @@ func GetOutputFunc(t Type, format Format) OutputFunc {
 	switch {
 	case !t.IsArray:
 		return codecs[t.Kind].output[format]
+	case format == TextFormat && t.IsVector:
+		return appendVectorText
 	case format == TextFormat:
 		return newArrayTextOutput(t.Element())
 	default:

@@ -109,7 +109,10 @@ func parseTimestampBinary(data []byte, environment *Environment) (Datum, error) 
 	return NewIntResult(datetime.CheckTimestamp(value.Int()))
 }
 
-func appendIntervalText(buffer []byte, value Datum, _ *Environment) []byte {
+func appendIntervalText(buffer []byte, value Datum, environment *Environment) []byte {
+	if environment != nil && environment.HasISOIntervals {
+		return value.Interval().AppendISO8601(buffer)
+	}
 	return value.Interval().AppendText(buffer)
 }
 

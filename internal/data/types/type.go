@@ -42,6 +42,8 @@ type Type struct {
 	// Kind is the kind of the type, or of its elements if IsArray is set.
 	Kind    Kind
 	IsArray bool
+	// IsVector marks an int2vector or oidvector of the catalogs: an array that starts at 0 and prints with spaces.
+	IsVector bool
 	// modifier is PostgreSQL's type modifier plus one, so that zero means none.
 	modifier int32
 }
@@ -72,7 +74,9 @@ var (
 )
 
 const (
-	voidOID = 2278
+	voidOID       = 2278
+	int2VectorOID = 22
+	oidVectorOID  = 30
 	// modifierOffset is the header size that PostgreSQL adds to lengths in type modifiers.
 	modifierOffset      = 4
 	maxVarcharLength    = 10 << 20
@@ -171,7 +175,12 @@ func (t Type) withModifiers(modifiers []int32) (Type, error) {
 
 // OID returns PostgreSQL's OID of t.
 func (t Type) OID() uint32 {
-	if t.IsArray {
+	switch {
+	case t.IsVector && t.Kind == KindOID:
+		return oidVectorOID
+	case t.IsVector:
+		return int2VectorOID
+	case t.IsArray:
 		return kinds[t.Kind].arrayOID
 	}
 	return kinds[t.Kind].oid
@@ -215,6 +224,22 @@ func (t Type) String() string {
 func (t Type) GetPrecisionAndScale() (precision, scale int) {
 	packed := int(t.Modifier() - modifierOffset)
 	return packed >> 16, (packed&0x7ff ^ 0x400) - 0x400
+}
+
+// GetFirstSubscript returns the subscript of the first element of the array type t.
+func (t Type) GetFirstSubscript() int64 {
+	if t.IsVector {
+		return 0
+	}
+	return 1
+}
+
+// GetMaxLength returns the n of varchar(n), and 0 for any other type.
+func (t Type) GetMaxLength() int {
+	if t.Kind != KindVarchar || t.modifier == 0 {
+		return 0
+	}
+	return int(t.Modifier() - modifierOffset)
 }
 
 // Base returns t without its modifier.

@@ -32,7 +32,7 @@ var (
 // database, a number of hours east of UTC, or a POSIX offset.
 func LoadSettingZone(name string) (*time.Location, error) {
 	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours*3600) <= maxZoneOffset {
-		offset := int64(hours * 3600)
+		offset := int64(math.Round(hours*float64(Hour))) / Second
 		east, west := appendOffset(nil, offset), appendOffset(nil, -offset)
 		if offset == 0 {
 			west[0] = '-'

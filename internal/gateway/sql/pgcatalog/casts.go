@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
 // identifierType is regclass, regtype or regnamespace.
@@ -60,7 +61,7 @@ func (o *Objects) findRelationOID(name string) int64 {
 	if found, isFound := o.byName[name]; isFound {
 		return int64(found.getOID())
 	}
-	return findKey(classNames, name)
+	return cmp.Or(o.sequenceOIDs[name], findKey(classNames, name))
 }
 
 func (o *Objects) findRelationName(oid int64) string {
@@ -71,12 +72,23 @@ func (o *Objects) findRelationName(oid int64) string {
 }
 
 func findTypeOID(_ *Objects, name string) int64 {
-	for _, dataType := range listTypes() {
-		if dataType.String() == name || !dataType.IsArray && dataType.CatalogName() == name {
-			return int64(dataType.OID())
-		}
+	const maxTypeNameBytes = 256
+	if len(name) > maxTypeNameBytes {
+		return 0
 	}
-	return 0
+	// The grammar knows the aliases, such as int and decimal.
+	node, err := parser.ParseExpression("NULL::" + name)
+	if err != nil || node.GetTypeCast().GetArg().GetAConst() == nil {
+		return 0
+	}
+	parsed := node.GetTypeCast().TypeName
+	elementName, isArray := strings.CutPrefix(parsed.Names[len(parsed.Names)-1].GetString_().GetSval(), "_")
+	dataType, err := types.LookupName(elementName, nil)
+	if err != nil {
+		return 0
+	}
+	dataType.IsArray = isArray || len(parsed.ArrayBounds) > 0
+	return int64(dataType.OID())
 }
 
 // identifier is a value of an identifierType. It evaluates to the OID if it was cast from a name, and to the

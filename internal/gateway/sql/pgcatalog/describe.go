@@ -1,8 +1,8 @@
 package pgcatalog
 
 import (
-	"fmt"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -43,14 +43,47 @@ func listDefaults(table *numberedTable) []attribute {
 	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" })
 }
 
+func listIdentities(table *numberedTable) []attribute {
+	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Identity == catalog.IdentityNone })
+}
+
+func describeSequence(a attribute) row {
+	column := a.column
+	return row{
+		"seqrelid": newInt(getSequenceOID(column)), "seqtypid": newInt(column.Type.OID()), "seqstart": newInt(column.Sequence.Start),
+		"seqincrement": newInt(column.Sequence.Increment), "seqmax": newInt(int64(math.MaxInt64) >> (64 - 8*column.Type.Size())),
+	}
+}
+
 func describeType(t types.Type) row {
 	result := row{"oid": newInt(t.OID()), "typname": types.NewText(t.CatalogName()), "typlen": newInt(t.Size()), "typdelim": types.NewText(",")}
 	if t.IsArray {
 		result["typname"], result["typelem"] = types.NewText("_"+t.CatalogName()), newInt(t.Element().OID())
+		result["typinput"] = types.NewText("array_in")
 	} else {
 		result["typarray"] = newInt(t.Array().OID())
+		result["typinput"] = types.NewText(t.CatalogName() + "_in")
 	}
+	result["typcategory"] = types.NewText(getTypeCategory(t))
 	return result
+}
+
+func getTypeCategory(t types.Type) string {
+	switch {
+	case t.IsArray:
+		return "A"
+	case t == types.Bool:
+		return "B"
+	case t.IsDateTime():
+		return "D"
+	case t.IsNumber():
+		return "N"
+	case t.IsText():
+		return "S"
+	case t == types.Interval:
+		return "T"
+	}
+	return "U"
 }
 
 func describeClass(o object) row {
@@ -80,29 +113,23 @@ func describeAttribute(a attribute) row {
 	return result
 }
 
-func describeStandardColumn(a attribute) row {
-	column := a.column
-	result := row{
-		"table_name": types.NewText(a.getName()), "column_name": types.NewText(column.Name),
-		"ordinal_position": newInt(a.number), "column_default": newOptionalText(column.Default),
-		"data_type": types.NewText(column.Type.Base().String()), "udt_name": types.NewText(column.Type.CatalogName()),
-	}
-	if column.NotNull {
-		result["is_nullable"] = types.NewText("NO")
-	}
-	if column.Identity != catalog.IdentityNone {
-		result["is_identity"], result["identity_generation"] = types.NewText("YES"), types.NewText(column.Identity.String())
-		result["identity_increment"] = types.NewText(fmt.Sprint(column.Sequence.Increment))
-	}
-	return result
-}
-
 func describeIndex(o object) row {
+	const descendingOption, nullsFirstOption = 1, 2
+	options := make([]int, len(o.index.KeyColumns))
+	zeros := newIntArray(options)
+	for i, key := range o.index.KeyColumns {
+		if key.Descending {
+			options[i] |= descendingOption
+		}
+		if key.NullsFirst {
+			options[i] |= nullsFirstOption
+		}
+	}
 	return row{
 		"indexrelid": newInt(o.getOID()), "indrelid": newInt(o.getTableOID()),
 		"indnatts": newInt(len(o.listPositions())), "indnkeyatts": newInt(len(o.index.KeyColumns)),
 		"indisunique": types.NewBool(o.index.Unique), "indisprimary": types.NewBool(o.index == o.table.GetPrimaryIndex()),
-		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())),
+		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())), "indoption": newIntArray(options), "indclass": zeros, "indcollation": zeros,
 	}
 }
 

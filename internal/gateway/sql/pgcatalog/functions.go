@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -24,6 +25,7 @@ func newConstantFunction(result types.Type, value types.Datum, parameters ...typ
 var functions = map[string]function{
 	"pg_table_is_visible":        newConstantFunction(types.Bool, types.NewBool(true), types.OID),
 	"pg_type_is_visible":         newConstantFunction(types.Bool, types.NewBool(true), types.OID),
+	"pg_collation_is_visible":    newConstantFunction(types.Bool, types.NewBool(true), types.OID),
 	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
 	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
 	"pg_get_userbyid":            newConstantFunction(types.Text, types.NewText("ordex"), types.OID),
@@ -35,24 +37,42 @@ var functions = map[string]function{
 	"pg_table_size":                   newConstantFunction(types.Int8, types.Null, types.OID),
 	"pg_size_pretty":                  {types.Text, []types.Type{types.Int8}, formatSize},
 	// Expressions are stored as text.
-	"pg_get_expr":          {types.Text, []types.Type{types.Text, types.OID, types.Bool}, func(_ *Objects, values []types.Datum) types.Datum { return values[0] }},
-	"pg_get_indexdef":      {types.Text, []types.Type{types.OID, types.Int4, types.Bool}, formatIndex},
-	"pg_get_constraintdef": {types.Text, []types.Type{types.OID, types.Bool}, formatConstraint},
-	"format_type":          {types.Text, []types.Type{types.OID, types.Int4}, formatType},
+	"pg_get_expr":            {types.Text, []types.Type{types.Text, types.OID, types.Bool}, func(_ *Objects, values []types.Datum) types.Datum { return values[0] }},
+	"pg_get_indexdef":        {types.Text, []types.Type{types.OID, types.Int4, types.Bool}, formatIndex},
+	"pg_get_constraintdef":   {types.Text, []types.Type{types.OID, types.Bool}, formatConstraint},
+	"format_type":            {types.Text, []types.Type{types.OID, types.Int4}, formatType},
+	"pg_get_serial_sequence": {types.Text, []types.Type{types.Text, types.Text}, formatSequenceName},
+	"quote_ident": {types.Text, []types.Type{types.Text}, func(_ *Objects, values []types.Datum) types.Datum {
+		return types.NewText(catalog.QuoteName(values[0].Text()))
+	}},
 }
 
 // IsFunction reports whether NewCall knows name.
-func IsFunction(name string) bool { return functions[name].evaluate != nil || name == "to_regclass" }
+func IsFunction(name string) bool {
+	return functions[name].evaluate != nil || getLookupType(name) != ""
+}
+
+// getLookupType returns the identifier type of a function such as to_regclass, or "".
+func getLookupType(functionName string) string {
+	if typeName, isLookup := strings.CutPrefix(functionName, "to_"); isLookup && IsIdentifierType(typeName) {
+		return typeName
+	}
+	return ""
+}
 
 // NewCall returns a call of a catalog function.
 func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error) {
-	if name == "to_regclass" && len(arguments) == 1 {
-		oid, err := o.newOIDLookup("regclass", arguments[0], true)
+	if typeName := getLookupType(name); typeName != "" && len(arguments) == 1 {
+		oid, err := o.newOIDLookup(typeName, arguments[0], true)
 		return ConvertToName(oid), err
 	}
 	f := functions[name]
 	for i, argument := range arguments {
-		arguments[i] = ConvertToOID(argument)
+		if i < len(f.parameters) && f.parameters[i] == types.Text {
+			arguments[i] = ConvertToName(argument)
+		} else {
+			arguments[i] = ConvertToOID(argument)
+		}
 	}
 	parameters := f.parameters[:min(max(len(arguments), 1), len(f.parameters))]
 	return expr.NewStableCall(name, f.result, parameters, arguments, func(values []types.Datum) (types.Datum, error) {
@@ -69,6 +89,19 @@ func formatSize(_ *Objects, values []types.Datum) types.Datum {
 		size, units = size/(1<<10), units[1:]
 	}
 	return types.NewText(fmt.Sprintf("%.0f %s", math.Round(size), units[0]))
+}
+
+// formatSequenceName returns the name that PostgreSQL gives to the sequence of an identity column.
+func formatSequenceName(objects *Objects, values []types.Datum) types.Datum {
+	table := objects.byOID[objects.findRelationOID(values[0].Text())].table
+	if table == nil {
+		return types.Null
+	}
+	position, isFound := table.FindColumn(values[1].Text())
+	if !isFound || table.Columns[position].Identity == catalog.IdentityNone {
+		return types.Null
+	}
+	return types.NewText(catalog.SchemaName + "." + catalog.QuoteName(getSequenceName(table.Table, &table.Columns[position])))
 }
 
 func formatIndex(objects *Objects, values []types.Datum) types.Datum {

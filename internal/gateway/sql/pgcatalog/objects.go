@@ -74,6 +74,8 @@ type Objects struct {
 	tables  []*numberedTable
 	byOID   map[int64]object
 	byName  map[string]object
+	// sequenceOIDs has the sequences of identity columns, by name.
+	sequenceOIDs map[string]int64
 	// checks has the CHECK constraints and foreign keys, from firstCheckOID on.
 	checks []interface{ FormatConstraint() string }
 }
@@ -86,7 +88,7 @@ func GetObjects(schema *catalog.Catalog) *Objects {
 	if latest := latestObjects.Load(); latest != nil && latest.catalog == schema {
 		return latest
 	}
-	o := &Objects{catalog: schema, byOID: map[int64]object{}, byName: map[string]object{}}
+	o := &Objects{catalog: schema, byOID: map[int64]object{}, byName: map[string]object{}, sequenceOIDs: map[string]int64{}}
 	for _, descriptor := range schema.ListTables() {
 		table := &numberedTable{Table: descriptor, firstCheckOID: firstCheckOID + uint32(len(o.checks))}
 		o.tables = append(o.tables, table)
@@ -98,6 +100,9 @@ func GetObjects(schema *catalog.Catalog) *Objects {
 				o.checks, table.references = append(o.checks, reference), append(table.references, reference)
 			}
 		}
+		for _, identity := range listIdentities(table) {
+			o.sequenceOIDs[getSequenceName(descriptor, identity.column)] = getSequenceOID(identity.column)
+		}
 		for _, member := range listTableAndIndexes(table) {
 			o.byOID[int64(member.getOID())], o.byName[member.getName()] = member, member
 		}
@@ -106,10 +111,18 @@ func GetObjects(schema *catalog.Catalog) *Objects {
 	return o
 }
 
+func getSequenceName(table *catalog.Table, column *catalog.Column) string {
+	return table.Name + "_" + column.Name + "_seq"
+}
+
+func getSequenceOID(column *catalog.Column) int64 {
+	return firstUserOID + int64(column.Sequence.CounterID)
+}
+
 // GetSizeBytes estimates the memory of o, without the descriptors.
 func (o *Objects) GetSizeBytes() int {
 	const bytesPerObject = 160
-	return bytesPerObject * len(o.byOID)
+	return bytesPerObject * (len(o.byOID) + len(o.sequenceOIDs))
 }
 
 func listTable(table *numberedTable) []object { return []object{{table: table}} }

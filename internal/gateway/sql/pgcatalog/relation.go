@@ -41,14 +41,17 @@ type row map[string]types.Datum
 type rowIterator func() row
 
 // IsSystemSchema reports whether name is the schema of system relations.
-func IsSystemSchema(name string) bool { return name == SchemaName || name == "information_schema" }
+func IsSystemSchema(name string) bool { return name == SchemaName || name == standardSchemaName }
 
 // FindRelation returns a system relation, or nil.
 func FindRelation(schemaName, name string) *Relation {
-	if schemaName != "" && schemaName != SchemaName {
-		return relations[schemaName+"."+name]
+	switch schemaName {
+	case "", SchemaName:
+		return relations[name]
+	case standardSchemaName:
+		return standardRelations[name]
 	}
-	return relations[name]
+	return nil
 }
 
 // parseColumns takes a comma-separated list of "name type [constant]". A * before the name marks a key.
@@ -57,8 +60,9 @@ func parseColumns(definitions string) (columns []Column) {
 		fields := strings.Fields(definition)
 		name, isKey := strings.CutPrefix(fields[0], "*")
 		typeName, isArray := strings.CutSuffix(fields[1], "[]")
+		typeName, isVector := strings.CutSuffix(typeName, "vector")
 		dataType, err := types.LookupName(typeName, nil)
-		dataType.IsArray = isArray
+		dataType.IsArray, dataType.IsVector = isArray || isVector, isVector
 		column := Column{Name: name, Type: dataType, isKey: isKey}
 		if err == nil && len(fields) > 2 {
 			column.constant, err = types.ParseText(dataType, strings.Trim(strings.Join(fields[2:], " "), "'"), &types.Environment{})
@@ -73,8 +77,10 @@ func parseColumns(definitions string) (columns []Column) {
 
 // newConstantRelation returns a relation whose rows never change.
 func newConstantRelation(columns string, rows ...row) *Relation {
-	return newSessionRelation(columns, func(*expr.Context) ([]row, error) { return rows, nil }, func(r row) row { return r })
+	return newSessionRelation(columns, func(*expr.Context) ([]row, error) { return rows, nil }, keepRow)
 }
+
+func keepRow(r row) row { return r }
 
 // newSessionRelation returns a relation with a row for each element that list returns when a scan starts.
 func newSessionRelation[T any](columns string, list func(*expr.Context) ([]T, error), describe func(T) row) *Relation {

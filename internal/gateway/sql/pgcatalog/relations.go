@@ -18,8 +18,11 @@ var relations = map[string]*Relation{
 	"pg_roles": newConstantRelation(`oid oid 10, rolname text ordex, rolsuper bool t, rolcanlogin bool t, rolinherit bool t, rolcreaterole bool f,
 		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool f, rolbypassrls bool f`, row{}),
 	"pg_am": newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
+	// Every index column has the default operator class of its type.
+	"pg_opclass": newConstantRelation("oid oid 0, opcmethod oid 403, opcname text default_ops, opcnamespace oid 11, opcdefault bool t", row{}),
 	"pg_type": newSessionRelation(`oid oid, typname text, typnamespace oid 11, typlen int2, typtype text b, typdelim text, typelem oid 0,
-		typarray oid 0, typbasetype oid 0, typrelid oid 0, typcollation oid 0, typnotnull bool f, typtypmod int4 -1`,
+		typarray oid 0, typbasetype oid 0, typrelid oid 0, typcollation oid 0, typnotnull bool f, typtypmod int4 -1,
+		typdefault text, typinput text, typcategory text, typowner oid 10, typndims int4 0, typisdefined bool t`,
 		func(*expr.Context) ([]types.Type, error) { return listTypes(), nil }, describeType),
 	"pg_settings": newSessionRelation("name text, setting text",
 		func(ctx *expr.Context) ([][2]string, error) { return ctx.Session.(Source).ListSettings(), nil },
@@ -39,16 +42,19 @@ var relations = map[string]*Relation{
 		relacl text[], reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),
 	"pg_attribute": newTableRelation(`*attrelid oid, attname text, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool f,
 		atthasdef bool f, attidentity text '', attgenerated text '', attisdropped bool f, attcollation oid 0, attstorage text p,
-		attcompression text '', attstattarget int2, attacl text[]`, listAllAttributes, describeAttribute),
+		attcompression text '', attstattarget int2, attacl text[], attndims int2 0`, listAllAttributes, describeAttribute),
 	"pg_attrdef": newTableRelation("*adrelid oid, adnum int2, adbin text", listDefaults, func(a attribute) row {
 		return row{"adrelid": newInt(a.getOID()), "adnum": newInt(a.number), "adbin": types.NewText(a.column.Default)}
 	}),
 	"pg_index": newTableRelation(`*indexrelid oid, *indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool f,
-		indisprimary bool, indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indkey int2[], indpred text`,
+		indisprimary bool, indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indisready bool t,
+		indisexclusion bool f, indkey int2vector, indoption int2vector, indclass oidvector, indcollation oidvector, indexprs text, indpred text`,
 		listIndexes, describeIndex),
 	"pg_constraint": newTableRelation(`oid oid, conname text, connamespace oid 2200, contype text, condeferrable bool f, condeferred bool f,
 		convalidated bool t, *conrelid oid, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[], connoinherit bool f, conislocal bool t,
 		coninhcount int2 0, confupdtype text ' ', confdeltype text ' ', confmatchtype text ' ', confkey int2[]`, listConstraints, describeConstraint),
+	"pg_sequence": newTableRelation("seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8 1, seqcache int8 1, seqcycle bool f",
+		listIdentities, describeSequence),
 	"pg_tables": newTableRelation("schemaname text public, *tablename text, tableowner text ordex", listTable, func(o object) row {
 		return row{"tablename": types.NewText(o.getName())}
 	}),
@@ -59,14 +65,10 @@ var relations = map[string]*Relation{
 		building := slices.DeleteFunc(slices.Clone(o.table.Indexes), func(index *catalog.Index) bool { return index.State == catalog.IndexPublic })
 		return row{"name": types.NewText(o.getName()), "definition": types.NewText(o.table.FormatDefinition()), "building_index_count": newInt(len(building))}
 	}),
-	"information_schema.tables": newTableRelation("table_catalog text ordex, table_schema text public, *table_name text, table_type text BASE TABLE",
-		listTable, func(o object) row { return row{"table_name": types.NewText(o.getName())} }),
-	"information_schema.columns": newTableRelation(`table_catalog text ordex, table_schema text public, *table_name text, column_name text,
-		ordinal_position int4, column_default text, is_nullable text YES, data_type text, udt_name text, is_identity text NO, identity_generation text,
-		identity_increment text`, listColumns, describeStandardColumn),
 
 	// Ordex has no objects of these kinds.
-	"pg_collation":     newConstantRelation("oid oid, collname text"),
+	"pg_collation":     newConstantRelation("oid oid, collname text, collnamespace oid, collisdeterministic bool"),
+	"pg_depend":        newConstantRelation("classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype text"),
 	"pg_description":   newConstantRelation("objoid oid, classoid oid, objsubid int4, description text"),
 	"pg_enum":          newConstantRelation("oid oid, enumtypid oid, enumsortorder float4, enumlabel text"),
 	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
@@ -82,8 +84,6 @@ var relations = map[string]*Relation{
 	"pg_publication_rel":       newConstantRelation("oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]"),
 	"pg_range":                 newConstantRelation("rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid"),
 	"pg_rewrite":               newConstantRelation("oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text, is_instead bool"),
-	"pg_sequence": newConstantRelation(
-		"seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool"),
 	"pg_sequences": newConstantRelation(`schemaname text, sequencename text, sequenceowner text, data_type text, start_value int8, min_value int8,
 		max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8`),
 	"pg_statistic_ext": newConstantRelation(

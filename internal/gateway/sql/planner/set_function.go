@@ -65,7 +65,7 @@ func postponeFunctions(inner logical.Query, functions *logical.Relation) *logica
 
 func isSetFunction(node *pg.FuncCall) bool {
 	name, _ := getBuiltInName(node.Funcname)
-	return name == "unnest" || name == "generate_series" || name == "pg_partition_ancestors"
+	return name == "unnest" || name == "generate_series" || name == "generate_subscripts" || name == "pg_partition_ancestors"
 }
 
 // bindSetFunction adds a call to functions, and returns its columns: one, or one per array of unnest.
@@ -83,7 +83,11 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 		name, arguments[0] = "unnest", expr.NewConstant(types.Null, types.OID.Array())
 	}
 	if name != "unnest" {
-		function, err := setfunction.NewSeries(arguments)
+		newFunction := setfunction.NewSeries
+		if name == "generate_subscripts" {
+			newFunction = setfunction.NewSubscripts
+		}
+		function, err := newFunction(arguments)
 		if err != nil {
 			return nil, b.locateError(err, node.Location)
 		}

@@ -66,7 +66,7 @@ func (p *portal) bindParameters(binding *Binding) error {
 		p.parameterData = make([]byte, 0, sizeBytes)
 	}
 	// The input 'now' needs the time before the statement has begun.
-	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
+	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
 	for i, data := range binding.Parameters {
 		value := types.Null
 		if data != nil {

@@ -97,7 +97,7 @@ func (p *portal) start(isLast bool) error {
 
 func (p *portal) markStarted() {
 	p.isStarted = true
-	p.context.Environment = types.Environment{Location: p.settings.Current.Location, TransactionTime: p.transaction.GetStartTime()}
+	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
 	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(p.backend.GetStartTime()))
 }
 

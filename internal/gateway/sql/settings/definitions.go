@@ -27,9 +27,12 @@ type definition struct {
 var definitions = []definition{
 	{name: "application_name", apply: acceptText, isReported: true},
 	{name: "bytea_output", defaultValue: "hex", apply: acceptOnly("hex")},
+	{name: "check_function_bodies", defaultValue: "on", apply: applyBoolean},
 	{name: "client_encoding", defaultValue: "UTF8", apply: applyClientEncoding, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice", apply: acceptOnly("debug", "log", "notice", "warning", "error")},
 	{name: "DateStyle", defaultValue: "ISO, MDY", apply: applyDateStyle, isReported: true},
+	{name: "default_table_access_method", defaultValue: "heap", apply: acceptOnly("heap")},
+	{name: "default_tablespace", apply: acceptOnly("", "pg_default")},
 	{name: defaultIsolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
 	{name: defaultReadOnlySetting, defaultValue: "off", apply: applyReadOnly, isReported: true},
 	{name: "extra_float_digits", defaultValue: "1", apply: acceptOnly("1", "2", "3")},
@@ -39,7 +42,7 @@ var definitions = []definition{
 	}},
 	{name: "in_hot_standby", defaultValue: "off", isReported: true},
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
-	{name: "IntervalStyle", defaultValue: "postgres", apply: acceptOnly("postgres"), isReported: true},
+	{name: "IntervalStyle", defaultValue: "postgres", apply: applyIntervalStyle, isReported: true},
 	{name: "is_superuser", defaultValue: "on", isReported: true},
 	{name: "lock_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.LockTimeout, text, err = parseDuration(value)
@@ -58,6 +61,7 @@ var definitions = []definition{
 		target.MemoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
 		return text, err
 	}},
+	{name: "row_security", defaultValue: "on", apply: applyBoolean},
 	{name: "search_path", defaultValue: `"$user", public`, apply: applySearchPath},
 	{name: "server_encoding", defaultValue: "UTF8", isReported: true},
 	{name: "server_version", defaultValue: "17.0 (Ordex)", isReported: true},
@@ -76,6 +80,8 @@ var definitions = []definition{
 	}},
 	{name: isolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
 	{name: readOnlySetting, defaultValue: "off", apply: applyReadOnly},
+	{name: "transaction_timeout", defaultValue: "0", apply: acceptOnly("0")},
+	{name: "xmloption", defaultValue: "content", apply: acceptOnly("content", "document")},
 }
 
 // findSetting returns the definition of name, or one for a custom setting such as "app.tenant".

@@ -59,9 +59,16 @@ func applyDateStyle(target *Values, value string) (string, error) {
 	return "ISO, MDY", nil
 }
 
+func applyIntervalStyle(target *Values, value string) (string, error) {
+	style, err := acceptOnly("postgres", "iso_8601")(target, value)
+	target.hasISOIntervals = style == "iso_8601"
+	return style, err
+}
+
+// applySearchPath also accepts the empty path of a script from pg_dump, which qualifies every name.
 func applySearchPath(_ *Values, value string) (string, error) {
 	for schema := range strings.SplitSeq(value, ",") {
-		if strings.Trim(schema, ` "`) == catalog.SchemaName {
+		if strings.Trim(schema, ` "`) == catalog.SchemaName || value == "" {
 			return value, nil
 		}
 	}

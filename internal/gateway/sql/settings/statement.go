@@ -9,10 +9,15 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
 
 // formatSettingValue returns the text of the arguments of SET.
 func formatSettingValue(arguments []*pg.Node) (string, error) {
+	if cast := arguments[0].GetTypeCast(); cast != nil {
+		return formatZoneInterval(cast.Arg.GetAConst().GetSval().GetSval())
+	}
 	values := make([]string, len(arguments))
 	for i, argument := range arguments {
 		switch value := argument.GetAConst().GetVal().(type) {
@@ -27,6 +32,19 @@ func formatSettingValue(arguments []*pg.Node) (string, error) {
 		}
 	}
 	return strings.Join(values, ", "), nil
+}
+
+// formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to hours east of UTC.
+func formatZoneInterval(text string) (string, error) {
+	value, err := types.ParseText(types.Interval, text, nil)
+	if err != nil {
+		return "", err
+	}
+	offset := value.Interval()
+	if offset.Days != 0 || offset.Months != 0 {
+		return "", sqlerror.Newf(pgerrcode.InvalidParameterValue, `time zone interval "%s" must not have days or months`, text)
+	}
+	return strconv.FormatFloat(float64(offset.Microseconds)/float64(datetime.Hour), 'f', -1, 64), nil
 }
 
 // Apply runs SET or RESET.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 const (
@@ -29,6 +30,7 @@ type Values struct {
 	MaxTransactionBytes    int
 	Location               *time.Location
 	LockTimeout            time.Duration
+	hasISOIntervals        bool
 	TransactionModes
 }
 
@@ -112,6 +114,11 @@ func (s *Values) List() (list [][2]string) {
 		list = append(list, [2]string{setting.name, value})
 	}
 	return list
+}
+
+// NewEnvironment returns the environment of a statement whose transaction began at transactionTime.
+func (s *Values) NewEnvironment(transactionTime int64) types.Environment {
+	return types.Environment{Location: s.Location, TransactionTime: transactionTime, HasISOIntervals: s.hasISOIntervals}
 }
 
 // GetApplicationName returns the value of application_name.

@@ -1,0 +1,18 @@
+CREATE TABLE shelf (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, a varchar(9), b numeric(7, 2), c numeric, d real, e timestamp(2), f date, g interval, UNIQUE (a, b))
+CREATE TABLE book (id bigint PRIMARY KEY, x numeric CHECK (x > id), y text, FOREIGN KEY (x, y) REFERENCES shelf (b, a) ON DELETE CASCADE DEFERRABLE)
+CREATE INDEX book_by_y ON book (y DESC, x NULLS FIRST)
+SELECT column_name, is_nullable, data_type, character_maximum_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
+	udt_schema, udt_name, identity_start, is_generated FROM information_schema.columns WHERE table_name = 'shelf' ORDER BY ordinal_position
+SELECT constraint_name, constraint_type, is_deferrable, initially_deferred FROM information_schema.table_constraints
+	WHERE table_name IN ('shelf', 'book') AND constraint_name NOT LIKE '%not_null' ORDER BY 1
+SELECT constraint_name, column_name, ordinal_position, position_in_unique_constraint FROM information_schema.key_column_usage WHERE table_name = 'book' ORDER BY 1, 3
+SELECT constraint_name, table_name, column_name FROM information_schema.constraint_column_usage
+	WHERE table_name IN ('shelf', 'book') AND constraint_name NOT LIKE '%not_null' ORDER BY 1, 3
+SELECT constraint_name, unique_constraint_name, match_option, update_rule, delete_rule FROM information_schema.referential_constraints
+SELECT indkey, indkey::text, indkey[0], indoption, 3 = ANY (indkey), generate_subscripts(indkey, 1), unnest(indkey) FROM pg_index WHERE indexrelid = 'book_by_y'::regclass
+SELECT generate_subscripts(ARRAY['a', 'b'], 1), generate_subscripts(ARRAY[1], 2)
+SELECT to_regtype('hstore'), to_regtype('int'), to_regtype('decimal(4, 1)[]'), to_regtype('pg_catalog.timestamptz')::oid, quote_ident('a'), quote_ident('order'), quote_ident('A"')
+SELECT pg_get_serial_sequence('shelf', 'id'), pg_get_serial_sequence('public.shelf', 'a')
+SELECT seqstart, seqincrement, seqmax FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('shelf', 'id')::regclass::oid
+SELECT typname, typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
+DROP TABLE book, shelf
