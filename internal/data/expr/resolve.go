@@ -57,7 +57,7 @@ func (r registry) addFunction(names string, template function) {
 var unsupportedFunctions = strings.Fields(`to_char to_date to_number format generate_series unnest nextval currval
 	setval lastval regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
 	similar_to_escape quote_literal quote_nullable to_hex to_json to_jsonb row_to_json json_build_object
-	jsonb_build_object to_tsvector to_tsquery row_number rank dense_rank lag lead width_bucket sin cos tan cbrt
+	jsonb_build_object to_tsvector to_tsquery width_bucket sin cos tan cbrt
 	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof
 	txid_current array_append array_remove`)
 

@@ -40,6 +40,9 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		}
 		return nestedKindNames[step.Kind], details
 	case *plan.Iterate:
+		if step.IsRecursion {
+			return "Recursive Union", nil
+		}
 		return "Skip Scan", nil
 	case *plan.Alternatives:
 		return "Alternatives", nil

@@ -6,6 +6,8 @@ package plan
 type Iterate struct {
 	Steps           []Step
 	Previous, Value int
+	// IsRecursion tells EXPLAIN that this is a recursive query, not a skip scan.
+	IsRecursion bool
 }
 
 func (*Iterate) isStep() {}

@@ -137,6 +137,9 @@ func (b *binder) checkGrouping(result *boundSelect) error {
 	for _, column := range result.keyColumns {
 		values = append(values, column)
 	}
+	for _, call := range result.windowCalls {
+		values = append(values, call.listInputs()...)
+	}
 	return checker.checkExpressions(append(values, query.Having...))
 }
 

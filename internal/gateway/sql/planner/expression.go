@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
 )
 
 // bindExpression returns nil for a nil node.
@@ -230,7 +231,9 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error
 	name, _ := getBuiltInName(node.Funcname)
 	switch {
 	case node.Over != nil:
-		return nil, sqlerror.NewUnsupported("a window function")
+		return b.bindWindowCall(s, node, name)
+	case window.IsFunction(name):
+		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "window function %s requires an OVER clause", name)
 	case node.FuncVariadic:
 		return nil, sqlerror.NewUnsupported("VARIADIC")
 	case expr.IsAggregate(name):

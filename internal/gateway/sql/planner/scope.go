@@ -31,6 +31,10 @@ type level struct {
 	setFunctions *setfunction.Group
 	// keyColumns has the keys of ORDER BY, GROUP BY and DISTINCT ON that are not in the select list.
 	keyColumns []*expr.Column
+	// windowDefinitions is the WINDOW clause, and windowSlots has the results of windowCalls.
+	windowDefinitions []*pg.Node
+	windowCalls       []*windowCall
+	windowSlots       logical.SlotSet
 }
 
 // scope is what an expression can refer to. The with methods return changed copies.

@@ -80,8 +80,6 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	switch {
 	case node.IntoClause != nil:
 		return nil, newUnsupportedError(node.IntoClause.Rel.GetLocation(), "SELECT INTO")
-	case len(node.WindowClause) > 0:
-		return nil, newUnsupportedError(getLocation(node.WindowClause[0]), "WINDOW")
 	case node.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
 		return nil, newUnsupportedError(noLocation, "FETCH FIRST ... WITH TIES")
 	}
@@ -89,6 +87,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err != nil {
 		return nil, err
 	}
+	s.windowDefinitions = node.WindowClause
 	result := &boundSelect{scope: s}
 	switch {
 	case node.Op != pg.SetOperation_SETOP_NONE:
@@ -122,6 +121,9 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		addSelectListFunctions(s.query, s.setFunctions.NewRelation())
 	}
 	if err := b.checkGrouping(result); err != nil {
+		return nil, err
+	}
+	if err := b.addWindowStages(result, node); err != nil {
 		return nil, err
 	}
 	return result, b.checkUnusedCommonTables(s)

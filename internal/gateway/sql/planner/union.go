@@ -2,7 +2,6 @@ package planner
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -12,9 +11,6 @@ import (
 )
 
 func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, error) {
-	if node.Op != pg.SetOperation_SETOP_UNION {
-		return nil, newUnsupportedError(noLocation, strings.TrimPrefix(node.Op.String(), "SETOP_"))
-	}
 	var branches []logical.Branch
 	var firstTargets, allTargets []target
 	for _, operand := range listUnionOperands(node) {
@@ -38,7 +34,7 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 	for _, item := range firstTargets {
 		names = append(names, item.name)
 	}
-	union, columns, err := b.buildUnion(branches, names)
+	union, columns, err := b.combineBranches(node, branches, names)
 	if err != nil {
 		return nil, err
 	}
@@ -49,20 +45,28 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 	item := &source{}
 	for i, column := range columns {
 		item.columns = append(item.columns, target{name: names[i], value: column, location: firstTargets[i].location})
-		if !node.All {
-			union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(column))
-		}
 	}
 	s.register(item)
 	s.sources = []*source{item}
 	return slices.Clone(item.columns), nil
 }
 
-// listUnionOperands returns the queries of a chain of UNION ALL, or the two of any other union.
+func (b *binder) combineBranches(node *pg.SelectStmt, branches []logical.Branch, names []string) (*logical.Query, []*expr.Column, error) {
+	if node.Op != pg.SetOperation_SETOP_UNION {
+		return b.compareBranches(node, branches, names)
+	}
+	union, columns, err := b.buildUnion(branches, names)
+	for i := 0; i < len(columns) && !node.All; i++ {
+		union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(columns[i]))
+	}
+	return union, columns, err
+}
+
+// listUnionOperands returns the queries of a chain of UNION ALL, or the two of any other set operation.
 func listUnionOperands(node *pg.SelectStmt) []*pg.SelectStmt {
 	left := node.Larg
 	hasOwnClauses := left.WithClause != nil || left.LimitCount != nil || left.LimitOffset != nil || len(left.SortClause)+len(left.LockingClause) > 0
-	if left.Op == pg.SetOperation_SETOP_UNION && left.All && !hasOwnClauses {
+	if node.Op == left.Op && left.Op == pg.SetOperation_SETOP_UNION && left.All && !hasOwnClauses {
 		return append(listUnionOperands(left), node.Rarg)
 	}
 	return []*pg.SelectStmt{left, node.Rarg}

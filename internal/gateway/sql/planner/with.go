@@ -11,10 +11,11 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// commonTable is a WITH query. The scope of its definition has the WITH queries before it.
+// commonTable is a WITH query. The scope of its definition has the WITH queries before it, or all with RECURSIVE.
 type commonTable struct {
 	node *pg.CommonTableExpr
 	reusableQuery
+	recursion
 }
 
 // reusableQuery is a subquery that a statement may use several times. Each use is bound anew and gets a
@@ -41,14 +42,20 @@ func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 		r.shared.Inputs, _ = (&logical.Relation{Query: use.query}).GetSlots()
 		r.readShared(r.firstUse)
 	}
-	use := &boundSelect{scope: newScope(r.outer), targets: slices.Clone(r.firstUse.targets)}
-	for i, item := range use.targets {
-		column := b.slots.Add(r.name+"."+item.name, item.value.Type())
-		b.inheritCollation(column, item.value)
-		use.targets[i].value = column
-	}
+	use := &boundSelect{scope: newScope(r.outer), targets: b.copyTargets(r.name, r.firstUse.targets)}
 	r.readShared(use)
 	return use, b.checkComplexity()
+}
+
+// copyTargets returns the select list of the named query with new slots.
+func (b *binder) copyTargets(queryName string, targets []target) []target {
+	targets = slices.Clone(targets)
+	for i, item := range targets {
+		column := b.slots.Add(queryName+"."+item.name, item.value.Type())
+		b.inheritCollation(column, item.value)
+		targets[i].value = column
+	}
+	return targets
 }
 
 // readShared replaces the query of use by a scan of the shared evaluation.
@@ -69,22 +76,24 @@ func listTargetSlots(targets []target) []int {
 func (b *binder) newStatementScope(parent *scope, with *pg.WithClause) (*scope, error) {
 	s := newScope(parent)
 	b.queryCount++
-	if with.GetRecursive() {
-		return nil, newUnsupportedError(with.Location, "WITH RECURSIVE")
-	}
 	for _, element := range with.GetCtes() {
 		node := element.GetCommonTableExpr()
 		if node.Ctequery.GetSelectStmt() == nil {
 			return nil, newUnsupportedError(node.Location, "a data-modifying statement in WITH")
 		}
 		if node.SearchClause != nil || node.CycleClause != nil {
-			return nil, newError(node.Location, pgerrcode.SyntaxError, "WITH query is not recursive")
+			return nil, newUnsupportedError(node.Location, "SEARCH or CYCLE")
 		}
 		if slices.ContainsFunc(s.commonTables, func(other *commonTable) bool { return other.node.Ctename == node.Ctename }) {
 			return nil, newError(node.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, node.Ctename)
 		}
 		query := reusableQuery{name: node.Ctename, definition: node.Ctequery.GetSelectStmt(), outer: s.withSources(nil)}
 		s.commonTables = append(s.commonTables, &commonTable{node: node, reusableQuery: query})
+	}
+	for i := 0; i < len(s.commonTables) && with.GetRecursive(); i++ {
+		common := s.commonTables[i]
+		common.outer.commonTables = s.commonTables
+		common.mayBeRecursive = common.definition.Op == pg.SetOperation_SETOP_UNION
 	}
 	return s, b.checkComplexity()
 }
@@ -102,13 +111,13 @@ func (s *scope) findCommonTable(name *pg.RangeVar) *commonTable {
 
 func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error) {
 	node := common.node
-	use, err := b.bindUse(&common.reusableQuery)
+	use, err := b.bindCommonTableUse(common)
 	if err != nil {
 		return nil, err
 	}
 	// PostgreSQL also materializes a query that is used more than once, unless told not to.
-	if node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
-		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse {
+	if !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
+		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse) {
 		use.query.IsMaterialized, common.firstUse.query.IsMaterialized = true, true
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})
@@ -122,7 +131,7 @@ func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error)
 // checkUnusedCommonTables binds the WITH queries that nothing refers to, for their errors and parameter types.
 func (b *binder) checkUnusedCommonTables(s *scope) error {
 	for _, common := range slices.Backward(s.commonTables) {
-		if common.firstUse != nil {
+		if common.firstUse != nil || common.shared != nil {
 			continue
 		}
 		if _, err := b.bindCommonTable(s.withBlock(&logical.Query{}), common); err != nil {

@@ -128,11 +128,11 @@ SELECT * FROM people WHERE id = 1 FOR UPDATE
 
 -- Constructs that are refused
 SELECT * FROM people FULL JOIN visits USING (id); -- unsupported
-SELECT id FROM people INTERSECT SELECT id FROM visits; -- unsupported
-SELECT id FROM people EXCEPT SELECT id FROM visits; -- unsupported
-SELECT row_number() OVER () FROM people; -- unsupported
+SELECT id FROM people INTERSECT SELECT id FROM visits;
+SELECT id FROM people EXCEPT SELECT id FROM visits;
+SELECT row_number() OVER () FROM people;
 SELECT city FROM people GROUP BY ROLLUP (city); -- unsupported
-WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; -- unsupported
+WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r;
 WITH gone AS (DELETE FROM people RETURNING id) SELECT * FROM gone; -- unsupported
 SELECT id FROM people ORDER BY city FETCH FIRST 1 ROW WITH TIES; -- unsupported
 SELECT * FROM people FOR UPDATE SKIP LOCKED;

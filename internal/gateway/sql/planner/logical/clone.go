@@ -44,10 +44,11 @@ func (s *Slots) Clone(query *Query) (*Query, Renaming) {
 	for slot := range written.All() {
 		renaming[slot] = s.Add(s.Names[slot], s.Types[slot]).Slot
 	}
-	return renaming.copyQuery(query), renaming
+	return renaming.CopyQuery(query), renaming
 }
 
-func (r Renaming) copyQuery(query *Query) *Query {
+// CopyQuery translates query to the copy.
+func (r Renaming) CopyQuery(query *Query) *Query {
 	copyColumn := func(column plan.Column) plan.Column {
 		return plan.Column{Slot: r.GetSlot(column.Slot), Type: column.Type}
 	}
@@ -91,7 +92,7 @@ func (r Renaming) copyRelation(relation *Relation) *Relation {
 		result.Table = new(*relation.Table)
 		result.Table.FirstSlot = r.GetSlot(relation.Table.FirstSlot)
 	case relation.Query != nil:
-		result.Query = r.copyQuery(relation.Query)
+		result.Query = r.CopyQuery(relation.Query)
 	case relation.Values != nil:
 		copyRow := func(row []expr.Expr) []expr.Expr { return mapSlice(row, r.Apply) }
 		result.Values = &plan.Values{Rows: mapSlice(relation.Values.Rows, copyRow), Slots: mapSlice(relation.Values.Slots, r.GetSlot)}

@@ -14,6 +14,16 @@ type SharedQuery struct {
 	// Inputs has the slots of enclosing queries that Query reads.
 	Inputs  SlotSet
 	Outputs []int
+	// Iteration, unless it is nil, repeats Query. Its Steps are not set.
+	Iteration *plan.Iterate
+}
+
+// ListResultSlots returns the slots of Query that are read outside it.
+func (s *SharedQuery) ListResultSlots() []int {
+	if s.Iteration == nil {
+		return s.Outputs
+	}
+	return append(slices.Clip(s.Outputs), s.Iteration.Value)
 }
 
 // SharedScan is one use of Source, with Source.Outputs[i] in Slots[i].

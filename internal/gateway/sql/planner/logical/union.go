@@ -47,7 +47,12 @@ func (s *Slots) AddUnionAll(branches []Branch, names []string) (*Query, []*expr.
 		for j, branch := range branches {
 			results[j] = branch.Outputs[i]
 		}
-		value, err := expr.NewCase(nil, markers, results, nil)
+		// A typed ELSE keeps a modifier that all branches have.
+		var otherwise expr.Expr
+		if firstType := results[0].Type(); firstType != firstType.Base() {
+			otherwise = expr.NewConstant(types.Null, firstType)
+		}
+		value, err := expr.NewCase(nil, markers, results, otherwise)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -16,7 +16,7 @@ func (o *optimizer) normalizeShared(scan *logical.SharedScan) {
 	}
 	o.sharedQueries = append(o.sharedQueries, source)
 	o.normalize(source.Query)
-	o.readSlots.Add(source.Outputs...)
+	o.readSlots.Add(source.ListResultSlots()...)
 	source.Query.CollectSlots(&o.readSlots, new(logical.SlotSet))
 }
 
@@ -41,9 +41,12 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 		inner := p.newRootPipeline()
 		inner.emitQuery(choice.child)
 		var live logical.SlotSet
-		live.Add(source.Outputs...)
+		live.Add(scan.Source.ListResultSlots()...)
 		source.Steps, p.err = p.pruneSteps(inner.finish(), &live)
 		p.pushAggregations(source.Steps)
+		if iteration := scan.Source.Iteration; iteration != nil {
+			source.Steps = []plan.Step{&plan.Iterate{Previous: iteration.Previous, Value: iteration.Value, Steps: source.Steps}}
+		}
 	}
 	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
 }

@@ -1,0 +1,170 @@
+package window
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
+)
+
+// Unbounded is an offset beyond every partition.
+const Unbounded = math.MaxInt32
+
+// Frame is the rows from Start to End, relative to the current row. With HasPeers, an offset of 0 includes its peers.
+type Frame struct {
+	Start, End int
+	HasPeers   bool
+}
+
+// getBounds returns the index of the first row of the frame, and the index after its last.
+func (f Frame) getBounds(p *partition) (start, end int) {
+	start, end = p.index, p.index+1
+	if f.HasPeers {
+		start, end = p.peerStart, p.peerEnd
+	}
+	return max(start+f.Start, 0), min(end+f.End, p.rowCount)
+}
+
+// Call is a call of a window function, or of an aggregate over a frame.
+type Call struct {
+	Name string
+	Type types.Type
+	// Arguments are the fields of a row from FirstField on. Those of an aggregate are its value and its filter.
+	Arguments  []expr.Expr
+	FirstField int
+	Frame      Frame
+	Slot       int
+	aggregate  *expr.Aggregate
+}
+
+var rankTypes = map[string]types.Type{
+	"row_number": types.Int8, "rank": types.Int8, "dense_rank": types.Int8, "percent_rank": types.Float8, "cume_dist": types.Float8,
+}
+
+// IsFunction reports whether name is a function that needs an OVER clause.
+func IsFunction(name string) bool {
+	return rankTypes[name] != types.Unknown || slices.Contains([]string{"lag", "lead", "first_value", "last_value", "nth_value", "ntile"}, name)
+}
+
+// NewCall resolves a function. filter may be nil.
+func NewCall(name string, arguments []expr.Expr, filter expr.Expr) (call *Call, err error) {
+	call = &Call{Name: name, Type: rankTypes[name]}
+	switch count := len(arguments); {
+	case expr.IsAggregate(name):
+		call.aggregate, err = expr.NewAggregate(name, arguments)
+		if err != nil {
+			return nil, err
+		}
+		call.Type = call.aggregate.Type()
+		call.Arguments = []expr.Expr{cmp.Or[expr.Expr](call.aggregate.Argument, expr.NewBoolean(true)), cmp.Or[expr.Expr](filter, expr.NewBoolean(true))}
+	case !IsFunction(name):
+		_, err = expr.NewFunction(name, arguments)
+		if err == nil {
+			err = sqlerror.Newf(pgerrcode.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name)
+		}
+	case filter != nil:
+		err = sqlerror.NewUnsupported("FILTER for a window function that is not an aggregate")
+	case name == "nth_value" || name == "ntile":
+		err = sqlerror.NewUnsupported("function " + name)
+	case count == 1 && strings.HasSuffix(name, "_value"), count >= 1 && count <= 3 && (name == "lag" || name == "lead"):
+		err = call.resolveValueFunction(arguments)
+	case count > 0 || call.Type == types.Unknown:
+		err = setfunction.NewCallError(pgerrcode.UndefinedFunction, name, arguments, "does not exist")
+	}
+	return call, err
+}
+
+// resolveValueFunction sets the arguments to a value, an offset and a default.
+func (c *Call) resolveValueFunction(given []expr.Expr) error {
+	arguments := []expr.Expr{nil, expr.NewConstant(types.NewInt(1), types.Int4), expr.NewConstant(types.Null, types.Unknown)}
+	copy(arguments, given)
+	values, valueError := expr.UnifyTypes(c.Name, []expr.Expr{arguments[0], arguments[2]})
+	offset, offsetError := expr.NewCast(arguments[1], types.Int4, expr.Implicit)
+	switch err := cmp.Or(valueError, offsetError); {
+	case sqlerror.HasCode(err, pgerrcode.DatatypeMismatch):
+		return setfunction.NewCallError(pgerrcode.UndefinedFunction, c.Name, given, "does not exist")
+	case err != nil:
+		return err
+	}
+	c.Type, c.Arguments = values[0].Type().Base(), []expr.Expr{values[0], offset, values[1]}
+	return nil
+}
+
+func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (types.Datum, error) {
+	start, end := c.Frame.getBounds(p)
+	switch c.Name {
+	case "row_number":
+		return types.NewInt(int64(p.index + 1)), nil
+	case "rank":
+		return types.NewInt(int64(p.peerStart + 1)), nil
+	case "dense_rank":
+		return types.NewInt(int64(p.peerGroup)), nil
+	case "percent_rank":
+		return types.NewFloat(float64(p.peerStart) / float64(max(p.rowCount-1, 1))), nil
+	case "cume_dist":
+		return types.NewFloat(float64(p.peerEnd) / float64(p.rowCount)), nil
+	case "lag":
+		return c.getShiftedValue(p, -1), nil
+	case "lead":
+		return c.getShiftedValue(p, 1), nil
+	}
+	switch {
+	case c.aggregate != nil:
+		return c.aggregateFrame(ctx, p, state, start, end)
+	case start >= end:
+		return types.Null, nil
+	case c.Name == "first_value":
+		return p.getRow(start)[c.FirstField], nil
+	}
+	return p.getRow(end - 1)[c.FirstField], nil
+}
+
+func (c *Call) getShiftedValue(p *partition, direction int) types.Datum {
+	arguments := p.getRow(p.index)[c.FirstField:]
+	offset, defaultValue := arguments[1], arguments[2]
+	if offset.IsNull() {
+		return types.Null
+	}
+	if index := p.index + direction*int(offset.Int()); index >= 0 && index < p.rowCount {
+		return p.getRow(index)[c.FirstField]
+	}
+	return defaultValue
+}
+
+// frameState is the aggregate of the rows from start up to end. A frame whose start has not moved extends it.
+type frameState struct {
+	accumulator           expr.Accumulator
+	start, end, sizeBytes int
+}
+
+func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState, start, end int) (types.Datum, error) {
+	if state.accumulator == nil {
+		state.accumulator = c.aggregate.NewAccumulator()
+	}
+	if start != state.start {
+		state.accumulator.Reset()
+		state.start, state.end = start, start
+	}
+	for ; state.end < end; state.end++ {
+		arguments := p.getRow(state.end)[c.FirstField:]
+		if isIncluded := arguments[1]; isIncluded.IsNull() || !isIncluded.Bool() {
+			continue
+		}
+		if err := state.accumulator.Add(arguments[0]); err != nil {
+			return types.Null, err
+		}
+	}
+	p.sizeBytes += state.accumulator.GetSize() - state.sizeBytes
+	state.sizeBytes = state.accumulator.GetSize()
+	if err := ctx.Reserve(p.sizeBytes); err != nil {
+		return types.Null, err
+	}
+	return state.accumulator.GetResult()
+}

@@ -1,0 +1,175 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
+)
+
+// windowCall is a call with the PARTITION BY and ORDER BY of its window.
+type windowCall struct {
+	*window.Call
+	partitionKeys []expr.Expr
+	order         []expr.OrderKey
+}
+
+func (c *windowCall) listInputs() []expr.Expr {
+	inputs := slices.Concat(c.Arguments, c.partitionKeys)
+	for _, key := range c.order {
+		inputs = append(inputs, key.Value)
+	}
+	return inputs
+}
+
+func (c *windowCall) hasSameWindow(other *windowCall) bool {
+	return slices.EqualFunc(c.partitionKeys, other.partitionKeys, expr.AreEqual) && slices.EqualFunc(c.order, other.order, func(a, b expr.OrderKey) bool {
+		return a.Descending == b.Descending && a.NullsFirst == b.NullsFirst && expr.AreEqual(a.Value, b.Value)
+	})
+}
+
+// bindWindowCall adds a call to the level of s, unless that has an equal one, and returns its slot.
+func (b *binder) bindWindowCall(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
+	switch {
+	case s.clause == aggregateClause:
+		return nil, sqlerror.New(pgerrcode.GroupingError, "aggregate function calls cannot contain window function calls")
+	case s.clause != "":
+		return nil, sqlerror.Newf(pgerrcode.WindowingError, "window functions are not allowed in %s", s.clause)
+	case node.AggDistinct || len(node.AggOrder) > 0 || node.FuncVariadic:
+		return nil, sqlerror.NewUnsupported("DISTINCT, ORDER BY or VARIADIC in the arguments of a window function")
+	}
+	inner := *s
+	inner.buildGuard = nil
+	arguments, err := b.bindExpressions(&inner, node.Args)
+	var filter expr.Expr
+	if err == nil && node.AggFilter != nil {
+		filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER")
+	}
+	call := &windowCall{}
+	if err == nil {
+		call.Call, err = window.NewCall(name, arguments, filter)
+	}
+	if err == nil {
+		err = b.bindWindow(&inner, node.Over, call)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if logical.GetInputSlots(call.listInputs()...).Intersects(s.windowSlots) {
+		return nil, sqlerror.New(pgerrcode.WindowingError, "window function calls cannot be nested")
+	}
+	for _, other := range s.windowCalls {
+		if other.Name == name && other.Frame == call.Frame && other.hasSameWindow(call) &&
+			slices.EqualFunc(other.Arguments, call.Arguments, expr.AreEqual) && !logical.IsVolatile(call.Arguments...) {
+			return expr.NewColumn(other.Slot, name, call.Type), nil
+		}
+	}
+	column := b.slots.Add(name, call.Type)
+	call.Slot = column.Slot
+	s.windowCalls = append(s.windowCalls, call)
+	s.windowSlots.Add(call.Slot)
+	b.queryCount += queriesPerWindow
+	return column, b.checkComplexity()
+}
+
+func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) error {
+	definition, err := resolveWindow(node, node.Name, s.windowDefinitions)
+	if err != nil {
+		return err
+	}
+	// The keys do not affect the collation of the result.
+	defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
+	bindKey := func(node *pg.Node) (expr.Expr, error) {
+		value, err := b.bindExpression(s, node)
+		if err != nil {
+			return nil, err
+		}
+		return expr.ResolveUnknown(value)
+	}
+	for _, element := range definition.PartitionClause {
+		key, err := bindKey(element)
+		if err != nil {
+			return err
+		}
+		call.partitionKeys = append(call.partitionKeys, key)
+	}
+	for _, element := range definition.OrderClause {
+		var key expr.OrderKey
+		key.Descending, key.NullsFirst, err = getSortDirection(element.GetSortBy())
+		if err == nil {
+			key.Value, err = bindKey(element.GetSortBy().Node)
+		}
+		if err != nil {
+			return err
+		}
+		call.order = append(call.order, key)
+	}
+	call.Frame, err = convertFrame(definition)
+	return err
+}
+
+// resolveWindow returns node with the clauses that it inherits. name is set for OVER name, which inherits the frame too.
+func resolveWindow(node *pg.WindowDef, name string, definitions []*pg.Node) (*pg.WindowDef, error) {
+	baseName := cmp.Or(name, node.Refname)
+	if baseName == "" {
+		return node, nil
+	}
+	isBase := func(definition *pg.Node) bool { return definition.GetWindowDef().Name == baseName }
+	index := slices.IndexFunc(definitions, isBase)
+	if index < 0 {
+		return nil, sqlerror.Newf(pgerrcode.UndefinedObject, `window "%s" does not exist`, baseName)
+	}
+	if slices.ContainsFunc(definitions[index+1:], isBase) {
+		return nil, sqlerror.Newf(pgerrcode.WindowingError, `window "%s" is already defined`, baseName)
+	}
+	base, err := resolveWindow(definitions[index].GetWindowDef(), "", definitions[:index])
+	if err != nil || name != "" {
+		return base, err
+	}
+	if len(node.PartitionClause) > 0 || len(node.OrderClause) > 0 && len(base.OrderClause) > 0 || base.FrameOptions&frameIsDeclared != 0 {
+		return nil, sqlerror.Newf(pgerrcode.WindowingError, `cannot override a clause of window "%s"`, baseName)
+	}
+	return &pg.WindowDef{
+		PartitionClause: base.PartitionClause, OrderClause: slices.Concat(base.OrderClause, node.OrderClause),
+		FrameOptions: node.FrameOptions, StartOffset: node.StartOffset, EndOffset: node.EndOffset,
+	}, nil
+}
+
+// Bits of the parser's WindowDef.FrameOptions.
+const (
+	frameIsDeclared       = 0x1
+	frameCountsRows       = 0x4
+	frameStartIsUnbounded = 0x20
+	frameEndIsUnbounded   = 0x100
+	frameStartPrecedes    = 0x800
+	frameEndPrecedes      = 0x1000
+	frameExclusions       = 0x38000
+)
+
+func convertFrame(node *pg.WindowDef) (window.Frame, error) {
+	hasOption := func(mask int32) bool { return node.FrameOptions&mask != 0 }
+	getOffset := func(offset *pg.Node) int { return int(offset.GetAConst().GetIval().GetIval()) }
+	frame := window.Frame{Start: getOffset(node.StartOffset), End: getOffset(node.EndOffset), HasPeers: !hasOption(frameCountsRows)}
+	for _, offset := range []*pg.Node{node.StartOffset, node.EndOffset} {
+		if hasOption(frameExclusions) || offset != nil && (frame.HasPeers || offset.GetAConst().GetIval() == nil || getOffset(offset) < 0) {
+			return frame, sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset other than a constant number of ROWS")
+		}
+	}
+	if hasOption(frameStartIsUnbounded) {
+		frame.Start = -window.Unbounded
+	} else if hasOption(frameStartPrecedes) {
+		frame.Start = -frame.Start
+	}
+	if hasOption(frameEndIsUnbounded) {
+		frame.End = window.Unbounded
+	} else if hasOption(frameEndPrecedes) {
+		frame.End = -frame.End
+	}
+	return frame, nil
+}

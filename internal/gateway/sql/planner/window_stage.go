@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
+)
+
+// queriesPerWindow is what a call counts toward maxQueryCount. Windows nest, and planning time grows quickly with depth.
+const queriesPerWindow = 32
+
+// addWindowStages evaluates the window calls of result after its HAVING and before its DISTINCT, one window at a time.
+func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error {
+	query := result.query
+	switch {
+	case len(result.windowCalls) == 0:
+		return nil
+	case result.setFunctions != nil || len(node.LockingClause) > 0:
+		return sqlerror.NewUnsupported("a window function with a locking clause or a set-returning function in the select list")
+	}
+	input := &logical.Query{
+		Relations: query.Relations, Conditions: query.Conditions,
+		IsGrouped: query.IsGrouped, GroupKeys: query.GroupKeys, Aggregates: query.Aggregates, Having: query.Having,
+	}
+	output := logical.Query{DistinctKeys: query.DistinctKeys, IsDistinctOn: query.IsDistinctOn, Order: query.Order, Limit: query.Limit, Offset: query.Offset}
+	postponed := slices.Clone(result.windowSlots)
+	for _, definition := range query.Definitions {
+		if logical.GetInputSlots(definition.Value).Intersects(postponed) {
+			output.Definitions = append(output.Definitions, definition)
+			postponed.Add(definition.Slot)
+		} else {
+			input.Definitions = append(input.Definitions, definition)
+		}
+	}
+	groupingSlots := logical.GetInputSlots(input.Having...)
+	groupingSlots.AddColumns(input.GroupKeys)
+	if groupingSlots.Intersects(postponed) {
+		return sqlerror.New(pgerrcode.WindowingError, "window functions are not allowed in GROUP BY or HAVING")
+	}
+	if inputs, _ := (&logical.Relation{Query: input}).GetSlots(); inputs.Intersects(postponed) {
+		return sqlerror.NewUnsupported("a subquery that depends on a window function of the same query")
+	}
+	*query = output
+	for len(result.windowCalls) > 0 {
+		var err error
+		input, err = b.addWindowStage(result, input)
+		if err != nil {
+			return err
+		}
+	}
+	query.Relations = input.Relations
+	return nil
+}
+
+// addWindowStage returns the rows of input with the results of the calls that share the first remaining window.
+func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*logical.Query, error) {
+	first := result.windowCalls[0]
+	var calls, laterCalls []*windowCall
+	for _, call := range result.windowCalls {
+		if call == first || call.hasSameWindow(first) {
+			calls = append(calls, call)
+		} else {
+			laterCalls = append(laterCalls, call)
+		}
+	}
+	result.windowCalls = laterCalls
+	partitions := &logical.Query{Relations: []*logical.Relation{{Query: input}}, IsGrouped: true}
+	_, carried := partitions.Relations[0].GetSlots()
+	carried.KeepOnly(result.getReadSlots())
+	for _, key := range first.partitionKeys {
+		column := b.slots.GetColumn(partitions, key)
+		partitions.GroupKeys = appendKey(partitions.GroupKeys, column)
+		// A key whose equal values are identical keeps its slot, so that a condition on it can choose the partitions.
+		if keyType := key.Type(); keyType.IsScalar() && !keyType.IsFloat() || keyType.IsText() || keyType == types.UUID {
+			carried.RemoveAll(logical.GetInputSlots(column))
+		}
+	}
+	scan, renaming := &window.Scan{}, logical.Renaming{}
+	var fields []expr.Expr
+	for slot := range carried.All() {
+		field := expr.NewColumn(slot, b.slots.Names[slot], b.slots.Types[slot])
+		column := b.slots.Add(field.Name, field.Type())
+		b.inheritCollation(column, field)
+		result.ownSlots.Add(column.Slot)
+		renaming[slot] = column.Slot
+		fields, scan.Slots = append(fields, field), append(scan.Slots, column.Slot)
+	}
+	for i, key := range first.order {
+		first.order[i].Value = b.slots.GetColumn(partitions, key.Value)
+		scan.OrderKeys = append(scan.OrderKeys, plan.Column{Slot: len(fields), Type: key.Value.Type()})
+		fields = append(fields, first.order[i].Value)
+	}
+	for _, call := range calls {
+		call.FirstField = len(fields)
+		fields, scan.Calls = append(fields, call.Arguments...), append(scan.Calls, call.Call)
+	}
+	rows, err := b.addPackedRows(partitions, "partition", fields, first.order)
+	if err != nil {
+		return nil, err
+	}
+	scan.Rows, scan.FieldCount = rows, len(fields)
+	result.renameSlots(renaming)
+	return &logical.Query{Relations: []*logical.Relation{{Query: partitions}, scan.NewRelation()}}, b.checkComplexity()
+}
+
+// addPackedRows gives a grouped query the aggregate of window.PackRows, and returns its slot.
+func (b *binder) addPackedRows(query *logical.Query, name string, fields []expr.Expr, order []expr.OrderKey) (*expr.Column, error) {
+	function, err := window.PackRows(fields, order)
+	if err != nil {
+		return nil, err
+	}
+	rows := b.slots.Add(name, function.Type())
+	query.Aggregates = append(query.Aggregates, plan.AggregateCall{Function: function, Slot: rows.Slot})
+	return rows, nil
+}
+
+// getReadSlots returns the slots that the clauses after the windows, and the remaining window calls, read.
+func (s *boundSelect) getReadSlots() logical.SlotSet {
+	read := logical.GetInputSlots(listValues(s.targets)...)
+	s.query.CollectSlots(&read, new(logical.SlotSet))
+	for _, call := range s.windowCalls {
+		read.AddExpression(call.listInputs()...)
+	}
+	return read
+}
+
+// renameSlots applies renaming to all that getReadSlots covers.
+func (s *boundSelect) renameSlots(renaming logical.Renaming) {
+	for i, item := range s.targets {
+		s.targets[i].value = renaming.Apply(item.value)
+	}
+	*s.query = *renaming.CopyQuery(s.query)
+	for _, call := range s.windowCalls {
+		for _, values := range [][]expr.Expr{call.Arguments, call.partitionKeys} {
+			for i, value := range values {
+				values[i] = renaming.Apply(value)
+			}
+		}
+		for i, key := range call.order {
+			call.order[i].Value = renaming.Apply(key.Value)
+		}
+	}
+}
