@@ -48,6 +48,9 @@ type Conn struct {
 	silentTicks int
 	// isHoldingReplies makes replies wait for the flush at the end of the current burst.
 	isHoldingReplies atomic.Bool
+	// isFlushDeferred and flushTimer belong to the reader goroutine.
+	isFlushDeferred bool
+	flushTimer      *time.Timer
 }
 
 func newConn(node *Node, class Class, isDialer bool) *Conn {

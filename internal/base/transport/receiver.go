@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/base/bytepool"
 )
@@ -176,9 +177,23 @@ func (r *receiver) endBurst() {
 		}
 	}
 	r.conn.isHoldingReplies.Store(false)
-	r.conn.Flush()
+	if !r.conn.isFlushDeferred {
+		r.conn.Flush()
+	}
+	r.conn.isFlushDeferred = false
 	if !r.conn.isDialer {
 		r.conn.waitUntilWritable()
+	}
+}
+
+// DeferFlush replaces the flush after the current burst by one within maxDelay, for a caller that expects
+// to flush sooner. Only a MessageHandler may call it.
+func (c *Conn) DeferFlush(maxDelay time.Duration) {
+	c.isFlushDeferred = true
+	if c.flushTimer == nil {
+		c.flushTimer = time.AfterFunc(maxDelay, c.Flush)
+	} else {
+		c.flushTimer.Reset(maxDelay)
 	}
 }
 

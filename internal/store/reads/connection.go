@@ -49,6 +49,7 @@ func (h *requestHandler) EndBurst() {
 		return
 	}
 	observeSince(schedulingSeconds, h.burst.requests[0].arrivedAt)
+	h.burst.isBurst = true
 	h.burst.run(false)
 	h.burst = nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -19,6 +20,8 @@ const (
 	// A reply above smallReplyBytes waits while its connection has maxUnsentBytes.
 	smallReplyBytes = 16 << 10
 	maxUnsentBytes  = 4 << 20
+	// maxReplyDeferral after the last completion, the device is stalled or the store is idle, and no reply waits for the next.
+	maxReplyDeferral = 20 * time.Millisecond
 )
 
 // round advances the requests that have become ready together, on one goroutine. It collects their
@@ -26,6 +29,8 @@ const (
 type round struct {
 	service  *Service
 	requests []*request
+	// isBurst is set if requests have just arrived, on one connection and on its goroutine.
+	isBurst bool
 
 	unflushed                    []*transport.Conn
 	batches                      []*device.Batch
@@ -45,6 +50,7 @@ func (d *round) run(mayBlock bool) {
 	e := s.acquireExecutor(scheduling{admission: &s.admission, mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
 	for len(d.requests) > 0 {
 		d.advanceRequests(e)
+		d.isBurst = false
 		d.requests = s.admission.appendAdmitted(truncate(d.requests))
 	}
 	s.releaseExecutor(e)
@@ -157,6 +163,7 @@ func (d *round) queueReads(r *request) {
 // flush passes on the collected requests.
 func (d *round) flush() {
 	s := d.service
+	d.deferBurstReplies()
 	s.tasks.Add(len(d.batches))
 	s.queue.Submit(d.batches...)
 	d.batches = truncate(d.batches)
@@ -174,6 +181,18 @@ func (d *round) flush() {
 		conn.Flush()
 	}
 	d.unflushed = truncate(d.unflushed)
+}
+
+// deferBurstReplies lets the cached replies of a burst leave with its first reply from the device. A socket
+// write costs as much as many keys, and a page waits for its slowest key anyway (journal/fleet-tail.md).
+func (d *round) deferBurstReplies() {
+	if !d.isBurst || len(d.batches) == 0 || len(d.unflushed) == 0 {
+		return
+	}
+	if delay := monotonic.Instant(d.service.deferralDeadline.Load()) - monotonic.Now(); delay > 0 {
+		d.unflushed[0].DeferFlush(delay)
+		d.unflushed = truncate(d.unflushed)
+	}
 }
 
 // deferRequests passes requests to run on a new goroutine, or refuses them if too many requests wait.

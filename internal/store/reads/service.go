@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -53,6 +54,8 @@ type Service struct {
 	admission     deviceAdmission
 	// deltaSlowUntil is in Unix nanoseconds.
 	deltaSlowUntil atomic.Int64
+	// deferralDeadline is the monotonic.Instant until which cached replies may wait for the device.
+	deferralDeadline atomic.Int64
 }
 
 // NewService returns a service that reads config.Storage until Close.
@@ -115,6 +118,7 @@ func (s *Service) releaseExecutor(e *executor) {
 
 // resumeAfterReads receives the page sets that the device has read.
 func (s *Service) resumeAfterReads(completed []*device.Batch) {
+	s.deferralDeadline.Store(int64(monotonic.Now() + maxReplyDeferral))
 	current := s.rounds.Get().(*round)
 	for _, batch := range completed {
 		switch owner := batch.Owner.(type) {

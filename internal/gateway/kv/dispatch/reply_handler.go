@@ -56,7 +56,8 @@ func (h *replyHandler) EndBurst() {
 func (h *replyHandler) takeHandles() {
 	s, now := h.connection, monotonic.Now()
 	tailLatency := time.Duration(s.dispatcher.monitor.tailLatency.Load())
-	var totalLatency, sampleCount time.Duration
+	var totalLatency, lastLatency, sampleCount time.Duration
+	var lastReply []byte
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastReplyTime = now
@@ -73,12 +74,7 @@ func (h *replyHandler) takeHandles() {
 			s.recovery.probeLatency = max(latency, 1)
 			continue
 		}
-		if sampleCount == 0 {
-			serviceTime := readwire.GetServiceTime(reply)
-			s.dispatcher.pageRequests.limiter.serviceTime.addSample(serviceTime)
-			s.recordNetworkTimeLocked(latency - serviceTime)
-			roundTripSeconds.Observe(latency.Seconds())
-		}
+		lastLatency, lastReply = latency, reply
 		totalLatency += latency
 		sampleCount++
 		if latency > tailLatency {
@@ -86,6 +82,11 @@ func (h *replyHandler) takeHandles() {
 		}
 	}
 	if sampleCount > 0 {
+		// The service time of an earlier reply omits its wait for the store's write.
+		serviceTime := readwire.GetServiceTime(lastReply)
+		s.dispatcher.pageRequests.limiter.serviceTime.addSample(serviceTime)
+		s.recordNetworkTimeLocked(lastLatency - serviceTime)
+		roundTripSeconds.Observe(lastLatency.Seconds())
 		s.replyCount += int(sampleCount)
 		s.latency += (totalLatency/sampleCount - s.latency) / latencySmoothing
 	}
