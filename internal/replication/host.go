@@ -53,6 +53,8 @@ type Config struct {
 	GetDiskUsage func() diskspace.Usage
 	// Files is nil if no command or snapshot names a file.
 	Files FileStore
+	// GetRoundInterval, unless nil, returns the least time between two rounds that this Host starts. It must not block.
+	GetRoundInterval func() time.Duration
 }
 
 // environment is what a Host depends on. A simulation replaces it.
@@ -73,6 +75,7 @@ type Host struct {
 	self             Node
 	network          network
 	fileStore        FileStore
+	getRoundInterval func() time.Duration
 	tickInterval     time.Duration
 	openStateMachine func(groupID uint32) (StateMachine, error)
 
@@ -129,7 +132,7 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 		return nil, err
 	}
 	h := &Host{
-		self: config.Self, fileStore: config.Files, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		snapshotLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
 		getDiskUsage:     config.GetDiskUsage,
 		diskWarnings:     rate.Sometimes{Interval: time.Minute},

@@ -24,6 +24,7 @@ type loop struct {
 	unflushedLinks []link
 	encodeBuffer   []byte
 	deferral       syncDeferral
+	spacing        roundSpacing
 
 	isTruncating          bool
 	outgoingSnapshotCount int
@@ -119,6 +120,7 @@ func (h *Host) processDirtyMembers() error {
 		m.beginReady()
 	}
 	h.flushLinks()
+	h.delayNextRound()
 	for _, m := range h.processing {
 		m.applyCommitted()
 	}

@@ -1,14 +1,16 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A round of replication costs two fsyncs and three messages, whatever its size.
-// So a leader holds proposals back in two cases: lazy ones until a round starts
-// among the same nodes, and those of a busy group until its previous round has
-// committed (journal/replication-rounds.md).
+// So a leader holds proposals back in three cases: lazy ones until a round starts
+// among the same nodes, those of a busy group until its previous round has
+// committed, and all for Config.GetRoundInterval (journal/replication-rounds.md).
 const (
 	// A store group is busy if it got busyProposalCount proposals in the last tick.
 	busyProposalCount = 100
@@ -75,13 +77,42 @@ func (h *Host) shareRounds() {
 	}
 }
 
+// roundSpacing belongs to the loop.
+type roundSpacing struct {
+	// hasStartedRound refers to the current iteration. No round starts while isDelaying is set.
+	hasStartedRound, isDelaying bool
+}
+
+// delayNextRound starts the interval that follows the rounds of this iteration.
+func (h *Host) delayNextRound() {
+	hasStartedRound := h.spacing.hasStartedRound
+	h.spacing.hasStartedRound = false
+	if !hasStartedRound || h.spacing.isDelaying || h.getRoundInterval == nil {
+		return
+	}
+	if interval := h.getRoundInterval(); interval > 0 {
+		h.spacing.isDelaying = true
+		time.AfterFunc(interval, func() { h.inbox.addTask(h.startDelayedRounds) })
+	}
+}
+
+func (h *Host) startDelayedRounds() {
+	h.spacing.isDelaying = false
+	for _, replica := range h.getReplicas() {
+		if replica.member.nextRound.isDue {
+			replica.member.markDirty()
+		}
+	}
+}
+
 func (m *member) shouldHoldProposals() bool {
-	if m.leading == nil || m.nextRound.isDue && !m.leading.isBusy || m.nextRound.sizeBytes >= maxHeldBytes {
+	isDue := m.nextRound.isDue && !m.host.spacing.isDelaying
+	if m.leading == nil || isDue && !m.leading.isBusy || m.nextRound.sizeBytes >= maxHeldBytes {
 		return false
 	}
 	// m.leading and m.committed do not yet reflect the messages of this iteration.
 	current := m.node.BasicStatus()
-	return current.RaftState == raft.StateLeader && (!m.nextRound.isDue || current.GetCommit() < getLastPosition(m.log).Index)
+	return current.RaftState == raft.StateLeader && (!isDue || current.GetCommit() < getLastPosition(m.log).Index)
 }
 
 // stepProposals passes the queued proposals to Raft as one message, so that they
@@ -91,6 +122,7 @@ func (m *member) stepProposals() (acceptedCount int) {
 	if len(m.nextRound.proposals) == 0 || m.shouldHoldProposals() {
 		return 0
 	}
+	m.host.spacing.hasStartedRound = m.host.spacing.hasStartedRound || m.leading != nil
 	message := newMessage(messageFields{messageType: raftpb.MsgProp, from: m.replicaID})
 	entries := make([]raftpb.Entry, len(m.nextRound.proposals))
 	message.Entries = make([]*raftpb.Entry, len(entries))

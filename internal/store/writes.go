@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -28,6 +29,8 @@ const (
 	yieldingWriteBytes = 2 << 10
 	yieldTimeout       = time.Second
 	yieldPollInterval  = 20 * time.Millisecond
+	// servingRoundInterval holds the fixed cost of rounds to about 5% of a core (journal/fleet-tail.md).
+	servingRoundInterval = 20 * time.Millisecond
 	// groupIDField is the field number of group_id in every request that a gateway logs.
 	groupIDField = 1
 	// maxProbeBytes is the size of a ResolveRequest without resolutions, which only finds the leader.
@@ -122,6 +125,14 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 			replica.ProposeBuffered(command, appendReply, responder.Conn())
 		}
 	})
+}
+
+// getRoundInterval spaces the rounds of replication while they would compete with queries for an only core.
+func (s *server) getRoundInterval() time.Duration {
+	if s.db.IsServing() && machine.GetCoreCount() == 1 {
+		return servingRoundInterval
+	}
+	return 0
 }
 
 // findGroupID reads the group_id of an encoded request without copying its writes.

@@ -71,6 +71,9 @@ func (db *DB) RecordReads(count int) {
 
 func (p *pacer) isServing() bool { return time.Now().UnixNano() < p.servingUntil.Load() }
 
+// IsServing reports whether queries have been reading at a sustained rate.
+func (db *DB) IsServing() bool { return db.pacer.isServing() }
+
 // PaceCopy delays the next chunk, of at most 64 KiB, that the store sends or receives.
 func (db *DB) PaceCopy(ctx context.Context, byteCount int, isRepair bool) error {
 	if !db.pacer.isServing() {
