@@ -130,12 +130,13 @@ func (s *server) serve(ctx context.Context) (err error) {
 	}
 	s.copier, s.statuses = s.newCopier(), &statusFetcher{meta: s.meta, engine: s.engine}
 	s.host, err = replication.OpenStoreHost(replication.Config{
-		GetRoundInterval: s.getRoundInterval,
 		Directory:        filepath.Join(s.config.DataDirectory, logDirectory),
 		Transport:        s.node,
 		Files:            logFiles{s},
 		GetDiskUsage:     s.getUsageForWrites,
 		Settings:         s.config.Replication,
+		FileSystem:       chooseLogFileSystem(),
+		GetRoundInterval: s.getRoundInterval,
 		Self:             replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -125,6 +127,14 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 			replica.ProposeBuffered(command, appendReply, responder.Conn())
 		}
 	})
+}
+
+// chooseLogFileSystem keeps the syncs of the log from holding an only core.
+func chooseLogFileSystem() vfs.FS {
+	if machine.GetCoreCount() == 1 {
+		return device.NewLogFileSystem()
+	}
+	return vfs.Default
 }
 
 // getRoundInterval spaces the rounds of replication while they would compete with queries for an only core.

@@ -1,14 +1,10 @@
 package device
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"sync"
-	"syscall"
 	"unsafe"
 
-	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,7 +12,7 @@ import (
 type controlBlock struct {
 	slot                    uint64
 	_, readFlags            uint32
-	_, _                    uint16 // The opcode, where 0 is a read, and the priority.
+	opcode, _               uint16 // 0 is a read.
 	descriptor              uint32
 	address, length, offset uint64
 	_                       uint64
@@ -44,11 +40,9 @@ var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
 // aioQueue is a kernelQueue on a Linux AIO context.
 type aioQueue struct {
-	context         uintptr
-	eventFile       *os.File
-	eventDescriptor uint32
-	complete        func([]*Read)
-	collector       sync.WaitGroup
+	aioContext
+	complete  func([]*Read)
+	collector sync.WaitGroup
 
 	// mutex guards slots, which keeps the buffers of the reads in flight reachable, and freeSlots.
 	mutex     sync.Mutex
@@ -61,25 +55,15 @@ type aioQueue struct {
 }
 
 func openKernelQueue(complete func([]*Read)) (kernelQueue, error) {
-	if cpu.IsBigEndian {
-		return nil, errors.ErrUnsupported
-	}
-	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	context, err := openContext(maxDepth)
 	if err != nil {
-		return nil, fmt.Errorf("eventfd: %w", err)
+		return nil, err
 	}
-	q := &aioQueue{eventFile: os.NewFile(uintptr(descriptor), "aio"), eventDescriptor: uint32(descriptor), complete: complete}
+	q := &aioQueue{aioContext: context, complete: complete}
 	for slot := range uint64(maxDepth) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
-	poller, err := q.eventFile.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, q.eventFile.Close())
-	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		return nil, errors.Join(fmt.Errorf("io_setup: %w", errno), q.eventFile.Close())
-	}
-	q.collector.Go(func() { q.collectUntilClosed(poller) })
+	q.collector.Go(q.collectUntilClosed)
 	return q, nil
 }
 
@@ -161,9 +145,9 @@ func (q *aioQueue) releaseSlotLocked(slot uint64) *Read {
 }
 
 // collectUntilClosed never reads the eventfd: the poller is edge-triggered, and each completion is an edge.
-func (q *aioQueue) collectUntilClosed(poller syscall.RawConn) {
+func (q *aioQueue) collectUntilClosed() {
 	// The only error is that of the closed file.
-	_ = poller.Read(func(uintptr) bool {
+	_ = q.poller.Read(func(uintptr) bool {
 		q.collectEvents()
 		return false
 	})
@@ -171,10 +155,8 @@ func (q *aioQueue) collectUntilClosed(poller syscall.RawConn) {
 
 // collectEvents takes all completions, because there are at most as many as q.events holds.
 func (q *aioQueue) collectEvents() {
-	var timeout unix.Timespec
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxDepth, uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&timeout)), 0)
-	// With valid arguments the only error is EINTR, which stands for no events.
-	if errno != 0 || count == 0 {
+	count := q.takeEvents(q.events[:])
+	if count == 0 {
 		return
 	}
 	wakeUps.Inc()

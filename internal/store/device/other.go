@@ -2,7 +2,14 @@
 
 package device
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// NewLogFileSystem returns vfs.Default.
+func NewLogFileSystem() vfs.FS { return vfs.Default }
 
 // OpenFile opens a synced file.
 func OpenFile(path string) (*File, error) { return openBuffered(path) }
