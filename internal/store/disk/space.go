@@ -57,6 +57,7 @@ func (db *DB) scaleToDisk(options *pebble.Options, usage diskspace.Usage) {
 		return
 	}
 	options.MemTableSize = min(options.MemTableSize, uint64(fileBytes))
+	options.FlushDelayDeleteRange = max(noSpaceDelay, options.FlushDelayDeleteRange/time.Duration(maxMemtableBytes/fileBytes))
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, level0FileCount*fileBytes)
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(options.TargetFileSizes[level], fileBytes)
