@@ -65,7 +65,7 @@ type KeyColumn struct {
 
 // isLossy reports whether values that compare equal can differ, so that the key cannot restore them.
 func (c KeyColumn) isLossy() bool {
-	return c.Type.IsArray || c.Type.IsFloat() || c.Type.Kind == types.KindNumeric || c.Type.Kind == types.KindInterval
+	return c.Type.IsArray || c.Type.IsFloat() || c.Type.Kind == types.KindNumeric || c.Type.Kind == types.KindInterval || c.Type.Kind == types.KindJSONB
 }
 
 // Append appends the encoding of value, which may be NULL. Equal values have equal encodings, for
@@ -110,6 +110,8 @@ func (c KeyColumn) appendBytesValue(key []byte, value types.Datum) []byte {
 		return append(appendEscaped(append(key, tagTerminated), elements), 0)
 	case c.Type.Kind == types.KindNumeric:
 		return append(value.Numeric().AppendSortKey(append(key, tagTerminated)), 0)
+	case c.Type.Kind == types.KindJSONB:
+		return append(appendEscaped(append(key, tagTerminated), value.JSON().AppendSortKey(nil)), 0)
 	case c.Type.Kind == types.KindUUID:
 		return append(append(key, tagFixed), value.Bytes()...)
 	case c.Type.Kind == types.KindInterval:

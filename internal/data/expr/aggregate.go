@@ -39,8 +39,8 @@ type Accumulator interface {
 }
 
 var (
-	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg string_agg")
-	unsupportedAggregates = strings.Fields(`json_agg jsonb_agg json_object_agg jsonb_object_agg stddev stddev_pop
+	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg string_agg json_agg jsonb_agg json_object_agg jsonb_object_agg")
+	unsupportedAggregates = strings.Fields(`stddev stddev_pop
 		stddev_samp variance var_pop var_samp percentile_cont percentile_disc mode bit_and bit_or any_value corr`)
 )
 
@@ -59,6 +59,8 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 	case name == "count" && len(arguments) == 0:
 		aggregate.newAccumulator = func() Accumulator { return &counter{countsNull: true} }
 		return aggregate, nil
+	case IsJSONFunction(name):
+		return newJSONAggregate(aggregate)
 	case name == "string_agg":
 		return newStringAggregate(aggregate)
 	case len(arguments) != 1:
@@ -94,7 +96,7 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		return nil, sqlerror.NewUnsupported("array_agg of arrays")
 	case name == "array_agg":
 		aggregate.result, aggregate.newAccumulator = argumentType.Array(), func() Accumulator { return &collector{} }
-	case isBoolean == (argumentType == types.Bool) && argumentType != types.UUID && argumentType != types.Void:
+	case isBoolean == (argumentType == types.Bool) && argumentType != types.UUID && argumentType != types.Void && !argumentType.IsJSON():
 		direction, compare := -1, types.GetComparator(argumentType)
 		if name == "max" || name == "bool_or" {
 			direction = 1

@@ -15,7 +15,7 @@ type PartialAccumulator interface {
 // sum of floats depends on the order of its additions, and one of intervals can overflow midway.
 func (a *Aggregate) GetPartialName() string {
 	switch a.Name {
-	case "array_agg", "string_agg":
+	case "array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg":
 		return ""
 	case "sum", "avg":
 		if argument := a.arguments[0].Type().Base(); argument.IsInteger() || argument == types.Numeric {

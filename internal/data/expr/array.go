@@ -60,6 +60,9 @@ func (a *ArrayConstructor) WithOperands(operands []Expr) Expr {
 
 // NewSubscript returns array[index].
 func NewSubscript(array, index Expr) (Expr, error) {
+	if array.Type() == types.JSONB {
+		return newJSONSubscript(array, index)
+	}
 	if !array.Type().IsArray {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.Type())
 	}

@@ -163,6 +163,10 @@ func findCast(source, target types.Type) cast {
 		return newOutputCast(source, target)
 	case source.IsText():
 		return newInputCast(target)
+	case source.IsJSON() && target.IsJSON():
+		return cast{context: Assignment, convert: newInputCast(target).convert}
+	case source == types.JSONB && (target == types.Bool || target.IsNumber() && target != types.OID):
+		return cast{context: Explicit, convert: newJSONScalarConversion(target)}
 	case source.IsNumber() && target.IsNumber():
 		if (source == types.OID || target == types.OID) && source.IsInteger() != target.IsInteger() {
 			break

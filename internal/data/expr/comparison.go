@@ -122,7 +122,7 @@ func resolveComparison(operator CompareOperator, left, right Expr) (_, _ Expr, _
 		}
 	}
 	order := resolveOrdering(operands[0].Type(), operands[1].Type())
-	if order == nil {
+	if order == nil || operands[0].Type().CheckKeyType() != nil {
 		return nil, nil, nil, newUndefinedOperatorError(operator.String(), operands)
 	}
 	return operands[0], operands[1], order, nil

@@ -17,6 +17,9 @@ var portableFunctions = strings.Fields(`:: + - * / % abs round floor ceil date_t
 // GetPortableID returns the number from which NewPortableCall rebuilds c in another process, if it can.
 func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 	f := c.function
+	if slices.ContainsFunc(c.Arguments, hasJSONType) {
+		return 0, false, false
+	}
 	if f.syntax == castSyntax || f.syntax == relabelSyntax {
 		// A cast from text can read the clock, and a modifier is not part of a type's OID.
 		source := c.Arguments[0].Type().Element()

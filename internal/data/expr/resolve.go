@@ -56,8 +56,8 @@ func (r registry) addFunction(names string, template function) {
 // unsupportedFunctions are widely used in PostgreSQL. They get 0A000, where a misspelled name gets 42883.
 var unsupportedFunctions = strings.Fields(`to_char to_date to_number format generate_series unnest nextval currval
 	setval lastval regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
-	similar_to_escape quote_literal quote_nullable to_hex to_json to_jsonb row_to_json json_build_object
-	jsonb_build_object to_tsvector to_tsquery width_bucket sin cos tan cbrt
+	similar_to_escape quote_literal quote_nullable to_hex array_to_json
+	to_tsvector to_tsquery width_bucket sin cos tan cbrt
 	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof
 	txid_current array_append array_remove`)
 
@@ -71,6 +71,9 @@ func NewFunction(name string, arguments []Expr) (Expr, error) {
 	}
 	if target, err := types.LookupName(name, nil); err == nil && len(arguments) == 1 {
 		return NewCast(arguments[0], target, Explicit)
+	}
+	if IsJSONFunction(name) {
+		return newJSONCall(name, arguments)
 	}
 	if slices.Contains(unsupportedFunctions, name) {
 		return nil, sqlerror.NewUnsupported("function " + name)
@@ -113,6 +116,9 @@ func NewOperator(name string, left, right Expr) (Expr, error) {
 		}
 		if operator, ok := likeOperators[name]; ok {
 			return newLike(name, operator, left, right)
+		}
+		if call, err := newJSONOperator(name, operands); call != nil || err != nil {
+			return call, err
 		}
 		if call, err := newPolymorphicOperator(name, left, right); call != nil || err != nil {
 			return call, err

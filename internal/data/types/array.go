@@ -100,6 +100,9 @@ func newArrayTextInput(elementType Type) InputFunc {
 				}
 			}
 			packed = element.AppendPacked(packed)
+			if len(packed) > maxInputArrayBytes {
+				return Null, errArrayTooLarge
+			}
 		}
 		return NewBytes(packed), nil
 	}
@@ -207,6 +210,9 @@ func newArrayBinaryInput(elementType Type) InputFunc {
 				data = data[length:]
 			}
 			packed = element.AppendPacked(packed)
+			if len(packed) > maxInputArrayBytes {
+				return Null, errArrayTooLarge
+			}
 		}
 		if len(data) > 0 {
 			return Null, errBinaryFormat
@@ -223,3 +229,8 @@ func appendVectorText(buffer []byte, vector Datum, environment *Environment) []b
 	}
 	return buffer
 }
+
+// maxInputArrayBytes bounds a parsed array, whose elements can be much larger than their text.
+const maxInputArrayBytes = 64 << 20
+
+var errArrayTooLarge = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "array exceeds the limit of %d bytes", maxInputArrayBytes)

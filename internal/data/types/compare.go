@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"ordex.invalid/ordex.git/internal/data/types/decimal"
+	"ordex.invalid/ordex.git/internal/data/types/jsonvalue"
 )
 
 // Comparator orders two non-NULL values of one type, as cmp.Compare does.
@@ -23,6 +24,8 @@ func GetComparator(t Type) Comparator {
 		return compareNumerics
 	case t.Kind == KindInterval:
 		return compareIntervals
+	case t.Kind == KindJSONB:
+		return compareJSONB
 	default:
 		return compareBytes
 	}
@@ -46,6 +49,7 @@ func CompareInOrder(compare Comparator, left, right Datum, isDescending, nullsFi
 
 func compareScalars(left, right Datum) int   { return cmp.Compare(left.Int(), right.Int()) }
 func compareBytes(left, right Datum) int     { return bytes.Compare(left.Bytes(), right.Bytes()) }
+func compareJSONB(left, right Datum) int     { return jsonvalue.Compare(left.JSON(), right.JSON()) }
 func compareNumerics(left, right Datum) int  { return decimal.Compare(left.Numeric(), right.Numeric()) }
 func compareIntervals(left, right Datum) int { return left.Interval().Compare(right.Interval()) }
 

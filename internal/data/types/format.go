@@ -83,6 +83,8 @@ var codecs = [kindCount]codec{
 	KindTimestampTZ: newCodec(appendTimestampTZText, appendInt8Binary, newTimestampTextInput(TimestampTZ), parseTimestampBinary),
 	KindInterval:    newCodec(appendIntervalText, appendBytes, newIntervalTextInput(datetime.UnitSecond), parseSixteenBytes),
 	KindUUID:        newCodec(appendUUIDText, appendBytes, parseUUIDText, parseSixteenBytes),
+	KindJSON:        newCodec(appendBytes, appendBytes, parseJSON, parseJSON),
+	KindJSONB:       newCodec(appendBytes, appendJSONBBinary, parseJSONBText, parseJSONBBinary),
 	KindVoid:        textCodec,
 }
 

@@ -33,6 +33,8 @@ const (
 	KindTimestampTZ
 	KindInterval
 	KindUUID
+	KindJSON
+	KindJSONB
 	KindVoid
 	kindCount
 )
@@ -70,6 +72,8 @@ var (
 	TimestampTZ = Type{Kind: KindTimestampTZ}
 	Interval    = Type{Kind: KindInterval}
 	UUID        = Type{Kind: KindUUID}
+	JSON        = Type{Kind: KindJSON}
+	JSONB       = Type{Kind: KindJSONB}
 	Void        = Type{Kind: KindVoid}
 )
 
@@ -108,6 +112,8 @@ var kinds = [kindCount]struct {
 	KindTimestampTZ: {"timestamptz", "timestamp with time zone", pgtype.TimestamptzOID, pgtype.TimestamptzArrayOID, 8},
 	KindInterval:    {"interval", "interval", pgtype.IntervalOID, pgtype.IntervalArrayOID, 16},
 	KindUUID:        {"uuid", "uuid", pgtype.UUIDOID, pgtype.UUIDArrayOID, 16},
+	KindJSON:        {"json", "json", pgtype.JSONOID, pgtype.JSONArrayOID, -1},
+	KindJSONB:       {"jsonb", "jsonb", pgtype.JSONBOID, pgtype.JSONBArrayOID, -1},
 	KindVoid:        {"void", "void", voidOID, 0, 4},
 }
 
@@ -294,6 +300,14 @@ func (t Type) CanRepresent(value Datum) bool {
 		return len(value.Bytes()) == int(t.Size())
 	}
 	return true
+}
+
+// CheckKeyType returns an error if values of t cannot be ordered or grouped.
+func (t Type) CheckKeyType() error {
+	if t.Kind == KindJSON {
+		return sqlerror.Newf(pgerrcode.UndefinedFunction, "type %s has no equality or ordering operator", t).WithHint("Use jsonb.")
+	}
+	return nil
 }
 
 // CheckColumnType returns an error if a table cannot have a column of type t.

@@ -24,7 +24,8 @@ CREATE TABLE debits (amount int, padding text REFERENCES "odd;
 name" (note) ON DELETE SET NULL);
 CREATE TABLE credits (amount int, padding text);
 INSERT INTO credits SELECT 0, repeat('x', 1000) FROM generate_series(1, 5000);
-CREATE TABLE migrated (id int, obsolete text, size int);
+CREATE TABLE migrated (id int, obsolete text, size int, raw json DEFAULT '{"a":
+"\\"}', body jsonb DEFAULT '[1.0, "\n"]');
 INSERT INTO migrated VALUES (1, 'x', 0);
 ALTER TABLE migrated DROP obsolete, ALTER id TYPE bigint, ADD CHECK (size > 0) NOT VALID`
 

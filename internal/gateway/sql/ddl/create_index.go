@@ -112,6 +112,11 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if len(index.KeyColumns)+len(index.IncludeColumns) > maxIndexColumnCount {
 		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
 	}
+	for _, position := range index.ListKeyPositions() {
+		if column := &table.Columns[position]; column.Type.CheckKeyType() != nil {
+			return nil, sqlerror.Newf(pgerrcode.UndefinedObject, `column "%s" has type %s, which an index cannot order`, column.Name, column.Type)
+		}
+	}
 	if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	switch {
 	case node.AggWithinGroup:
 		return nil, newUnsupportedError(node.Location, "WITHIN GROUP")
+	case node.AggDistinct && len(node.Args) > 0 && s.findWholeRow(node.Args[0]) != nil:
+		return nil, newUnsupportedError(node.Location, "DISTINCT with a whole-row reference")
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
 		return nil, newError(node.Location, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	}
@@ -25,9 +27,14 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	inner := s.withBlock(&logical.Query{})
 	// The keys of ORDER BY are compared with the arguments of DISTINCT.
 	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
-	arguments, err := b.bindExpressions(inner.withClause(aggregateClause), node.Args)
+	arguments, err := b.bindArguments(inner.withClause(aggregateClause), name, node.Args)
 	if err != nil {
 		return nil, err
+	}
+	if node.AggDistinct {
+		if err := arguments[0].Type().CheckKeyType(); err != nil {
+			return nil, err
+		}
 	}
 	call := plan.AggregateCall{Distinct: node.AggDistinct}
 	if node.AggFilter != nil {

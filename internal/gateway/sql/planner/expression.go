@@ -199,16 +199,23 @@ func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Typ
 	return expr.NewArray(elements, elementType)
 }
 
+// maxSubscriptCount bounds the depth of the expression, which that of the syntax tree does not here.
+const maxSubscriptCount = 128
+
 func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, error) {
-	indices := node.Indirection[0].GetAIndices()
-	if len(node.Indirection) > 1 || indices == nil || indices.IsSlice {
-		return nil, newUnsupportedError(getLocation(node.Arg), "a field selection, array slice or second subscript")
+	value, err := b.bindExpression(s, node.Arg)
+	for i := 0; i < len(node.Indirection) && err == nil; i++ {
+		indices := node.Indirection[i].GetAIndices()
+		if len(node.Indirection) > 1 && value.Type() != types.JSONB || i >= maxSubscriptCount || indices == nil || indices.IsSlice {
+			return nil, newUnsupportedError(getLocation(node.Arg), "a field selection, array slice or second subscript")
+		}
+		var index expr.Expr
+		index, err = b.bindExpression(s, indices.Uidx)
+		if err == nil {
+			value, err = expr.NewSubscript(value, index)
+		}
 	}
-	operands, err := b.bindExpressions(s, []*pg.Node{node.Arg, indices.Uidx})
-	if err != nil {
-		return nil, err
-	}
-	return expr.NewSubscript(operands[0], operands[1])
+	return value, err
 }
 
 func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
@@ -217,7 +224,7 @@ func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Exp
 			return objects.NewCall(name, arguments)
 		})
 	}
-	arguments, err := b.bindExpressions(s, nodes)
+	arguments, err := b.bindArguments(s, name, nodes)
 	if err != nil {
 		return nil, err
 	}

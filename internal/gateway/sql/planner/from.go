@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -194,6 +195,9 @@ func (b *binder) addOuterJoin(s *scope, inner *logical.Query, sources []*source)
 	b.notNull.RemoveAll(outputs)
 	for _, item := range sources {
 		item.isNullable = item.isNullable || item.table != nil && outputs.Has(item.table.FirstSlot)
+		if item.outerJoin == nil && outputs.ContainsAll(logical.GetInputSlots(listValues(item.columns)...)) {
+			item.outerJoin = inner
+		}
 	}
 }
 
@@ -274,7 +278,9 @@ func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, e
 		if item.name == "" {
 			item.name = name
 		}
-		if node.Alias != nil && len(node.Functions) == 1 && len(columns) == 1 {
+		if expr.IsJSONSetFunction(name) && strings.Contains(name, "_array_elements") {
+			name = "value"
+		} else if node.Alias != nil && len(node.Functions) == 1 && len(columns) == 1 {
 			name = node.Alias.Aliasname
 		}
 		for _, column := range columns {

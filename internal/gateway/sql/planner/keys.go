@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -41,7 +42,20 @@ func (b *binder) bindKeyClauses(result *boundSelect, node *pg.SelectStmt) error 
 	if err := k.bindGroupKeys(node.GroupClause); err != nil {
 		return err
 	}
-	return k.bindDistinct(node)
+	if err := k.bindDistinct(node); err != nil {
+		return err
+	}
+	return checkKeyTypes(query)
+}
+
+func checkKeyTypes(query *logical.Query) (err error) {
+	for _, key := range slices.Concat(query.GroupKeys, query.DistinctKeys) {
+		err = cmp.Or(err, key.Type.CheckKeyType())
+	}
+	for _, key := range query.Order {
+		err = cmp.Or(err, key.Type.CheckKeyType())
+	}
+	return err
 }
 
 func isDistinctOn(node *pg.SelectStmt) bool {

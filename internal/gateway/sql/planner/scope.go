@@ -69,6 +69,8 @@ type source struct {
 	// isNullable marks the inner side of an outer join.
 	isNullable bool
 	isFunction bool
+	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
+	outerJoin *logical.Query
 }
 
 // target is a named value: a column of a FROM item, or an item of a select list.
@@ -187,7 +189,10 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 	if len(names) > 1 {
 		return nil, newError(node.Location, pgerrcode.UndefinedColumn, "column %s does not exist", strings.Join(names[len(names)-2:], "."))
 	}
-	if _, err := s.findSource(names, node.Location); err == nil {
+	if item, err := s.findSource(names, node.Location); err == nil {
+		if item.isScalar() {
+			return b.markLocation(item.columns[0].value, node.Location), nil
+		}
 		return nil, newUnsupportedError(node.Location, "a whole-row reference")
 	}
 	return nil, newError(node.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, names[0])

@@ -65,7 +65,7 @@ func postponeFunctions(inner logical.Query, functions *logical.Relation) *logica
 
 func isSetFunction(node *pg.FuncCall) bool {
 	name, _ := getBuiltInName(node.Funcname)
-	return name == "unnest" || name == "generate_series" || name == "generate_subscripts" || name == "pg_partition_ancestors"
+	return name == "unnest" || name == "generate_series" || name == "generate_subscripts" || name == "pg_partition_ancestors" || expr.IsJSONSetFunction(name)
 }
 
 // bindSetFunction adds a call to functions, and returns its columns: one, or one per array of unnest.
@@ -81,6 +81,13 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 	if name == "pg_partition_ancestors" && len(arguments) == 1 {
 		// No table is a partition.
 		name, arguments[0] = "unnest", expr.NewConstant(types.Null, types.OID.Array())
+	}
+	if expr.IsJSONSetFunction(name) {
+		array, err := expr.NewFunction(name, arguments)
+		if err != nil {
+			return nil, b.locateError(err, node.Location)
+		}
+		name, arguments = "unnest", []expr.Expr{array}
 	}
 	if name != "unnest" {
 		newFunction := setfunction.NewSeries

@@ -56,10 +56,13 @@ func (b *binder) combineBranches(node *pg.SelectStmt, branches []logical.Branch,
 		return b.compareBranches(node, branches, names)
 	}
 	union, columns, err := b.buildUnion(branches, names)
+	if err != nil {
+		return nil, nil, err
+	}
 	for i := 0; i < len(columns) && !node.All; i++ {
 		union.DistinctKeys = append(union.DistinctKeys, logical.ConvertColumn(columns[i]))
 	}
-	return union, columns, err
+	return union, columns, checkKeyTypes(union)
 }
 
 // listUnionOperands returns the queries of a chain of UNION ALL, or the two of any other set operation.

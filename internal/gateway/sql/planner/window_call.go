@@ -46,7 +46,7 @@ func (b *binder) bindWindowCall(s *scope, node *pg.FuncCall, name string) (expr.
 	}
 	inner := *s
 	inner.buildGuard = nil
-	arguments, err := b.bindExpressions(&inner, node.Args)
+	arguments, err := b.bindArguments(&inner, name, node.Args)
 	var filter expr.Expr
 	if err == nil && node.AggFilter != nil {
 		filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER")
@@ -87,6 +87,9 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) erro
 	defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
 	bindKey := func(node *pg.Node) (expr.Expr, error) {
 		value, err := b.bindExpression(s, node)
+		if err == nil {
+			err = value.Type().CheckKeyType()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -107,6 +107,10 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 		return p.runExecute(node.ExecuteStmt, isLast)
 	case *pg.Node_DeallocateStmt:
 		return p.runDeallocate(node.DeallocateStmt)
+	case *pg.Node_UnlistenStmt:
+		// No session listens, but pools send this to reset a connection.
+		p.command = "UNLISTEN"
+		return nil
 	case *pg.Node_DiscardStmt:
 		return p.runDiscard(node.DiscardStmt)
 	case *pg.Node_DeclareCursorStmt:

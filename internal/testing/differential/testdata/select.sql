@@ -142,7 +142,7 @@ SELECT people FROM people; -- unsupported
 SELECT name SIMILAR TO 'A%' FROM people; -- unsupported
 SELECT name COLLATE "en_US" FROM people; -- unsupported
 SELECT to_char(born, 'YYYY') FROM people; -- unsupported
-SELECT '{}'::jsonb; -- unsupported
+SELECT '{}'::xml; -- unsupported
 SELECT time '12:00'; -- unsupported
 SELECT 'a'::char(3); -- unsupported
 SELECT '{{1},{2}}'::int[]; -- unsupported

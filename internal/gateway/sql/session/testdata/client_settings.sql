@@ -6,3 +6,4 @@ PREPARE intervals AS SELECT i, i::text, ARRAY[i], interval '1 day'::text
 EXECUTE intervals; SET intervalstyle = iso_8601; EXECUTE intervals; RESET intervalstyle; EXECUTE intervals
 SET transaction_timeout = 0; SET check_function_bodies = false; SET xmloption = content; SET row_security = off; SHOW check_function_bodies
 SET default_tablespace = ''; SET default_table_access_method = heap; SELECT pg_catalog.set_config('search_path', '', false)
+SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL

@@ -1,0 +1,204 @@
+package expr
+
+import (
+	"cmp"
+	"strings"
+	"unsafe"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/jsonvalue"
+)
+
+const rowToJSONName = "row_to_json"
+
+// IsJSONFunction reports whether name is that of a function or aggregate of json or jsonb, supported or not.
+func IsJSONFunction(name string) bool {
+	return strings.HasPrefix(name, "json_") || strings.HasPrefix(name, "jsonb_") || name == "to_json" || name == "to_jsonb" || name == rowToJSONName
+}
+
+func getJSONType(functionName string) types.Type {
+	if strings.Contains(functionName, "jsonb") {
+		return types.JSONB
+	}
+	return types.JSON
+}
+
+// jsonLayout is the punctuation of a constructor, in which PostgreSQL's differ.
+type jsonLayout struct {
+	prefix, separator, suffix string
+	// colon is set if keys and values alternate.
+	colon string
+}
+
+var jsonLayouts = map[string]jsonLayout{
+	"to_json":           {},
+	"json_build_array":  {prefix: "[", separator: ", ", suffix: "]"},
+	"json_build_object": {prefix: "{", separator: ", ", suffix: "}", colon: " : "},
+}
+
+func newJSONCall(name string, operands []Expr) (Expr, error) {
+	result, plainName := getJSONType(name), strings.Replace(name, "jsonb", "json", 1)
+	switch layout, isConstructor := jsonLayouts[plainName]; {
+	case name == rowToJSONName && len(operands) == 1 && isJSONRow(operands[0]):
+		return operands[0], nil
+	case name == rowToJSONName || plainName == "to_json" && len(operands) != 1:
+		return nil, newUndefinedFunctionError(name, operands)
+	case layout.colon != "" && len(operands)%2 != 0:
+		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "argument list must have even number of elements")
+	case plainName == "to_json":
+		call, err := layout.newCall(name, result, operands)
+		if err == nil {
+			call.(*Call).function.acceptsNull = false
+		}
+		return call, err
+	case isConstructor:
+		return layout.newCall(name, result, operands)
+	case plainName == "json_extract_path" && len(operands) > 1:
+		return newPathExtraction("#>", result, operands)
+	case plainName == "json_extract_path_text" && len(operands) > 1:
+		return newPathExtraction("#>>", result, operands)
+	case jsonFunctions[name] == nil:
+		return nil, sqlerror.NewUnsupported("function " + name)
+	}
+	overload, operands, err := resolveFunction(name, jsonFunctions[name], operands)
+	if err != nil {
+		return nil, err
+	}
+	return overload.newCall(operands...), nil
+}
+
+func newPathExtraction(operator string, valueType types.Type, operands []Expr) (Expr, error) {
+	value, valueError := NewCast(operands[0], valueType, Implicit)
+	path, pathError := NewArray(operands[1:], types.Text)
+	if err := cmp.Or(valueError, pathError); err != nil {
+		return nil, err
+	}
+	return NewOperator(operator, value, path)
+}
+
+// NewJSONRow returns the json of a whole row, whose names and values alternate in operands.
+func NewJSONRow(operands []Expr) (Expr, error) {
+	return jsonLayout{prefix: "{", separator: ",", suffix: "}", colon: ":"}.newCall(rowToJSONName, types.JSON, operands)
+}
+
+// NewOptionalJSONRow returns a result of NewJSONRow, or NULL where marker is.
+func NewOptionalJSONRow(row, marker Expr) Expr {
+	return (&function{name: rowToJSONName, result: types.JSON, evaluate: returnArgument}).newCall(row, marker)
+}
+
+func isJSONRow(operand Expr) bool {
+	call, isCall := operand.(*Call)
+	return isCall && call.function.name == rowToJSONName
+}
+
+// newCall returns the call that converts operands to JSON, and parses the whole text as a value of result.
+func (l jsonLayout) newCall(name string, result types.Type, operands []Expr) (Expr, error) {
+	operands, err := resolveUnknowns(operands)
+	if err != nil {
+		return nil, err
+	}
+	operandTypes, parse := getTypes(operands), types.GetInputFunc(result, types.TextFormat)
+	evaluate := func(ctx *Context, values []types.Datum) (_ types.Datum, err error) {
+		text, separator := []byte(l.prefix), ""
+		for i, value := range values {
+			text = append(text, separator...)
+			if l.colon != "" && i%2 == 0 {
+				text, err = appendJSONKey(text, operandTypes[i], value, &ctx.Environment)
+				separator = l.colon
+			} else {
+				text, separator = types.AppendJSON(text, operandTypes[i], value, &ctx.Environment), l.separator
+			}
+			if err == nil {
+				err = ctx.reserveValue(int64(len(text)))
+			}
+			if err != nil {
+				return types.Null, err
+			}
+		}
+		return parse(append(text, l.suffix...), &ctx.Environment)
+	}
+	return (&function{name: name, result: result, volatility: stable, acceptsNull: true, evaluateList: evaluate}).newCall(operands...), nil
+}
+
+func resolveUnknowns(operands []Expr) (resolved []Expr, err error) {
+	resolved = make([]Expr, len(operands))
+	for i := 0; i < len(operands) && err == nil; i++ {
+		resolved[i], err = ResolveUnknown(operands[i])
+	}
+	return resolved, err
+}
+
+func appendJSONKey(buffer []byte, t types.Type, key types.Datum, environment *types.Environment) ([]byte, error) {
+	switch {
+	case key.IsNull():
+		return nil, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "null value not allowed for object key")
+	case t.IsArray || t.IsJSON():
+		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "key value must be scalar, not array, composite, or json")
+	}
+	text := types.AppendJSON(nil, t, key, environment)
+	if jsonvalue.Value(text).GetKind() == jsonvalue.String {
+		return append(buffer, text...), nil
+	}
+	return jsonvalue.AppendString(buffer, text), nil
+}
+
+// newJSONAggregate resolves an aggregate whose accumulator gets the text of each member.
+func newJSONAggregate(aggregate *Aggregate) (_ *Aggregate, err error) {
+	layout, argumentCount := jsonLayouts["json_build_array"], 1
+	if strings.HasSuffix(aggregate.Name, "_object_agg") {
+		layout, argumentCount = jsonLayout{prefix: "{ ", separator: ", ", suffix: " }", colon: " : "}, 2
+	}
+	if len(aggregate.arguments) != argumentCount {
+		return nil, newUndefinedFunctionError(aggregate.Name, aggregate.arguments)
+	}
+	aggregate.arguments, err = resolveUnknowns(aggregate.arguments)
+	if err != nil {
+		return nil, err
+	}
+	aggregate.result = getJSONType(aggregate.Name)
+	aggregate.Argument, err = jsonLayout{colon: layout.colon}.newCall("json_member", types.Text, aggregate.arguments)
+	first := aggregate.arguments[0]
+	format := &jsonCollectionFormat{layout, types.GetInputFunc(aggregate.result, types.TextFormat), first.Type().IsArray || isJSONRow(first)}
+	aggregate.newAccumulator = func() Accumulator { return &jsonCollector{jsonCollectionFormat: format} }
+	return aggregate, err
+}
+
+type jsonCollectionFormat struct {
+	jsonLayout
+	parse types.InputFunc
+	// breaksLines starts a line for each member but the first and NULL, as PostgreSQL does for rows and arrays.
+	breaksLines bool
+}
+
+// jsonCollector implements the JSON aggregates.
+type jsonCollector struct {
+	*jsonCollectionFormat
+	text []byte
+}
+
+func (c *jsonCollector) Add(member types.Datum) error {
+	switch {
+	case len(c.text) == 0:
+		c.text = append(c.text, c.prefix...)
+	case c.breaksLines && member.Text() != "null":
+		c.text = append(c.text, c.separator+"\n "...)
+	default:
+		c.text = append(c.text, c.separator...)
+	}
+	c.text = append(c.text, member.Bytes()...)
+	return checkSize(int64(len(c.text)), maxValueBytes)
+}
+
+func (c *jsonCollector) GetResult() (types.Datum, error) {
+	if len(c.text) == 0 {
+		return types.Null, nil
+	}
+	return c.parse(append(c.text, c.suffix...), nil)
+}
+
+// GetSize also counts the normalized copy of a jsonb result.
+func (c *jsonCollector) GetSize() int { return int(unsafe.Sizeof(*c)) + cap(c.text) + len(c.text) }
+func (c *jsonCollector) Reset()       { c.text = c.text[:0] }
