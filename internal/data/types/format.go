@@ -74,6 +74,7 @@ var codecs = [kindCount]codec{
 	KindFloat4:      newCodec(newFloatTextOutput(32), appendFloat4Binary, newFloatTextInput(Float4), parseFloat4Binary),
 	KindFloat8:      newCodec(newFloatTextOutput(64), appendFloat8Binary, newFloatTextInput(Float8), parseInt8Binary),
 	KindBpchar:      newCodec(appendBytes, appendBytes, parseBpchar, parseBpchar),
+	KindChar:        newCodec(appendBytes, appendBytes, parseChar, parseChar),
 	KindName:        newCodec(appendBytes, appendBytes, parseName, parseName),
 	KindVarchar:     textCodec,
 	KindText:        textCodec,
@@ -195,4 +196,8 @@ func newSyntaxError(t Type, data []byte) error {
 
 func appendBytes(buffer []byte, value Datum, _ *Environment) []byte {
 	return append(buffer, value.Bytes()...)
+}
+
+func parseChar(data []byte, environment *Environment) (Datum, error) {
+	return parseText(data[:min(len(data), 1)], environment)
 }

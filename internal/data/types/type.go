@@ -24,6 +24,8 @@ const (
 	KindFloat4
 	KindFloat8
 	KindBpchar
+	// KindChar is "char", the one-byte type of the catalogs.
+	KindChar
 	KindName
 	KindVarchar
 	KindText
@@ -103,6 +105,7 @@ var kinds = [kindCount]struct {
 	KindFloat4:      {"float4", "real", pgtype.Float4OID, pgtype.Float4ArrayOID, 4},
 	KindFloat8:      {"float8", "double precision", pgtype.Float8OID, pgtype.Float8ArrayOID, 8},
 	KindBpchar:      {"bpchar", "character", pgtype.BPCharOID, pgtype.BPCharArrayOID, -1},
+	KindChar:        {"char", `"char"`, pgtype.QCharOID, pgtype.QCharArrayOID, 1},
 	KindName:        {"name", "name", pgtype.NameOID, pgtype.NameArrayOID, 64},
 	KindVarchar:     {"varchar", "character varying", pgtype.VarcharOID, pgtype.VarcharArrayOID, -1},
 	KindText:        {"text", "text", pgtype.TextOID, pgtype.TextArrayOID, -1},
@@ -315,7 +318,7 @@ func (t Type) CheckColumnType() error {
 	switch {
 	case t.IsArray:
 		return sqlerror.NewUnsupported("a column of array type " + t.String())
-	case t.Kind == KindUnknown, t.Kind == KindVoid, t.Kind == KindBpchar, t.Kind == KindName, t.Kind == KindOID,
+	case t.Kind == KindUnknown, t.Kind == KindVoid, t.Kind == KindBpchar, t.Kind == KindChar, t.Kind == KindName, t.Kind == KindOID,
 		t.Kind == KindInterval && t != Interval:
 		return sqlerror.NewUnsupported("a column of type " + t.String())
 	}

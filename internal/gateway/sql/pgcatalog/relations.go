@@ -17,10 +17,11 @@ var relations = map[string]*Relation{
 		datctype text C, datlocale text, daticulocale text, daticurules text, datallowconn bool t, datistemplate bool f, datacl text[]`, row{}),
 	"pg_roles": newConstantRelation(`oid oid 10, rolname text ordex, rolsuper bool t, rolcanlogin bool t, rolinherit bool t, rolcreaterole bool f,
 		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool f, rolbypassrls bool f`, row{}),
-	"pg_am": newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
+	"pg_tablespace": newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
+	"pg_am":         newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
 	// Every index column has the default operator class of its type.
 	"pg_opclass": newConstantRelation("oid oid 0, opcmethod oid 403, opcname text default_ops, opcnamespace oid 11, opcdefault bool t", row{}),
-	"pg_type": newSessionRelation(`oid oid, typname text, typnamespace oid 11, typlen int2, typtype text b, typdelim text, typelem oid 0,
+	"pg_type": newSessionRelation(`oid oid, typname text, typnamespace oid 11, typlen int2, typtype text b, typdelim char, typelem oid 0,
 		typarray oid 0, typbasetype oid 0, typrelid oid 0, typcollation oid 0, typnotnull bool f, typtypmod int4 -1,
 		typdefault text, typinput text, typcategory text, typowner oid 10, typndims int4 0, typisdefined bool t`,
 		func(*expr.Context) ([]types.Type, error) { return listTypes(), nil }, describeType),
@@ -36,7 +37,8 @@ var relations = map[string]*Relation{
 		objid oid, objsubid int2, virtualtransaction text, pid int4, mode text ExclusiveLock, granted bool, fastpath bool f, waitstart timestamptz`,
 		listLocks, describeLock),
 
-	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid 2200, reloftype oid 0, relowner oid 10, relam oid 0, reltablespace oid 0,
+	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid 2200, reltype oid 0, reloftype oid 0,
+		relowner oid 10, relam oid 0, reltablespace oid 0,
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,
 		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text d, relispartition bool f,
 		relacl text[], reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
 )
@@ -113,8 +114,7 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) erro
 		}
 		call.order = append(call.order, key)
 	}
-	call.Frame, err = convertFrame(definition)
-	return err
+	return b.bindFrame(s, definition, call.Call)
 }
 
 // resolveWindow returns node with the clauses that it inherits. name is set for OVER name, which inherits the frame too.
@@ -155,24 +155,27 @@ const (
 	frameExclusions       = 0x38000
 )
 
-func convertFrame(node *pg.WindowDef) (window.Frame, error) {
+func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *window.Call) error {
 	hasOption := func(mask int32) bool { return node.FrameOptions&mask != 0 }
-	getOffset := func(offset *pg.Node) int { return int(offset.GetAConst().GetIval().GetIval()) }
-	frame := window.Frame{Start: getOffset(node.StartOffset), End: getOffset(node.EndOffset), HasPeers: !hasOption(frameCountsRows)}
-	for _, offset := range []*pg.Node{node.StartOffset, node.EndOffset} {
-		if hasOption(frameExclusions) || offset != nil && (frame.HasPeers || offset.GetAConst().GetIval() == nil || getOffset(offset) < 0) {
-			return frame, sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset other than a constant number of ROWS")
+	if hasOption(frameExclusions) || !hasOption(frameCountsRows) && (node.StartOffset != nil || node.EndOffset != nil) {
+		return sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset in RANGE or GROUPS")
+	}
+	bindBound := func(offsetNode *pg.Node, unboundedMask, precedingMask int32) (window.Bound, error) {
+		switch {
+		case hasOption(unboundedMask):
+			return window.Unbounded, nil
+		case offsetNode == nil:
+			return window.CurrentRow, nil
 		}
+		offset, err := b.bindLimit(s, offsetNode, "ROWS")
+		call.Arguments = append(call.Arguments, cmp.Or[expr.Expr](offset, expr.NewConstant(types.Null, types.Int8)))
+		if hasOption(precedingMask) {
+			return window.Preceding, err
+		}
+		return window.Following, err
 	}
-	if hasOption(frameStartIsUnbounded) {
-		frame.Start = -window.Unbounded
-	} else if hasOption(frameStartPrecedes) {
-		frame.Start = -frame.Start
-	}
-	if hasOption(frameEndIsUnbounded) {
-		frame.End = window.Unbounded
-	} else if hasOption(frameEndPrecedes) {
-		frame.End = -frame.End
-	}
-	return frame, nil
+	start, startError := bindBound(node.StartOffset, frameStartIsUnbounded, frameStartPrecedes)
+	end, endError := bindBound(node.EndOffset, frameEndIsUnbounded, frameEndPrecedes)
+	call.Frame = window.Frame{Start: start, End: end, HasPeers: !hasOption(frameCountsRows)}
+	return cmp.Or(startError, endError)
 }

@@ -44,6 +44,7 @@ var definitions = []definition{
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
 	{name: "IntervalStyle", defaultValue: "postgres", apply: applyIntervalStyle, isReported: true},
 	{name: "is_superuser", defaultValue: "on", isReported: true},
+	{name: "jit", defaultValue: "off", apply: applyBoolean},
 	{name: "lock_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.LockTimeout, text, err = parseDuration(value)
 		return text, err

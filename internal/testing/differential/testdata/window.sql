@@ -16,6 +16,11 @@ SELECT id, lead(id, $1, $2) OVER (ORDER BY id % $3, id) FROM bills; -- parameter
 SELECT id, sum(total) OVER (ORDER BY day), avg(id) FILTER (WHERE day > 5) OVER (PARTITION BY payer % 2), max(note) OVER (ORDER BY day RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM bills;
 SELECT id, sum(id) OVER (w ROWS 2 PRECEDING), array_agg(day) OVER (w ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING), string_agg(note, ',') OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), last_value(id) OVER (w ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING) FROM bills WINDOW w AS (PARTITION BY payer ORDER BY id);
 SELECT payer, day / 3, sum(total), sum(sum(total)) OVER (PARTITION BY day / 3), rank() OVER (ORDER BY count(*) DESC) FROM bills GROUP BY 1, 2 HAVING count(*) > 4;
+SELECT id, sum(id) OVER (ORDER BY id ROWS 1 PRECEDING) FROM bills;
+SELECT id, sum(id) OVER (ORDER BY id ROWS 2 PRECEDING) FROM bills;
+SELECT id, sum(id) OVER (ORDER BY id ROWS -1 PRECEDING) FROM bills;
+SELECT id, sum(id) OVER (ORDER BY id ROWS NULL PRECEDING) FROM bills;
+SELECT id, sum(id) OVER w, count(*) OVER w FROM bills WINDOW w AS (PARTITION BY id % 3 ORDER BY id + 1 ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING); -- parameters: 2|9223372036854775807
 SELECT count(*), rank() OVER (ORDER BY max(id)) FROM bills WHERE id < 0;
 SELECT DISTINCT payer, count(*) OVER (PARTITION BY payer) + 1 FROM bills ORDER BY count(*) OVER (PARTITION BY payer) + 1, payer;
 SELECT DISTINCT ON (payer) payer, id FROM bills ORDER BY payer, rank() OVER (ORDER BY id DESC), 2;

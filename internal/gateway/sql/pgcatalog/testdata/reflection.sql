@@ -14,5 +14,5 @@ SELECT generate_subscripts(ARRAY['a', 'b'], 1), generate_subscripts(ARRAY[1], 2)
 SELECT to_regtype('hstore'), to_regtype('int'), to_regtype('decimal(4, 1)[]'), to_regtype('pg_catalog.timestamptz')::oid, quote_ident('a'), quote_ident('order'), quote_ident('A"')
 SELECT pg_get_serial_sequence('shelf', 'id'), pg_get_serial_sequence('public.shelf', 'a')
 SELECT seqstart, seqincrement, seqmax FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('shelf', 'id')::regclass::oid
-SELECT typname, typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
+SELECT typname, typdelim, typdelim = ',', typtype = 'b'::"char", 'xy'::"char", typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
 DROP TABLE book, shelf

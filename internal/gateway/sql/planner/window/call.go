@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,29 +13,12 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
-// Unbounded is an offset beyond every partition.
-const Unbounded = math.MaxInt32
-
-// Frame is the rows from Start to End, relative to the current row. With HasPeers, an offset of 0 includes its peers.
-type Frame struct {
-	Start, End int
-	HasPeers   bool
-}
-
-// getBounds returns the index of the first row of the frame, and the index after its last.
-func (f Frame) getBounds(p *partition) (start, end int) {
-	start, end = p.index, p.index+1
-	if f.HasPeers {
-		start, end = p.peerStart, p.peerEnd
-	}
-	return max(start+f.Start, 0), min(end+f.End, p.rowCount)
-}
-
 // Call is a call of a window function, or of an aggregate over a frame.
 type Call struct {
 	Name string
 	Type types.Type
 	// Arguments are the fields of a row from FirstField on. Those of an aggregate are its value and its filter.
+	// The offsets of Frame come last.
 	Arguments  []expr.Expr
 	FirstField int
 	Frame      Frame
@@ -98,7 +80,10 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 }
 
 func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (types.Datum, error) {
-	start, end := c.Frame.getBounds(p)
+	start, end, err := c.Frame.getBounds(p, p.getRow(p.index)[c.FirstField:][:len(c.Arguments)])
+	if err != nil {
+		return types.Null, err
+	}
 	switch c.Name {
 	case "row_number":
 		return types.NewInt(int64(p.index + 1)), nil

@@ -104,7 +104,7 @@ func (s *Scan) Start(ctx *expr.Context, input []types.Datum) (func([]types.Datum
 		for i := 0; i < len(s.Calls) && err == nil; i++ {
 			output[s.Calls[i].Slot], err = s.Calls[i].evaluate(ctx, p, &states[i])
 		}
-		return true, err
+		return err == nil, err
 	}, nil
 }
 
