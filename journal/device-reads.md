@@ -41,6 +41,8 @@ In the whole service on one core, a key cost 13.5 µs, 61% of it in the kernel.
 - **Reads that `RWF_NOWAIT` refused went to a blocking read each.** Beside other I/O, that was 5% of the reads and 14% of the CPU. They are now submitted again together.
 - **A miss in the CPU's caches costs about 0.5 µs** in these machines, and a key passes seven pointers to its page. Taking each step for 32 keys in one
   loop cut that from 20% of the profile to about 10%. The totals are too noisy to confirm the gain.
+- **Hot rows on more pages than the page cache holds never reached the row cache**, and read-ahead fetched the pages of rows that were in it. Both are fixed,
+  but the two help desk queries that suggested it still cost 8 and 14 times PostgreSQL's CPU with 4 MiB of caches: they fetch 1,300 and 4,400 scattered rows.
 - Buffers are on the Go heap, and the queue keeps them reachable. Huge pages for them should have saved the kernel's page walks, and gained nothing.
 - One thread per process saves a quarter, since waking idle threads is a third of the gateway's time at this rate. It doubled the p99 of `peak`, so it is no default.
 
