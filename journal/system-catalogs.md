@@ -27,5 +27,5 @@ table at a time, and the same trigger now peaks at 227 MiB, nearly all garbage. 
 key that a later filter compares it with. That pass knows nothing of the optimizer, but the optimizer had to learn that a keyed scan is
 cheap: with equal estimates it started psql's joins from `pg_attribute`.
 
-Binding psql's queries in full needed `ARRAY(query)`, array concatenation and the columns of 17 empty relations. `regclass` is still no
+Binding psql's queries in full needed `ARRAY(query)`, array concatenation and the columns of 18 empty relations. `regclass` is still no
 type, since its output needs the catalog: a cast gives an OID or a name, and the binder converts between them by context.
