@@ -257,7 +257,7 @@ func (n *name) close() (err error) {
 // Usage describes the contents of a Directory.
 type Usage struct {
 	FileCount, DamagedCount int
-	DiskBytes, IndexBytes   int64
+	DiskBytes               int64
 }
 
 // GetUsage returns the totals over all files.
@@ -268,9 +268,6 @@ func (d *Directory) GetUsage() (usage Usage) {
 		file := named.getCurrent()
 		usage.FileCount++
 		usage.DiskBytes += file.size
-		if file.Index != nil {
-			usage.IndexBytes += int64(file.Index.MemorySize())
-		}
 		if file.GetDamage() != nil {
 			usage.DamagedCount++
 		}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"slices"
+	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +16,9 @@ type EntryFiles struct {
 	group *Group
 	// extents has one extent for each file that is present.
 	extents []layout.Extent
+	// isObsolete is the result of IsObsolete for checkedList.
+	checkedList weak.Pointer[layout.List]
+	isObsolete  bool
 }
 
 // listEntryExtents returns the extents that a log entry can add to a list.
@@ -54,11 +58,16 @@ func (g *Group) AcquireEntryFiles(entry []byte) (acquired *EntryFiles, isComplet
 // IsObsolete reports whether one of the files has left the group's list.
 func (e *EntryFiles) IsObsolete() bool {
 	view := e.group.view.Load()
-	return slices.ContainsFunc(e.extents, func(logged layout.Extent) bool {
+	if e.checkedList.Value() == view.List {
+		return e.isObsolete
+	}
+	e.checkedList = weak.Make(view.List)
+	e.isObsolete = slices.ContainsFunc(e.extents, func(logged layout.Extent) bool {
 		return !slices.ContainsFunc(view.FindSpan(logged.Start, logged.End), func(listed layout.Extent) bool {
 			return listed.File != nil && listed.File.Checksum == logged.File.Checksum
 		})
 	})
+	return e.isObsolete
 }
 
 // Release gives up the files.
