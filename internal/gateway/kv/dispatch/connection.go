@@ -45,7 +45,6 @@ type StoreConnection struct {
 	// replyCount and tailCount are the replies since the monitor's last tick, and the late ones among them.
 	replyCount, tailCount int
 	recovery              recoveryState
-	balance               loadBalance
 }
 
 // send writes requests with one system call, after setting their IDs, and returns the first ID and the

@@ -96,15 +96,14 @@ func (s *StoreConnection) adjustShareLocked(now monotonic.Instant, hedgeDelay ti
 	if now < s.recovery.nextStepTime {
 		return
 	}
-	maxShareCount := s.balance.getMaxShareCount()
 	shareCount, latency := s.store.GetShareCount(), s.recovery.minLatency
-	if shareCount < maxShareCount {
+	if shareCount < route.MaxShareCount {
 		latency = s.latency
 	}
 	s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
 	switch isSlow := latency > hedgeDelay*2/3; {
 	case !isSlow:
-		s.store.SetShareCount(min(shareCount+1, maxShareCount))
+		s.store.SetShareCount(min(shareCount+1, route.MaxShareCount))
 	case shareCount == 1 || latency > hedgeDelay:
 		s.avoidStoreLocked(route.Slow, now)
 	default:

@@ -35,8 +35,6 @@ type monitor struct {
 	hasActivity atomic.Bool
 	// tailLatency is the threshold by which connections count late replies, in nanoseconds.
 	tailLatency atomic.Int64
-	// queueingDelay is the latency of a burst of replies, above the minimum of its connection.
-	queueingDelay runningMedian
 
 	hedgeDelay time.Duration
 	// The first dialedCount stores were dialed in advance, for totalReplyCount replies.
@@ -94,7 +92,6 @@ func (m *monitor) runUntilIdle() {
 func (m *monitor) checkStores(now monotonic.Instant) (hasPending bool) {
 	routes := m.dispatcher.GetLatestTable()
 	m.dispatcher.pageRequests.budget.addTokens(tokensPerTick)
-	backlogDelay := m.getBacklogDelay()
 	var avoidedCount, replyCount, tailCount int
 	for _, store := range routes.Stores {
 		page, bulk := m.dispatcher.GetConnection(store, false), m.dispatcher.GetConnection(store, true)
@@ -103,7 +100,6 @@ func (m *monitor) checkStores(now monotonic.Instant) (hasPending bool) {
 		bulk.mutex.Unlock()
 
 		page.mutex.Lock()
-		page.balance.recordTick(page.isBackloggedLocked(backlogDelay))
 		replyCount += page.replyCount
 		tailCount += page.tailCount
 		page.replyCount, page.tailCount = 0, 0

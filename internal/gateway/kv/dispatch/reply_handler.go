@@ -87,7 +87,6 @@ func (h *replyHandler) takeHandles() {
 		s.dispatcher.pageRequests.limiter.serviceTime.addSample(serviceTime)
 		s.recordNetworkTimeLocked(lastLatency - serviceTime)
 		roundTripSeconds.Observe(lastLatency.Seconds())
-		s.dispatcher.monitor.queueingDelay.addSample(totalLatency/sampleCount - s.minNetworkTime)
 		s.replyCount += int(sampleCount)
 		s.latency += (totalLatency/sampleCount - s.latency) / latencySmoothing
 	}
