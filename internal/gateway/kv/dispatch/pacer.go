@@ -45,6 +45,8 @@ type FlushOutcome struct {
 	Cost, Spacing time.Duration
 	// hasRemainder asks for another flush.
 	hasRemainder bool
+	// maxInterval replaces that of the policy until the next flush, if it is longer.
+	maxInterval time.Duration
 }
 
 // Pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
@@ -73,6 +75,7 @@ type Pacer struct {
 	// timerTime is when the timer fires, or 0.
 	timerTime     monotonic.Instant
 	lastFlushTime monotonic.Instant
+	maxInterval   time.Duration
 	// cost and spacing are moving averages over the flushes.
 	cost, spacing time.Duration
 	previousPeak  int32
@@ -81,7 +84,10 @@ type Pacer struct {
 
 // NewPacer returns a pacer of queue.
 func NewPacer(policy PacingPolicy, queue PacedQueue) *Pacer {
-	p := &Pacer{policy: policy, queue: queue, round: 1, windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour}
+	p := &Pacer{
+		policy: policy, queue: queue, round: 1, maxInterval: policy.MaxInterval,
+		windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour,
+	}
 	p.timer = time.AfterFunc(time.Hour, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -157,6 +163,7 @@ func (p *Pacer) flushLocked(now monotonic.Instant) {
 	p.mutex.Lock()
 	p.isFlushing = false
 	p.hasRemainder = outcome.hasRemainder
+	p.maxInterval = max(p.policy.MaxInterval, outcome.maxInterval)
 	p.cost += (outcome.Cost - p.cost) / outcomeSmoothing
 	p.spacing += (outcome.Spacing - p.spacing) / outcomeSmoothing
 }
@@ -173,7 +180,7 @@ func (p *Pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 // getInterval returns the time between two flushes, given the sessions that are queued.
 func (p *Pacer) getInterval() time.Duration {
 	concurrency := int(max(p.previousPeak, p.peakBlockedCount.Load()))
-	interval := min(time.Duration(concurrency)*p.cost, p.policy.MaxInterval)
+	interval := min(time.Duration(concurrency)*p.cost, p.maxInterval)
 	switch {
 	case p.policy.FixedInterval != 0:
 		return max(p.policy.FixedInterval, 0)

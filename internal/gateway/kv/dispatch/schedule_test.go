@@ -132,6 +132,17 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 	}
 }
 
+func TestBusyStoresGetFewerWrites(t *testing.T) {
+	for _, connectionCount := range []int{41, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newSimulatedLink(connectionCount, time.Microsecond)
+			link.limiter.serviceTime.nanoseconds.Store(int64(2 * time.Millisecond))
+			link.runPages(t, simulatedRoundTrip+8*time.Millisecond, simulatedRoundTrip+18*time.Millisecond)
+			require.Less(t, link.writeCount, 10_500)
+		})
+	}
+}
+
 func TestLoneWideBatchLeavesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newSimulatedLink(100, 0)

@@ -19,6 +19,10 @@ const (
 	targetQueuedWrites = 64
 	congestionDivisor  = 4
 	minWriteLimit      = 4
+	// An exchange costs a store as much as eight keys, so a long service time asks for fewer (journal/fleet-tail.md).
+	// Writes are then 1/serviceTimeDivisor of it apart, and flushes that leave no remainder serviceTimeFactor times it.
+	serviceTimeDivisor, maxServiceSpacing = 10, 100 * time.Microsecond
+	serviceTimeFactor, maxServiceInterval = 3, 4 * time.Millisecond
 	// medianStepDivisor sets the relative step of a runningMedian.
 	medianStepDivisor = 32
 )
@@ -86,7 +90,7 @@ func (l *writeLimiter) countQueuedWrites() (count int) {
 func (l *writeLimiter) getWriteLimit(budget time.Duration) int {
 	queuedCount := l.countQueuedWrites()
 	networkLimit := max(targetQueuedWrites-queuedCount, (2*targetQueuedWrites-queuedCount)/congestionDivisor)
-	cpuLimit := int(budget / l.getSpacing())
+	cpuLimit := int(budget / max(l.getSpacing(), min(l.serviceTime.get()/serviceTimeDivisor, maxServiceSpacing)))
 	if budget == unlimitedBudget {
 		return math.MaxInt
 	}
@@ -98,5 +102,9 @@ func (l *writeLimiter) getWriteLimit(budget time.Duration) int {
 
 func (l *writeLimiter) describeFlush(writeCount int, hasRemainder bool) FlushOutcome {
 	count := time.Duration(writeCount)
-	return FlushOutcome{Cost: count * l.writeTime.get(), Spacing: count * l.getSpacing(), hasRemainder: hasRemainder}
+	outcome := FlushOutcome{Cost: count * l.writeTime.get(), Spacing: count * l.getSpacing(), hasRemainder: hasRemainder}
+	if !hasRemainder {
+		outcome.maxInterval = min(serviceTimeFactor*l.serviceTime.get(), maxServiceInterval)
+	}
+	return outcome
 }
