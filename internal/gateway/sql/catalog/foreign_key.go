@@ -68,6 +68,23 @@ func (t *Table) FindUniqueIndex(positions []int) *Index {
 // Parent may be nil.
 func (c *Catalog) ListReferences(tableName string) []*Reference { return c.references[tableName] }
 
+// FindReference returns the version in c of a foreign key from an earlier catalog, or nil if it was dropped. Its
+// tables and columns may have been renamed.
+func (c *Catalog) FindReference(earlier *Reference) *Reference {
+	isSame := func(current *Reference) bool {
+		return current.Child.ID == earlier.Child.ID && current.Name == earlier.Name
+	}
+	if index := slices.IndexFunc(c.references[earlier.Child.Name], isSame); index >= 0 {
+		return c.references[earlier.Child.Name][index]
+	}
+	for _, references := range c.references {
+		if index := slices.IndexFunc(references, isSame); index >= 0 {
+			return references[index]
+		}
+	}
+	return nil
+}
+
 func (c *Catalog) collectReferences(tables []*Table) {
 	c.references = map[string][]*Reference{}
 	for _, child := range tables {

@@ -55,10 +55,13 @@ func isPlainConversion(node *pg.Node, column *catalog.Column) bool {
 	return slices.Equal(listNames(node.GetColumnRef().GetFields()), []string{column.Name})
 }
 
-// checkTypeDependents verifies that the default and the constraints of a column accept its new type.
+// checkTypeDependents verifies that the default, indexes and constraints of a column accept its new type.
 func (s *statement) checkTypeDependents(table *catalog.Table, position int, keepsRows bool) error {
 	if column := &table.Columns[position]; column.Identity != catalog.IdentityNone && !column.Type.IsInteger() {
 		return newIdentityTypeError()
+	}
+	if err := checkIndexTypes(table, table.Indexes...); err != nil {
+		return err
 	}
 	if _, err := planner.BindColumnDefault(table, position); err != nil {
 		return err

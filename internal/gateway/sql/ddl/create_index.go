@@ -112,15 +112,24 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if len(index.KeyColumns)+len(index.IncludeColumns) > maxIndexColumnCount {
 		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
 	}
-	for _, position := range index.ListKeyPositions() {
-		if column := &table.Columns[position]; column.Type.CheckKeyType() != nil {
-			return nil, sqlerror.Newf(pgerrcode.UndefinedObject, `column "%s" has type %s, which an index cannot order`, column.Name, column.Type)
-		}
+	if err := checkIndexTypes(table, index); err != nil {
+		return nil, err
 	}
 	if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
 		return nil, err
 	}
 	return applyIndexOptions(table, index, options, &s.evaluation.Environment)
+}
+
+func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {
+	for _, index := range indexes {
+		for _, key := range index.KeyColumns {
+			if column := &table.Columns[key.Position]; column.Type.CheckKeyType() != nil {
+				return sqlerror.Newf(pgerrcode.UndefinedObject, `column "%s" has type %s, which an index cannot order`, column.Name, column.Type)
+			}
+		}
+	}
+	return nil
 }
 
 // addIndex adds index to a table that may have rows.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -121,6 +122,10 @@ func (s *statement) renameConstraint(table *catalog.Table, oldName, newName stri
 		return newUndefinedConstraintError(table, oldName)
 	case isConstraintNameTaken(table, newName):
 		return newDuplicateConstraintError(table, newName)
+	case key != nil && key.IsDeferrable && s.host.HasPendingKeyChecks():
+		// A deferred check finds its constraint by name.
+		return sqlerror.Newf(pgerrcode.ObjectInUse, `cannot rename constraint "%s" while the transaction has deferred checks`, oldName).
+			WithHint("Run SET CONSTRAINTS ALL IMMEDIATE first.")
 	case key != nil:
 		key.Name = newName
 	default:

@@ -33,6 +33,8 @@ type Host interface {
 	// UnpinSnapshot ends all reads and writes. The current statement must be the only one of the transaction.
 	UnpinSnapshot()
 	SendNotice(notice *sqlerror.Error)
+	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
+	HasPendingKeyChecks() bool
 	// ValidateForeignKey checks the existing rows, under the catalog with the changes so far.
 	ValidateForeignKey(reference *catalog.Reference) error
 }

@@ -133,13 +133,14 @@ func mergeBatches(schema *catalog.Catalog, batches []*batch) (merged []*batch) {
 	}
 	openBatches := map[batchKind]*batch{}
 	for _, b := range batches {
-		if child, isFound := schema.GetTable(b.Child.Name); !isFound || child.ID != b.Child.ID || child.FindForeignKey(b.Name) == nil {
+		reference := schema.FindReference(b.Reference)
+		if reference == nil {
 			continue
 		}
-		kind := batchKind{b.ForeignKey, b.change}
+		kind := batchKind{reference.ForeignKey, b.change}
 		target := openBatches[kind]
 		if target == nil || len(target.columns[0])+len(b.columns[0]) > maxBatchKeyCount || target.sizeBytes >= maxBatchBytes {
-			target = &batch{Reference: b.Reference, change: b.change, columns: make([][]types.Datum, len(b.columns))}
+			target = &batch{Reference: reference, change: b.change, columns: make([][]types.Datum, len(b.columns))}
 			openBatches[kind] = target
 			merged = append(merged, target)
 		}

@@ -61,3 +61,11 @@ DELETE FROM purchase WHERE total <= 2; ALTER TABLE purchase VALIDATE CONSTRAINT 
 SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'purchase'::regclass AND contype = 'c'
 INSERT INTO purchase VALUES ('d', 3, NULL)
 DROP TABLE purchase, client
+-- Deferred checks follow their tables and columns.
+CREATE TABLE maker (id int PRIMARY KEY, tag jsonb UNIQUE); CREATE TABLE part (note text, maker_id int REFERENCES maker INITIALLY DEFERRED)
+BEGIN; INSERT INTO part VALUES ('1', 1); ALTER TABLE part RENAME TO piece; COMMIT
+BEGIN; INSERT INTO part VALUES ('1', 1); ALTER TABLE maker RENAME TO firm; CREATE TABLE maker (id int PRIMARY KEY); INSERT INTO maker VALUES (1); COMMIT
+BEGIN; INSERT INTO part VALUES ('1', 1); ALTER TABLE maker RENAME id TO code; ALTER TABLE part RENAME maker_id TO code; INSERT INTO maker VALUES (1); COMMIT
+BEGIN; DELETE FROM maker; ALTER TABLE part RENAME TO piece; ALTER TABLE piece ALTER note TYPE int USING note::int; COMMIT
+ALTER TABLE maker ALTER tag TYPE json
+SELECT * FROM part JOIN maker USING (code); DROP TABLE part, maker

@@ -44,8 +44,10 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 		live.Add(scan.Source.ListResultSlots()...)
 		source.Steps, p.err = p.pruneSteps(inner.finish(), &live)
 		p.pushAggregations(source.Steps)
-		if iteration := scan.Source.Iteration; iteration != nil {
-			source.Steps = []plan.Step{&plan.Iterate{Previous: iteration.Previous, Value: iteration.Value, Steps: source.Steps}}
+		if scan.Source.Iteration != nil {
+			iteration := *scan.Source.Iteration
+			iteration.Steps = source.Steps
+			source.Steps = []plan.Step{&iteration}
 		}
 	}
 	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
