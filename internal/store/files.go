@@ -21,7 +21,7 @@ const (
 	unlistedFlushBytes  = 128 << 20
 	unlistedFlushDelay  = 10 * time.Second
 	fullDiskFlushDelay  = 2 * time.Second
-	fileRemovalInterval = 500 * time.Millisecond
+	fileRemovalInterval = 400 * time.Millisecond
 )
 
 // newCopier connects the store's files to its node.
@@ -36,7 +36,7 @@ func (s *server) newCopier() *files.Copier {
 // runFileRemoval deletes the files that nothing names. The lists and logs must have been loaded (I21).
 func (s *server) runFileRemoval(ctx context.Context) {
 	releasedAt := time.Now()
-	for now := range wait.Tick(ctx, fileRemovalInterval) {
+	for now := range wait.TickAligned(ctx, fileRemovalInterval) {
 		if s.engine.HasUnloadedGroup() {
 			continue
 		}

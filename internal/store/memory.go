@@ -27,7 +27,7 @@ const (
 	fullBlockCacheBytes = 256 << 20
 	// A collection holds an only core for milliseconds, so the heap uses its share to make them rare.
 	heapGrowthPercent = 300
-	heapCheckInterval = 500 * time.Millisecond
+	heapCheckInterval = 400 * time.Millisecond
 )
 
 // memoryPlan divides --memory-limit. Every part is touched only as it fills.
@@ -73,7 +73,7 @@ func (m memoryPlan) limitHeap(ctx context.Context) {
 	previousPercent := debug.SetGCPercent(heapGrowthPercent)
 	defer debug.SetGCPercent(previousPercent)
 	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for range wait.Tick(ctx, heapCheckInterval) {
+	for range wait.TickAligned(ctx, heapCheckInterval) {
 		metrics.Read(liveBytes)
 		if neededBytes := max(m.heapBytes, int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
 			limitBytes = neededBytes

@@ -83,7 +83,7 @@ func (s *server) handleScrub(ctx context.Context, _ *storepb.ScrubRequest) (*sto
 
 // runRepairs replaces each damaged segment file by a copy with its checksum. A replica that stays damaged is copied whole (I20).
 func (s *server) runRepairs(ctx context.Context) {
-	for backoff := wait.NewBackoff(minRepairDelay, maxRepairDelay); backoff.Sleep(ctx) == nil; {
+	for backoff := wait.NewBackoff(minRepairDelay, maxRepairDelay); wait.SleepAligned(ctx, backoff.NextBackOff()) == nil; {
 		damagedCount, deltaDamage := 0, s.db.ListDamage()
 		for _, replica := range s.host.ListReplicas() {
 			isDamaged := s.repairFiles(ctx, replica) != nil || deltaDamage[replica.GroupID()] != nil

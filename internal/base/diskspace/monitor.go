@@ -20,7 +20,7 @@ const (
 	maxCapacityAge = 10 * time.Second
 	// walkPauseFactor keeps frequent walks to 1% of a core.
 	walkPauseFactor = 100
-	minWalkPause    = 250 * time.Millisecond
+	minWalkPause    = wait.Alignment
 )
 
 // Monitor measures the Usage of a directory.
@@ -49,7 +49,7 @@ func NewMonitor(directory string, limitBytes uint64) *Monitor {
 // which is mostly the directory's own growth.
 func (m *Monitor) Run(ctx context.Context) {
 	walkedAt, capacityBytes := time.Now(), float64(m.Get().CapacityBytes)
-	for pause := minWalkPause; wait.Sleep(ctx, pause) == nil; {
+	for pause := minWalkPause; wait.SleepAligned(ctx, pause) == nil; {
 		hasChanged := math.Abs(float64(m.Get().CapacityBytes)-capacityBytes) > capacityBytes/100
 		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
 			walkedAt = time.Now()

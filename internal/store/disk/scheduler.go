@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	// store, so no store may stall for each of its compactions.
 	loadThrottleSublevels = 24
 	// grantInterval is how often a compaction that was refused is offered a turn.
-	grantInterval = 100 * time.Millisecond
+	grantInterval = wait.Alignment
 )
 
 // scheduler is a pebble.CompactionScheduler that defers compactions while a load runs and no query reads.
@@ -87,13 +89,11 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 }
 
 func (s *scheduler) grantWaitingCompactions() {
-	ticker := time.NewTicker(grantInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-s.stop:
 			return
-		case <-ticker.C:
+		case <-time.After(wait.GetAlignedDelay(grantInterval)):
 		case <-s.wake:
 		}
 		for s.grantOne() {

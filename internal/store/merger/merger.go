@@ -42,7 +42,7 @@ func Run(ctx context.Context, engine *mvcc.Engine, settings Settings, hasSpace f
 			slog.Warn("merging recent rows into a segment file failed", "error", err)
 			_ = wait.Sleep(ctx, failureDelay)
 		case !hasWorked:
-			_ = wait.Sleep(ctx, planInterval)
+			_ = wait.SleepAligned(ctx, planInterval)
 		}
 	}
 }
