@@ -77,7 +77,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.memory.limitHeap(ctx)
-	go s.space.Run(ctx)
+	walkPacer := s.db.NewTaskPacer()
+	go s.space.Run(ctx, walkPacer.PauseIfDue)
 	go func() { result <- s.closeDatabase(s.serve(ctx)) }()
 	select {
 	case err := <-result:

@@ -46,14 +46,14 @@ func NewMonitor(directory string, limitBytes uint64) *Monitor {
 }
 
 // Run keeps the capacity current until ctx ends. It walks the directory when the capacity seems to have changed,
-// which is mostly the directory's own growth.
-func (m *Monitor) Run(ctx context.Context) {
+// which is mostly the directory's own growth. It calls yield before each file, since a walk takes tens of milliseconds.
+func (m *Monitor) Run(ctx context.Context, yield func()) {
 	walkedAt, capacityBytes := time.Now(), float64(m.Get().CapacityBytes)
 	for pause := minWalkPause; wait.SleepAligned(ctx, pause) == nil; {
 		hasChanged := math.Abs(float64(m.Get().CapacityBytes)-capacityBytes) > capacityBytes/100
 		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
 			walkedAt = time.Now()
-			m.ownBytes.Store(SumFileBytes(m.directory))
+			m.ownBytes.Store(walkDirectory(m.directory, yield))
 			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), time.Second)
 			m.latest.Store(&reading{})
 			capacityBytes = float64(m.Get().CapacityBytes)
@@ -77,15 +77,25 @@ func (m *Monitor) Get() Usage {
 }
 
 // SumFileBytes returns the size of the files under directory. It skips those that disappear meanwhile.
-func SumFileBytes(directory string) (totalBytes uint64) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
+func SumFileBytes(directory string) uint64 { return walkDirectory(directory, func() {}) }
+
+func walkDirectory(directory string, yield func()) (totalBytes uint64) {
+	handle, err := os.Open(directory)
+	if err != nil {
+		return 0
+	}
+	defer handle.Close()
+	for {
+		yield()
+		names, err := handle.Readdirnames(1)
+		if err != nil {
+			return totalBytes
+		}
+		path := filepath.Join(directory, names[0])
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			totalBytes += SumFileBytes(path)
+			totalBytes += walkDirectory(path, yield)
 		} else if err == nil {
 			totalBytes += uint64(info.Size())
 		}
 	}
-	return totalBytes
 }
