@@ -27,6 +27,8 @@ var errUnreachable = errors.New("unreachable")
 type SimulatedNetwork struct {
 	// DropsAppends makes the network lose all of Raft's append messages.
 	DropsAppends atomic.Bool
+	// RoundInterval is the time.Duration that Config.GetRoundInterval returns in every store.
+	RoundInterval atomic.Int64
 
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -109,6 +111,7 @@ func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS, tickInterval time.Dur
 func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32) (StateMachine, error)) (*Host, error) {
 	config, env := e.newConfig(id, fileSystem, storeTickInterval)
 	config.GetDiskUsage, config.Files = e.GetDiskUsage, e.Files
+	config.GetRoundInterval = func() time.Duration { return time.Duration(e.network.RoundInterval.Load()) }
 	return openStoreHost(config, env, open)
 }
 

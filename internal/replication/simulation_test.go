@@ -38,7 +38,10 @@ func TestRandomFaults(t *testing.T) {
 				c := newClusterWithRepairDelay(t, seed, 5, 3+int(seed%5), time.Duration(1+seed%7)*time.Second)
 				c.hasLargeWrites = seed%2 == 0
 				c.startClients(seed)
-				for range episodeCount {
+				for index := range episodeCount + 1 {
+					if index == episodeCount {
+						c.network.RoundInterval.Store(int64(20 * time.Millisecond))
+					}
 					episode := newEpisode(c)
 					for range faultsPerEpisode {
 						episode.injectFault()
