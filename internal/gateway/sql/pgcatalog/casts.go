@@ -50,7 +50,7 @@ func findKey(names map[int64]string, name string) int64 {
 }
 
 func (o *Objects) findRelationOID(name string) int64 {
-	for _, prefix := range []string{SchemaName + ".", catalog.SchemaName + ".", `"` + catalog.SchemaName + `".`} {
+	for _, prefix := range []string{catalog.DatabaseName + "." + catalog.SchemaName + ".", SchemaName + ".", catalog.SchemaName + ".", `"` + catalog.SchemaName + `".`} {
 		name = strings.TrimPrefix(name, prefix)
 	}
 	if unquoted, isQuoted := strings.CutPrefix(name, `"`); isQuoted {

@@ -42,7 +42,7 @@ var relations = map[string]*Relation{
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,
 		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text d, relispartition bool f,
 		relacl text[], reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),
-	"pg_attribute": newTableRelation(`*attrelid oid, attname text, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool f,
+	"pg_attribute": newTableRelation(`*attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool f,
 		atthasdef bool f, attidentity text '', attgenerated text '', attisdropped bool f, attcollation oid 0, attstorage text p,
 		attcompression text '', attstattarget int2, attacl text[], attndims int2 0`, listAllAttributes, describeAttribute),
 	"pg_attrdef": newTableRelation("*adrelid oid, adnum int2, adbin text", listDefaults, func(a attribute) row {
@@ -60,6 +60,9 @@ var relations = map[string]*Relation{
 	"pg_tables": newTableRelation("schemaname text public, *tablename text, tableowner text ordex", listTable, func(o object) row {
 		return row{"tablename": types.NewText(o.getName())}
 	}),
+	"pg_statio_all_tables": newTableRelation("*relid oid, schemaname text public, *relname text", listTable, func(o object) row {
+		return row{"relid": newInt(o.getOID()), "relname": types.NewText(o.getName())}
+	}),
 	"pg_indexes": newTableRelation("schemaname text public, *tablename text, *indexname text, indexdef text", listIndexes, func(o object) row {
 		return row{"tablename": types.NewText(o.table.Name), "indexname": types.NewText(o.getName()), "indexdef": types.NewText(o.table.FormatIndex(o.index))}
 	}),
@@ -72,7 +75,7 @@ var relations = map[string]*Relation{
 	"pg_collation":     newConstantRelation("oid oid, collname text, collnamespace oid, collisdeterministic bool"),
 	"pg_depend":        newConstantRelation("classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype text"),
 	"pg_description":   newConstantRelation("objoid oid, classoid oid, objsubid int4, description text"),
-	"pg_enum":          newConstantRelation("oid oid, enumtypid oid, enumsortorder float4, enumlabel text"),
+	"pg_enum":          newConstantRelation("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
 	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
 	"pg_foreign_table": newConstantRelation("ftrelid oid, ftserver oid, ftoptions text[]"),
 	"pg_inherits":      newConstantRelation("inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),

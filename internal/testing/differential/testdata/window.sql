@@ -43,7 +43,20 @@ SELECT lag(id, note) OVER () FROM bills;
 SELECT rank() OVER w FROM bills;
 SELECT sum(id) OVER (ORDER BY id RANGE 2 PRECEDING) FROM bills; -- unsupported
 SELECT sum(id) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE TIES) FROM bills; -- unsupported
+SELECT payer, rank() OVER (PARTITION BY payer ORDER BY id) FROM bills ORDER BY 1 DESC, 2 LIMIT 5 OFFSET 41;
+SELECT payer, count(*) OVER (PARTITION BY payer) FROM bills ORDER BY payer LIMIT 5 OFFSET 40;
+SELECT min(payer), max(payer) FROM (SELECT payer, row_number() OVER (PARTITION BY payer) n FROM bills) b WHERE n > 42;
+SELECT a.id, row_number() OVER (PARTITION BY a.id), count(b.id) OVER (PARTITION BY a.id) FROM bills a LEFT JOIN bills b ON b.payer = a.id WHERE a.id < 5;
+SELECT a.id, b.payer, b.n FROM bills a LEFT JOIN (SELECT payer, count(*) OVER (PARTITION BY payer) n FROM bills WHERE day = 2 OR id < 5) b ON b.payer = a.id WHERE a.id < 9;
+SELECT id, (SELECT count(*) OVER () FROM bills WHERE id = b.day) FROM bills b;
+SELECT (SELECT count(*) OVER () FROM bills);
+SELECT id FROM bills b WHERE NOT EXISTS (SELECT count(*) OVER () FROM bills WHERE payer = b.id);
+SELECT * FROM (SELECT id, count(*) OVER (PARTITION BY id), sum(id) OVER (PARTITION BY note) FROM bills) b WHERE id IN (3, 4);
+SELECT bool_and(r = s) FROM (SELECT r, max(r) OVER (PARTITION BY id) s FROM (SELECT id, random() r FROM bills) a) b;
+SELECT n, rank() OVER (ORDER BY n) FROM (SELECT day n FROM bills UNION SELECT payer + 9 FROM bills) u UNION ALL SELECT 0, count(*) OVER () FROM bills ORDER BY 1 DESC, 2 LIMIT 20;
 -- Set operations.
+SELECT a.id, d.day FROM bills a LEFT JOIN (SELECT day FROM bills EXCEPT SELECT payer FROM bills) d ON d.day = a.id WHERE a.id < 15;
+SELECT DISTINCT payer FROM (SELECT payer FROM bills INTERSECT ALL SELECT day FROM bills) d ORDER BY 1 LIMIT 4;
 SELECT payer, note FROM bills WHERE id < 60 INTERSECT SELECT day, note FROM bills WHERE id < 30;
 SELECT payer, note FROM bills INTERSECT ALL SELECT day, note FROM bills;
 SELECT day FROM bills EXCEPT SELECT payer FROM bills ORDER BY 1 DESC LIMIT 3;
@@ -66,4 +79,7 @@ WITH RECURSIVE r (n) AS (SELECT n FROM r UNION ALL SELECT 1) SELECT * FROM r;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT a.n FROM r a, r b) SELECT * FROM r;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT max(n) FROM r) SELECT * FROM r;
 WITH RECURSIVE r AS (SELECT * FROM bills WHERE id = 299 UNION ALL SELECT b.* FROM bills b, r WHERE b.id = r.id / 3) SELECT * FROM r;
+WITH RECURSIVE top AS (SELECT id FROM bills ORDER BY id LIMIT 9), r AS (SELECT min(id) id FROM top UNION ALL SELECT t.id FROM top t JOIN r ON t.id > r.id WHERE t.id NOT IN (SELECT max(day) FROM bills)) SELECT id, count(*) FROM r GROUP BY 1;
+WITH RECURSIVE r AS (SELECT 0 id UNION ALL (SELECT b.id FROM bills b JOIN r ON b.id > r.id + 40 ORDER BY 1 LIMIT 2)) SELECT * FROM r;
+WITH RECURSIVE r AS (SELECT 1 n UNION ALL SELECT (WITH RECURSIVE s AS (SELECT n m UNION SELECT m - 1 FROM s WHERE m > 0) SELECT count(*)::int FROM s) FROM r WHERE n < 6) SELECT * FROM r;
 DROP TABLE bills;

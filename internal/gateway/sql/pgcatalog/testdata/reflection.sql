@@ -15,4 +15,5 @@ SELECT to_regtype('hstore'), to_regtype('int'), to_regtype('decimal(4, 1)[]'), t
 SELECT pg_get_serial_sequence('shelf', 'id'), pg_get_serial_sequence('public.shelf', 'a')
 SELECT seqstart, seqincrement, seqmax FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('shelf', 'id')::regclass::oid
 SELECT typname, typdelim, typdelim = ',', typtype = 'b'::"char", 'xy'::"char", typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
+SELECT relname FROM pg_statio_all_tables WHERE relid = (current_database() || '.public.book')::regclass
 DROP TABLE book, shelf
