@@ -16,7 +16,8 @@ Each row includes the ones above it.
 | Files of 1/256 of the disk, and a compaction that does not fit is cancelled | 400 MB: all alive. One follower stayed at 96%, since it was too full to get the `DROP`. 64 MB: one died. |
 | Such a replica is removed and copied again; merges stop at half of the reserve | 400 MB: all alive in two runs, and empty within 19 s of the `DROP`. 200 and 300 MB: a store died in five of six runs. |
 | The directory is measured again when the capacity seems to change by 1% | 200 and 300 MB: a store died in one of four runs |
-| Pebble's L0 counts as used twice, once for the output of its compaction | 200 to 400 MB: none died in four runs, at a peak of 97% |
+| Pebble's L0 counts as used twice, once for the output of its compaction | 200 to 400 MB: a follower died in one of six runs |
+| A follower that has fallen behind gets entries again only when its whole reserve is free | 300 and 400 MB, filling only: none died in four runs, at a peak of 96% |
 
 Two causes were not the expected ones. The capacity is the directory's size plus the free space, and with a size that was 10 s old,
 a fast load halved the reserve. And a follower has no back-pressure, so its L0 grew to 35 MB on a disk with a reserve of 45 MB:

@@ -29,7 +29,8 @@ func (h *Host) updateDiskLevel() {
 		return
 	}
 	usage, level := h.getDiskUsage(), diskHasSpace
-	if usage.IsExhausted() {
+	// A replica that has fallen behind catches up in a burst, which needs the whole reserve.
+	if usage.IsExhausted() || usage.IsAtReserve() && h.getDiskLevel() == diskExhausted {
 		level = diskExhausted
 	} else if usage.IsAtReserve() {
 		level = diskAtReserve
