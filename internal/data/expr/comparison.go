@@ -121,6 +121,12 @@ func resolveComparison(operator CompareOperator, left, right Expr) (_, _ Expr, _
 			}
 		}
 	}
+	for index, operand := range operands {
+		if operand.Type() == types.Bpchar && operands[1-index].Type().Base() == types.Varchar {
+			// PostgreSQL ignores the trailing spaces of both, which no index does.
+			return nil, nil, nil, sqlerror.NewUnsupported("a comparison of character with character varying").WithHint("Cast the character operand to text.")
+		}
+	}
 	order := resolveOrdering(operands[0].Type(), operands[1].Type())
 	if order == nil || operands[0].Type().CheckKeyType() != nil {
 		return nil, nil, nil, newUndefinedOperatorError(operator.String(), operands)
@@ -143,7 +149,16 @@ func NewComparison(operator CompareOperator, left, right Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Comparison{Operator: operator, Left: StripRelabel(left), Right: StripRelabel(right), ordering: order}, nil
+	return &Comparison{Operator: operator, Left: normalizeOperand(left), Right: normalizeOperand(right), ordering: order}, nil
+}
+
+// normalizeOperand leaves no operand of type bpchar, since the planner may go on to compare it with a varchar.
+func normalizeOperand(operand Expr) Expr {
+	operand = StripRelabel(operand)
+	if operand.Type() == types.Bpchar {
+		return newInputCast(types.Text).newCall(operand, types.Text)
+	}
+	return operand
 }
 
 func (c *Comparison) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {

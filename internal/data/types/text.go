@@ -28,10 +28,13 @@ func CheckText(data []byte) error {
 
 func parseText(data []byte, _ *Environment) (Datum, error) { return NewBytes(data), CheckText(data) }
 
-// parseBpchar drops trailing spaces, which are insignificant in that type, so that its values
+// parseBpchar refuses trailing spaces, which that type prints but does not compare, so that its values
 // compare as text.
 func parseBpchar(data []byte, environment *Environment) (Datum, error) {
-	return parseText(bytes.TrimRight(data, " "), environment)
+	if bytes.HasSuffix(data, []byte(" ")) {
+		return Null, sqlerror.NewUnsupported("a value of type character with trailing spaces").WithHint("Use text or varchar.")
+	}
+	return parseText(data, environment)
 }
 
 func parseName(data []byte, _ *Environment) (Datum, error) {

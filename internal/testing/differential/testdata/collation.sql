@@ -13,4 +13,10 @@ SELECT bytes ILIKE 'ÉCOLE%', bytes ILIKE 'éCOLE%', plain ILIKE 'ÉCOLE%', plai
 SELECT upper(plain) FROM labels GROUP BY upper(plain COLLATE "C");
 SELECT bytes ~ '^\w', plain ~ '^\w', bytes ~* 'COLE', plain ~ '^[[:alpha:] ]+$', plain ~ '\W', plain ~ '[^\W]$', plain ~ '[[:upper:]]' FROM labels ORDER BY id;
 SELECT U&'\2003' ~ '\s', U&'\2003' ~ '\S', U&'\0663' ~ '\d', '«' ~ '[[:punct:]]', ']é' ~ '^[]\w]+$', '\w' ~ '\\w';
+SELECT 'a'::bpchar, ' a'::bpchar = 'a', 'a '::text = 'a'::bpchar, 'a '::varchar = 'a'::bpchar::text, nullif('a'::bpchar, 'b'), 'a'::bpchar || ' ';
+SELECT a.id FROM labels a JOIN (SELECT DISTINCT plain::varchar FROM labels) b ON a.plain = b.plain WHERE a.plain = 'é'::bpchar;
+SELECT 'a '::bpchar; -- unsupported
+SELECT (plain || ' ')::bpchar FROM labels; -- unsupported
+SELECT 'a '::varchar = 'a'::bpchar; -- unsupported
+SELECT 'a'::bpchar = ANY ('{"a "}'::varchar[]); -- unsupported
 DROP TABLE labels;
