@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -14,68 +15,85 @@ import (
 )
 
 // collation is that of a text value. All collations order by bytes, but under "C" only ASCII characters
-// are letters. An expression takes the greatest collation of its operands.
+// are letters. An expression has the union of the bits of its operands, in which an explicit one prevails.
 type collation uint8
 
 const (
-	defaultCollation collation = iota
+	defaultCollation collation = 0
 	// implicitC is that of a column.
-	implicitC
+	implicitC collation = 1 << iota
 	explicitDefault
 	explicitC
+	explicitPOSIX
+	explicitUCSBasic
 )
 
-func (c collation) isASCII() bool { return c == implicitC || c == explicitC }
+var explicitCollations = map[string]collation{"default": explicitDefault, "C": explicitC, "POSIX": explicitPOSIX, "ucs_basic": explicitUCSBasic}
+
+func (c collation) isASCII() bool { return c != defaultCollation && c&explicitDefault == 0 }
+
+func (c collation) checkConflict() error {
+	if bits.OnesCount8(uint8(c&^implicitC)) > 1 {
+		return sqlerror.New(pgerrcode.CollationMismatch, "collation mismatch between explicit collations")
+	}
+	return nil
+}
 
 // bindCollation accepts the names of byte order, which is the only order of text.
 func (b *binder) bindCollation(s *scope, node *pg.CollateClause) (expr.Expr, error) {
 	name, _ := getBuiltInName(node.Collname)
-	if !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
+	explicit, isKnown := explicitCollations[name]
+	if !isKnown {
 		return nil, sqlerror.NewUnsupported(`collation "` + name + `"`)
 	}
 	value, err := b.bindExpression(s, node.Arg)
 	if err == nil && value.Type() != types.Unknown && !value.Type().IsText() {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
 	}
-	b.operandCollation = explicitC
-	if name == "default" {
-		b.operandCollation = explicitDefault
-	}
+	b.operandCollation = explicit
 	return value, err
 }
 
 // deriveCollation records and returns the collation of value, whose operands have just been bound.
-func (b *binder) deriveCollation(node *pg.Node, value expr.Expr) collation {
-	if value.Type() != types.Unknown && !value.Type().Element().IsText() {
-		return defaultCollation
-	}
+func (b *binder) deriveCollation(node *pg.Node, value expr.Expr) (collation, error) {
 	result := b.operandCollation
 	if node.GetColumnRef() != nil || node.GetSubLink() != nil {
 		result = defaultCollation
-		if b.isASCII(value) {
+		if b.getCollation(value).isASCII() {
 			result = implicitC
 		}
+	}
+	if err := result.checkConflict(); err != nil || value.Type() != types.Unknown && !value.Type().Element().IsText() {
+		return defaultCollation, err
 	}
 	if result != defaultCollation {
 		b.collations[value] = result
 	}
-	return result
+	return result, nil
 }
 
-// isASCII reports whether a bound value has the collation "C".
-func (b *binder) isASCII(value expr.Expr) bool {
-	if recorded, ok := b.collations[value]; ok {
-		return recorded.isASCII()
+// getCollation returns the common collation of bound values.
+func (b *binder) getCollation(values ...expr.Expr) (common collation) {
+	for _, value := range values {
+		common |= b.collations[value]
+		if column, ok := value.(*expr.Column); ok && b.asciiSlots.Has(column.Slot) {
+			common |= implicitC
+		}
 	}
-	column, ok := value.(*expr.Column)
-	return ok && b.asciiSlots.Has(column.Slot)
+	return common
 }
 
 // inheritCollation gives column the collation of the values that it holds.
 func (b *binder) inheritCollation(column *expr.Column, values ...expr.Expr) {
-	if slices.ContainsFunc(values, b.isASCII) {
+	if b.getCollation(values...).isASCII() {
 		b.asciiSlots.Add(column.Slot)
 	}
+}
+
+// mergeCollations is inheritCollation for values whose collations may conflict.
+func (b *binder) mergeCollations(column *expr.Column, values []expr.Expr) error {
+	b.inheritCollation(column, values...)
+	return b.getCollation(values...).checkConflict()
 }
 
 // newCollatedCall returns nil unless the collation of the operands, which have just been bound, changes the call.

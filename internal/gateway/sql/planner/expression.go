@@ -26,7 +26,11 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
-	b.operandCollation = max(siblingCollation, b.deriveCollation(node, result))
+	derived, err := b.deriveCollation(node, result)
+	if err != nil {
+		return nil, b.locateError(err, getOwnLocation(node))
+	}
+	b.operandCollation = siblingCollation | derived
 	return result, nil
 }
 

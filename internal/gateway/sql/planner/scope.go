@@ -250,7 +250,7 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 // assignSlot returns value as a slot that the level of s writes. A slot from elsewhere is copied,
 // so that an outer join around the level sets the result to NULL.
 func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Column, error) {
-	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.isASCII(value) == b.asciiSlots.Has(column.Slot) {
+	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.getCollation(value).isASCII() == b.asciiSlots.Has(column.Slot) {
 		return column, nil
 	}
 	original := value
@@ -263,6 +263,7 @@ func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Colum
 	}
 	column := b.slots.Define(s.block, name, value)
 	b.inheritCollation(column, original)
+	b.collations[column] = b.collations[original]
 	if b.isNotNull(value) {
 		b.notNull.Add(column.Slot)
 	}

@@ -226,14 +226,16 @@ func (b *binder) bindValues(s *scope, lists []*pg.Node) ([]target, error) {
 		for j, row := range values.Rows {
 			cells[j] = row[i]
 		}
-		cells, err := expr.UnifyTypes("VALUES", cells)
+		unified, err := expr.UnifyTypes("VALUES", cells)
 		if err != nil {
 			return nil, b.locateError(err, getLocation(lists[len(lists)-1].GetList().Items[i]))
 		}
-		column := b.slots.Add(fmt.Sprintf("column%d", i+1), getCommonType(cells))
+		column := b.slots.Add(fmt.Sprintf("column%d", i+1), getCommonType(unified))
+		if err := b.mergeCollations(column, cells); err != nil {
+			return nil, err
+		}
 		for j, row := range values.Rows {
-			b.inheritCollation(column, row[i])
-			row[i] = cells[j]
+			row[i] = unified[j]
 		}
 		values.Slots = append(values.Slots, column.Slot)
 		item.columns = append(item.columns, target{name: column.Name, value: column})

@@ -38,8 +38,14 @@ func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, erro
 	if err != nil {
 		return nil, err
 	}
-	for i, item := range allTargets {
-		b.inheritCollation(columns[i%len(columns)], item.value)
+	for i, column := range columns {
+		var values []expr.Expr
+		for targets := range slices.Chunk(allTargets, len(columns)) {
+			values = append(values, targets[i].value)
+		}
+		if err := b.mergeCollations(column, values); err != nil {
+			return nil, err
+		}
 	}
 	s.query.Relations = []*logical.Relation{{Query: union}}
 	item := &source{}

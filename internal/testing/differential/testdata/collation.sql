@@ -13,6 +13,15 @@ SELECT bytes ILIKE 'ÉCOLE%', bytes ILIKE 'éCOLE%', plain ILIKE 'ÉCOLE%', plai
 SELECT upper(plain) FROM labels GROUP BY upper(plain COLLATE "C");
 SELECT bytes ~ '^\w', plain ~ '^\w', bytes ~* 'COLE', plain ~ '^[[:alpha:] ]+$', plain ~ '\W', plain ~ '[^\W]$', plain ~ '[[:upper:]]' FROM labels ORDER BY id;
 SELECT U&'\2003' ~ '\s', U&'\2003' ~ '\S', U&'\0663' ~ '\d', '«' ~ '[[:punct:]]', ']é' ~ '^[]\w]+$', '\w' ~ '\\w';
+SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX";
+SELECT upper(plain COLLATE "C" || bytes COLLATE "default") FROM labels;
+SELECT plain COLLATE "default" ILIKE ('É' COLLATE "C" || '%') FROM labels;
+SELECT coalesce(plain COLLATE "ucs_basic", 'a' COLLATE "C") FROM labels;
+SELECT plain COLLATE "C" FROM labels UNION SELECT bytes COLLATE "default" FROM labels;
+SELECT upper(a) FROM (VALUES ('é' COLLATE "default"), ('à' COLLATE "C")) s(a);
+SELECT upper(a) FROM (SELECT plain COLLATE "default" FROM labels UNION ALL SELECT bytes FROM labels) s(a);
+SELECT plain COLLATE "C" = bytes COLLATE "C", length(plain COLLATE "C") = length(plain COLLATE "POSIX"), upper((plain COLLATE "C") COLLATE "default") FROM labels;
+SELECT CASE WHEN plain COLLATE "C" > 'a' THEN plain COLLATE "POSIX" END, (SELECT 'a' COLLATE "C") = 'a' COLLATE "POSIX" FROM labels;
 SELECT 'a'::bpchar, ' a'::bpchar = 'a', 'a '::text = 'a'::bpchar, 'a '::varchar = 'a'::bpchar::text, nullif('a'::bpchar, 'b'), 'a'::bpchar || ' ';
 SELECT a.id FROM labels a JOIN (SELECT DISTINCT plain::varchar FROM labels) b ON a.plain = b.plain WHERE a.plain = 'é'::bpchar;
 SELECT 'a '::bpchar; -- unsupported
