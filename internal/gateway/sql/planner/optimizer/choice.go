@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
 // joinChoice is one way to join a node. Its estimate and ordering are for one input row.
@@ -112,8 +113,14 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 		choice.rowCount = g.estimateLength(node.Arguments[0])
 	}
 	if node.Generate != nil {
-		if scan, isScan := node.Generate.Generator.(*pgcatalog.Scan); isScan {
-			choice.rowCount = scan.EstimateRowCount(conditions)
+		switch generator := node.Generate.Generator.(type) {
+		case *pgcatalog.Scan:
+			choice.rowCount = generator.EstimateRowCount(conditions)
+		case *setfunction.Group:
+			if length := requireBuilt(generator.NewSeriesLength()); length != nil {
+				g.hasSeries = true
+				choice.rowCount = g.classify(probeCount, length).getCount(defaultGeneratedRowCount)
+			}
 		}
 	}
 	if node.Values != nil {

@@ -43,6 +43,8 @@ type optimizer struct {
 	probes        []Probe
 	// generatedSlots has the columns of set-returning functions, whose values rarely repeat.
 	generatedSlots logical.SlotSet
+	// hasSeries reports that the length of a series can decide between lookups and a scan.
+	hasSeries bool
 	// classes has the outcome of each probe.
 	classes []ValueClass
 	// valuesOfArray has the skip scans, by the slots of their arrays.
@@ -93,7 +95,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	if err != nil {
 		return Result{}, err
 	}
-	hasChoice = hasChoice && emitter.readsManyRows()
+	hasChoice = hasChoice && emitter.readsManyRows() || o.hasSeries && len(o.tables) > 0
 	if hasChoice && countBuffers(steps) > 0 && len(o.sharedQueries) == 0 && !query.IsVolatile() {
 		steps = addFallback(steps, o.planFallback(query, output, steps))
 	}

@@ -52,6 +52,14 @@ func (g *Group) NewRelation() *logical.Relation {
 	return &logical.Relation{Generate: step, Arguments: g.listArguments()}
 }
 
+// NewSeriesLength returns an expression for about the number of values of the first function, or nil if that is no series.
+func (g *Group) NewSeriesLength() (expr.Expr, error) {
+	if series, isSeries := g.functions[0].(*seriesFunction); isSeries {
+		return series.newRowCount()
+	}
+	return nil, nil
+}
+
 func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error) {
 	iterators := make([]valueIterator, len(g.functions))
 	for i, function := range g.functions {

@@ -71,6 +71,31 @@ func (f *seriesFunction) describe() (string, []expr.Expr, types.Type) {
 	return "generate_series", f.arguments, f.advance.Type()
 }
 
+// newRowCount returns an expression for about the number of values.
+func (f *seriesFunction) newRowCount() (expr.Expr, error) {
+	operands := append(slices.Clone(f.arguments), expr.NewConstant(types.NewInt(1), types.Int4))
+	var err error
+	for i, operand := range operands {
+		if operand.Type().IsNumber() {
+			operands[i], err = expr.NewCast(operand, types.Float8, expr.Explicit)
+		} else {
+			operands[i], err = expr.NewFunction("date_part", []expr.Expr{expr.NewConstant(types.NewText("epoch"), types.Text), operand})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The count is (last - first) / step + 1.
+	count := operands[1]
+	for i, operand := range slices.Delete(operands, 1, 2) {
+		count, err = expr.NewOperator([]string{"-", "/", "+"}[i], count, operand)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return expr.NewCast(count, types.Int8, expr.Explicit)
+}
+
 func (f *seriesFunction) start(ctx *expr.Context, row []types.Datum) (valueIterator, error) {
 	var values [3]types.Datum
 	for i, argument := range f.arguments {
