@@ -16,10 +16,6 @@ const (
 	// headStartKeyCount is how many keys the preferred branch examines before the others start. It covers an
 	// ordinary page. Concurrent input rows get less, since each would waste it.
 	headStartKeyCount, concurrentHeadStartKeyCount = 768, 96
-	// minSliceKeyCount is the least number of keys by which the limit of a branch grows.
-	minSliceKeyCount = 48
-	// scanDelayDivisor gives the share of a table's size that the other branches examine before its scan starts.
-	scanDelayDivisor = 8
 )
 
 var planChanges = promauto.NewCounter(prometheus.CounterOpts{
@@ -61,9 +57,8 @@ func (c *competition) close() { *c = competition{} }
 
 // alternativesExpansion runs the branches of a plan.Alternatives for one input row (I25).
 //
-// Each running branch has a meter. When all have reached their limits, the limits grow by the same number
-// of keys, so a loser has examined at most a growth step more than the winner. No branch is restarted,
-// except after it was short of memory.
+// Each running branch has a meter. When all have reached their limits, grantKeys raises them. No branch
+// is restarted, except after it was short of memory.
 type alternativesExpansion struct {
 	*competition
 	query    *Query
@@ -74,7 +69,7 @@ type alternativesExpansion struct {
 	branches []branch
 	// firstIndex is that of the branch with the head start.
 	firstIndex int
-	// sliceKeyCount is what each competing branch has been granted, beyond the head start.
+	// sliceKeyCount is what a leading branch has been granted, beyond the head start.
 	sliceKeyCount, headStartKeyCount int
 	// winner is nil until it is known. Its held rows are emitted first, and emittedCount counts them.
 	winner       *branch
@@ -215,51 +210,6 @@ func (a *alternativesExpansion) pullBranch(b *branch, isRequired bool) (hasWon b
 		b.heldBytes += byteCount
 	}
 	return true, nil
-}
-
-// grantKeys starts the waiting branches and raises all limits. The growth is chosen so that the losers
-// together examine about three times the keys of the winner at most.
-func (a *alternativesExpansion) grantKeys() {
-	for i := range a.branches {
-		scannedCount := a.stage.step.(*plan.Alternatives).ScannedKeyCounts[i]
-		if a.branches[i].state == branchWaiting && a.sliceKeyCount >= scannedCount/scanDelayDivisor {
-			a.startBranch(i, 2*a.sliceKeyCount)
-		}
-	}
-	divisor := max(2*a.countBranches(branchRunning)-3, 1)
-	scan := a.findOnlyScan()
-	if scan != nil {
-		divisor = 2
-	}
-	grantedCount := max(max(a.sliceKeyCount, a.headStartKeyCount/2)/divisor, minSliceKeyCount)
-	if a.sliceKeyCount == 0 {
-		// The head start counts as the first slice of its branch.
-		a.branches[a.firstIndex].meter.limitKeyCount -= grantedCount
-	}
-	if scan != nil {
-		scan.meter.limitKeyCount += grantedCount
-	}
-	a.sliceKeyCount += grantedCount
-	for i := range a.branches {
-		a.branches[i].meter.limitKeyCount += grantedCount
-	}
-}
-
-// findOnlyScan returns the one of two running branches that reads sequentially, if the other does not. Its
-// keys are cheap, so it gets twice as many.
-func (a *alternativesExpansion) findOnlyScan() (scan *branch) {
-	if a.countBranches(branchRunning) != 2 || a.sliceKeyCount == 0 {
-		return nil
-	}
-	for i := range a.branches {
-		if b := &a.branches[i]; b.state == branchRunning && b.meter.isSequential() {
-			if scan != nil {
-				return nil
-			}
-			scan = b
-		}
-	}
-	return scan
 }
 
 // eliminateBranch replaces the only running branch. It returns cause if no other is left.

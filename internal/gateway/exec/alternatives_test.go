@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -36,6 +37,20 @@ func TestCompetingPlansReadAtMostFourTimesTheKeysOfTheBest(t *testing.T) {
 			require.LessOrEqual(t, d.storage.roundTripCount, 25, costs)
 		}
 	}
+}
+
+func TestPlanThatFindsRowsLeadsManyCompetitors(t *testing.T) {
+	const worstCost, bestCost = 60000, 5000
+	d := newDoubleRead(t, worstCost, func(int) int { return 0 })
+	step, result := d.newCompetingScans(slices.Repeat([]int{worstCost}, 7)...)
+	step.Branches = append(step.Branches, []plan.Step{
+		d.scan, newLimit(bestCost), &plan.Project{Expressions: []expr.Expr{newInt(7)}, Slots: []int{result.Slot}},
+		&plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: result.Slot, Type: types.Int8}}}}, newLimit(1),
+	})
+	rows, err := d.run(d.compile([]plan.Step{step}, result), Options{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"7 "}, rows)
+	require.LessOrEqual(t, d.storage.keysRead, 4*bestCost+1000)
 }
 
 func TestOrdinaryPageStartsOnlyThePreferredPlan(t *testing.T) {

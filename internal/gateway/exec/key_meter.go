@@ -18,6 +18,8 @@ type keyMeter struct {
 	reservedKeyCount int
 	// seekCount is the number of points and spans that have been read.
 	seekCount int
+	// sortedRowCount is the number of rows that have entered a sort which waits for its whole input.
+	sortedRowCount int
 	// isExhausted reports that the meter has refused a required request.
 	isExhausted bool
 }

@@ -54,6 +54,9 @@ func (s *sorter) open(output demand) demand {
 }
 
 func (s *sorter) add() error {
+	if meter := s.query.meter; meter != nil && !s.isPresorted {
+		meter.sortedRowCount++
+	}
 	if s.isTruncated && !s.isBeforeLastRow(s.query.row) {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -41,15 +40,15 @@ var (
 )
 
 const (
-	// The regret of an execution is its keys beyond maxExtraKeyCount, divided by those of the best candidate.
-	maxExtraKeyCount        = 1000
-	targetRegret, maxRegret = 4, 8
-	// maxMissedShare is the share of the queries that may exceed targetRegret.
-	maxMissedShare = 0.02
+	// An execution may read maxRegret times the keys of the best candidate, plus maxExtraKeyCount.
+	maxRegret, maxExtraKeyCount = 4, 1000
 	// The candidates of one query in longRunInterval may read longRunKeyCount more keys, so that their rows are checked.
 	longRunInterval, longRunKeyCount = 25, 30_000
 	budgetBytes                      = 16 << 20
 )
+
+// regressionSeeds give pages that need a child table's ordered scan, or a plan without a Cartesian product.
+var regressionSeeds = []uint64{32030, 34169, 34322, 37043, 37904, 39668}
 
 // fixture plans and runs queries in the test's own process, which can choose their statistics and plans.
 type fixture struct {
@@ -184,8 +183,8 @@ func (f *fixture) listReads(p *plan.Plan) []string {
 	return indexPattern.FindAllString(strings.Join(program.Explain(), "\n"), -1)
 }
 
-// checkQuery returns the figures of the default execution, and its regret if that exceeds targetRegret.
-func (f *fixture) checkQuery(seed uint64) (summary *exec.ExecutionSummary, regret float64) {
+// checkQuery returns the figures of the default execution.
+func (f *fixture) checkQuery(seed uint64) *exec.ExecutionSummary {
 	sql, estimates := generator{rand.New(rand.NewPCG(seed, 0))}.generateQuery(), f.statistics[seed%3]
 	title := fmt.Sprintf("seed %d, %s statistics: %s", seed, []string{"stale", "fresh", "no"}[seed%3], sql)
 	statement, values := f.build(sql, estimates, true)
@@ -196,8 +195,9 @@ func (f *fixture) checkQuery(seed uint64) (summary *exec.ExecutionSummary, regre
 	rows, actual, isComplete := f.execute(statement.Plan, values, math.MaxInt)
 	require.True(f, isComplete, title)
 	require.Equal(f, expected, rows, title)
-	// Only a candidate with fewer keys than this gives more than targetRegret.
-	minKeyCount := (actual.KeyCount - maxExtraKeyCount + targetRegret - 1) / targetRegret
+	// Only a candidate with fewer keys than this gives more than maxRegret.
+	minKeyCount := (actual.KeyCount - maxExtraKeyCount + maxRegret - 1) / maxRegret
+	var best *exec.Explanation
 	for _, candidate := range statement.Candidates {
 		maxKeyCount := minKeyCount
 		if seed%longRunInterval == 0 {
@@ -212,31 +212,27 @@ func (f *fixture) checkQuery(seed uint64) (summary *exec.ExecutionSummary, regre
 		}
 		require.Equal(f, expected, rows, "%s\n%s", title, strings.Join(other.FormatLines(), "\n"))
 		if other.KeyCount < minKeyCount {
-			regret = max(regret, float64(actual.KeyCount-maxExtraKeyCount)/float64(max(other.KeyCount, 1)))
-		}
-		if other.KeyCount < minKeyCount && actual.KeyCount > maxRegret*other.KeyCount+2*maxExtraKeyCount {
-			f.Errorf("%s\nreads %d keys, and a candidate %d:\n%s\nCandidate:\n%s",
-				title, actual.KeyCount, other.KeyCount, strings.Join(actual.FormatLines(), "\n"), strings.Join(other.FormatLines(), "\n"))
-			break
+			best, minKeyCount = &other, other.KeyCount
 		}
 	}
-	return actual.ExecutionSummary, regret
+	if best != nil {
+		f.Errorf("%s\nreads %d keys, and a candidate %d:\n%s\nCandidate:\n%s",
+			title, actual.KeyCount, best.KeyCount, strings.Join(actual.FormatLines(), "\n"), strings.Join(best.FormatLines(), "\n"))
+	}
+	return actual.ExecutionSummary
 }
 
 func TestPagesReadFewKeysWhateverTheStatistics(t *testing.T) {
 	f := newFixture(t)
+	for _, seed := range regressionSeeds {
+		f.checkQuery(seed)
+	}
 	keyCount, changeCount := 0, 0
-	var misses []float64
 	for seed := *seedFlag; seed < *seedFlag+*queryCountFlag; seed++ {
-		summary, regret := f.checkQuery(seed)
+		summary := f.checkQuery(seed)
 		keyCount += summary.KeyCount
 		changeCount += min(summary.PlanChangeCount, 1)
-		if regret > 0 {
-			misses = append(misses, regret)
-		}
 	}
-	slices.Sort(misses)
-	t.Logf("%d queries read %d keys; %d changed their plan; %d exceed the target: %.1f", *queryCountFlag, keyCount, changeCount, len(misses), misses)
-	require.LessOrEqual(t, float64(len(misses)), maxMissedShare*float64(*queryCountFlag))
+	t.Logf("%d queries read %d keys; %d changed their plan", *queryCountFlag, keyCount, changeCount)
 	require.GreaterOrEqual(t, changeCount, int(*queryCountFlag/50), "too few estimates were wrong")
 }

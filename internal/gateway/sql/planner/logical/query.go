@@ -41,6 +41,8 @@ type Query struct {
 	UnionColumns []int
 	// IsMaterialized keeps an expression of the parent from being evaluated on a row that the query drops.
 	IsMaterialized bool
+	// TermSlots is set in the copy of a page that one term of an OR selects. It has the columns that the term reads.
+	TermSlots SlotSet
 }
 
 // Definition gives a slot the value of an expression.

@@ -1,7 +1,6 @@
 package optimizer
 
 import (
-	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -15,7 +14,7 @@ import (
 
 const (
 	// Up to preferredCompetitorCount plans together read at most four times the keys of the best.
-	preferredCompetitorCount, maxCompetitorCount = 3, 4
+	preferredCompetitorCount, maxCompetitorCount = 3, 8
 	// maxCompetingNodeCount is the largest join in which the search keeps a plan for each driver.
 	maxCompetingNodeCount = 8
 	// maxScanRatio is the largest size of a table, relative to that of the preferred driver, whose full scan competes.
@@ -34,108 +33,12 @@ func (g *joinGraph) isInPage() bool { return g.usage.isInPage || g.isPage() && !
 
 func (g *joinGraph) tracksDrivers() bool { return g.isPage() && len(g.nodes) <= maxCompetingNodeCount }
 
-// driverFacts describes how a plan finds its rows.
-type driverFacts struct {
-	plan *queryPlan
-	// table is nil if the driver is a subquery.
-	table *logical.Table
-	// keySlots has the columns by which the driver's spans are narrowed, and filterSlots those by which its rows are.
-	keySlots, filterSlots logical.SlotSet
-	// innerSlots has the columns by which the competitors within a subquery narrow their drivers.
-	innerSlots logical.SlotSet
-	// orderLevel is 0 if the plan reads all matches before its first row, and grows with the part of the order that it gives.
-	orderLevel int
-	// isChildScan reports that the driver has no filter but the join with its parent table.
-	isChildScan bool
-}
-
-func (p *queryPlan) describeDriver() driverFacts {
-	g, driver := p.graph, p.joins.driver
-	facts := driverFacts{plan: p}
-	switch score := p.joins.score; {
-	case driver == nil:
-		return facts
-	case score.isUseful() && !score.isSortedEarly && !math.IsInf(g.getDemand(p.joins), 1):
-		facts.orderLevel = 2 + len(g.query.Order)
-		if p.sort != nil {
-			facts.orderLevel -= len(p.sort.Keys) - p.sort.PresortedCount
-		}
-	case p.joins.choice.matchLimit != nil:
-		facts.orderLevel = 1
-	}
-	node := driver.node
-	if driver.path == nil {
-		// No other plan has the slots of a subquery as the keys of a table.
-		facts.keySlots, facts.filterSlots = node.outputs, node.outputs
-		if child := driver.child; child != nil {
-			for _, competitor := range append([]*queryPlan{child}, child.alternatives...) {
-				facts.innerSlots.AddAll(competitor.describeDriver().getNarrowingSlots())
-			}
-		}
-		return facts
-	}
-	facts.table = node.Table
-	for _, condition := range driver.path.spans.ListConditions() {
-		if values := g.valuesOfColumn[node.Table.FirstSlot+driver.path.index.KeyColumns[0].Position]; values == nil || condition != values.condition || len(values.filters) > 0 {
-			facts.keySlots.AddExpression(condition)
-		}
-	}
-	facts.filterSlots = logical.GetInputSlots(slices.Concat(driver.path.indexConditions, driver.path.rowConditions)...)
-	facts.filterSlots.AddAll(facts.keySlots)
-	facts.keySlots.KeepOnly(node.outputs)
-	facts.filterSlots.KeepOnly(node.outputs)
-	if facts.filterSlots.IsEmpty() && g.isChildTable(node) {
-		facts.filterSlots, facts.isChildScan = node.outputs, true
-	}
-	return facts
-}
-
-// getNarrowingSlots returns the columns of tables whose conditions can make the plan fast.
-func (f driverFacts) getNarrowingSlots() logical.SlotSet {
-	switch {
-	case f.table == nil:
-		return f.innerSlots
-	case len(f.plan.graph.nodes) > 1:
-		return f.filterSlots
-	}
-	return f.keySlots
-}
-
-// isChildTable reports whether node is joined to the primary key of another table. Few rows of that table
-// may have a match, so the join itself is a filter.
-func (g *joinGraph) isChildTable(node *joinNode) bool {
-	return slices.ContainsFunc(g.nodes, func(parent *joinNode) bool {
-		return parent != node && parent.Table != nil && !slices.ContainsFunc(parent.Table.ListPrimaryKey(), func(key *expr.Column) bool {
-			return g.findEquivalent(key.Slot, node) == nil
-		})
-	})
-}
-
-// dominates reports whether f reads about as few rows as other, or fewer, whatever the tables hold.
-func (f driverFacts) dominates(other driverFacts) bool {
-	slots := other.filterSlots
-	if f.table == other.table {
-		slots = other.keySlots
-	}
-	for slot := range slots.All() {
-		if !f.keySlots.Has(slot) && (f.table == nil || other.table == nil || !f.hasEquivalentKey(slot)) {
-			return false
-		}
-	}
-	return f.orderLevel >= other.orderLevel && f.innerSlots.ContainsAll(other.innerSlots)
-}
-
-func (f driverFacts) hasEquivalentKey(slot int) bool {
-	column := f.plan.graph.findEquivalent(slot, f.plan.joins.driver.node)
-	return column != nil && f.keySlots.Has(column.Slot)
-}
-
 // findFullScan returns the largest table that the plan reads whole, or nil.
 func (p *queryPlan) findFullScan() (largest *logical.Table) {
 	for state := p.joins; state.choice != nil && len(p.alternatives) == 0; state = state.previous {
 		var table *logical.Table
 		switch choice := state.choice; {
-		case choice == state.driver && p.describeDriver().orderLevel > 1:
+		case choice == state.driver && p.describeDriver().isOrdered():
 		case choice.child != nil && choice.node.Shared == nil:
 			table = choice.child.findFullScan()
 		case choice.path != nil && choice.isFullScan:
@@ -150,7 +53,8 @@ func (p *queryPlan) findFullScan() (largest *logical.Table) {
 
 // findBlockingScan returns the table that the plan reads whole before its first row, or nil.
 func (p *queryPlan) findBlockingScan() *logical.Table {
-	isBlocking := p.joins.score.isSortedEarly || p.sort != nil && p.sort.PresortedCount == 0
+	sort := p.findSort()
+	isBlocking := sort != nil && sort.PresortedCount == 0
 	if driver := p.joins.driver; isBlocking && driver != nil && driver.path != nil && driver.isFullScan {
 		return driver.path.table
 	}
@@ -171,6 +75,30 @@ func isCrossJoin(choice *joinChoice) bool {
 	return choice.isHashed && len(choice.hashKeys) == 0 && !choice.ordering.isSingleRow()
 }
 
+func hashesUnknownTable(choice *joinChoice) bool {
+	return choice.isHashed && choice.node.Table != nil && !hasStatistics(choice.node.Table) && choice.child.isFullScan
+}
+
+// isProduct reports whether choice reads a table without a key from the rows of state.
+func (g *joinGraph) isProduct(state *joinState, choice *joinChoice) bool {
+	if state.driver == nil || choice.node.Table == nil {
+		return false
+	}
+	if choice.path == nil {
+		return len(choice.hashKeys) == 0
+	}
+	varying := state.joined &^ state.ordering.constant
+	return !slices.ContainsFunc(choice.path.spans.ListConditions(), func(condition expr.Expr) bool {
+		// A term on other tables alone selects all rows.
+		if or, isOr := condition.(*expr.Or); isOr && slices.ContainsFunc(or.Terms, func(term expr.Expr) bool {
+			return g.getExpressionDependencies(term)&choice.node.bit == 0
+		}) {
+			return false
+		}
+		return g.getExpressionDependencies(condition)&varying != 0
+	})
+}
+
 // canWin excludes the plans that are slow whatever the filters keep.
 func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
 	if table := p.findFullScan(); table != nil && isKnownLarge(table) && estimateRowCount(table) > maxScannedCount {
@@ -181,6 +109,10 @@ func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
 		(usage.executionCount > maxScanCount || p.describeDriver().orderLevel < 2) {
 		return false
 	}
+	// A plan that starts from the hashed table reads no more.
+	if p.hasChoice(hashesUnknownTable) && !best.hasChoice(hashesUnknownTable) {
+		return false
+	}
 	// The preferred plan reads that driver whole too.
 	if best.hasChoice(func(choice *joinChoice) bool {
 		return choice.isHashed && p.joins.driver != nil && choice.node == p.joins.driver.node
@@ -188,7 +120,7 @@ func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
 		p.graph.query.IsGrouped {
 		return false
 	}
-	return !p.hasRepeatedScan && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
+	return !p.hasRepeatedScan && (!p.joins.hasProduct || best.joins.hasProduct) && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))
 }
 
 // startsWithCorrelatedRead reports whether the keys of the first read depend on the enclosing query.
@@ -218,8 +150,15 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		return nil
 	}
 	// A ranking of groups is a report: every plan reads all matches, so a competitor would double its cost.
-	if g.query.IsGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().orderLevel > 1 }) {
+	if g.query.IsGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().isOrdered() }) {
 		return nil
+	}
+	// The drivers that do not depend on the term compete in the enclosing query.
+	ignoresTerm := func(p *queryPlan) bool { return !p.describeDriver().keySlots.Intersects(g.query.TermSlots) }
+	if !g.query.TermSlots.IsEmpty() {
+		if own := slices.DeleteFunc(slices.Clone(candidates), ignoresTerm); len(own) > 0 {
+			candidates = own
+		}
 	}
 	maxRowCount := 0.0
 	for _, candidate := range candidates {
@@ -259,20 +198,13 @@ func (p *queryPlan) isScanOfDriver(other *queryPlan) bool {
 
 // limitCompetitors drops the plans that add least, since each one adds to the cost of the winner.
 func limitCompetitors(chosen []driverFacts) []driverFacts {
+	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
+		if slices.ContainsFunc(chosen, chosen[index].addsLittleTo) {
+			chosen = slices.Delete(chosen, index, index+1)
+		}
+	}
 	// A plan that stops at the LIMIT covers the case that no filter is selective, so the cheapest one stays.
-	isOrdered := func(facts driverFacts) bool { return facts.orderLevel > 1 }
-	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
-		if isOrdered(chosen[index]) && chosen[index].keySlots.IsEmpty() && slices.ContainsFunc(chosen[:index], isOrdered) {
-			chosen = slices.Delete(chosen, index, index+1)
-		}
-	}
-	isChildScan := func(facts driverFacts) bool { return facts.isChildScan }
-	for index := len(chosen) - 1; index > 0 && len(chosen) > preferredCompetitorCount; index-- {
-		if isChildScan(chosen[index]) && !isOrdered(chosen[index]) && hasStatistics(chosen[index].table) && slices.ContainsFunc(chosen[:index], isChildScan) {
-			chosen = slices.Delete(chosen, index, index+1)
-		}
-	}
-	if index := slices.IndexFunc(chosen, isOrdered); index >= maxCompetitorCount {
+	if index := slices.IndexFunc(chosen, driverFacts.isOrdered); index >= maxCompetitorCount {
 		chosen[maxCompetitorCount-1] = chosen[index]
 	}
 	return chosen[:min(len(chosen), maxCompetitorCount)]

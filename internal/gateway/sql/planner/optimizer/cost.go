@@ -48,6 +48,8 @@ const (
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
 	// a filter are rarely spread evenly.
 	limitRiskFactor = 2
+	// productRiskFactor inflates the cost of a page with a Cartesian product, in which the errors of two estimates multiply.
+	productRiskFactor = 8
 )
 
 // cost is the work to produce a stream of rows.

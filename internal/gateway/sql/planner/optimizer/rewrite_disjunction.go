@@ -107,6 +107,7 @@ func (d disjunction) splitQuery(node *joinNode, isLimited bool) *logical.Query {
 		}
 		if isLimited {
 			query.Order, query.Limit = renaming.ApplyToOrder(d.query.Order), d.getLimitWithOffset()
+			query.TermSlots = logical.GetInputSlots(renaming.Apply(term))
 		}
 		branches = append(branches, newKeyBranch(node, query, renaming))
 	}

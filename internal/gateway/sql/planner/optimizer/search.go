@@ -41,6 +41,8 @@ type joinState struct {
 	// driver is the first choice that can give several rows, or nil.
 	driver *joinChoice
 	joined relationSet
+	// hasProduct reports that a table after driver is read without a join key.
+	hasProduct bool
 	estimate
 	ordering ordering
 	score    orderScore
@@ -82,7 +84,11 @@ type queryPlan struct {
 // getRank returns the cost of all executions of the plan.
 func (p *queryPlan) getRank() float64 {
 	usage := p.graph.usage
-	return p.once + usage.executionCount*p.limit(cmp.Or(usage.orderedDemand, math.Inf(1))).total
+	rank := p.once + usage.executionCount*p.limit(cmp.Or(usage.orderedDemand, math.Inf(1))).total
+	if p.joins.hasProduct {
+		return rank * productRiskFactor
+	}
+	return rank
 }
 
 // planQuery returns the cheapest plan of query or of a query that is equivalent to it.
@@ -197,6 +203,7 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState
 		next.driver = choice
 	}
 	next.hasRepeatedScan = next.hasRepeatedScan || state.driver != nil && choice.isFullScan && choice.node.UnionOutputs == nil
+	next.hasProduct = state.hasProduct || g.tracksDrivers() && g.isProduct(state, choice)
 	next.matchCount = state.matchCount * choice.rowCount
 	if choice.node.UnionOutputs != nil {
 		next.matchCount = next.rowCount
@@ -270,12 +277,13 @@ func (g *joinGraph) pruneStates(states []*joinState) []*joinState {
 	getPriority := func(s *joinState) float64 { return s.rank * (1 + s.rowCount*pointCost/max(s.total, 1)) }
 	slices.SortStableFunc(states, func(a, b *joinState) int { return cmp.Compare(getPriority(a), getPriority(b)) })
 	type stateKind struct {
-		score  orderScore
-		driver *joinChoice
+		score      orderScore
+		driver     *joinChoice
+		hasProduct bool
 	}
 	kept := map[stateKind][]relationSet{}
 	return slices.DeleteFunc(states, func(state *joinState) bool {
-		kind := stateKind{score: state.score}
+		kind := stateKind{score: state.score, hasProduct: state.hasProduct}
 		if g.tracksDrivers() {
 			kind.driver = state.driver
 		}
