@@ -13,10 +13,11 @@ import (
 
 const (
 	idleCores = 0.3
-	// settledDeltaBytes is the delta of a store below which a load counts as settled into segments.
-	settledDeltaBytes = 1 << 20
-	settleTimeout     = 3 * time.Minute
-	loadCacheBytes    = 1 << 30
+	// mergeFreePeriod exceeds the stores' --settle-delay, after which the last merges of a load start.
+	mergeFreePeriod = 25 * time.Second
+	// settleTimeout counts from the last merge.
+	settleTimeout  = 3 * time.Minute
+	loadCacheBytes = 1 << 30
 )
 
 // serverPair is an Ordex cluster and a PostgreSQL that get the same data.
@@ -73,9 +74,9 @@ func (p serverPair) load(ctx context.Context, loadServer func(*Server) error) er
 }
 
 // waitUntilSettled lets the merges, splits and samples after a load finish, as VACUUM does for PostgreSQL.
+// The delta does not empty, since a store merges no extent of which under 5% has changed.
 func waitUntilSettled(ctx context.Context, server *Server) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, settleTimeout, fmt.Errorf("the load has not settled after %s", settleTimeout))
-	defer cancel()
+	lastMergeCount, lastMergeTime := 0.0, time.Now()
 	for {
 		meter := cpuMeter{server: server}
 		meter.start()
@@ -83,16 +84,24 @@ func waitUntilSettled(ctx context.Context, server *Server) error {
 			return err
 		}
 		meter.stop()
-		isSettled := meter.busyCores < idleCores
+		mergeCount, deltaBytes := 0.0, 0.0
 		for _, store := range server.cluster.Stores {
 			metrics, err := server.cluster.FetchMetrics(ctx, store)
 			if err != nil {
 				return err
 			}
-			isSettled = isSettled && metrics["ordex_store_delta_bytes"] < settledDeltaBytes
+			mergeCount += metrics["ordex_store_merges_total"]
+			deltaBytes += metrics["ordex_store_delta_bytes"]
 		}
-		if isSettled {
+		if mergeCount != lastMergeCount {
+			lastMergeCount, lastMergeTime = mergeCount, time.Now()
+		}
+		switch elapsed := time.Since(lastMergeTime); {
+		case meter.busyCores < idleCores && elapsed >= mergeFreePeriod:
 			return meter.err
+		case elapsed >= settleTimeout:
+			return fmt.Errorf("the servers use %.2f cores %s after the last merge, with a delta of %.0f bytes; expected under %g cores",
+				meter.busyCores, settleTimeout, deltaBytes, idleCores)
 		}
 	}
 }
