@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
@@ -84,7 +85,11 @@ func (a *alternativesExpansion) start() error {
 	a.inputRow.save(a.query.row)
 	a.sliceKeyCount = 0
 	a.winner, a.emittedCount = nil, 0
-	competitorCount := len(a.branches) - a.stage.step.(*plan.Alternatives).FallbackCount
+	step := a.stage.step.(*plan.Alternatives)
+	if step.Condition != nil {
+		return a.startChosenBranch(step.Condition)
+	}
+	competitorCount := len(a.branches) - step.FallbackCount
 	for i := range a.branches {
 		a.branches[i].state = branchWaiting
 		if i >= competitorCount {
@@ -101,6 +106,20 @@ func (a *alternativesExpansion) start() error {
 	a.headStartKeyCount = headStart
 	a.firstIndex = a.lastWinnerIndex
 	a.startBranch(a.firstIndex, max(headStart, 2*a.meanKeyCount))
+	return nil
+}
+
+func (a *alternativesExpansion) startChosenBranch(condition expr.Expr) error {
+	isTrue, err := a.query.evaluatePredicate(condition)
+	if err != nil {
+		return err
+	}
+	index := 1
+	if isTrue {
+		index = 0
+	}
+	a.startBranch(index, 0)
+	a.chooseWinner(index)
 	return nil
 }
 
@@ -237,7 +256,7 @@ func (a *alternativesExpansion) chooseWinner(index int) {
 			a.stopBranch(&a.branches[i], branchEliminated)
 		}
 	}
-	if index > 0 {
+	if index > 0 && a.stage.step.(*plan.Alternatives).Condition == nil {
 		a.query.planChangeCount++
 		planChanges.Inc()
 	}

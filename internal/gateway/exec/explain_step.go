@@ -45,6 +45,9 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		}
 		return "Skip Scan", nil
 	case *plan.Alternatives:
+		if step.Condition != nil {
+			return "Alternatives", []string{"Plan 1 If: " + step.Condition.String()}
+		}
 		return "Alternatives", nil
 	case *plan.MergeUnion:
 		return "Merged Union: " + joinDescriptions(step.Keys, e.describeSortKey), nil

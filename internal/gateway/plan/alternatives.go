@@ -1,5 +1,7 @@
 package plan
 
+import "ordex.invalid/ordex.git/internal/data/expr"
+
 // Alternatives emits, for each input row, the rows of one of several equivalent pipelines, and reads within
 // a constant factor of the keys of the cheapest (I25).
 //
@@ -15,6 +17,8 @@ type Alternatives struct {
 	ScannedKeyCounts map[int]int
 	// FallbackCount is the number of last branches that run only after the others have run out of memory.
 	FallbackCount int
+	// Condition, unless nil, replaces the competition of two branches: the first runs if it is true, and otherwise the second.
+	Condition expr.Expr
 }
 
 func (*Alternatives) isStep() {}

@@ -165,6 +165,8 @@ func ListExpressions(step Step) (expressions []expr.Expr) {
 	switch step := step.(type) {
 	case *Filter:
 		return []expr.Expr{step.Predicate}
+	case *Alternatives:
+		return []expr.Expr{step.Condition}
 	case *Project:
 		return step.Expressions
 	case *Limit:

@@ -162,9 +162,12 @@ func (p *pipeline) finish() []plan.Step {
 
 // emitQuery appends the steps of query. The pipeline must have one row so far, or none.
 func (p *pipeline) emitQuery(best *queryPlan) {
-	if len(best.alternatives) > 0 {
+	switch {
+	case len(best.alternatives) > 0:
 		p.emitAlternatives(best)
-	} else {
+	case best.keyRange != nil:
+		p.emitKeyRangeScan(best)
+	default:
 		p.emitPlan(best)
 	}
 }

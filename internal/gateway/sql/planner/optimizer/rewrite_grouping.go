@@ -11,7 +11,7 @@ import (
 // earlyGrouping is a grouped query whose aggregates are computed in two phases: by join key inside a left
 // join, and then by group. The inner side is then read once, even if no index serves the join and it is too large to hash.
 type earlyGrouping struct {
-	slots        *logical.Slots
+	*optimizer
 	inner, outer *logical.Query
 }
 
@@ -20,7 +20,7 @@ func (g *joinGraph) rewriteEarlyGrouping(node *joinNode) *logical.Query {
 	if !g.query.IsGrouped || node.Join != plan.Left || !canFlatten(g.query, node.Query) || g.query.IsVolatile() {
 		return nil
 	}
-	e := earlyGrouping{slots: g.slots, outer: g.withRelations(node)}
+	e := earlyGrouping{optimizer: g.optimizer, outer: g.withRelations(node)}
 	e.outer.Aggregates = nil
 	var read logical.SlotSet
 	e.outer.CollectSlots(&read, new(logical.SlotSet))
@@ -73,12 +73,12 @@ func (e earlyGrouping) splitCall(call plan.AggregateCall) expr.Expr {
 }
 
 func (e earlyGrouping) addPhases(call plan.AggregateCall, innerName, outerName string) expr.Expr {
-	return e.addCall(e.outer, outerName, e.addCall(e.inner, innerName, call.Function.Argument, call.Filter), nil)
+	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, call.Function.Argument, call.Filter), nil)
 }
 
-func (e earlyGrouping) addCall(query *logical.Query, name string, argument, filter expr.Expr) expr.Expr {
+func (o *optimizer) addAggregate(query *logical.Query, name string, argument, filter expr.Expr) expr.Expr {
 	function, _ := expr.NewAggregate(name, []expr.Expr{argument}) // Each aggregate with parts accepts its own result.
-	result := e.slots.Add(function.String(), function.Type())
+	result := o.slots.Add(function.String(), function.Type())
 	query.Aggregates = append(query.Aggregates, plan.AggregateCall{Function: function, Filter: filter, Slot: result.Slot})
 	return result
 }

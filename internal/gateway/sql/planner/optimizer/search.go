@@ -79,6 +79,8 @@ type queryPlan struct {
 	original *logical.Query
 	// alternatives compete with the plan while it runs.
 	alternatives []*queryPlan
+	// keyRange, unless nil, replaces the plan if the driver's rows turn out to be adjacent.
+	keyRange *keyRangeScan
 }
 
 // getRank returns the cost of all executions of the plan.
@@ -104,6 +106,7 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 		return nil, err
 	}
 	best := candidates[0].withAlternatives(chooseAlternatives(candidates[0], candidates))
+	best.addKeyRangeScan()
 	best.original = query
 	o.plans[planKey{query, usage}] = best
 	return best, nil
