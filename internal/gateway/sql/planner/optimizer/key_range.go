@@ -15,6 +15,8 @@ const (
 	minKeyRangeEntryCount = 500
 	// maxKeysPerEntry is the number of scanned rows that cost as much as one fetch.
 	maxKeysPerEntry = 3
+	// maxKeyRangeGroupCount is the most groups that the scan may hash where the index gives them in order.
+	maxKeyRangeGroupCount = 1000
 )
 
 // keyRangeScan spares a report the fetch of each row. The rows of a period usually have adjacent IDs, so the stores
@@ -26,15 +28,19 @@ type keyRangeScan struct {
 	isDense expr.Expr
 }
 
-// canScanKeyRange reports whether the plan runs once, fetches all of many rows by an integer key, and ignores their order.
+// canScanKeyRange reports whether the plan runs once, fetches all of many rows by an integer key, and gains little from their order.
 func (p *queryPlan) canScanKeyRange() bool {
 	g, driver := p.graph, p.joins.driver
 	if !g.query.IsGrouped || g.needsDistinct || g.usage.isRepeated || g.avoidsBuffers || len(p.alternatives) > 0 || driver == nil || driver.path == nil {
 		return false
 	}
+	if p.joins.score.isUseful() && (g.isPage() || g.usage.orderedDemand > 0 || len(g.query.Having) > 0 || p.rowCount > maxKeyRangeGroupCount ||
+		slices.ContainsFunc(g.query.Aggregates, func(call plan.AggregateCall) bool { return call.Distinct || call.Function.GetPartialName() == "" })) {
+		return false
+	}
 	key := driver.path.table.ListPrimaryKey()
 	return driver.path.needsFetch && driver.path.entryCount >= minKeyRangeEntryCount && hasStatistics(driver.path.table) &&
-		len(key) == 1 && key[0].Type().IsInteger() && !p.joins.score.isUseful() &&
+		len(key) == 1 && key[0].Type().IsInteger() &&
 		!p.hasChoice(func(choice *joinChoice) bool { return choice.isMerged }) && !g.query.IsVolatile()
 }
 
@@ -65,10 +71,9 @@ func (p *queryPlan) addKeyRangeScan() {
 	}
 	choice := g.listScanChoices(facts, primary, scans[index])[0]
 	choice.rowCount, choice.path.entryCount = driver.rowCount, driver.path.entryCount
-	scan := *p
-	scan.joins = p.joins.withDriver(choice)
+	scan := g.finishPlan(g.replaceDriver(p.joins, choice))
 	width := applyOperator(requireBuilt(expr.NewCast(high, types.Numeric, expr.Implicit)), "-", low)
-	p.keyRange = &keyRangeScan{bounds: bounds, scan: &scan, isDense: applyOperator(width, "<", applyOperator(newCount(maxKeysPerEntry), "*", count))}
+	p.keyRange = &keyRangeScan{bounds: bounds, scan: scan, isDense: applyOperator(width, "<", applyOperator(newCount(maxKeysPerEntry), "*", count))}
 	if !p.ordering.isSingleRow() {
 		p.ordering = newSortedOrdering(g.query.Order)
 	}
@@ -102,16 +107,12 @@ func (g *joinGraph) newKeyBoundsQuery(driver *joinChoice, conditions []expr.Expr
 	return query, low, high, count
 }
 
-// withDriver returns a copy of the join order in which choice replaces the driver.
-func (s *joinState) withDriver(choice *joinChoice) *joinState {
-	result := *s
-	result.driver = choice
-	if s.choice == s.driver {
-		result.choice = choice
-	} else {
-		result.previous = s.previous.withDriver(choice)
+// replaceDriver returns the join order of state with choice as its driver.
+func (g *joinGraph) replaceDriver(state *joinState, choice *joinChoice) *joinState {
+	if state.choice == state.driver {
+		return g.applyChoice(state.previous, choice)
 	}
-	return &result
+	return g.applyChoice(g.replaceDriver(state.previous, choice), state.choice)
 }
 
 func (p *pipeline) emitKeyRangeScan(best *queryPlan) {

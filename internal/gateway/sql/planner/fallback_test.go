@@ -1,0 +1,26 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+func TestSortHasAFallbackThatStreams(t *testing.T) {
+	for _, text := range []string{
+		"SELECT * FROM orders WHERE customer_id = $1 ORDER BY id",
+		"SELECT * FROM orders WHERE customer_id = (SELECT 7) ORDER BY id",
+		"SELECT * FROM orders WHERE customer_id = (SELECT max(id) FROM customers) ORDER BY id",
+		"SELECT id FROM orders WHERE customer_id = (SELECT customer_id FROM orders WHERE id = $1) ORDER BY id",
+		"SELECT * FROM orders WHERE customer_id = (SELECT id FROM customers WHERE name = $1) ORDER BY id",
+		"SELECT * FROM orders WHERE customer_id = (SELECT id FROM customers WHERE name = $1 LIMIT 1) ORDER BY id",
+	} {
+		statement, err := buildStatement(loadCatalog(t), text)
+		require.NoError(t, err, text)
+		step, hasBranches := statement.Plan.Steps[0].(*plan.Alternatives)
+		assert.True(t, hasBranches && step.FallbackCount == 1, text)
+	}
+}
