@@ -28,6 +28,8 @@ type task struct {
 	rows                    rowBuffer
 	heldBytes, emittedCount int
 	err                     error
+	// roundTripCount replaces that of the query while the task runs, since it waits for no other task's replies.
+	roundTripCount int
 }
 
 // concurrentExpand runs an expansion on many input rows at once, and emits their rows in input order.
@@ -69,8 +71,12 @@ func (c *concurrentExpand) open(demand demand) {
 }
 
 func (c *concurrentExpand) next(isRequired bool) (event, error) {
+	q := c.query
+	if !q.isConcurrent {
+		q.passNumber++
+	}
 	e, err := c.advance(isRequired)
-	if q := c.query; q.hasSharedBatch && !q.isConcurrent {
+	if q.hasSharedBatch && !q.isConcurrent {
 		q.startSharedBatches()
 	}
 	return e, err
@@ -159,7 +165,10 @@ func (c *concurrentExpand) pullTask(t *task, isRequired bool) bool {
 	wasConcurrent := q.isConcurrent
 	q.isConcurrent = wasConcurrent || c.rowTaskCount > 1
 	e, err := eventPending, q.countWork()
-	if err == nil && t.expansion == nil {
+	outerRoundTripCount := q.roundTripCount
+	if t.expansion != nil {
+		q.roundTripCount = t.roundTripCount
+	} else if err == nil {
 		err = c.startTask(t)
 	}
 	if err == nil {
@@ -169,6 +178,8 @@ func (c *concurrentExpand) pullTask(t *task, isRequired bool) bool {
 		c.stopTask(t)
 		t.isFinished, t.err = true, err
 	}
+	t.roundTripCount = q.roundTripCount
+	q.roundTripCount = max(q.roundTripCount, outerRoundTripCount)
 	q.isConcurrent = wasConcurrent
 	return err == nil && e == eventRow
 }

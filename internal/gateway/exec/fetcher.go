@@ -136,9 +136,7 @@ func (f *fetcher) getSinglePageBytes(p *page, sizer *pageSizer) int {
 // page is ready, done, or unrequested again.
 func (f *fetcher) poll(requested *position) (done bool, err error) {
 	p := requested.page
-	if p.batch.isStarted {
-		done, err = p.batch.Poll()
-	}
+	done, err = p.batch.pollOncePerPass()
 	if !done || err != nil {
 		f.query.awaitedPage = p
 		return false, err
@@ -185,7 +183,7 @@ func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	q.receivedBytes += dataBytes
 	stats := b.Stats()
 	if stats.Requests > 0 {
-		q.roundTripCount = max(q.roundTripCount, b.roundTripNumber)
+		q.roundTripCount = max(q.roundTripCount, p.roundTripNumber)
 	}
 	if p.meter != nil {
 		// A shared batch does not tell which of its pages examined the keys.

@@ -31,6 +31,8 @@ type page struct {
 	// meter, unless it is nil, is charged with chargedKeyCount keys until the reply tells the real number.
 	meter           *keyMeter
 	chargedKeyCount int
+	// roundTripNumber is 1 + the roundTripCount of the query, or of its task, when it was requested.
+	roundTripNumber int
 }
 
 // batch is one kv batch. It has one page, or the pages that concurrent tasks request between two waits (I26).
@@ -44,8 +46,8 @@ type batch struct {
 	expectedKeyCount int
 	// unusedBytes sums the caps of the settled pages less their replies.
 	unsettledPageCount, unusedBytes int
-	// roundTripNumber is 1 + the highest number among the batches that had completed when it started.
-	roundTripNumber int
+	// pendingPassNumber is that of the last pass in which a task found the batch incomplete.
+	pendingPassNumber int
 }
 
 // freeList keeps values for reuse.
@@ -136,8 +138,22 @@ func (f *fetcher) getBatch(itemCount int, isShared bool) *batch {
 }
 
 func (b *batch) start() {
-	b.isStarted, b.roundTripNumber = true, b.fetcher.query.roundTripCount+1
+	b.isStarted = true
 	b.Start(b.options)
+}
+
+// pollOncePerPass gives all concurrent tasks of a pass the same answer. If the later ones saw a reply
+// that the earlier ones had missed, the two sets would send separate batches from then on.
+func (b *batch) pollOncePerPass() (done bool, err error) {
+	q := b.fetcher.query
+	if !b.isStarted || q.isConcurrent && b.pendingPassNumber == q.passNumber {
+		return false, nil
+	}
+	done, err = b.Poll()
+	if !done && q.isConcurrent {
+		b.pendingPassNumber = q.passNumber
+	}
+	return done, err
 }
 
 // startSharedBatches sends what concurrent tasks have requested.
@@ -155,6 +171,7 @@ func (q *Query) startSharedBatches() {
 // most of its points once.
 func (f *fetcher) addItems(p *page, sizer *pageSizer) {
 	b := p.batch
+	p.roundTripNumber = f.query.roundTripCount + 1
 	for index, member := range p.positions {
 		member.state, member.page = positionRequested, p
 		if member.end != nil {

@@ -60,13 +60,15 @@ type Query struct {
 	// isConcurrent is set while one of several tasks runs. hasSharedBatch reports that such a task has
 	// requested a page that is not sent yet.
 	isConcurrent, hasSharedBatch bool
+	// passNumber counts the passes over such tasks.
+	passNumber int
 	// meter is that of the competing branch that is running, or nil.
 	meter *keyMeter
 	// awaitedPage is the last page that was found to be in flight, or nil.
 	awaitedPage *page
 
 	// keyCount is the number of keys that stores have examined, and roundTripCount the length of the longest
-	// chain of batches of which each started after the one before had completed.
+	// chain of pages of which each was requested after the one before had completed, other than in a sibling task.
 	keyCount, roundTripCount int
 	planChangeCount          int
 	longestWait              time.Duration
