@@ -58,7 +58,7 @@ gateway alone takes 2 µs there, and encoding text most of the stores' time.
 
 ## Machines of different speeds
 
-On lent one-core machines the first version idled for over a minute at a barrier, since machines differ by a factor of two. Now the
+On one-core virtual machines the first version idled for over a minute at a barrier, since machines differ by a factor of two. Now the
 shop's drivers claim parts, its tables overlap, and an idle store builds another's partitions from the streamed runs. With one of six
 local machines held to 35% of a core, 30 million orders took 90 s instead of 118, and that machine did half as much as each other one.
 The three changes were measured only together, in one run each.

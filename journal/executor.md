@@ -30,7 +30,7 @@ when it reaches the head, so such groups cost a round trip each.
 ## Sizing reads under LIMIT
 
 The first design passed a row count up the chain before every pull, with a learned selectivity per filter. The factors
-compounded across stages. The kept design has one bit, urgent or speculative, and each lookup learns a single factor:
+compounded across stages. The kept design has one bit, required or speculative, and each lookup learns a single factor:
 times 1.2 if an execution needed a second page, and a little less than 1 if not.
 
 That second factor was 0.98, so each lookup fell short in one execution of ten. On 300 machines, where a round trip took

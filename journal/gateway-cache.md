@@ -28,7 +28,7 @@ began right after the load, while the stores were still busy.
 
 ## What failed
 
-- **Admission at the third miss, from the start, in 64 MiB.** An entry displaces nothing while the cache has room, so this only delayed the
+- **Admission at the third miss, from the start, in 64 MiB.** An entry displaces nothing while the cache has free capacity, so this only delayed the
   gain. Now every miss is admitted until the cache is full, and the default is 512 MiB.
 - **One lock for insertions**, on the guess that they are rare. With free admission they are not, and cache misses and page faults happened
   under the lock. Commits took the same lock, so snapshots queued behind it. `peak` at 20,000 reads/s had a p50 of 117 and 473 ms and took 409 and 385 µs;

@@ -37,7 +37,7 @@ A client that holds more than 128 busy connections per gateway core looks like o
 | 512 MiB | Also refuse, above 7/8 of the pool, a query that is about to wait for its client | 556 | All answered, p99 4.7 ms | 425 MiB |
 | 2 GiB | The same | 1,000 | All answered, p99 4.2 ms | 915 MiB |
 
-The wrong guess was that limiting read-ahead leaves room for pages. The shares that admission guarantees to each export,
+The wrong guess was that limiting read-ahead leaves memory for pages. The shares that admission guarantees to each export,
 about 300 KB, filled the other half. Other changes to the accounting landed between the first two rows.
 
 Parsing was uncounted too: a 3.3 MB `INSERT` of 100,000 rows took the process to 289 MiB. Long query strings now reserve an

@@ -51,7 +51,7 @@ carries, and even on a fast one the burst takes 7 ms, which every request pays. 
 compare the options. Three were kept:
 
 - **A write budget per flush, earliest deadline first.** Fixed quarters of the stores were measured, but a budget needs no
-  threshold for "wide", and a write for an urgent request also carries that store's other requests. Up to 96 stores nothing rotates.
+  threshold for "wide", and a write for a required request also carries that store's other requests. Up to 96 stores nothing rotates.
 - **Narrow batches first.** An index scan needs one store, so it need not wait for a rotation.
 - **A window of three flushes.** The replies pace a gateway whose link cannot carry the ceiling, which fell from 12,500 to 10,000 writes a second.
 

@@ -14,7 +14,7 @@ reply, sent and decoded only to be counted.
 | A store may combine entries of an ordinary span reply | Chosen. |
 
 A reply holds the first entry of each group as usual, followed by the partial result of the later ones. A store that
-lacks room, meets a large value or is one version behind just sends entries. So the rules for progress, caps and retries
+lacks capacity, meets a large value or is one version behind just sends entries. So the rules for progress, caps and retries
 did not change, and the rows keep their order. The group key is every column that a later step reads, so the same
 mechanism serves `DISTINCT`, `FILTER`, `count(DISTINCT x)`, sums of expressions, and joins before the aggregate.
 

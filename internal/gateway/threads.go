@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -81,14 +83,8 @@ func adaptProcessorCount(ctx context.Context) {
 	defer runtime.GOMAXPROCS(maxCount)
 	controller := processorController{count: maxCount, maxCount: maxCount}
 	latencies := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	ticker := time.NewTicker(processorSampleInterval)
-	defer ticker.Stop()
-	for previous := takeLoadSample(latencies); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	previous := takeLoadSample(latencies)
+	for range wait.Tick(ctx, processorSampleInterval) {
 		current := takeLoadSample(latencies)
 		busyCoreCount := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time))
 		meanDelaySeconds := (current.delaySeconds - previous.delaySeconds) / float64(max(current.delayCount-previous.delayCount, 1))

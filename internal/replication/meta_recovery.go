@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -48,9 +49,7 @@ func (h *Host) superviseMetaGroup(replica *Replica) {
 			leaderlessSince = time.Now()
 			continue
 		}
-		select {
-		case <-time.After(time.Duration(h.self.ID)*recoveryStagger + rand.N(recoveryStagger)):
-		case <-h.ctx.Done():
+		if wait.Sleep(h.ctx, time.Duration(h.self.ID)*recoveryStagger+rand.N(recoveryStagger)) != nil {
 			return
 		}
 		err := recovery.attempt(time.Since(leaderlessSince))

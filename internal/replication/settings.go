@@ -5,6 +5,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+
+	"ordex.invalid/ordex.git/internal/base/node"
 )
 
 const (
@@ -29,20 +31,9 @@ type Settings struct {
 
 // RegisterFlags registers the settings as flags.
 func (s *Settings) RegisterFlags(flags *pflag.FlagSet) {
-	registerSizeFlag(flags, &s.SegmentBytes, minSegmentBytes, "log-segment-size",
+	node.RegisterBoundedSizeFlag(flags, &s.SegmentBytes, "log-segment-size", minSegmentBytes, maxSettingBytes,
 		fmt.Sprintf("`size` of a replication log file, of which %d are kept (default: %s in a store, %s in meta)",
 			retainedSegmentCount, humanize.IBytes(storeSegmentBytes), humanize.IBytes(metaSegmentBytes)))
-	registerSizeFlag(flags, &s.SnapshotBytesPerSecond, minSnapshotBytesPerSecond, "replica-copy-rate",
+	node.RegisterBoundedSizeFlag(flags, &s.SnapshotBytesPerSecond, "replica-copy-rate", minSnapshotBytesPerSecond, maxSettingBytes,
 		fmt.Sprintf("`size` per second at which this process sends data to new replicas (default: %s)", humanize.IBytes(defaultSnapshotBytesPerSecond)))
-}
-
-func registerSizeFlag(flags *pflag.FlagSet, destination *uint32, minBytes uint64, name, usage string) {
-	flags.Func(name, usage, func(text string) error {
-		size, err := humanize.ParseBytes(text)
-		if err != nil || size < minBytes || size > maxSettingBytes {
-			return fmt.Errorf("expected a size from %s to %s", humanize.IBytes(minBytes), humanize.IBytes(maxSettingBytes))
-		}
-		*destination = uint32(size)
-		return nil
-	})
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	minMemoryLimitBytes = 128 << 20
-	// defaultLimitPercent of the machine's memory leaves room for the kernel's sockets and file buffers.
+	// defaultLimitPercent of the machine's memory leaves the rest for the kernel's sockets and file buffers.
 	defaultLimitPercent = 80
 	// unmanagedBytes is set aside for the binary and the allocator of Pebble.
 	unmanagedBytes = 40 << 20
@@ -65,7 +65,7 @@ func getBlockCacheBytes(cacheBytes int64) int64 {
 func (m memoryPlan) getReadBufferBytes() int64 { return m.heapBytes / 3 }
 
 // limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
-// objects alone come close to that, it leaves them room, since collecting without pause would free nothing.
+// objects alone come close to that, it raises the limit, since collecting without pause would free nothing.
 func (m memoryPlan) limitHeap(ctx context.Context) {
 	limitBytes := m.heapBytes
 	previousLimitBytes := debug.SetMemoryLimit(limitBytes)

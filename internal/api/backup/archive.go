@@ -40,7 +40,7 @@ const (
 
 // Archive is a backup location.
 type Archive struct {
-	// Pause is called between the chunks of a checksum, so that more urgent work can run.
+	// Pause is called between the chunks of a checksum, so that higher-priority work can run.
 	Pause func()
 
 	address string

@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"ordex.invalid/ordex.git/internal/base/filesync"
 )
 
 // directory is the Location at a path.
@@ -40,7 +43,7 @@ func (d directory) Write(_ context.Context, name string, content []byte) error {
 	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(parent)); err != nil {
 		return err
 	}
-	return syncDirectory(parent)
+	return filesync.SyncDirectory(vfs.Default, parent)
 }
 
 // createDirectory durably creates path and its missing parents.
@@ -54,15 +57,7 @@ func createDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return filesync.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func (d directory) List(_ context.Context, name string) (names []string, err error) {

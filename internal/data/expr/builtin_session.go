@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"context"
 	"math"
 	"strings"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -74,11 +74,9 @@ func getSetting(ctx *Context, values arguments) (types.Datum, error) {
 
 func sleepSeconds(ctx *Context, values arguments) (types.Datum, error) {
 	if seconds := values[0].Float(); seconds > 0 {
-		statement := ctx.Session.GetStatementContext()
-		select {
-		case <-time.After(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))):
-		case <-statement.Done():
-			return types.Null, context.Cause(statement)
+		duration := time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))
+		if err := wait.Sleep(ctx.Session.GetStatementContext(), duration); err != nil {
+			return types.Null, err
 		}
 	}
 	return types.NewText(""), nil

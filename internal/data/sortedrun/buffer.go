@@ -43,7 +43,7 @@ type item struct {
 
 // Buffer holds entries outside the Go heap, where they cause neither collections nor copies as they grow.
 type Buffer struct {
-	// Pause, unless nil, is called after every thousand steps of Sort and All, so that more urgent work can run.
+	// Pause, unless nil, is called after every thousand steps of Sort and All, so that higher-priority work can run.
 	Pause func()
 
 	limitBytes     int

@@ -14,7 +14,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
-	"ordex.invalid/ordex.git/internal/gateway/sql/session"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 const (
@@ -46,9 +46,9 @@ func (c *connection) startUp() error {
 		return err
 	}
 	c.output.writeEncoded(&pgproto3.AuthenticationOk{})
-	if database := cmp.Or(parameters["database"], parameters["user"]); database != session.DatabaseName {
+	if database := cmp.Or(parameters["database"], parameters["user"]); database != catalog.DatabaseName {
 		return sqlerror.Newf(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, database).
-			WithHint(`The only database is "` + session.DatabaseName + `".`)
+			WithHint(`The only database is "` + catalog.DatabaseName + `".`)
 	}
 	settings, err := parseStartupSettings(parameters)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/filesync"
 	"ordex.invalid/ordex.git/internal/meta/advisory"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -233,9 +234,5 @@ func (m *Machine) writeCheckpoint(path string, data []byte) error {
 	if err := m.fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	directory, err := m.fileSystem.OpenDir(m.fileSystem.PathDir(m.checkpointPath))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesync.SyncDirectory(m.fileSystem, m.fileSystem.PathDir(m.checkpointPath))
 }

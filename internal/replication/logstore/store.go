@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ordex.invalid/ordex.git/internal/base/filesync"
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
@@ -172,7 +173,7 @@ func (s *Store) addSegment(number, previousLength uint32) error {
 	if err := s.fileSystem.Rename(temporaryPath, s.getSegmentPath(number)); err != nil {
 		return err
 	}
-	if err := s.syncDirectory(s.directory); err != nil {
+	if err := filesync.SyncDirectory(s.fileSystem, s.directory); err != nil {
 		return err
 	}
 	if _, err := s.openSegment(number); err != nil {
@@ -191,24 +192,16 @@ func (s *Store) bufferGroupRecords() {
 	}
 }
 
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // syncDirectoryAndAncestors makes every name on the path to the segments durable, and their siblings too.
 // A process may have stopped between creating or renaming one and syncing its directory.
 func (s *Store) syncDirectoryAndAncestors() error {
-	if err := s.syncDirectory(s.directory); err != nil {
+	if err := filesync.SyncDirectory(s.fileSystem, s.directory); err != nil {
 		return err
 	}
 	path, err := filepath.Abs(s.directory)
 	for err == nil && path != filepath.Dir(path) {
 		path = filepath.Dir(path)
-		err = s.syncDirectory(path)
+		err = filesync.SyncDirectory(s.fileSystem, path)
 	}
 	// This process has created nothing in or above a directory that is foreign or read-only.
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
@@ -299,7 +292,7 @@ func (s *Store) DeleteOldestSegment(durableIndexes map[uint32]uint64) error {
 	s.segments = slices.Delete(s.segments, 0, 1)
 	s.segmentsMutex.Unlock()
 	// The directory is synced so that a crash cannot leave a gap between segments.
-	return errors.Join(oldest.file.Close(), s.fileSystem.Remove(oldest.path), s.syncDirectory(s.directory))
+	return errors.Join(oldest.file.Close(), s.fileSystem.Remove(oldest.path), filesync.SyncDirectory(s.fileSystem, s.directory))
 }
 
 // Close releases the files. It does not sync.

@@ -33,6 +33,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -227,10 +228,8 @@ func (db *DB) WaitForCapacity(ctx context.Context) error {
 	db.pacer.waitingWriterCount.Add(1)
 	defer db.pacer.waitingWriterCount.Add(-1)
 	for limit := db.scheduler.getThrottleSublevels(); db.isBacklogged(limit); {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(throttleInterval):
+		if err := wait.Sleep(ctx, throttleInterval); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,11 +1,12 @@
 package disk
 
 import (
-	"errors"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex.invalid/ordex.git/internal/base/filesync"
 )
 
 // pacedFS paces the tables that flushes and compactions write, on any number of cores.
@@ -17,7 +18,7 @@ type pacedFS struct {
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble syncs its directory only after it has created both a manifest and the marker that names it.
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+		if err := filesync.SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
@@ -29,14 +30,6 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		file = &spaceCheckingFile{File: file, db: fs.db, isCompaction: category == compactionCategory}
 	}
 	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 type pacedFile struct {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"ordex.invalid/ordex.git/internal/base/filesync"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -65,11 +66,8 @@ func (d *Directory) openHandle() error {
 	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	parent, err := d.fileSystem.OpenDir(d.fileSystem.PathDir(d.path))
+	err := filesync.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path))
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
 		return err
 	}
 	d.handle, err = d.fileSystem.OpenDir(d.path)

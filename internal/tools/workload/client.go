@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -33,14 +32,6 @@ func connect(ctx context.Context, dsn string) (*pgconn.PgConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	return pgconn.ConnectConfig(ctx, config)
-}
-
-// getSQLState returns the code of a server's error, and "" for any other error.
-func getSQLState(err error) string {
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return serverError.Code
-	}
-	return ""
 }
 
 // argument is a parameter value: text, or else an integer or a time in Unix microseconds.

@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -184,7 +185,7 @@ func (f exportFixture) testPausedGroup(t *testing.T) {
 		store.Resume()
 	}
 	if err := <-exportErrors; err != nil {
-		require.Equal(t, "58000", getSQLState(err), err)
+		require.Equal(t, "58000", sqlclient.GetSQLState(err), err)
 	}
 }
 
@@ -218,7 +219,7 @@ func (f exportFixture) testStalledClients(t *testing.T) {
 		exports.Go(func() {
 			markAnswered := sync.OnceFunc(func() { answeredCount.Add(1) })
 			_, err := runExport(ctx, s, f.dsns[0], ExportOptions{Client: StalledClient, OnProgress: func(int64) { markAnswered() }})
-			if getSQLState(err) != "53000" && ctx.Err() == nil {
+			if sqlclient.GetSQLState(err) != "53000" && ctx.Err() == nil {
 				t.Error(err)
 				cancel()
 			}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -78,7 +79,8 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 		return LoadResult{}, err
 	}
 	_, err = queryRows(ctx, session.connection, "SHOW ordex.query_memory_budget")
-	if l.isOrdex = err == nil; err != nil && getSQLState(err) != pgerrcode.UndefinedObject {
+	l.isOrdex = err == nil
+	if err != nil && sqlclient.GetSQLState(err) != pgerrcode.UndefinedObject {
 		return LoadResult{}, err
 	}
 	stored, err := session.prepareSchema(ctx)
@@ -248,7 +250,7 @@ func (s *loadSession) hasTable(ctx context.Context, name string) (bool, error) {
 		_, err := queryRows(ctx, s.connection, "SELECT 1 FROM "+name+" LIMIT 1")
 		return err
 	})
-	if getSQLState(err) == pgerrcode.UndefinedTable {
+	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedTable {
 		return false, nil
 	}
 	return err == nil, err
@@ -269,7 +271,7 @@ func (s *loadSession) createRelations(ctx context.Context, includeIndexes bool) 
 func (s *loadSession) executeOnce(ctx context.Context, sql string) error {
 	return s.retry(ctx, sql, func() error {
 		_, err := queryRows(ctx, s.connection, sql)
-		if code := getSQLState(err); code == pgerrcode.DuplicateTable || code == pgerrcode.UniqueViolation {
+		if code := sqlclient.GetSQLState(err); code == pgerrcode.DuplicateTable || code == pgerrcode.UniqueViolation {
 			return nil
 		}
 		return err
@@ -322,7 +324,7 @@ func (s *loadSession) retry(ctx context.Context, description string, step func()
 // isTransient reports whether a retry may succeed. A unique violation means that an attempt of
 // unknown outcome committed after the probe.
 func isTransient(err error) bool {
-	code := getSQLState(err)
+	code := sqlclient.GetSQLState(err)
 	if code == "" {
 		return !errors.Is(err, errNoShop) && !errors.Is(err, errDataVersion) && !errors.Is(err, ErrWrongAnswer)
 	}

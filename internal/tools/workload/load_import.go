@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/importer"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -68,7 +69,7 @@ func (l *loader) importTable(ctx context.Context, options importer.Options, sour
 	result, err := importer.Run(ctx, options, input)
 	l.rowCount.Add(result.SentRowCount)
 	l.retryCount.Add(result.RetryCount)
-	if getSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+	if sqlclient.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
 		// The other shards may have finished the table without this one.
 		if isLoaded, _ := l.isTableLoaded(ctx, source); isLoaded {
 			return nil

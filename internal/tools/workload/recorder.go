@@ -5,6 +5,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 // maxExampleCount bounds the wrong answers that a result quotes.
@@ -81,7 +83,7 @@ func (r *recorder) recordWrongAnswer(err error) {
 }
 
 func (r *recorder) recordError(err error) *ErrorResult {
-	class := getSQLState(err)
+	class := sqlclient.GetSQLState(err)
 	switch {
 	case class != "":
 	case errors.Is(err, ErrWrongAnswer):

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // clock measures time from the start of a run. It is monotonic, so a jump of the system clock
@@ -31,12 +33,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 		time.Sleep(duration)
 		return ctx.Err() == nil
 	}
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return wait.Sleep(ctx, duration) == nil
 }
 
 // schedule is a Poisson process of send times. Free connections claim them in order, so it acts

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -65,7 +66,7 @@ func (s *settings) isLoaded() bool {
 func readSettings(ctx context.Context, connection *pgconn.PgConn) (settings, error) {
 	result := settings{loadedShards: map[Shard]bool{}}
 	rows, err := queryRows(ctx, connection, "SELECT name, value FROM shop_settings")
-	if getSQLState(err) == pgerrcode.UndefinedTable || err == nil && len(rows) == 0 {
+	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedTable || err == nil && len(rows) == 0 {
 		return result, errNoShop
 	} else if err != nil {
 		return result, fmt.Errorf("read shop_settings: %w", err)

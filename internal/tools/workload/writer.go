@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -150,7 +151,7 @@ func (w *writer) queueStatements(c *client, write *write) (rowCount int64) {
 
 func (w *writer) recordOutcome(write *write, err error) {
 	state := write.state
-	if code := getSQLState(err); err != nil && (code == "" || code == pgerrcode.StatementCompletionUnknown) {
+	if code := sqlclient.GetSQLState(err); err != nil && (code == "" || code == pgerrcode.StatementCompletionUnknown) {
 		return // the order stays reserved
 	}
 	// A failed checkout or delete must have had no effect. The state before a failed update is not known.

@@ -13,7 +13,7 @@ import (
 const (
 	// bufferedWriteBytes is the size of a bufferedWrite.
 	bufferedWriteBytes = 40
-	// maxWriteBytes leaves room for one write in a request that is almost full.
+	// maxWriteBytes leaves capacity for one write in a request that is almost full.
 	maxWriteBytes = storepb.MaxWritesBytes - targetRequestBytes - 64
 )
 

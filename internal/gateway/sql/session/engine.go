@@ -35,9 +35,8 @@ import (
 )
 
 const (
-	// UserName is the only user, and DatabaseName the only database.
-	UserName     = settings.UserName
-	DatabaseName = "ordex"
+	// UserName is the only user.
+	UserName = settings.UserName
 	// MaxOutputBytes is the most output that a Client buffers before it blocks.
 	MaxOutputBytes = 32 << 10
 	// NoRowCount is the row count of a command whose tag has none.

@@ -15,7 +15,7 @@ import (
 type functionHost struct{ *components }
 
 func (functionHost) GetUser() string                          { return UserName }
-func (functionHost) GetDatabase() string                      { return DatabaseName }
+func (functionHost) GetDatabase() string                      { return catalog.DatabaseName }
 func (h functionHost) GetBackendPID() int32                   { return h.backend.ProcessID }
 func (h functionHost) GetStatementContext() context.Context   { return h.getContext() }
 func (h functionHost) GetSetting(name string) (string, error) { return h.settings.Current.Get(name) }
