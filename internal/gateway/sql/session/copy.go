@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 )
@@ -33,6 +34,9 @@ func getCopyQuery(node *pg.CopyStmt) *pg.Node {
 }
 
 func (p *portal) runCopy(prepared *preparedStatement, node *pg.CopyStmt) (err error) {
+	if err := catalog.CheckDatabase(node.Relation.GetCatalogname()); err != nil {
+		return err
+	}
 	switch {
 	case node.Filename != "":
 		return sqlerror.NewUnsupported("COPY with a file or program on the server").WithHint(`Use STDIN or STDOUT, or psql's \copy.`)

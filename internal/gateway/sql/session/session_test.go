@@ -32,6 +32,7 @@ func TestSessions(t *testing.T) {
 		"unsupported features are refused":         testRefusals,
 		"error positions count characters":         testErrorPosition,
 		"COPY names the line of a bad row":         testCopyLine,
+		"COPY refuses a table of another database": testCopyDatabase,
 		"EXPLAIN ANALYZE runs the statement":       testExplain,
 		"a restarted DECLARE keeps its parameters": testRestartedCursor,
 		"subqueries share their round trips":       testRoundTrips,
@@ -222,6 +223,15 @@ func testCopyLine(t *testing.T, client, _ *sqltest.Client) {
 		require.ErrorAs(t, err, &cause)
 		require.Equal(t, "COPY copied, "+test.expected, cause.Where, cause.Message)
 	}
+}
+
+func testCopyDatabase(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE qualified (id int PRIMARY KEY)")
+	_, err := client.CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY other.public.qualified FROM STDIN")
+	require.ErrorContains(t, err, "0A000")
+	_, err = client.CopyFrom(t.Context(), strings.NewReader("2\n"), "COPY ordex.public.qualified FROM STDIN")
+	require.NoError(t, err)
+	client.Expect("SELECT id FROM qualified", "2")
 }
 
 func testExplain(t *testing.T, client, _ *sqltest.Client) {
