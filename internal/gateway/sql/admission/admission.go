@@ -19,8 +19,8 @@ const (
 	// Under overload the concurrency starts at limit / floorDivisor, to get the latency back. It then rises
 	// while the latency stays within latencyTolerance of that at the floor, since latency that does not
 	// grow with concurrency is waiting and not queueing.
-	floorDivisor     = 4
-	latencyTolerance = 1.4
+	floorDivisor     = 8
+	latencyTolerance = 1.25
 	increaseFactor   = 1.15
 	decreaseFactor   = 0.75
 	// Refusals prolong the enforcement only above one per refusalRatio admissions.

@@ -69,7 +69,7 @@ func TestAdmission(t *testing.T) {
 	require.InDelta(t, 0.5, refusedFraction, 0.02, "the server stays busy")
 	require.Less(t, maxLatency, 18*time.Millisecond)
 
-	// This load needs three times the floor, but does not queue.
+	// This load needs six times the floor, but does not queue.
 	waitingLoad := simulatedLoad{duration: 2 * time.Second, waitTime: 15 * time.Millisecond}
 	g.run(waitingLoad)
 	requireNoRefusal(g, waitingLoad, "the enforcement ends with the overload")
