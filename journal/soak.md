@@ -68,3 +68,8 @@ benchmark. At `fde6128`, on 4 reserved cores at 4,000 reads/s, it had 6 and no d
 | 180 | SIGSTOP of another | 0 |
 | 210 | SIGCONT | 1: reads wait while it catches up |
 | 195, 198, 206, 226 | Other programs took up to one of the cores | 4 |
+
+## Disk use before segment files
+
+Three stores with `--cache-size 64MiB` ran `ordex workload run --mix update --rate 500` for 20 minutes. Their data stayed between 31 and
+62 MB without a trend, and RSS rose to 200 MB.

@@ -40,7 +40,7 @@ Checkouts of one stock row per second, through pgbench, one run on a busy machin
 | 16 | 41 | 108 | 722 |
 | 256 | 13 | 90 | 272 |
 
-On an idle machine Ordex stays 5 to 8 times below PostgreSQL ([figures](../docs/transactions.md#cost-of-small-transactions)). A turn is
+On an idle machine Ordex stays 5 to 8 times below PostgreSQL ([figures](../docs/internals/commits.md#cost-of-small-transactions)). A turn is
 a snapshot, a read and two replicated `fsync`s, against one local `fsync`. Committing several queued updates of a row together is untried.
 
 ## CPU of small transactions
@@ -48,6 +48,18 @@ a snapshot, a read and two replicated `fsync`s, against one local `fsync`. Commi
 The cost is per round of Raft, not per transaction: a checkout takes 5.3 to 5.8 times PostgreSQL's CPU with 8 clients, 1.6 to 1.8 with 64,
 and 0.9 with 256. A snapshot per statement made an interactive checkout up to a fifth dearer than in the first release. In a store, 27% of the time
 inserts into the memtable and 15% syncs the log.
+
+Ranges of three runs of `ordex bench writes --reference-binary FIRST_RELEASE`:
+
+| Server CPU per commit, µs | Clients | Ordex | First release |
+| --- | --: | --: | --: |
+| Checkout | 8 | 1,860–2,190 | 1,500–2,040 |
+| | 64 | 675–823 | 572–680 |
+| | 256 | 417–529 | 429–469 |
+| Pipelined checkout | 64 | 503–593 | 625–661 |
+| | 256 | 373–458 | 341–375 |
+| Update of a random row | 64 | 295–393 | 207–268 |
+| | 256 | 137–189 | 174–192 |
 
 - Kept: a group remembers recent commit timestamps in hashed slots, so most conflict checks read nothing. A pipelined `INSERT` needs no second snapshot.
 - Rejected: no snapshot for a lone `INSERT`. It could miss a schema change that another gateway had acknowledged.

@@ -2,7 +2,7 @@
 //
 // A key is a big-endian index ID followed by columns. Two properties carry the rest of the system:
 // the byte order of keys is the SQL order of their columns, and a column's length can be found
-// without a schema, so a store can compute key prefixes. docs/formats.md specifies the bytes.
+// without a schema, so a store can compute key prefixes. docs/internals/formats.md specifies the bytes.
 package encoding
 
 import (

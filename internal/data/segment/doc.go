@@ -1,6 +1,6 @@
 // Package segment defines the immutable files that hold settled entries: sorted keys with one value
 // each, stored by column in checksummed pages. It needs no schema, and returns exactly the bytes that
-// it was given. docs/formats.md specifies the format.
+// it was given. docs/internals/formats.md specifies the format.
 //
 //	file    page, page, ..., footer
 //	page    stream count, stream, stream, ..., padding, row count, key stream count, CRC-32C

@@ -12,7 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
-// The kinds of a group's spaces. Package intents has more. docs/storage.md describes their contents.
+// The kinds of a group's spaces. Package intents has more. docs/internals/storage.md describes their contents.
 const (
 	// spaceRemainder has the versions written to outgoing spans: move ID, timestamp, key -> value.
 	spaceRemainder = 'd'

@@ -1,5 +1,5 @@
 // Package importer is the client of an import. It needs only a DSN: it drives the job with CALL
-// statements, and sends the sample and the parts with COPY. docs/import.md specifies that protocol.
+// statements, and sends the sample and the parts with COPY. docs/internals/import.md specifies that protocol.
 //
 // The client keeps no state. It asks the job what it still needs from this shard and sends that, so
 // starting, retrying and resuming are the same loop.
