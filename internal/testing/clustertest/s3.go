@@ -1,7 +1,6 @@
 package clustertest
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"syscall"
@@ -22,10 +21,7 @@ func StartS3(t *testing.T) (bucketURL, secretKey string) {
 	if _, err := exec.LookPath("minio"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("minio is not installed")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address := ReserveAddress(t)
 	command := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
 	command.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secret, "MINIO_UPDATE=off", "MINIO_BROWSER=off", "GOMAXPROCS=2",
