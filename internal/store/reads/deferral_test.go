@@ -19,6 +19,8 @@ func sendMixedBurst(t *testing.T, maxDelay time.Duration) (f *fixture, isRelease
 		file.Device = device.WrapFile(stalledFile{file.Device, isReleased})
 	}})
 	f.readItems(readwire.Header{}, buildPoint(29_000))
+	// The goroutine that wrote that reply may still be flushing its connection, and would send later replies too.
+	f.connect()
 	f.service.deferralDeadline.Store(int64(monotonic.Now() + maxDelay))
 	f.sendMessages(readwire.MethodRequest, f.buildRequest(readwire.Header{}, 0, buildPoint(0)), f.buildRequest(readwire.Header{}, 0, buildPoint(29_000)))
 	return f, isReleased

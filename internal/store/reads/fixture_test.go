@@ -164,6 +164,9 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		require.Zero(t, f.service.admission.deviceBytes.Load())
 		require.Empty(t, f.service.long.cancellations)
 	})
+	// With the default time limits, the length of a reply would depend on the machine's speed.
+	f.service.long.page.maxRunTime, f.service.long.bulk.maxRunTime = time.Hour, time.Hour
+	f.service.long.maxAdmittedTime = time.Hour
 	if options.configure != nil {
 		options.configure(f)
 	}

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxAdmittedTime ends a request that mostly waits for the device or for a core.
-	maxAdmittedTime = 500 * time.Millisecond
 	// unsentPollInterval separates the checks of a connection whose peer reads slowly.
 	unsentPollInterval = 2 * time.Millisecond
 	// A large entry is in memory up to largeEntryCopyCount times: read, decoded, in a span, in the reply, and unsent.
@@ -144,7 +142,7 @@ func (l *longRequest) yieldIfDue() (isExpired bool, err error) {
 		l.releaseCore()
 		err = l.acquireCore()
 	}
-	return l.runTime >= l.class.maxRunTime || l.sliceStartedAt.Sub(l.admittedAt) >= maxAdmittedTime, err
+	return l.runTime >= l.class.maxRunTime || l.sliceStartedAt.Sub(l.admittedAt) >= l.service.long.maxAdmittedTime, err
 }
 
 func (l *longRequest) readPages() error {

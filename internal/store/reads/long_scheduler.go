@@ -38,6 +38,8 @@ type longScheduler struct {
 	page, bulk requestClass
 	cores      *semaphore.Weighted
 	timeSlice  time.Duration
+	// maxAdmittedTime ends a request that mostly waits for the device or for a core.
+	maxAdmittedTime time.Duration
 	// yielder is nil if other cores poll the network.
 	yielder *yielder
 	// largeEntryMemory has largeEntryBytes.
@@ -56,6 +58,7 @@ func newLongScheduler(coreCount int, memoryBytes int64) (s *longScheduler, err e
 		bulk:             requestClass{semaphore.NewWeighted(admittedCount), 50 * time.Millisecond},
 		cores:            semaphore.NewWeighted(usedCoreCount),
 		timeSlice:        timeSlice,
+		maxAdmittedTime:  500 * time.Millisecond,
 		largeEntryMemory: semaphore.NewWeighted(memoryBytes / 2),
 		largeEntryBytes:  memoryBytes / 2,
 		cancellations:    map[requestKey]context.CancelFunc{},

@@ -42,7 +42,7 @@ func TestUncachedKeyCostsOneDeviceRead(t *testing.T) {
 }
 
 func TestSpansReadAhead(t *testing.T) {
-	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText, configure: func(f *fixture) { f.service.long.bulk.maxRunTime = time.Hour }})
+	f := newFixture(t, fixtureOptions{rowCount: 100_000, getText: getShortText})
 	getReadCount, getReadBytes := trackMetric(t, "device_reads_total", ""), trackMetric(t, "device_read_bytes_total", "")
 	for _, isReverse := range []bool{false, true} {
 		limited := buildSpan(1000, 90_000)
