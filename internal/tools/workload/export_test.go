@@ -46,6 +46,11 @@ func TestExportOnOrdex(t *testing.T) {
 		cluster.RoleMeta:    {"--disable-balancer"},
 		cluster.RoleGateway: {fmt.Sprintf("--memory-limit=%d", exportGatewayLimitBytes)},
 	}}
+	// A background sample of a table takes more than an export's budget, at any moment, so the
+	// gateway whose heap is compared with that budget takes none.
+	options.GetProcessFlags = func(process cluster.ProcessInfo) []string {
+		return map[string][]string{"gateway-2": {"--disable-sampling"}}[process.Name]
+	}
 	f := exportFixture{Cluster: clustertest.Start(t, options)}.withGateway(0)
 	var err error
 	f.admin, err = admin.Open(f.ClientConfig)
