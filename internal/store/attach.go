@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ func (s *server) proposeWithFiles(ctx context.Context, groupID uint32, kind mvcc
 }
 
 // distributeFiles returns references to files once this store has them, and the other replicas have had their time.
+// It fails unless another voter has them: this store's copy may be damaged unnoticed, and an entry whose files no
+// follower can get would block the log for good.
 func (s *server) distributeFiles(ctx context.Context, groupID uint32, fetch *storepb.FetchFilesRequest) ([]*files.File, error) {
 	replica := s.host.GetReplica(groupID)
 	if replica == nil {
@@ -59,10 +62,13 @@ func (s *server) distributeFiles(ctx context.Context, groupID uint32, fetch *sto
 	}
 	followerContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	hasOtherVoter := slices.ContainsFunc(members[1:], func(member replication.Member) bool { return member.IsVoter })
 	followers := slices.DeleteFunc(members[1:], func(member replication.Member) bool { return !member.IsResponsive })
-	results := make(chan error, len(followers))
+	results := make(chan followerFetch, len(followers))
 	for _, follower := range followers {
-		go func() { results <- s.copier.RequestFetch(followerContext, follower.Node.Address, fetch) }()
+		go func() {
+			results <- followerFetch{follower.IsVoter, s.copier.RequestFetch(followerContext, follower.Node.Address, fetch)}
+		}()
 	}
 	fetched, err := s.copier.Fetch(ctx, fetch)
 	if err != nil {
@@ -72,10 +78,25 @@ func (s *server) distributeFiles(ctx context.Context, groupID uint32, fetch *sto
 	for _, file := range fetched {
 		timeout += time.Duration(file.Size()) * (time.Second / slowCopyBytesPerSecond)
 	}
+	needsCopy := hasOtherVoter && len(fetched) > 0
+	errs := []error{errors.New("no other voter has the files")}
 	for range followers {
-		if <-results == nil {
+		result := <-results
+		errs = append(errs, result.err)
+		if result.err == nil && (result.isVoter || !needsCopy) {
+			needsCopy = false
 			defer time.AfterFunc(timeout, cancel).Stop()
 		}
 	}
+	if needsCopy {
+		files.ReleaseAll(fetched)
+		return nil, errors.Join(errs...)
+	}
 	return fetched, nil
+}
+
+// followerFetch is the result of copying files to one follower.
+type followerFetch struct {
+	isVoter bool
+	err     error
 }
