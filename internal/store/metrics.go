@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
@@ -27,6 +28,8 @@ var (
 	pageCacheBytes    = newDescription("page_cache_bytes", "Size of the pages in the page cache.")
 	diskBytes         = newDescription("disk_bytes", "Size of the segment files and the delta, without the Raft log.")
 	segmentFiles      = newDescription("segment_files", "Segment files, each of which is kept open.")
+	listedFiles       = newDescription("listed_segment_files", "Segment files that hold rows of a replica.")
+	expiringFiles     = newDescription("expiring_segment_files", "Unused segment files that are deleted within a minute.")
 	readAmplification = newDescription("read_amplification", "Sorted runs that a read may have to search.")
 	compactionDebt    = newDescription("compaction_debt_bytes", "Bytes that compactions still have to rewrite.")
 	blockCacheHits    = newDescription("block_cache_hits_total", "Block reads that the block cache served.")
@@ -35,7 +38,7 @@ var (
 
 // registerStorageMetrics exports the metrics of db until the returned function is called. Only the
 // first store of a process is exported.
-func registerStorageMetrics(db *disk.DB, directory *files.Directory, caches reads.Caches) (unregister func()) {
+func registerStorageMetrics(db *disk.DB, engine *mvcc.Engine, directory *files.Directory, caches reads.Caches) (unregister func()) {
 	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		metrics, segments := db.GetMetrics(), directory.GetUsage()
 		output <- prometheus.MustNewConstMetric(pageCacheBytes, prometheus.GaugeValue, float64(caches.PageCache.GetUsedBytes()))
@@ -44,6 +47,8 @@ func registerStorageMetrics(db *disk.DB, directory *files.Directory, caches read
 		}
 		output <- prometheus.MustNewConstMetric(diskBytes, prometheus.GaugeValue, float64(metrics.DiskSpaceUsage())+float64(segments.DiskBytes))
 		output <- prometheus.MustNewConstMetric(segmentFiles, prometheus.GaugeValue, float64(segments.FileCount))
+		output <- prometheus.MustNewConstMetric(listedFiles, prometheus.GaugeValue, float64(len(engine.ListFiles())))
+		output <- prometheus.MustNewConstMetric(expiringFiles, prometheus.GaugeValue, float64(segments.ExpiringCount))
 		output <- prometheus.MustNewConstMetric(readAmplification, prometheus.GaugeValue, float64(metrics.ReadAmp()))
 		output <- prometheus.MustNewConstMetric(compactionDebt, prometheus.GaugeValue, float64(metrics.Compact.EstimatedDebt))
 		output <- prometheus.MustNewConstMetric(blockCacheHits, prometheus.CounterValue, float64(metrics.BlockCache.Hits))

@@ -149,7 +149,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 	s.copier.RegisterHandlers()
 	defer s.serveBulkJobs(ctx)()
 	s.node.Serve()
-	defer registerStorageMetrics(s.db, s.files, s.caches)()
+	defer registerStorageMetrics(s.db, s.engine, s.files, s.caches)()
 	slog.Info("store started", "store_id", s.identity.StoreID, "address", s.node.Address(), "zone", s.config.Zone)
 	if s.config.Ready != nil {
 		s.config.Ready()

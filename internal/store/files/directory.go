@@ -256,6 +256,8 @@ func (n *name) close() (err error) {
 type Usage struct {
 	FileCount, DamagedCount int
 	DiskBytes               int64
+	// ExpiringCount files have no reference, and are kept only for their grace period.
+	ExpiringCount int
 }
 
 // GetUsage returns the totals over all files.
@@ -266,6 +268,9 @@ func (d *Directory) GetUsage() (usage Usage) {
 		file := named.getCurrent()
 		usage.FileCount++
 		usage.DiskBytes += file.size
+		if named.referenceCount.Load() == 0 && time.Now().Before(named.retainUntil) {
+			usage.ExpiringCount++
+		}
 		if file.GetDamage() != nil {
 			usage.DamagedCount++
 		}

@@ -103,6 +103,9 @@ func recordError(event *history.Event, err error, expectedSQLStates []string) {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if isServerError {
 		event.SQLState = serverError.Code
+		if serverError.Detail != "" {
+			event.Error += ": " + serverError.Detail
+		}
 		if !slices.Contains(documentedSQLStates, event.SQLState) && !slices.Contains(expectedSQLStates, event.SQLState) {
 			event.AddViolation(history.Stability, "undocumented error: "+event.Error)
 		}

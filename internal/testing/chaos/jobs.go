@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
 	"ordex.invalid/ordex.git/internal/tools/backup"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
@@ -141,6 +143,24 @@ func (t *testbed) checkJobsEnded(ctx context.Context) error {
 	paths, err := filepath.Glob(filepath.Join(t.cluster.DataDirectory, "store-*", "runs", "*"))
 	if len(paths) > 0 {
 		return fmt.Errorf("the runs of ended jobs remain: %v", paths)
+	}
+	return err
+}
+
+// checkNoOrphanFiles fails while the directory of store has a segment file, whole or partial, that no replica
+// lists and that is not about to expire.
+func (t *testbed) checkNoOrphanFiles(ctx context.Context, store *cluster.Process) error {
+	if store.WasRemoved() {
+		return nil
+	}
+	metrics, err := t.cluster.FetchMetrics(ctx, store)
+	if err != nil {
+		return err
+	}
+	listedCount, expiringCount := int(metrics["ordex_store_listed_segment_files"]), int(metrics["ordex_store_expiring_segment_files"])
+	entries, err := os.ReadDir(filepath.Join(store.DataDirectory, "data", "segments"))
+	if len(entries) > listedCount+expiringCount {
+		return fmt.Errorf("%s has orphans among its %d segment files: %d are listed and %d expiring", store.Name, len(entries), listedCount, expiringCount)
 	}
 	return err
 }

@@ -55,7 +55,8 @@ type clientKind struct {
 
 var clientKinds = []clientKind{
 	{"reader", []action{pageAction, pageAction, pageAction, pageAction, mergeAction, versionsAction, probeBatchAction}, 20 * time.Millisecond, 2},
-	{"writer", []action{advanceAction, advanceLockedAction}, 40 * time.Millisecond, 2},
+	{"writer", []action{advanceAction}, 40 * time.Millisecond, 2},
+	{"locking_writer", []action{advanceLockedAction}, 40 * time.Millisecond, 1},
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"locker", []action{incrementGuardedAction}, 40 * time.Millisecond, 1},
 	{"referrer", []action{changeReferenceAction, changeReferenceAction, findOrphansAction}, 20 * time.Millisecond, 1},

@@ -10,11 +10,11 @@ import (
 
 // windowSizes holds the item count of each item stream, by stream ID. The short streams fit in
 // caches and take most of the traffic; the long ones make scans span many requests.
-var windowSizes = [...]int64{4, 4, 12, 12, 40, 40, 120, 120, 1000, 1000}
+var windowSizes = [...]int64{4, 4, 12, 12, 40, 40, 120, 120, 4, 4, 4, 12, 12, 12, 1000, 1000}
 
 const (
 	itemStreamCount  = int64(len(windowSizes))
-	shortStreamCount = 8
+	shortStreamCount = 14
 	// The counter stream has only its version, which single statements increment.
 	counterStream = itemStreamCount
 	// At version v, the bulk stream is the batchRowCount rows of batch v in chaos_batches.

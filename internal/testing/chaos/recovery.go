@@ -18,8 +18,8 @@ import (
 )
 
 // demandRecovery waits until every process is ready, every group has all its replicas, and the
-// gateways have released all query memory. Then it compares replicas, and indexes with rows.
-// It returns the number of range moves.
+// gateways have released all query memory. Then it compares replicas, and indexes with rows, and
+// waits until no orphan file is left. It returns the number of range moves.
 func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err error) {
 	err = waitUntil(ctx, history.Progress, func() error {
 		if err := t.cluster.WaitUntilReady(ctx, t.cluster.GetProcesses()...); err != nil {
@@ -40,6 +40,11 @@ func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err err
 	}
 	if err == nil {
 		err = t.checkConsistency(ctx)
+	}
+	for _, store := range t.cluster.Stores {
+		if err == nil {
+			err = waitUntil(ctx, history.Progress, func() error { return t.checkNoOrphanFiles(ctx, store) })
+		}
 	}
 	return moveCount, err
 }

@@ -102,8 +102,9 @@ func (r *Result) String() string {
 	if r.OutageFault != "" {
 		verdict = fmt.Sprintf("%s alone cost %.2f s: %s", r.OutageFault, r.OutageSeconds, verdict)
 	}
+	transactionCount := r.Actions[advanceAction.name][history.Succeeded] + r.Actions[advanceLockedAction.name][history.Succeeded]
 	fmt.Fprintf(&text, "seed %d: %.0f s of load, %d pages, %d transactions, recovered in %.1f s: %s", r.Seed, r.LoadSeconds,
-		r.Actions[pageAction.name][history.Succeeded], r.Actions[advanceAction.name][history.Succeeded], r.RecoverySeconds, verdict)
+		r.Actions[pageAction.name][history.Succeeded], transactionCount, r.RecoverySeconds, verdict)
 	shownCounts := map[history.Promise]int{}
 	for _, violation := range slices.SortedStableFunc(slices.Values(r.Violations), func(a, b history.Violation) int { return cmp.Compare(a.Promise, b.Promise) }) {
 		shownCounts[violation.Promise]++
