@@ -19,6 +19,10 @@ func (r *Replica) buildReport() *replicationpb.ReplicaReport {
 		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
 		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
 	}
+	if r.needsNewEpoch.Load() {
+		report.LeaderNodeId = 0
+		return report
+	}
 	if stale := r.stale.Load(); stale != nil {
 		report.StaleReplicaId, report.CopiedIndex = stale.replicaID, stale.copiedIndex
 	}

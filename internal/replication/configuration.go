@@ -30,6 +30,7 @@ type peerHealth struct {
 	isDisconnected atomic.Bool
 	hasSlowDisk    atomic.Bool
 	diskLevel      atomic.Uint32
+	headroomBytes  atomic.Uint64
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is

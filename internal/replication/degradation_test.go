@@ -101,3 +101,34 @@ func TestReplicaThatCannotCatchUpIsCopiedAgain(t *testing.T) {
 		full.usedPercent.Store(0)
 	})
 }
+
+func TestRestartedStoreRejoinsWhileAnotherRefusesItsSnapshot(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		full, late := followers[0], followers[1]
+		c.crash(full)
+		c.writeValues(1, 500)
+		time.Sleep(5 * time.Second)
+		full.disk.usedPercent.Store(96)
+		c.crash(leader, late)
+		c.start(leader, full)
+		time.Sleep(10 * time.Second)
+		c.start(late)
+		c.waitUntil(func() error { return c.write(1) })
+		full.disk.usedPercent.Store(0)
+	})
+}
+
+func TestLeaderKnowsTheLeastHeadroomOfLiveMembers(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		fullest := c.listFollowers(1)[0]
+		fullest.disk.usedPercent.Store(80)
+		time.Sleep(2 * time.Second)
+		expected := fullest.disk.getUsage().GetHeadroomBytes()
+		assert.Equal(t, expected, getReplica(c.findLeaderMachine(1), 1).GetHeadroomBytes())
+		c.crash(fullest)
+		time.Sleep(5 * time.Second)
+		assert.Greater(t, getReplica(c.findLeaderMachine(1), 1).GetHeadroomBytes(), expected)
+		c.start(fullest)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // diskLevel says how full a disk is. Higher is fuller.
@@ -29,6 +30,7 @@ func (h *Host) updateDiskLevel() {
 		return
 	}
 	usage, level := h.getDiskUsage(), diskHasSpace
+	h.headroomBytes.Store(usage.GetHeadroomBytes())
 	// A replica that has fallen behind catches up in a burst, which needs the whole reserve.
 	if usage.IsExhausted() || usage.IsAtReserve() && h.getDiskLevel() == diskExhausted {
 		level = diskExhausted
@@ -66,6 +68,39 @@ func (r *Replica) LacksSpace() bool {
 	return current.isRaftLeader() && fullCount > 0 && 2*(fullCount+silentCount) >= voterCount
 }
 
+// GetHeadroomBytes returns, on a leader, the least diskspace.Usage.GetHeadroomBytes of the group's responsive
+// members, or 0 if it is unknown.
+func (r *Replica) GetHeadroomBytes() uint64 {
+	leastBytes := r.host.headroomBytes.Load()
+	for _, follower := range r.getStatus().configuration.peers {
+		if headroomBytes := follower.headroomBytes.Load(); headroomBytes != 0 && r.host.isResponsive(follower) {
+			leastBytes = min(leastBytes, headroomBytes)
+		}
+	}
+	return leastBytes
+}
+
+// A follower logs at most these parts of its headroom at once and per tick, which is four times a leader's rate.
+const appendBurstShare, appendTickShare = 6, 10
+
+// admitAppendBytes reports whether the loop takes message. A follower that catches up could otherwise fill its disk
+// before a heartbeat tells the leader. The leader sends again what is dropped.
+func (h *Host) admitAppendBytes(message *raftpb.Message) bool {
+	var sizeBytes uint64
+	for _, entry := range message.GetEntries() {
+		sizeBytes += uint64(len(entry.GetData()))
+	}
+	headroomBytes := h.headroomBytes.Load()
+	if sizeBytes <= maxInlineApplyBytes || headroomBytes == 0 {
+		return true
+	}
+	if h.recentAppendBytes > headroomBytes/appendBurstShare {
+		return false
+	}
+	h.recentAppendBytes += sizeBytes
+	return true
+}
+
 // withholdsEntries reports whether the leader lets follower fall behind, rather than fill its disk and stop its process.
 func (m *member) withholdsEntries(follower *peer) bool {
 	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
@@ -98,8 +133,21 @@ func (m *member) cannotCatchUp(follower *peer) bool {
 	if follower.diskLevel.Load() == diskHasSpace || !m.host.isResponsive(follower) {
 		return false
 	}
+	return m.withholdsEntries(follower) || m.needsRefusedSnapshot(follower)
+}
+
+func (m *member) needsRefusedSnapshot(follower *peer) bool {
 	firstIndex, _ := m.log.FirstIndex()
-	return m.withholdsEntries(follower) || m.leading.refusingReplicaID == follower.replicaID && m.getMatchIndex(follower)+1 < firstIndex
+	return m.leading.refusingReplicaID == follower.replicaID && m.getMatchIndex(follower)+1 < firstIndex
+}
+
+// cannotAdmitJoiners reports whether a restarted replica waits for a commit that needs a follower whose snapshot
+// does not fit. That follower still answers heartbeats, so only a new epoch helps.
+func (m *member) cannotAdmitJoiners() bool {
+	if m.groupID == metaGroupID || len(m.leading.joiners) == 0 || !slices.ContainsFunc(m.configuration.peers, m.needsRefusedSnapshot) {
+		return false
+	}
+	return !m.configuration.hasQuorum(raft.None, func(other *peer) bool { return m.host.isResponsive(other) && !m.needsRefusedSnapshot(other) })
 }
 
 func (m *member) hasMoreSpace(follower *peer) bool {

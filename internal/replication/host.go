@@ -97,6 +97,7 @@ type Host struct {
 	diskSpeed        diskSpeed
 	getDiskUsage     func() diskspace.Usage
 	diskLevel        atomic.Uint32
+	headroomBytes    atomic.Uint64
 	diskWarnings     rate.Sometimes
 	snapshotWarnings rate.Sometimes
 	latency          latencyTracker

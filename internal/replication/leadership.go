@@ -69,6 +69,7 @@ func (m *member) establishLeadership() {
 func (m *member) endLeadership(ended *leadership) {
 	ended.cancel()
 	m.stale.Store(nil)
+	m.needsNewEpoch.Store(false)
 	m.reads.setTerm(0)
 	m.proposals.failAll(ErrOutcomeUnknown)
 	m.leaderContactTick.Store(m.host.tick.Load())
@@ -88,6 +89,7 @@ func (m *member) handleLeaderTick() {
 	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
 	m.handleRoundTick()
 	m.stale.Store(m.findStaleReplica())
+	m.needsNewEpoch.Store(m.cannotAdmitJoiners())
 	for _, follower := range m.configuration.peers {
 		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil && !m.withholdsEntries(follower)
 		if follower.hasLog.Swap(hasLog) != hasLog {

@@ -26,6 +26,8 @@ type loop struct {
 	deferral       syncDeferral
 	spacing        roundSpacing
 
+	// recentAppendBytes counts large appends, and decreases at each tick.
+	recentAppendBytes     uint64
 	isTruncating          bool
 	outgoingSnapshotCount int
 	incomingSnapshotCount int
@@ -99,12 +101,15 @@ func (h *Host) dispatchWork(current work) {
 		task()
 	}
 	for _, inbound := range current.messages {
-		inbound.replica.member.receiveMessage(inbound.source, inbound.message)
+		if h.admitAppendBytes(inbound.message) {
+			inbound.replica.member.receiveMessage(inbound.source, inbound.message)
+		}
 	}
 	if tick := h.tick.Load(); h.loopTick.Swap(tick) != tick {
 		for _, replica := range h.getReplicas() {
 			replica.member.handleTick()
 		}
+		h.recentAppendBytes -= min(h.recentAppendBytes, h.headroomBytes.Load()/appendTickShare)
 		h.startTruncation()
 	}
 }

@@ -95,7 +95,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load()
-		beat.diskLevel = r.host.getDiskLevel()
+		beat.diskLevel, beat.headroomBytes = r.host.getDiskLevel(), r.host.headroomBytes.Load()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.nodeID = current.leader.ID
@@ -116,6 +116,7 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	r.nodeID = follower.node.ID
 	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
 	follower.diskLevel.Store(ack.diskLevel)
+	follower.headroomBytes.Store(ack.headroomBytes)
 	follower.hasSlowDisk.Store(ack.hasSlowDisk)
 	if follower.isDisconnected.Swap(false) {
 		signal(r.host.reportNeeded)

@@ -24,6 +24,8 @@ type Replica struct {
 	// are reflected in status.
 	processedIndex atomic.Uint64
 	stale          atomic.Pointer[staleReplica]
+	// needsNewEpoch makes a leader report that it knows none, so that meta re-forms the group.
+	needsNewEpoch atomic.Bool
 
 	isDamaged atomic.Bool
 	idleness  idleness

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"time"
@@ -17,6 +18,8 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
+
+var errLacksSpace = errors.New("every quorum of the group has a disk at its reserve")
 
 // checkSpace refuses a file that would use the reserve (I24).
 func (s *server) checkSpace(byteCount int64) error {
@@ -34,11 +37,12 @@ func (s *server) canMerge(byteCount int64) bool {
 	return usage.AvailableBytes >= min(uint64(byteCount), usage.GetReserveBytes()/4)+usage.GetReserveBytes()/2
 }
 
-// getUsageForWrites counts the output of the next compaction as used, so that writes cannot take its space.
+// getUsageForWrites counts as used what accepted writes will still need, so that new ones cannot take that space.
 func (s *server) getUsageForWrites() diskspace.Usage {
 	usage := s.space.Get()
+	usage.AvailableBytes -= min(s.engine.EstimatePendingBytes(), usage.AvailableBytes)
 	if !usage.CanFit(2 * usage.GetReserveBytes()) {
-		usage.AvailableBytes -= min(s.db.GetLevel0Bytes(), usage.AvailableBytes)
+		usage.AvailableBytes -= min(s.db.EstimatePendingBytes(), usage.AvailableBytes)
 	}
 	return usage
 }

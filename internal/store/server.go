@@ -49,6 +49,7 @@ type server struct {
 	statuses *statusFetcher
 	host     *replication.Host
 	space    *diskspace.Monitor
+	limiter  diskspace.Limiter
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
 }

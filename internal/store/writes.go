@@ -100,6 +100,8 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
 	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
 	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
+	// A small prepare that exceeds the disk's rate waits like a large one.
+	isBulk = isBulk || kind == mvcc.CommandPrepare && !isYielding && !s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) && addsData(kind, request)
 	readsFiles := kind == mvcc.CommandPrepare && replica.IsLeader() && group.NeedsInsertCheck(findWrites(request))
 	if !isBulk && !isYielding && !readsFiles || !replica.IsLeader() {
 		replica.ProposeBuffered(command, appendReply, responder.Conn())
@@ -122,7 +124,12 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		case err != nil:
 			respond(replication.Position{}, nil, err)
 		case isBulk || isYielding:
-			respond(s.proposeBulk(context.Background(), replica, command))
+			position, result, err := s.proposeBulk(context.Background(), replica, command, addsData(kind, request))
+			if errors.Is(err, errLacksSpace) {
+				responder.Fail(newDiskFullError(groupID))
+				return
+			}
+			respond(position, result, err)
 		default:
 			replica.ProposeBuffered(command, appendReply, responder.Conn())
 		}
@@ -164,13 +171,18 @@ func findGroupID(request []byte) (uint32, error) {
 
 // proposeBulk logs a large command once compactions and the log have room for it. If they have none
 // within bulkWriteTimeout, it returns replication.ErrOverloaded.
-func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte) (replication.Position, []byte, error) {
+func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, needsSpace bool) (replication.Position, []byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
 	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
-		position, result, err := replica.Propose(ctx, command)
-		if !errors.Is(err, replication.ErrOverloaded) {
-			return position, result, err
+		if needsSpace && replica.LacksSpace() {
+			return replication.Position{}, nil, errLacksSpace
+		}
+		if !needsSpace || !replica.IsLeader() || s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) {
+			position, result, err := replica.Propose(ctx, command)
+			if !errors.Is(err, replication.ErrOverloaded) {
+				return position, result, err
+			}
 		}
 		time.Sleep(overloadRetryDelay)
 	}
@@ -198,7 +210,7 @@ func (s *server) propose(ctx context.Context, groupID uint32, kind mvcc.CommandK
 	if command := mvcc.EncodeCommand(kind, request); len(command) < bulkWriteBytes {
 		_, result, err = replica.Propose(ctx, command)
 	} else {
-		_, result, err = s.proposeBulk(ctx, replica, command)
+		_, result, err = s.proposeBulk(ctx, replica, command, false)
 	}
 	if err != nil {
 		return nil, err

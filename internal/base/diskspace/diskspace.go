@@ -24,6 +24,12 @@ func (u Usage) GetReserveBytes() uint64 {
 // are still written after writes have begun to be refused.
 func (u Usage) GetMaxWriteBytes() uint64 { return u.CapacityBytes / 256 }
 
+// GetHeadroomBytes returns the free space above half of the reserve, to which a Limiter ties the rate of writes.
+// It stops falling at the reserve, since a quorum of other disks may still have space.
+func (u Usage) GetHeadroomBytes() uint64 {
+	return max(u.AvailableBytes, u.GetReserveBytes()) - u.GetReserveBytes()/2
+}
+
 // CanFit reports whether the reserve is intact after sizeBytes more are written.
 func (u Usage) CanFit(sizeBytes uint64) bool {
 	return u.CapacityBytes == 0 || u.AvailableBytes >= sizeBytes+u.GetReserveBytes()

@@ -115,7 +115,7 @@ func (r recovery) execute(ctx context.Context) (hasFormed bool, problem error) {
 	directory := r.config.Directory
 	responses := coordinator.Inspect(ctx, groupID, directory.GetRequiredPosition(groupID), r.candidates)
 	survey := replication.SurveyGroup(responses, r.record.GetEpoch())
-	if survey.HasLeader || 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {
+	if survey.HasLeader && !isLeadershipDenied(responses) || 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {
 		return false, nil
 	}
 	voters, err := r.chooseVoters(responses)
@@ -137,6 +137,17 @@ func (r recovery) execute(ctx context.Context) (hasFormed bool, problem error) {
 		slog.Info("re-formed a group", "group", groupID, "epoch", fencedRecord.GetEpoch(), "required", required)
 	}
 	return true, nil
+}
+
+// isLeadershipDenied reports whether each node that a response names as the leader has answered that it knows none.
+func isLeadershipDenied(responses []replication.Response) bool {
+	knowsNoLeader := map[uint32]bool{0: true}
+	for _, response := range responses {
+		knowsNoLeader[response.Node.ID] = response.State.GetReport().GetLeaderNodeId() == 0
+	}
+	return !slices.ContainsFunc(responses, func(response replication.Response) bool {
+		return !knowsNoLeader[response.State.GetReport().GetLeaderNodeId()]
+	})
 }
 
 // chooseVoters returns the first of current and assigned in which a quorum answers.

@@ -100,5 +100,15 @@ func (db *DB) ReclaimSpace(ctx context.Context) error {
 	return nil
 }
 
-// GetLevel0Bytes returns the size of the flushed tables that have not been compacted yet.
-func (db *DB) GetLevel0Bytes() uint64 { return uint64(db.pebble.Metrics().Levels[0].TablesSize) }
+// EstimatePendingBytes returns the output of the flushes and compactions that are due.
+func (db *DB) EstimatePendingBytes() uint64 {
+	metrics := db.pebble.Metrics()
+	queuedBytes := metrics.MemTable.Size - min(metrics.MemTable.Size, db.options.MemTableSize)
+	return queuedBytes + uint64(metrics.Levels[0].TablesSize)
+}
+
+// EstimateSpaceBytes returns the approximate size of a space's files, or 0 if one is damaged.
+func (db *DB) EstimateSpaceBytes(space Space) uint64 {
+	size, _ := db.pebble.EstimateDiskUsage(space.appendRecordKey(nil, nil), Space{space.GroupID, space.Kind + 1}.appendRecordKey(nil, nil))
+	return size
+}

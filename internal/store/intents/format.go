@@ -45,6 +45,16 @@ func appendSpilledHeader(buffer []byte, transactionID uint64, kind storepb.Write
 	return append(appendTransactionName(buffer, transactionID), byte(kind))
 }
 
+// EstimatePendingBytes returns what the intents will still write to db. Those in memory may be written twice,
+// by a checkpoint and as versions.
+func (t *Table) EstimatePendingBytes(db *disk.DB) uint64 {
+	pendingBytes := 2 * uint64(t.GetMemoryBytes())
+	if t.HasSpilled() {
+		pendingBytes += db.EstimateSpaceBytes(t.getSpace(spaceSpilledPrepares))
+	}
+	return pendingBytes
+}
+
 // decodeSpilledIntent returns the owner's ID and the write of a version in spaceSpilledIntents or spaceSpilledLocks.
 func decodeSpilledIntent(version disk.Version) (uint64, storepb.Write) {
 	stored := version.Value

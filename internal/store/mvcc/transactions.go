@@ -22,6 +22,14 @@ func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*int
 	return transactions
 }
 
+// EstimatePendingBytes returns the disk space that the intents of all groups will still take.
+func (e *Engine) EstimatePendingBytes() (pendingBytes uint64) {
+	for _, group := range e.ListGroups() {
+		pendingBytes += group.intents.EstimatePendingBytes(e.db)
+	}
+	return pendingBytes
+}
+
 // GetResolveKind returns the kind with which to log a ResolveRequest now.
 func (g *Group) GetResolveKind() CommandKind {
 	if g != nil && g.intents.HasSpilled() {

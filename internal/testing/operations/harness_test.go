@@ -23,15 +23,25 @@ type testCluster struct {
 
 func startCluster(t *testing.T, storeCount int, storeFlags ...string) *testCluster {
 	t.Parallel()
-	started := clustertest.Start(t, cluster.Options{MetaCount: 1, StoreCount: storeCount, Flags: map[cluster.Role][]string{
+	return startClusterIn(t, t.TempDir(), storeCount, storeFlags...)
+}
+
+func startClusterIn(t *testing.T, directory string, storeCount int, storeFlags ...string) *testCluster {
+	started := clustertest.Start(t, cluster.Options{DataDirectory: directory, MetaCount: 1, StoreCount: storeCount, Flags: map[cluster.Role][]string{
 		cluster.RoleMeta: {"--gc-delay=200ms", "--repair-delay=3s"}, cluster.RoleStore: storeFlags, cluster.RoleGateway: {"--unavailable-timeout=5s"},
 	}})
+	c := connectToCluster(t, started)
+	c.Client = sqltest.Connect(t, started.DSNs[0])
+	c.createTable("first")
+	return c
+}
+
+// connectToCluster opens the admin client only.
+func connectToCluster(t *testing.T, started *cluster.Cluster) *testCluster {
 	client, err := admin.Open(started.ClientConfig)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	c := &testCluster{Cluster: started, Client: sqltest.Connect(t, started.DSNs[0]), t: t, admin: client}
-	c.createTable("first")
-	return c
+	return &testCluster{Cluster: started, t: t, admin: client}
 }
 
 func (c *testCluster) createTable(name string) {
