@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -169,7 +170,7 @@ func findGroupID(request []byte) (uint32, error) {
 	return 0, nil
 }
 
-// proposeBulk logs a large command once compactions and the log have room for it. If they have none
+// proposeBulk logs a large command once compactions and the log have capacity for it. If they have none
 // within bulkWriteTimeout, it returns replication.ErrOverloaded.
 func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, needsSpace bool) (replication.Position, []byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
@@ -184,7 +185,9 @@ func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, 
 				return position, result, err
 			}
 		}
-		time.Sleep(overloadRetryDelay)
+		if wait.Sleep(waitContext, overloadRetryDelay) != nil {
+			break
+		}
 	}
 	return replication.Position{}, nil, replication.ErrOverloaded
 }

@@ -10,7 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
-// The kinds of the spaces of this package. docs/storage.md describes their contents.
+// The kinds of the spaces of this package. docs/internals/storage.md describes their contents.
 const (
 	// spaceFences has transaction ID -> snapshot, sequence.
 	spaceFences = 'f'
