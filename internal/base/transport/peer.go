@@ -3,9 +3,11 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -84,8 +86,18 @@ func (p *Peer) recordDial(err error) error {
 	if errors.Is(err, ErrClusterMismatch) {
 		p.dialError = fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
 		p.node.logWarning("refused a connection", p.address, err)
+	} else if isCertificateError(err) {
+		p.node.logWarning("cannot connect with the certificates of --certs-dir", p.address, err)
 	}
 	return p.dialError
+}
+
+// isCertificateError reports whether this node rejected the peer's certificate, or got a TLS alert for its own.
+func isCertificateError(err error) bool {
+	_, isUnknown := errors.AsType[x509.UnknownAuthorityError](err)
+	_, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	operation, hasOperation := errors.AsType[*net.OpError](err)
+	return isUnknown || isInvalid || hasOperation && operation.Op == "remote error"
 }
 
 // Append is Conn.Append on the current connection.
