@@ -23,7 +23,26 @@ Two causes were not the expected ones. The capacity is the directory's size plus
 a fast load halved the reserve. And a follower has no back-pressure, so its L0 grew to 35 MB on a disk with a reserve of 45 MB:
 that compaction could never fit again. Letting a flush wait for a cancelled compaction's space did not help by itself.
 
-Disks of 64 MB were not tried again: four statements in flight are more than their reserve.
+## Fast loads
+
+The load is that of `TestFastLoadOnSmallFileSystemsStopsNoStore`: eight clients with `INSERT` or `COPY`, one with ever larger
+transactions, or an import. Each ran once or twice per size, at a load average of 150 to 370 on 32 cores.
+
+| Change | Result |
+| --- | --- |
+| None | 64 MiB: `COPY` stopped a store, with 31 MiB of log |
+| A leader paces writes by its own free space | Stores still stopped at 32 and 64 MiB |
+| Intents count as used: twice in memory, once more if spilled | 32, 64 and 200 MiB passed. A follower of 64 MiB among disks of 300 stopped. |
+| Followers drop what exceeds their own rate (removed again) | They fell so far behind that writes failed with 58000 |
+| Heartbeats carry the free space, and a leader paces by the fullest replica | Two small disks of three passed. A single small one still stopped in two of four loads. |
+| A follower logs at most a tenth of its headroom per tick | That passed eight of eight loads |
+
+The wrong guess was that the heartbeat's delay was the main cause. Intents stay in memory, up to 64 MiB a group, so the disk
+looked free until the log was truncated at the reserve. The checkpoint for that truncation then wrote all of them at once.
+
+These runs also left a group without a leader for good. After a restart of all stores it was re-formed from the first two, of which one
+needed a snapshot that did not fit. Admitting the third needs a commit, and meta saw a leader and did nothing. Such a leader now
+reports that it knows none, and meta forms a new epoch.
 
 ## Repair
 

@@ -72,6 +72,15 @@ All had the row cache on. A third of the runs now draw `--gomaxprocs=1`; before,
 | Seed 24412, with only disk, partition, pause, restart and decommission faults | Overlapping repairs left a group's leader on a store that meta's record no longer named. Gateways did not route to it, so the group accepted no writes. It failed in 3 of 6 repeats. | Such a leader gets its assignment and hands over ([replica restart](replica-restart.md)). 12 of 12 repeats are then clean. |
 | Seed 102 | Not a bug: a decommissioning finished before it was canceled, and the store exited as documented. | The run adds the store back on an empty disk. Other exits still fail it. |
 
+## Few transactions in a run
+
+Runs came to report 10 to 40 transactions instead of about 129, which suggested a stall. There was none. With the released
+version's load on two clusters at the same time, the released servers committed 50 and 35 in 15 s, and the new ones 46 and 45,
+at a load average of 250 on 32 cores. A transaction has about 15 statements, so its duration follows the machine's scheduling delay.
+
+The rest was the load itself. The four writers spent half of their time on the new locking transaction, which the summary did not
+count. That one now has its own clients, and six more streams keep conflicts as frequent as they were: 52 and 57 commits beside the runs above.
+
 ## Campaigns
 
 Each run has 36 s of load.

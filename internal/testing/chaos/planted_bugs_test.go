@@ -69,6 +69,11 @@ var plantedBugs = []plantedBug{
 		faults: []string{"kill_all"}, storeFlags: frequentMerges, promise: history.Durability,
 	},
 	{
+		name: "keep_unlisted_files", path: "internal/store/mvcc/retention.go",
+		old: "\tfiles.ReleaseAll(unlisted)", new: "",
+		faults: []string{"reset"}, promise: history.Progress,
+	},
+	{
 		name: "append_without_files", path: "internal/replication/files.go", // I22
 		old: "if !isComplete {", new: "if false && !isComplete {",
 		storeFlags: frequentMerges, promise: history.Durability,

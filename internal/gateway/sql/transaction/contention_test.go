@@ -35,6 +35,7 @@ func TestContention(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, []string, *sqltest.Client){
 		"an order is refunded once":         testRefunds,
 		"checkouts share a stock row":       testStockRow,
+		"autocommit updates of a row queue": testHotRow,
 		"locks in key order never deadlock": testOrderedLocks,
 		"an outdated index is not read":     testOutdatedIndex,
 		"each job is claimed once":          testJobQueue,
@@ -60,6 +61,12 @@ func testStockRow(t *testing.T, dsns []string, client *sqltest.Client) {
 		return "BEGIN; SELECT * FROM stock; INSERT INTO sales DEFAULT VALUES; UPDATE stock SET quantity = quantity - 1 WHERE id = 1; COMMIT"
 	})
 	client.Expect("SELECT quantity, (SELECT count(*) FROM sales) FROM stock WHERE quantity > 0", "840|160")
+}
+
+func testHotRow(t *testing.T, dsns []string, client *sqltest.Client) {
+	client.MustRun("CREATE TABLE hits (id int PRIMARY KEY, count int); INSERT INTO hits VALUES (1, 0)")
+	runClients(t, dsns, 10, func(*rand.Rand, int) string { return "UPDATE hits SET count = count + 1 WHERE id = 1" })
+	client.Expect("SELECT count FROM hits", "160")
 }
 
 // The rows are in several groups, whose prepares run in parallel and so in no order.
