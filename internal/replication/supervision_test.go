@@ -18,9 +18,10 @@ import (
 func TestLostStoreIsReplacedInItsZone(t *testing.T) {
 	runScenario(t, 6, func(t *testing.T, c *cluster) {
 		lost, sameZone := c.listStores()[0], c.listStores()[3]
+		groupID := lost.process.Load().host.ListReplicas()[0].GroupID()
 		c.crash(lost)
 		time.Sleep(simulatedRepairDelay - time.Second)
-		assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(1).UnderReplicated)
+		assert.True(t, findLeader(c.metas, 0).supervisor.GetGroupStatus(groupID).UnderReplicated)
 		c.waitUntilHealthy()
 		assert.Len(t, sameZone.process.Load().host.ListReplicas(), len(c.listGroups()))
 

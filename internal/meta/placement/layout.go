@@ -84,6 +84,7 @@ func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *obser
 		l.stores, l.storesByID[store.ID] = append(l.stores, state), state
 	}
 	slices.SortFunc(l.stores, func(a, b *storeState) int { return cmp.Compare(a.ID, b.ID) })
+	shuffleWithinZones(l.stores)
 	for _, record := range records {
 		group := &groupState{record: record, observed: seen.getGroup(record.GetId())}
 		l.lastGroupID = max(l.lastGroupID, record.GetId())

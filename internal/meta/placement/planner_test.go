@@ -212,6 +212,20 @@ func TestNewZoneImprovesDiversity(t *testing.T) {
 	f.checkBalance(t, 3)
 }
 
+func TestStoresThatRegisterTogetherShareFewGroups(t *testing.T) {
+	const storeCount, storesPerHost = 300, 30
+	f := newFleet(storeCount, 3)
+	f.runUntilIdle()
+	adjacentCount := 0
+	for _, record := range f.records {
+		if slices.Max(record.StoreIds)-slices.Min(record.StoreIds) < storesPerHost {
+			adjacentCount++
+		}
+	}
+	// Independent choices give about 3%.
+	require.Less(t, adjacentCount, len(f.records)/10)
+}
+
 func BenchmarkIdleRound(b *testing.B) {
 	f := newFleet(1000, 3)
 	for b.Loop() {
