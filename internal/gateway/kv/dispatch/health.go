@@ -19,15 +19,18 @@ const (
 	maxStallTime = 100 * time.Millisecond
 	// slowStartInterval separates two changes of a store's share of its reads.
 	slowStartInterval = 100 * time.Millisecond
+	// A fast store regains one share per intervalsPerShare intervals on average. The draw is random, so
+	// that the gateways do not all return at once and saturate it again.
+	intervalsPerShare = 12
 )
 
 // recoveryState tracks the return of an avoided store:
 //
-//	healthy ─ silent, broken or very slow ─► avoided ─ timely probes ─► slow start ─ all shares restored ─► healthy
+//	healthy ─ silent or broken ─► avoided ─ timely probes ─► slow start ─ all shares restored ─► healthy
 //
 // A probe is cheaper than a real read, and does not show a cold cache or a busy disk. So in slow start a
-// store regains one share of its groups per interval in which it is fast, and loses half in any other.
-// A healthy store that becomes somewhat slow sheds its groups in the same way.
+// store regains the shares of its groups one by one while it is fast, and loses half in any slow interval.
+// A healthy store that becomes slow sheds its groups in the same way. It keeps one share, which measures it.
 type recoveryState struct {
 	nextStepTime monotonic.Instant
 	// probeLatency is that of a reply that the monitor has not evaluated yet, or 0.
@@ -101,13 +104,10 @@ func (s *StoreConnection) adjustShareLocked(now monotonic.Instant, hedgeDelay ti
 		latency = s.latency
 	}
 	s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
-	switch isSlow := latency > hedgeDelay*2/3; {
-	case !isSlow:
+	if latency > hedgeDelay*2/3 {
+		s.store.SetShareCount(max(shareCount/2, 1))
+	} else if rand.IntN(intervalsPerShare) == 0 {
 		s.store.SetShareCount(min(shareCount+1, route.MaxShareCount))
-	case shareCount == 1 || latency > hedgeDelay:
-		s.avoidStoreLocked(route.Slow, now)
-	default:
-		s.store.SetShareCount(shareCount / 2)
 	}
 }
 

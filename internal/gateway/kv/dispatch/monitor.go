@@ -15,8 +15,9 @@ const (
 	monitorIdleTime = 30 * time.Millisecond
 
 	// The hedge delay is hedgeLatencyFactor times the latency that tailFraction of the replies exceed.
+	// The fraction must be above the share of slow stores, or they define what is normal (journal/full-size.md).
 	hedgeLatencyFactor = 3
-	tailFraction       = 0.1
+	tailFraction       = 0.25
 	// tailAdaptationRate is the largest relative change of that estimate in one tick, so the late
 	// replies of one stalled store barely move it, and general overload doubles it in 25 ms.
 	tailAdaptationRate = 0.1

@@ -40,9 +40,9 @@ func TestOnlyASilentStoreIsExemptFromTheBudget(t *testing.T) {
 
 func TestReturningStoreGetsOnlyTheSharesThatItCanServe(t *testing.T) {
 	s, now := &StoreConnection{store: &route.Store{}}, time.Duration(0)
-	// runSeconds simulates a store that answers probes at once, and reads too while it has at most capacity shares.
-	runSeconds := func(capacity int32) (maxShareCount int32) {
-		for end := now + 2*time.Second; now < end; now += monitorInterval {
+	// simulateStore simulates a store that answers probes at once, and reads too while it has at most capacity shares.
+	simulateStore := func(capacity int32) (maxShareCount int32) {
+		for end := now + 2*time.Minute; now < end; now += monitorInterval {
 			if s.updateHealthLocked(now, testHedgeDelay) {
 				s.recovery.probeLatency = time.Millisecond
 			}
@@ -54,9 +54,9 @@ func TestReturningStoreGetsOnlyTheSharesThatItCanServe(t *testing.T) {
 		return maxShareCount
 	}
 	s.avoidStoreLocked(route.Unreachable, now)
-	require.EqualValues(t, 1, runSeconds(0))
-	require.EqualValues(t, 4, runSeconds(3))
-	runSeconds(route.MaxShareCount)
+	require.EqualValues(t, 1, simulateStore(0))
+	require.EqualValues(t, 4, simulateStore(3))
+	simulateStore(route.MaxShareCount)
 	require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
 }
 

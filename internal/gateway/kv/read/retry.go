@@ -78,15 +78,21 @@ func (b *Batch) retryItem(itemIndex int32) {
 	}
 }
 
-// hedge repeats the unsettled items of a request at replicas that they have not tried.
+// hedge repeats the unsettled items of a request at replicas that they have not tried. While its store still
+// answers, only a fast replica is worth a hedge: if all are busy, a hedge would add to the queues that delay it (I18).
 func (b *Batch) hedge(requestIndex int32) {
 	current := &b.requests[requestIndex]
 	if current.isAnswered {
 		return
 	}
+	isSilent := current.store.Health.Load() != route.Healthy
+	routes := b.reader.client.GetLatestTable()
 	itemIndexes := make([]int32, 0, current.memberCount)
 	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
-		itemIndexes = append(itemIndexes, b.members[memberIndex].itemIndex)
+		m := &b.members[memberIndex]
+		if isSilent || routes.GetGroup(m.groupID).HasFirstChoice(b.items[m.itemIndex].tried) {
+			itemIndexes = append(itemIndexes, m.itemIndex)
+		}
 	}
 	b.send(itemIndexes, attemptHedge)
 }

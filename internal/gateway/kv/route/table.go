@@ -102,6 +102,12 @@ func (g *Group) ChooseReplica(excluded ReplicaSet) int {
 	return best
 }
 
+// HasFirstChoice reports whether a replica outside excluded has no known problem.
+func (g *Group) HasFirstChoice(excluded ReplicaSet) bool {
+	index := g.ChooseReplica(excluded)
+	return index >= 0 && g.Replicas[index].getPenalty() == 0
+}
+
 // ChooseSpreadReplica is ChooseReplica for a read that would saturate the nearest stores. keyHash picks
 // the replica, in any zone, so that the caches of the replicas do not all hold the same rows.
 func (g *Group) ChooseSpreadReplica(keyHash uint64, excluded ReplicaSet) int {
