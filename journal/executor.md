@@ -14,7 +14,7 @@ The executor must also overlap the reads of all stages, keep exact order, and st
 | Column batches between operators | Not built. Pages have 20 to 60 rows, and each row is decoded once and encoded once, so batches would add a copy and save few calls. |
 | Non-blocking pull over one shared row, on the session's goroutine | Chosen. An operator returns "pending" after starting its read-ahead, and the query waits in one place. |
 
-Only the chosen design was measured (see `docs/performance.md`); the other two were rejected by arithmetic.
+Only the chosen design was measured (see [its figures](released-figures.md)); the other two were rejected by arithmetic.
 
 ## Outer joins and subqueries
 

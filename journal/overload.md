@@ -27,6 +27,22 @@ In an open loop at 16,000 reads/s their goodput is 13,400 to 15,900, so that is 
 A refusal costs the gateway one read and one write, about a quarter of a page, so goodput still falls as the excess grows.
 A client that holds more than 128 busy connections per gateway core looks like overload, and is refused in part.
 
+## A lower floor
+
+On 12 cores a quarter of the limit is 384 queries, at which 30 to 55% of the admitted reads missed their latency limit. The floor is
+now an eighth, and the concurrency stops rising at 1.25 times the floor's latency instead of 1.4. The two were not measured apart.
+
+12 stores, 1 million orders, 70,000 reads/s offered over 4,096 connections, three alternated runs of 3 s. The host withheld 2 to 4 cores,
+and the second row was also a [profile-guided build](cached-cost.md#what-did-not-help), which gains at most a few percent.
+
+| Rule | Reads/s answered | Goodput | p99 of a refusal, ms |
+| --- | --- | --- | --- |
+| A quarter, 1.4 | 21,900, 20,800, 28,000 | 12,800, 9,100, 20,000 | 72, 37, 54 |
+| An eighth, 1.25 (chosen) | 20,100, 24,300, 23,100 | 17,900, 21,900, 22,000 | 14, 12, 23 |
+
+On a quiet host, `ordex bench overload` then gave 0.81, 0.99 and 0.96 of the goodput at the peak rate. The goodput under overload
+was nearly constant, at 33,300 to 35,100; the peak rate that the search found was not.
+
 ## Stalled clients
 
 1,000 exports that stop reading, beside 200 `history` pages a second:

@@ -1,7 +1,7 @@
 # Update-heavy soaks
 
 **Question.** Do old versions, logs, commit records or caches grow without bound when the live data stays the same size,
-and what stalls reads? The method and the current figures are in [performance](../docs/performance.md#sustained-load).
+and what stalls reads? The method and the figures are [below](#sustained-load).
 
 ## Runs
 
@@ -73,3 +73,31 @@ benchmark. At `fde6128`, on 4 reserved cores at 4,000 reads/s, it had 6 and no d
 
 Three stores with `--cache-size 64MiB` ran `ordex workload run --mix update --rate 500` for 20 minutes. Their data stayed between 31 and
 62 MB without a trend, and RSS rose to 200 MB.
+
+## Sustained load
+
+This was measured before segment files. The cluster (3 stores, 5 meta members, 1 gateway) and the driver shared 4 cores of a busy AMD EPYC virtual machine, with
+200,000 orders. Each ran once, with no error, no wrong answer and no lost write.
+
+```sh
+ordex local --data-dir DIR --cores 4 --store-flag=--cache-size=64MiB --gateway-flag=--hot-cache-mib=16
+ordex workload run --dsn URL --mix update --rate 750 --connections 32 --write-connections 64 --duration 30m
+```
+
+That is 750 reads and 750 write transactions a second. Sizes are the minute's largest in each role, in MiB, and
+latencies the medians of its per-second read percentiles.
+
+| Minute | RSS: meta | store | gateway | Disk: meta | store | p50 ms | p99 ms |
+| --: | --: | --: | --: | --: | --: | --: | --: |
+| 5 | 88 | 196 | 109 | 17 | 149 | 3.7 | 11.8 |
+| 10 | 96 | 210 | 98 | 33 | 189 | 3.3 | 10.2 |
+| 15 | 94 | 217 | 108 | 33 | 180 | 3.3 | 10.2 |
+| 20 | 93 | 219 | 98 | 33 | 162 | 3.3 | 9.2 |
+| 25 | 93 | 219 | 96 | 33 | 156 | 3.2 | 7.8 |
+| 30 | 94 | 223 | 97 | 33 | 160 | 3.5 | 11.3 |
+
+Memory and disk use level off once the caches are full and the logs have their retained length. 33 of the 1,800 seconds
+were degraded, mostly while compactions or other programs competed for the cores; the slowest read took 74 ms.
+
+Five minutes of `--mix peak --rate 4000 --connections 128` with the default caches had no degraded second when a store was
+killed or paused, one each when it came back 30 s later, and four while other programs used the cores.

@@ -1,0 +1,60 @@
+# Cached pages and writes after segment files
+
+**Problem.** Reading from disk more cheaply should not make cached pages or writes more expensive than in the release `cdcf252`.
+The method is that of [performance](../docs/performance.md#method). Each list has one figure per run, in order.
+
+## Beside PostgreSQL 18, at `6af6b93`
+
+| Measure | Ordex | PostgreSQL |
+| --- | --- | --- |
+| `newest` at saturation, CPU µs | 82.5, 81.8, 92.9 | 132, 131, 153 |
+| `history` at saturation, CPU µs | 132, 139, 156 | 423, 425, 472 |
+| `newest` and `history` with 64 clients, CPU µs | 86, 85, 101 and 156, 149, 163 | As above |
+| One client, p50 ms | 0.50, 0.42, 0.40 | 0.23, 0.22, 0.23 |
+| `peak`, goodput | 39,700, 34,200, 37,200 | 25,900, 22,300, 26,700 |
+| `peak`, goodput per core | 4,020, 3,640, 4,350 | 2,620, 2,880, 2,970 |
+| `peak`, p99 ms | 25.1, 20.7, 15.9 | 8.1, 1.7, 1.8 |
+| Literal against prepared: `newest`, `history` | 1.06, 1.13, 1.08 and 1.18, 1.11, 1.22 | |
+| Goodput at twice the peak rate, against at that rate | 0.81, 0.99, 0.96 | |
+
+`peak` had [4,920 per core](released-figures.md) before, on another day.
+
+## Writes against the release
+
+`ordex bench writes --duration 1s --warmup 300ms --repeats 1`, at the same commit. CPU µs per commit:
+
+| Transaction | Clients | Now | `cdcf252` | Ratios |
+| --- | --: | --- | --- | --- |
+| Checkout | 8 | 2,910, 2,990, 2,450 | 2,490, 2,600, 2,390 | 1.17, 1.15, 1.03 |
+| | 64 | 851, 803, 784 | 840, 713, 710 | 1.01, 1.13, 1.11 |
+| | 256 | 503, 455, 462 | 487, 425, 416 | 1.03, 1.07, 1.11 |
+| Pipelined checkout | 64 | 637, 601, 571 | 678, 606, 585 | 0.94, 0.99, 0.98 |
+| | 256 | 387, 342, 337 | 429, 376, 369 | 0.90, 0.91, 0.91 |
+| Update of one row | 64 | 275, 277, 310 | 295, 268, 276 | 0.93, 1.03, 1.12 |
+| | 256 | 178, 188, 156 | 162, 190, 174 | 1.10, 0.99, 0.90 |
+
+Earlier ratios of 1.3 to 1.9 for the update did not reproduce, although no change was aimed at it.
+
+## Where `peak` became more expensive
+
+The guess was the gateway: memory accounting, READ COMMITTED and competing plans. It was wrong. With 1 million orders and 512
+clients, in the third run of 3 s after the load, on a host that withheld up to 3 cores, CPU µs per read were:
+
+| | Gateway | Stores | Meta |
+| --- | --- | --- | --- |
+| `cdcf252` | 198, 170, 167 | 65, 53, 47 | 17, 12, 10 |
+| `c051fde` | 184, 178, 172 | 83, 76, 73 | 13, 12, 11 |
+
+In profiles from a busy machine, reading items was 29 to 36% of the stores' time, against 7%. The row cache now holds only results
+from immutable files. A key or span with recent writes, which is also what the gateway's cache lacks, therefore costs a Pebble seek,
+and a span also decodes its pages again. The rest is the decoding of points that miss the row cache, and the probes of the delta's filter.
+A cache of results that include the delta would need invalidation by commits. It was not built.
+
+Without the gateway's cache (45 stores, 1,500 reads/s, a busy machine), the gateway's profile was 32% system calls and 11% scheduler,
+and no function of Ordex exceeded about 1% by itself. Only [fewer writes](pacing.md) would change that much.
+
+## What did not help
+
+**A profile-guided build**, tried [again](performance.md#what-did-not-help) with merged profiles of all roles. In six alternated runs of
+`peak`, the gateway took 199, 182, 187, 193, 181 and 186 µs with it, and 187, 311, 200, 200, 199 and 189 without. The ranges overlap, the host
+withheld 2 to 4 cores, and every package is compiled a second time, so no profile is committed.
