@@ -120,6 +120,10 @@ func (c *Conn) appendFrameLocked(kind frameKind, method Method, prefix []byte, p
 	case payloadBytes > MaxPayloadBytes:
 		return ErrPayloadTooLarge
 	case c.ctx.Err() != nil:
+		// The dial can fail before the first frame is appended, and its error names the reason.
+		if cause := context.Cause(c.ctx); errors.Is(cause, ErrUnavailable) {
+			return cause
+		}
 		return ErrUnavailable
 	case c.pending.Len() >= maxBufferedBytes:
 		fullBuffers.Inc()
