@@ -29,3 +29,11 @@ threads than cores found the most, and is also among the fastest.
 | Random schemas: 40001 in about 1 of 110 schemas | Not reproduced. `admin scatter` ran beside transactions, and aborts one that stays open for a second. | Transactions begin after the scatter; single statements still run beside it. Fault runs cover transactions during moves. |
 | None seen | The store's tests closed an ephemeral port and bound it later. | They reserve their ports. |
 | A fuzz run failed without a saved input | Go 1.26's fuzzer sometimes reports the end of `-fuzztime` as "context deadline exceeded": in 1 of 250 short runs of the transport's target, and in 2 of 250 of an empty target. The original output was lost. | None. CI runs only the seed inputs, and `-fuzztime 100000x` sets no deadline. |
+| `TestRandomFaults` under `-race`: SIGSEGV in the runtime's `maybeRunChan` | In Go 1.26, all timers of a synctest bubble share one context of the race detector, and any thread that selects on a due timer uses it without a lock. Read from the runtime's source; seen once. | Under `-race`, the two large simulations run on one processor, with all their seeds. |
+| `TestExportOnOrdex` again: 16 and 18 MiB against 12 | Sampling had been turned back on for that case when samples were charged to the pool. They are still outside the export's budget. | No sampling there. At most 9.0 MiB in 8 runs. |
+| `TestUncachedKeyCostsOneDeviceRead` under `-race`: 101 of 150 reads | A long request ends at a time limit, so the length of its reply depends on the machine's speed. | The fixture lifts the time limits; the tests of the limit set their own. |
+| A deferred reply left early, in at least 10 of 30 runs under load | The goroutine that wrote the previous reply was still flushing, and sends whatever is appended meanwhile. | The test warms the cache on another connection. 0 of 40. |
+| `TestClustersRefuseEachOther`: only "peer is unavailable" | The dial failed before the call was appended, and that path dropped the reason. | The transport returns the dial's error. 0 of 500. |
+| The first interleaving: a waiter missing from `pg_locks`, or overtaken, in 2 of 10 runs | Timing each step showed that a new meta leader delayed `pg_locks` by 1.1 s. Waiters renew their requests every second, and leave the queue for that round trip. | The test lets the delay pass before the first scenario. The gap remains: it affects only order and visibility. |
+| Fault runs under `-race`: no recovery within 2 minutes | Probably starvation: nine clusters shared a few cores with nine other packages, at a load average of 300. The same tests passed on 2 cores. | `scripts/test` runs one package per four cores. Packages that are only clients of an ordinary build are not run under `-race`. |
+| None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |

@@ -74,6 +74,9 @@ func startPostgres(t *testing.T) server {
 
 func startOrdex(t *testing.T) server {
 	c := sqltest.StartCluster(t)
+	// A new meta leader delays the first list of sessions. Within a scenario, that delay would last
+	// until waiters renew their requests, during which they are absent from the lock queues.
+	sqltest.Connect(t, c.DSNs[0]).MustRun("SELECT count(*) FROM pg_stat_activity")
 	return server{c.DSNs, func() int { return countLockWaiters(t, c) }}
 }
 
