@@ -111,8 +111,10 @@ type Manifest struct {
 	Extents []*BackupExtent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
 	// store_addresses maps a group's ID to the replica whose files the backup has. Other replicas may have other files.
 	StoreAddresses map[uint32]string `protobuf:"bytes,6,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// database_settings are the defaults of ALTER DATABASE, by lower-case name.
+	DatabaseSettings map[string]string `protobuf:"bytes,7,rep,name=database_settings,json=databaseSettings,proto3" json:"database_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -183,6 +185,13 @@ func (x *Manifest) GetExtents() []*BackupExtent {
 func (x *Manifest) GetStoreAddresses() map[uint32]string {
 	if x != nil {
 		return x.StoreAddresses
+	}
+	return nil
+}
+
+func (x *Manifest) GetDatabaseSettings() map[string]string {
+	if x != nil {
+		return x.DatabaseSettings
 	}
 	return nil
 }
@@ -426,7 +435,7 @@ const file_internal_api_bulkpb_backup_proto_rawDesc = "" +
 	"\rbase_checksum\x18\x03 \x01(\fR\fbaseChecksum\x12%\n" +
 	"\x0edelta_checksum\x18\x04 \x01(\fR\rdeltaChecksum\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"\xe1\x02\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"\xff\x03\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -434,9 +443,13 @@ const file_internal_api_bulkpb_backup_proto_rawDesc = "" +
 	"\x11table_descriptors\x18\x03 \x03(\fR\x10tableDescriptors\x12!\n" +
 	"\frange_starts\x18\x04 \x03(\fR\vrangeStarts\x122\n" +
 	"\aextents\x18\x05 \x03(\v2\x18.ordex.bulk.BackupExtentR\aextents\x12Q\n" +
-	"\x0fstore_addresses\x18\x06 \x03(\v2(.ordex.bulk.Manifest.StoreAddressesEntryR\x0estoreAddresses\x1aA\n" +
+	"\x0fstore_addresses\x18\x06 \x03(\v2(.ordex.bulk.Manifest.StoreAddressesEntryR\x0estoreAddresses\x12W\n" +
+	"\x11database_settings\x18\a \x03(\v2*.ordex.bulk.Manifest.DatabaseSettingsEntryR\x10databaseSettings\x1aA\n" +
 	"\x13StoreAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
+	"\x15DatabaseSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\rExportRequest\x12*\n" +
 	"\x06source\x18\x01 \x01(\v2\x12.ordex.bulk.SourceR\x06source\x12\x1a\n" +
@@ -466,7 +479,7 @@ func file_internal_api_bulkpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_api_bulkpb_backup_proto_rawDescData
 }
 
-var file_internal_api_bulkpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_api_bulkpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_bulkpb_backup_proto_goTypes = []any{
 	(*BackupExtent)(nil),   // 0: ordex.bulk.BackupExtent
 	(*Manifest)(nil),       // 1: ordex.bulk.Manifest
@@ -475,19 +488,21 @@ var file_internal_api_bulkpb_backup_proto_goTypes = []any{
 	(*RestoreRequest)(nil), // 4: ordex.bulk.RestoreRequest
 	(*RestoreReply)(nil),   // 5: ordex.bulk.RestoreReply
 	nil,                    // 6: ordex.bulk.Manifest.StoreAddressesEntry
-	(*Source)(nil),         // 7: ordex.bulk.Source
+	nil,                    // 7: ordex.bulk.Manifest.DatabaseSettingsEntry
+	(*Source)(nil),         // 8: ordex.bulk.Source
 }
 var file_internal_api_bulkpb_backup_proto_depIdxs = []int32{
 	0, // 0: ordex.bulk.Manifest.extents:type_name -> ordex.bulk.BackupExtent
 	6, // 1: ordex.bulk.Manifest.store_addresses:type_name -> ordex.bulk.Manifest.StoreAddressesEntry
-	7, // 2: ordex.bulk.ExportRequest.source:type_name -> ordex.bulk.Source
-	0, // 3: ordex.bulk.ExportReply.extents:type_name -> ordex.bulk.BackupExtent
-	0, // 4: ordex.bulk.RestoreRequest.extents:type_name -> ordex.bulk.BackupExtent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 2: ordex.bulk.Manifest.database_settings:type_name -> ordex.bulk.Manifest.DatabaseSettingsEntry
+	8, // 3: ordex.bulk.ExportRequest.source:type_name -> ordex.bulk.Source
+	0, // 4: ordex.bulk.ExportReply.extents:type_name -> ordex.bulk.BackupExtent
+	0, // 5: ordex.bulk.RestoreRequest.extents:type_name -> ordex.bulk.BackupExtent
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_bulkpb_backup_proto_init() }
@@ -502,7 +517,7 @@ func file_internal_api_bulkpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_bulkpb_backup_proto_rawDesc), len(file_internal_api_bulkpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

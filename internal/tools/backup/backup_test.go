@@ -76,6 +76,33 @@ func TestBackupAndRestore(t *testing.T) {
 	require.Contains(t, alone.Warnings[0], `foreign key "unused_id_fkey" was not restored`)
 }
 
+func TestOnlyFullRestoreAppliesDatabaseSettings(t *testing.T) {
+	t.Parallel()
+	const settingsQuery = "SELECT current_setting('transaction_isolation'), current_setting('lock_timeout')"
+	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}
+	client := sqltest.Connect(t, options.DSN)
+	client.MustRun("ALTER DATABASE ordex SET default_transaction_isolation = 'repeatable read'")
+	empty, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	client.MustRun("CREATE TABLE numbers (id int PRIMARY KEY)")
+	_, err = Write(t.Context(), options)
+	require.NoError(t, err)
+	client.MustRun("ALTER DATABASE ordex SET lock_timeout = '5s'")
+	for _, test := range []struct {
+		selection Selection
+		expected  string
+	}{
+		{Selection{}, "repeatable read|5s"},
+		{Selection{BackupName: empty.Name}, "repeatable read|5s"},
+		{Selection{TableName: "numbers"}, "read committed|5s"},
+	} {
+		client.MustRun("DROP TABLE IF EXISTS numbers; ALTER DATABASE ordex SET default_transaction_isolation = 'read committed'")
+		_, err = Restore(t.Context(), options, test.selection)
+		require.NoError(t, err)
+		sqltest.Connect(t, options.DSN).Expect(settingsQuery, test.expected)
+	}
+}
+
 func TestBadBackupIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}

@@ -2,8 +2,8 @@
 //
 // A dump is an SQL script that psql can also run, on Ordex or on PostgreSQL. Its first line has the
 // format version. Each table follows with its definition, its rows in COPY's text format, its other
-// indexes and the next value of each identity column. The last line has the number of rows, so that a
-// truncated file is never taken for a complete one.
+// indexes and the next value of each identity column. Then come the database's settings. The last line
+// has the number of rows, so that a truncated file is never taken for a complete one.
 package dump
 
 import (
@@ -14,6 +14,8 @@ import (
 	"math"
 
 	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -22,6 +24,11 @@ const (
 	copySuffix    = " FROM STDIN;\n"
 	endOfDataLine = "\\.\n"
 	bufferBytes   = 1 << 20
+
+	// These psql commands skip the settings in a PostgreSQL database with another name.
+	settingsCondition = "SELECT current_database() = 'ordex' AS is_ordex"
+	settingsStartLine = settingsCondition + " \\gset \\if :is_ordex\n"
+	settingsEndLine   = "\\endif\n"
 )
 
 // Write writes a dump of the database at dsn to destination, and returns the number of rows.
@@ -50,6 +57,9 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	}
 	if err := writeFinalConstraints(ctx, connection, output); err != nil {
 		return 0, fmt.Errorf("dump constraints: %w", err)
+	}
+	if err := writeDatabaseSettings(ctx, connection, output); err != nil {
+		return 0, fmt.Errorf("dump database settings: %w", err)
 	}
 	fmt.Fprintf(output, "\n"+trailerFormat, rowCount)
 	return rowCount, output.Flush()
@@ -116,4 +126,17 @@ func writeFinalConstraints(ctx context.Context, connection *pgx.Conn, output io.
 		fmt.Fprintf(output, "ALTER TABLE %s ADD CONSTRAINT %s %s;\n", pgx.Identifier{key.TableName}.Sanitize(), pgx.Identifier{key.Name}.Sanitize(), key.Definition)
 	}
 	return err
+}
+
+func writeDatabaseSettings(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
+	settings, err := queryPairs(ctx, connection, "CALL ordex_list_database_settings()")
+	if err != nil || len(settings) == 0 {
+		return err
+	}
+	fmt.Fprint(output, settingsStartLine)
+	for _, setting := range settings {
+		fmt.Fprintf(output, "ALTER DATABASE ordex SET %s = %s;\n", pgx.Identifier{setting.Name}.Sanitize(), sqlclient.QuoteText(setting.Value))
+	}
+	fmt.Fprint(output, settingsEndLine)
+	return nil
 }

@@ -1,6 +1,8 @@
 package dump
 
 import (
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/postgres"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -27,7 +30,8 @@ INSERT INTO credits SELECT 0, repeat('x', 1000) FROM generate_series(1, 5000);
 CREATE TABLE migrated (id int, obsolete text, size int, raw json DEFAULT '{"a":
 "\\"}', body jsonb DEFAULT '[1.0, "\n"]');
 INSERT INTO migrated VALUES (1, 'x', 0);
-ALTER TABLE migrated DROP obsolete, ALTER id TYPE bigint, ADD CHECK (size > 0) NOT VALID`
+ALTER TABLE migrated DROP obsolete, ALTER id TYPE bigint, ADD CHECK (size > 0) NOT VALID;
+ALTER DATABASE ordex SET lock_timeout = '1min'`
 
 func TestDumpAndRestore(t *testing.T) {
 	dsn := sqltest.StartCluster(t).DSNs[0]
@@ -110,4 +114,31 @@ func TestRestoredIdentityContinuesAfterDeletedRows(t *testing.T) {
 	_, err = Restore(t.Context(), dsn, strings.NewReader(dump.String()), 1)
 	require.NoError(t, err)
 	client.Expect(`INSERT INTO "it's" VALUES ('next') RETURNING id > 5000`, "t\nINSERT 0 1")
+}
+
+func TestRestoreKeepsDatabaseSettings(t *testing.T) {
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("ALTER DATABASE ordex SET default_transaction_isolation = 'repeatable read'")
+	var dump strings.Builder
+	_, err := Write(t.Context(), dsn, &dump)
+	require.NoError(t, err)
+	client.MustRun("ALTER DATABASE ordex RESET ALL")
+	_, err = Restore(t.Context(), dsn, strings.NewReader(dump.String()[:dump.Len()-1]), 1)
+	require.ErrorIs(t, err, errTruncated)
+	sqltest.Connect(t, dsn).Expect("SELECT current_setting('transaction_isolation')", "read committed")
+	_, err = Restore(t.Context(), dsn, strings.NewReader(dump.String()), 1)
+	require.NoError(t, err)
+	sqltest.Connect(t, dsn).Expect("SELECT current_setting('transaction_isolation')", "repeatable read")
+
+	client.MustRun("ALTER DATABASE ordex RESET ALL")
+	for _, targetDSN := range []string{dsn, clustertest.StartPostgres(t).DSN} {
+		binaryDirectory, err := postgres.FindBinaryDirectory()
+		require.NoError(t, err)
+		psql := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "psql"), "-X", "-v", "ON_ERROR_STOP=1", targetDSN)
+		psql.Stdin = strings.NewReader(dump.String())
+		output, err := psql.CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	sqltest.Connect(t, dsn).Expect("SELECT current_setting('transaction_isolation')", "repeatable read")
 }

@@ -36,6 +36,8 @@ type restorer struct {
 	rowCount    atomic.Int64
 	// createdTables has quoted names.
 	createdTables []string
+	// settingStatements run last and in one transaction, so that a failed restore changes no setting.
+	settingStatements []string
 }
 
 // Restore creates and fills the tables of a dump over connectionCount connections, and returns the number
@@ -92,9 +94,9 @@ func (r *restorer) runStatements(ctx context.Context) error {
 			if expectedRowCount != r.rowCount.Load() {
 				return fmt.Errorf("the dump declares %d rows, but holds %d", expectedRowCount, r.rowCount.Load())
 			}
-			return nil
+			return r.applySettings(ctx)
 		}
-		if line == headerLine && statement == "" {
+		if (line == headerLine || line == settingsStartLine || line == settingsEndLine) && statement == "" {
 			continue
 		}
 		if statement += line; !strings.HasSuffix(line, ";\n") {
@@ -111,6 +113,19 @@ func (r *restorer) runStatements(ctx context.Context) error {
 	}
 }
 
+func (r *restorer) applySettings(ctx context.Context) error {
+	if len(r.settingStatements) == 0 {
+		return nil
+	}
+	connection := <-r.connections
+	defer func() { r.connections <- connection }()
+	results, err := connection.Exec(ctx, settingsCondition).ReadAll()
+	if err != nil || string(results[0].Rows[0][0]) != "t" {
+		return err
+	}
+	return connection.Exec(ctx, strings.Join(r.settingStatements, "")).Close()
+}
+
 func convertReadError(err error) error {
 	if errors.Is(err, io.EOF) {
 		return errTruncated
@@ -125,6 +140,10 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	tree, err := pg.Parse(statement)
 	if err != nil {
 		return err
+	}
+	if len(tree.Stmts) == 1 && tree.Stmts[0].Stmt.GetAlterDatabaseSetStmt() != nil {
+		r.settingStatements = append(r.settingStatements, statement)
+		return nil
 	}
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()

@@ -61,6 +61,7 @@ func (m *Manager) describeTables(ctx context.Context, snapshot *kv.Snapshot, man
 		return nil, err
 	}
 	manifest.Timestamp = snapshot.Timestamp
+	manifest.DatabaseSettings = snapshot.Catalog.GetSettings().Values
 	for _, table := range schema.ListTables() {
 		table = table.Clone()
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })

@@ -17,10 +17,12 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
 // Restore creates the tables of a backup with their rows, all at once. An empty backupName selects the
 // latest backup, and an empty tableName all its tables. newTableName, unless empty, renames the one table.
+// With an empty tableName, the same commit applies the backup's database settings.
 func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, newTableName string) (summary BackupSummary, err error) {
 	archive, err := backup.Open(ctx, location)
 	if err != nil {
@@ -32,20 +34,28 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 	}
 	tables, omittedKeys, err := m.selectRestoredTables(ctx, manifest, tableName, newTableName)
 	summary = BackupSummary{Name: backupName, TableCount: len(tables), OmittedForeignKeys: omittedKeys}
-	if err != nil || len(tables) == 0 {
+	if err != nil {
 		return summary, err
+	}
+	if tableName != "" {
+		manifest.DatabaseSettings = nil
+	}
+	if len(tables) == 0 {
+		return summary, m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+			return buildRestoreChange(snapshot, nil, manifest.DatabaseSettings)
+		})
 	}
 	newIndexIDs, err := m.assignRestoredIDs(ctx, tables)
 	if err != nil {
 		return summary, err
 	}
-	change := &metapb.CatalogChange{}
+	var tableChanges []*metapb.TableChange
 	for _, table := range tables {
 		created, err := newTableChange(nil, table, false)
 		if err != nil {
 			return summary, err
 		}
-		change.Tables = append(change.Tables, created)
+		tableChanges = append(tableChanges, created)
 	}
 	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_RESTORE, Description: location, State: job.StateSampling, IndexIds: slices.Sorted(maps.Values(newIndexIDs))}
 	err = m.runJob(ctx, definition, func(running bulk.Job) error {
@@ -57,9 +67,24 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 			return err
 		}
 		summary.ByteCount = status.Job.ByteCount
-		return m.commitJobChange(ctx, running, job.StateSucceeded, func(*kv.Reader, *catalog.Catalog) (*metapb.CatalogChange, error) { return change, nil })
+		return m.commitJobChange(ctx, running, job.StateSucceeded, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
+			return buildRestoreChange(reader.Snapshot(), tableChanges, manifest.DatabaseSettings)
+		})
 	})
 	return summary, err
+}
+
+// buildRestoreChange creates tables and merges restoredSettings into those of snapshot. It returns nil if both are empty.
+func buildRestoreChange(snapshot *kv.Snapshot, tables []*metapb.TableChange, restoredSettings map[string]string) (change *metapb.CatalogChange, err error) {
+	if len(tables) > 0 || len(restoredSettings) > 0 {
+		change = &metapb.CatalogChange{Tables: tables}
+	}
+	if len(restoredSettings) > 0 {
+		current := snapshot.Catalog.GetSettings()
+		change.Settings = &metapb.DatabaseSettings{Version: current.Version + 1}
+		change.Settings.Values, err = settings.MergeDefaults(current.Values, restoredSettings)
+	}
+	return change, err
 }
 
 // selectRestoredTables fails early for a name that the commit would find taken.

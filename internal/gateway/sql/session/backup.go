@@ -2,6 +2,8 @@ package session
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -35,4 +37,18 @@ func (p *portal) listJobs([]types.Datum) (rows [][]string, err error) {
 		rows = append(rows, formatRow(job.Id, job.GetKindName(), job.Description, job.GetStateName(), job.FinishedStepCount, job.StepCount)...)
 	}
 	return rows, err
+}
+
+func (p *portal) listDatabaseSettings([]types.Datum) (rows [][]string, err error) {
+	if _, err := p.transaction.GetCatalog(p.getContext()); err != nil {
+		return nil, err
+	}
+	if err := p.transaction.UseSnapshot(p.getContext()); err != nil {
+		return nil, err
+	}
+	values := p.transaction.GetReader().Snapshot().Catalog.GetSettings().Values
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		rows = append(rows, []string{name, values[name]})
+	}
+	return rows, nil
 }

@@ -44,6 +44,10 @@ var procedures = map[string]procedure{
 	"ordex_advance_import":    {parameterTypes: []types.Type{types.Int8}, columnNames: []string{"job_id"}, run: (*portal).advanceImport},
 	"ordex_backup":            {parameterTypes: []types.Type{types.Text}, columnNames: backupColumnNames, run: (*portal).backUp},
 	"ordex_restore":           {parameterTypes: slices.Repeat([]types.Type{types.Text}, 4), columnNames: backupColumnNames, run: (*portal).restore},
+	"ordex_list_database_settings": {
+		columnNames: []string{"name", "value"}, isReadOnly: true,
+		run: (*portal).listDatabaseSettings,
+	},
 	"ordex_list_jobs": {
 		columnNames: []string{"job_id", "kind", "description", "state", "finished_step_count", "step_count"}, isReadOnly: true,
 		run: (*portal).listJobs,

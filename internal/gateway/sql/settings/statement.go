@@ -112,6 +112,14 @@ func ApplyToDefaults(defaults map[string]string, node *pg.VariableSetStmt) (map[
 	if node.Kind != pg.VariableSetKind_VAR_SET_VALUE {
 		delete(values, strings.ToLower(node.Name))
 	}
+	return MergeDefaults(values, nil)
+}
+
+// MergeDefaults returns a copy of the database's settings in which overrides replace defaults of the same name.
+func MergeDefaults(defaults, overrides map[string]string) (map[string]string, error) {
+	values := map[string]string{}
+	maps.Copy(values, defaults)
+	maps.Copy(values, overrides)
 	// Otherwise a startup message with settings of its own could be refused.
 	if len(values) > maxSettingCount/2 {
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the database can have %d settings", maxSettingCount/2)
