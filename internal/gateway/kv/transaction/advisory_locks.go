@@ -50,6 +50,14 @@ func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (i
 	return true, nil
 }
 
+// CheckNotLost fails if meta has released locks that the session still uses.
+func (l *AdvisoryLocks) CheckNotLost(ctx context.Context) error {
+	if len(l.uses) == 0 {
+		return nil
+	}
+	return l.owner.checkExists(ctx)
+}
+
 func (l *AdvisoryLocks) changeUses(key metapb.AdvisoryKey) *lockUses {
 	if _, isChanged := l.previousCounts[key]; !isChanged {
 		l.previousCounts[key] = l.uses[key].sessionCount

@@ -111,6 +111,17 @@ func (o *advisoryOwner) sendAcquisition(ctx context.Context, request AdvisoryReq
 	return o.client.Meta.ChangeAdvisoryLocks(ctx, &metapb.AdvisoryChange{Version: o.getVersion(), Acquired: request.Key.Encode()})
 }
 
+// checkExists sends sequence 0, which changes nothing and so cannot overtake a pending release.
+func (o *advisoryOwner) checkExists(ctx context.Context) error {
+	callContext, cancel := context.WithTimeout(ctx, o.client.UnavailableTimeout)
+	defer cancel()
+	result, err := o.client.Meta.ChangeAdvisoryLocks(callContext, &metapb.AdvisoryChange{Version: &metapb.AdvisoryVersion{OwnerId: o.id.Load()}})
+	if result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED {
+		return errAdvisoryLocksLost
+	}
+	return route.ConvertMetaError(ctx, err)
+}
+
 func (o *advisoryOwner) release(locks []*metapb.AdvisoryLock) {
 	if len(locks) == 0 || o.id.Load() == 0 {
 		return

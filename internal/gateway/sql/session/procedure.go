@@ -111,6 +111,9 @@ func (p *portal) checkOutsideTransaction(command string) error {
 	if p.transaction.GetStatus() != transaction.StatusIdle || p.transaction.IsSnapshotUsed() {
 		return sqlerror.New(pgerrcode.ActiveSQLTransaction, command+" cannot run inside a transaction block")
 	}
+	if err := p.transaction.CheckAdvisoryLocks(p.getContext()); err != nil {
+		return err
+	}
 	return p.transaction.CheckWritable(command)
 }
 

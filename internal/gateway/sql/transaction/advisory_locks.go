@@ -29,6 +29,14 @@ func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.
 	return nil
 }
 
+// CheckAdvisoryLocks precedes a command that may commit by itself. It fails if the session has lost its advisory locks.
+func (t *Transaction) CheckAdvisoryLocks(ctx context.Context) error {
+	if t.advisoryLocks == nil {
+		return nil
+	}
+	return t.advisoryLocks.CheckNotLost(ctx)
+}
+
 func (t *Transaction) getAdvisoryLocks() *kv.AdvisoryLocks {
 	if t.advisoryLocks == nil {
 		t.advisoryLocks = t.services.Client.NewAdvisoryLocks()

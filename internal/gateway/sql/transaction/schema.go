@@ -25,6 +25,9 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 	if err := t.CheckWritable(command); err != nil {
 		return err
 	}
+	if err := t.CheckAdvisoryLocks(ctx); err != nil {
+		return err
+	}
 	schema, err := t.GetCatalog(ctx)
 	if err != nil {
 		return err
