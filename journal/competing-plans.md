@@ -42,6 +42,23 @@ The generator of `internal/testing/regret` counts keys, so load does not affect 
 | Stores stop at a number of examined keys | 11 of 300 |
 | Duplicate ordered scans dropped, reserved keys returned | 12 of 1,000, and with other seeds 30 of 2,000, 12 of them by over a factor of 2 |
 | A subquery's own indexes count in dominance (e255b97, new seeds) | 129 of 10,002, 22 of them by over a factor of 2 |
+| Up to eight plans with shares by match rate, and a penalty for Cartesian products (2f00984, new seeds) | 71 of 10,000, 3 of them by over a factor of 2 |
+
+Most of those 22 had lost a child table's ordered scan to the limit of four plans, or had a Cartesian product that looked cheap. Equal shares among
+more than four plans cannot meet the target, so the plans that find the most rows per key now get more. The variants ran on 1,456 pages that included the 22:
+
+| Variant, each with the penalty for products | Ratio to the best over 4 | Over 8 | Worst |
+| --- | --: | --: | --: |
+| Four plans, equal shares | 28 | 16 | 173 |
+| Eight plans: two leaders, and one share for all others | 17 | 1 | 11.6 |
+| And a table scan beside an ordered scan that fetches each row | 16 | 1 | 11.7 |
+| And 0.6 shares for the others | 15 | 1 | 10.4 |
+| And slices of a sixth, not a quarter | 17 | 1 | 11.9 |
+
+The shares hardly matter. Most remaining misses have no match to tell the plans apart, so in that case all get equal, smaller slices.
+
+On an idle machine, with three runs each, five of the first 98 shop queries then took over 10 ms and over three times PostgreSQL's time (3.2 to 4.5).
+That run was cut off before its last two queries, so it has no geometric mean.
 
 ## Wrong guesses
 
@@ -55,5 +72,6 @@ The generator of `internal/testing/regret` counts keys, so load does not affect 
 
 ## Left as it is
 
-A join of five tables can have more than four promising drivers, and competitors within competitors multiply their factors. Plans with the same driver
-but another join order do not compete. Intersecting two indexes by primary key would save fetches that PostgreSQL's bitmap scans save.
+Five plans that find nothing cost five times the best, and competitors within competitors multiply their factors. Plans with the same driver
+but another join order do not compete. Three of the four worst ratios (13,276 keys for 647) order first by a column of a single-row table and then by
+the ID of another, whose ordered scan does not compete. Intersecting two indexes by primary key would save fetches that PostgreSQL's bitmap scans save.

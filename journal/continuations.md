@@ -24,3 +24,7 @@ starved one has.
 
 **Discarded read-ahead.** A growing hash table discarded all read-ahead at each step, which then took the memory again: 21 million keys for
 230,000 orders. Read-ahead is now a share of what tables leave, and unused capacity is returned before anything is discarded.
+
+**Counting round trips.** The last returned order of 50 customers took 7, 8 or 9 under load. The first guess, a reply that arrives in the middle of a pass over
+the tasks, was not enough: with one answer per pass, 2 of 12 runs still counted 9. A task's request was numbered after its siblings' replies, which
+it does not wait for. Numbered by its own, 150 of 150 runs count 7. Right after a load, 6 of 45 counted 8; those inspected had one more batch of fetches.
