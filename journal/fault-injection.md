@@ -101,3 +101,9 @@ Each run has 36 s of load.
 
 The one failure of the two 440-run campaigns came from a narrowed set, which repeats the same kinds of fault on one disk and group
 far more often. `--faults` is worth using for part of every campaign.
+
+## 210 runs of b6cbdf2
+
+Ten otherwise idle 8-core machines each ran `ordex chaos --runs 21 --parallel 3`, from the seeds 41400, 41500 and so on. No run had a violation. They
+checked 495,000 pages, 45,000 multi-statement transactions, 1,832 imports, 1,200 index builds and 1,848 backups with their restores. The longest outage
+under a single partial partition or zone fault was 2.17 s.
