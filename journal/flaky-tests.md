@@ -35,5 +35,6 @@ threads than cores found the most, and is also among the fastest.
 | A deferred reply left early, in at least 10 of 30 runs under load | The goroutine that wrote the previous reply was still flushing, and sends whatever is appended meanwhile. | The test warms the cache on another connection. 0 of 40. |
 | `TestClustersRefuseEachOther`: only "peer is unavailable" | The dial failed before the call was appended, and that path dropped the reason. | The transport returns the dial's error. 0 of 500. |
 | The first interleaving: a waiter missing from `pg_locks`, or overtaken, in 2 of 10 runs | Timing each step showed that a new meta leader delayed `pg_locks` by 1.1 s. Waiters renew their requests every second, and leave the queue for that round trip. | The test lets the delay pass before the first scenario. The gap remains: it affects only order and visibility. |
-| Fault runs under `-race`: no recovery within 2 minutes | Probably starvation: nine clusters shared a few cores with nine other packages, at a load average of 300. The same tests passed on 2 cores. | `scripts/test` runs one package per four cores. Packages that are only clients of an ordinary build are not run under `-race`. |
+| Fault runs: no recovery within 2 minutes, twice | Probably starvation: nine clusters ran at once, at load averages of 300 and 470 on 32 cores. The same tests passed on 2 cores. | At most six run at once, and `scripts/test` runs one package per four cores. Packages that are only clients of an ordinary build are not run under `-race`. |
+| `TestAgainstPostgres/Pages`: 57,192 keys against 50,100 | The plan showed a hedge in each scan, and the keys of both replies can count. | Tests that bound keys set a hedge delay of a minute. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |

@@ -34,8 +34,8 @@ func TestShortCampaign(t *testing.T) {
 	require.Positive(t, result.PlanChangeCount)
 }
 
+// Each subtest has a cluster, so they run in parallel only with each other.
 func TestServiceContinuesWithAHealthyMajority(t *testing.T) {
-	t.Parallel()
 	for _, kind := range outageKinds {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()

@@ -23,8 +23,8 @@ var pageBoundPattern = regexp.MustCompile(`^(.*); -- keys: (\d+)(?:, round trips
 func runPages(t *testing.T, both servers) {
 	data, err := os.ReadFile("testdata/pages.txt")
 	require.NoError(t, err)
-	// Keys that the gateway's cache serves would not be counted.
-	c := newComparer(t, servers{ordex: sqltest.StartCluster(t, "--disable-hot-cache"), postgresDSN: both.postgresDSN})
+	// Keys that the gateway's cache serves would not be counted, and those of a hedged read could be counted twice.
+	c := newComparer(t, servers{ordex: sqltest.StartCluster(t, "--disable-hot-cache", "--hedge-delay=1m"), postgresDSN: both.postgresDSN})
 	for line := range strings.SplitSeq(string(data), "\n") {
 		if line == "" || strings.HasPrefix(line, "--") {
 			continue

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
@@ -67,7 +68,8 @@ func newFixture(t *testing.T) *fixture {
 	node, err := transport.NewNode(cluster.ClientConfig)
 	require.NoError(t, err)
 	t.Cleanup(func() { node.Close() })
-	f.client, err = kv.Open(t.Context(), node, kv.Config{DisableHotCache: true, PacingInterval: -1})
+	// The keys of a hedged read could be counted twice.
+	f.client, err = kv.Open(t.Context(), node, kv.Config{DisableHotCache: true, HedgeDelay: time.Minute, PacingInterval: -1})
 	require.NoError(t, err)
 	t.Cleanup(f.client.Close)
 	f.reader = f.client.NewReader()
