@@ -37,4 +37,5 @@ threads than cores found the most, and is also among the fastest.
 | The first interleaving: a waiter missing from `pg_locks`, or overtaken, in 2 of 10 runs | Timing each step showed that a new meta leader delayed `pg_locks` by 1.1 s. Waiters renew their requests every second, and leave the queue for that round trip. | The test lets the delay pass before the first scenario. The gap remains: it affects only order and visibility. |
 | Fault runs: no recovery within 2 minutes, twice | Probably starvation: nine clusters ran at once, at load averages of 300 and 470 on 32 cores. The same tests passed on 2 cores. | At most six run at once, and `scripts/test` runs one package per four cores. Packages that are only clients of an ordinary build are not run under `-race`. |
 | `TestAgainstPostgres/Pages`: 57,192 keys against 50,100 | The plan showed a hedge in each scan, and the keys of both replies can count. | Tests that bound keys set a hedge delay of a minute. |
+| 50 subqueries took 9 round trips against 8 | With the stores paused for 15 ms at a time, 110 executions took 7 to 10, with or without hedges. The count depends on the stores' speed. | The bound on a cluster is 20. The executor's test keeps 8, on simulated storage. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |

@@ -32,7 +32,10 @@ func testRoundTrips(t *testing.T, client, _ *sqltest.Client) {
 	const query = "SELECT sum((SELECT age FROM purchases WHERE buyer_id = b.id AND status = 'returned' ORDER BY age LIMIT 1)) FROM buyers b"
 	explanation := analyzeQuery(t, client, query)
 	t.Log(explanation.RoundTripCount, "round trips,", explanation.KeyCount, "keys")
-	require.Contains(t, []int{3, 4, 5, 6, 7, 8}, explanation.RoundTripCount)
+	// Serial subqueries would need over 100. Slow stores add a few to the usual 7, so the exact
+	// bound is in TestFilteredSubqueriesContinueTogether, whose storage is simulated.
+	require.GreaterOrEqual(t, explanation.RoundTripCount, 3)
+	require.LessOrEqual(t, explanation.RoundTripCount, 20)
 	require.Greater(t, explanation.KeyCount, 2*7350)
 	require.Positive(t, *explanation.Steps[0].EstimatedRows)
 	client.Expect(query, "7350")
