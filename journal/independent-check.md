@@ -1,158 +1,117 @@
 # Independent check of the promises
 
-`ordex chaos` shares its assumptions with the code that it tests, so the promises were also checked from outside, twice.
-Each check is model-written: its author wrote none of the product's code, and wrote a separate client and checker, which
+`ordex chaos` shares its assumptions with the code that it tests, so the promises were also checked from outside, three times.
+Each check is model-written. Its author had written none of the product's code, and wrote a separate client and checker, which
 use only the binary, `cluster.json` and pgx. They are not in the repository.
 
-The first check found a missing row. The second found a false error and a violated unique constraint. All three are
-fixed, and the final code commit, `344b12f`, had no violation in 518,262 requests with 140 faults.
+The third check found a lost write, an orphan row and a permanent outage. Its author fixed them, so those fixes have tests but no
+second reviewer. At `b6cbdf2`, 30 runs with 1.1 million statements and 1,513 faults had no violation.
 
-## Second check: the changes since `581586b`
+## Third check: the changes since `cdcf252`
 
 ### Promises and their checks
 
 | Promise | Check on the record |
 | --- | --- |
-| P1 Snapshot | One order of all commits and row reads agrees with the versions read and with real time, across three gateways. Each transfer and feed update is read back at once on another gateway. Sums over accounts, computed in the stores, are constant, and count every acknowledged transfer. |
-| P2 Completeness, P3 Order | Each result equals the expected rows, in order, and the rows before an error are a prefix of them. This covers merged scans of hash buckets in both directions, keyset paging, joins and newly built indexes. |
-| P4 Memory | A sort above its budget fails. Each gateway's peak resident memory is below `--memory-limit`. |
-| P5 Durability | After a last SIGKILL of everything, all gateways return every acknowledged commit. |
-| Snapshot isolation, savepoints | No update is lost, and no unique key has two rows. A transaction reads its own writes, and nobody reads those that `ROLLBACK TO` undid. A `COPY` is visible in full or not at all. |
-| Documented errors | Only documented SQLSTATEs occur. A definite failure wrote nothing; an unknown outcome wrote all or nothing. |
-| Recovery | No process exits by itself, groups and meta regain their members, all gateways commit again, and `admin check` passes. |
-| Upgrade | A directory written by `581586b` opens whole. |
+| P1 Snapshot, P2 Completeness, P3 Order | Each of 16 tenants has a version, which its writers raise. The checker replays the committed statements on a model. A result must equal the model's, in order, at a version that real time allows, or at `REPEATABLE READ` at its transaction's. The rows before an error are a prefix. Snapshots are totally ordered, and hold both sides of each transfer. |
+| P4 Memory | Results are right or fail under budgets from 64 kB. Each gateway's peak resident memory is below `--memory-limit`. |
+| P5 Durability | After a last power loss, every acknowledged commit is there. A definite failure wrote nothing, and an unknown outcome all or nothing. |
+| Isolation, row locks, advisory locks | No two commits have one version, whether a writer relies on `UPDATE`, a locking clause, snapshot isolation or an advisory lock. A row does not change under `FOR SHARE`. |
+| Savepoints | A transaction's row counts and its reads of its own writes match the model, also after a statement timed out and was rolled back. Updates of 16,000 rows are atomic while small ones restart them. |
+| `SKIP LOCKED` | Each job is consumed exactly once, or remains. |
+| Constraints | No snapshot has an orphan or a duplicate key, under cascading, restricting and deferred foreign keys, or after a constraint or unique index was added under writes. |
+| Import | The table is empty or complete, also if the client is killed and resumed, or an insert races it. A duplicate key fails it. |
+| Backup | Restored tables equal the model at one snapshot within the backup's duration. Each run ends with a restore into a new cluster. |
+| Errors and recovery | Only documented SQLSTATEs occur, no process exits by itself, all gateways work again, and `admin check` passes. |
 
 ### Method
 
-The cluster is `ordex local` with three gateways of 512 MiB, one of them without the hot cache, on 3 to 11 cores of a
-shared machine. Tables and indexes have up to 256 hash buckets. Clients run transfers and feed updates with nested savepoints,
-races for unique names, pages, sums, lookups of up to 120 keys, `COPY` transactions of 24,000 rows (10 MB), and
-`CREATE INDEX`. `admin split`, `merge` and `scatter` run throughout.
+A run restarts the commands of `ordex local` (3 to 12 stores, three gateways of 256 MiB), each behind its own SOCKS5 proxy, and with
+`--drop-unsynced-writes`. About 40 clients send literal, unnamed and prepared statements: twelve kinds of pages, joins and aggregates,
+among them ones that change their plan, and cursors. Imports, index builds, backups, restores, `split`, `merge` and `scatter` run throughout. Four runs in five have
+segments from 16 KiB, deltas from 4 KiB, caches from 1 MiB, and a `--gc-delay` of at most 1 s.
 
-The faults are SIGKILL and SIGSTOP of stores, the meta leader and gateways; SIGKILL of a zone and of everything; and a store
-or meta member restarted on an empty directory or an old copy, the latter also with everything else killed. *Harsh* runs
-have `--gc-delay 1s --repair-delay 4s --max-range-size 2MiB --max-snapshot-age 20s`, 4 MiB store caches and small log segments.
+The faults are SIGKILL of one process, two, a zone or all; SIGSTOP; full, one-way and partial partitions; old and empty directories, also during
+a power loss; and flipped bits in segment files. The disk faults of a run hit one store and one meta member. The machine was heavily overloaded, so slowness was no violation.
 
-The checker can fail. It reported each of 14 edits to a copy of a record: a dropped, a duplicated and a swapped row, a
-truncated result, a wrong and a stale sum, a partial `COPY`, a missing index entry, a stale read, half of a transfer, a
-visible rolled-back write, a lost commit, a false failure and an undocumented SQLSTATE. The load reaches the code for wide
-clusters: with 150 stores at `4a20a3c`, gateways built with coverage counters wrote in rotation in 11,891 flushes, and
-classified a request as a straggler 8,841 times.
+The checker can fail. It reported each of 17 edits to a record, such as a dropped row, a stale snapshot, a lost commit, a job consumed twice, an orphan and a partial import.
+
+Two more programs compare with PostgreSQL 18, without faults. One runs random interleavings of three sessions, with `lock_timeout` turning each wait into an error, and single sessions with schema changes.
+The other runs 767 statements on an imported table of eleven types, before and after updates, inside a transaction and after a restore; all rows were equal.
 
 ### Runs
 
-| Commit | Run | Requests | Faults | Range moves | Violations |
-| --- | --- | --: | --: | --: | --: |
-| `4a20a3c` | Five runs, 6 to 150 stores | 311,566 | 98 | 2,851 | **6** (finding 1) |
-| `336b415` | Two runs, 6 stores | 272,451 | 63 | 208 | **7** (finding 2) |
-| `344b12f` | 150 stores, 98 clients, 310 s | 256,273 | 39 | 3,305 | 0 |
-| `344b12f` | Harsh, 6 stores, 34 clients, 310 s | 72,275 | 47 | 169 | 0 |
-| `344b12f` | 9 stores, 50 clients, 200 s | 96,876 | 34 | 197 | 0 |
-| `344b12f` | 6 stores, 26 clients, 150 s. The first half ran on `581586b`, until a SIGKILL of everything under load. | 92,838 | 20 | 110 | 0 |
+| Commit | Runs | Statements | Commits | Results compared | Faults | Range moves | Failed runs |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| `8eb8bf2` to `b7c2c02` | 48 | 2,552,008 | 294,113 | 387,976 | 5,372 | 4,922 | **2** (findings 1 and 3) |
+| `b6cbdf2`, 90 s each | 30 | 1,136,848 | 101,725 | 263,006 | 1,513 | 2,540 | 0 |
+| `c307c35`, 75 s each | 5 | 274,568 | 31,341 | 44,797 | 176 | 569 | 0 |
 
-Each run at `344b12f` was made once, with a new seed. 503,605 requests succeeded and 763 were rolled back on purpose. The
-others ended with a lost connection (4,621), 23505 (3,908), 40001 (2,725), 57014 (2,035), 53200 (595) or 72000 (10). There
-were 23,228 commits, 170 of them large `COPY` transactions, and 99 finished index builds. 813 results ended in an error
-after some rows. Of 127 writes with an unknown outcome, five had committed. Gateway memory peaked at 308 MiB.
+Each run was made once, with a new seed. Three more of the first 48 reported 23514, which the checker wrongly did not expect.
 
-Two directories of `581586b` with 249,000 rows each, one stopped with SIGTERM and one with SIGKILL, gave byte-identical dumps at `344b12f`.
+At `b6cbdf2`, the faults were 566 flipped bits, 317 kills, 224 partitions, 184 old or empty directories, 113 power losses and 109 pauses. 582 imports, 318 index builds,
+338 backups and 608 restores finished. 84,692 statements ended with a lost or refused connection, and 503 results with an error after some rows. 1,568 writes had an unknown
+outcome. Gateway memory peaked at 219 MiB.
 
 ### Findings
 
-1. **An aborted transaction got 23505 instead of 40001** when it inserted a key that it had deleted: the abort had removed
-   the deletion's intent. `581586b` has this too. `c9fab9d` fixes it.
-2. **Two rows with one unique value were committed**, and the index lacked one of them. An aborted transaction could insert
-   a value twice, since its first intent was gone, and `ROLLBACK TO` then repeated both writes in a new transaction. The load
-   showed one accepted duplicate in 237,472 requests; a client added to provoke it committed six in a 25 s run.
-   `344b12f` fixes it; see [savepoints](savepoints.md).
+1. **An acknowledged update was lost.** The last statement of an implicit transaction left its writes to the commit, but deferred foreign keys were checked first, as
+   statements of their own. A check did not see those writes, and its restart discarded them. An index could also diverge from its table. The interleavings showed a false 23503.
+   The load had no such transaction; with one, it failed within 15 s. `1a4810b` fixes it.
+2. **A child without a parent was committed** at `REPEATABLE READ`, if its unique key had moved to another parent. Reading the code found it, and the load never did.
+   `c4c5ab4` fixes it; see [foreign keys](foreign-keys.md).
+3. **One flipped bit made a group unavailable for good.** Its leader logged an entry that names a file, although no follower had been able to copy the file. The only copy was damaged,
+   so no follower could append the entry, and re-forming the group chose the same log again. Since `b7c2c02`, another voter must have the files first. It occurred in one of 36 runs, so the
+   deterministic test is better evidence of the fix than the clean runs.
+4. `VALIDATE CONSTRAINT` panicked, which closed the connection, after another change of its table in the transaction. `2eebc77` fixes it.
+5. The restore of one table omitted its foreign keys without a message. Since `2c3b20a` it names them.
 
-The second `INSERT` of finding 2 can still report success, but its transaction cannot commit. The checker at first reported
-any accepted duplicate. It now continues with `ROLLBACK TO` and `COMMIT`, and requires a failure, which all 15 cases at `344b12f` gave.
+In 1,112 interleavings at `b6cbdf2`, 20 differed from PostgreSQL. None of the kinds seen there or earlier is a wrong answer:
+
+- At `REPEATABLE READ`, Ordex gives 40001 for the insert of a key that was removed since the snapshot.
+- PostgreSQL also makes `KEY SHARE` conflict with an upsert that assigns a key its old value, an update after `FOR UPDATE`, and a deletion followed by an insert of the same key.
+- `UPDATE SET id = id + 10` fails or succeeds by row order, and PostgreSQL can rescan a locking subquery, and so exceed its `LIMIT`.
+- `ON CONFLICT DO NOTHING` does not wait for a concurrent change of the existing row. The result is that of running first, since PostgreSQL takes no lock there either.
+
+Two runs of `ordex chaos` had reported timeouts of an index build and a backup, for which it allows 30 s. Their files were gone, and eight more runs did not repeat that. Here, under faults, such jobs took
+at most 28 s, except in the outage of finding 3. So the cause is unknown.
 
 ### Review of changed tests
 
-| Commit | Change | Verdict |
+| Test | Change | Verdict |
 | --- | --- | --- |
-| `c417d71` | `TestLocalClusterContract` waits for a killed process's last thread | As strict. A new test covers the restart before that moment. |
-| `2b5e98f` | Random transactions began only after the scatter | Less strict. `29dc1d2` restores the overlap, and accepts 40001 only in an explicit transaction that began before the scatter ended. |
-| `d5b3c9f` | The peak mix ran through faults only with hash buckets | `29dc1d2` runs it with both kinds of keys. |
-| `f0f1e2e` | An export's heap is measured on a gateway with `--disable-sampling` | The limits are the same, but it no longer covers the default configuration. |
+| `TransfersSurviveFaults` | A transfer restarts after a deadlock | As strict: the same faults, counts and accepted error |
+| Spilled intents | A reload from a checkpoint replaced the crash | Less strict. `901c556` restores the crash. |
+| `ROLLBACK TO` in an aborted transaction | The commit followed a failed read | Less strict. `901c556` also commits directly. |
+| `ordex chaos` | Accepted 53100 at any time | Less strict. `901c556` accepts it only once a disk was filled. |
+| `ordex chaos` | Locking writers shared the clients of the others | Less load, until `bbe2d58`. The final reads' budget of 1 MB is that of `cdcf252`. |
+| `TestBalancedTableIsLeftAlone` | A new leader measures every row once, and no longer fewer | A deliberate change of cost. It still permits no split or move. |
+| `TestFullDisksRefuseOnlyWritesThatAddData` | Demands all replicas after the `DROP`, and no longer before | Weaker while the disks are full, where a replica is documented to fall behind |
+| `TestDumpAndRestore` | The next ID is 21 or 31 | Gaps are documented, and a reused ID still fails. |
+| Cache warmer, straggler hedges, wound-wait, backfill | Removed | Their mechanisms are gone. |
+| The others in replication, meta, store and kv | Renames, more faults, and the lost store's own group in `TestLostStoreIsReplacedInItsZone` | As strict |
 
 ### Not checked
 
-- Power loss: SIGKILL keeps the page cache, so these runs say nothing about `fsync`.
-- Network partitions, clock jumps, full or damaged disks, TLS, several machines, and speed.
-- Hash buckets on types other than `bigint` and `text`, `CREATE UNIQUE INDEX` and `ALTER TABLE` under load, and a cluster of mixed versions.
-- The bytes that one query holds, stalled clients, and the errors 40003, 53000 and 58000, which no request got.
-- Drivers other than pgx and psql, and commands other than `local`, `admin` and `dump`.
+- Real power loss, several machines, clock jumps, TLS, S3, full disks, and damage to logs or Pebble's files.
+- Data beyond some tens of megabytes, speed, stalled clients, and the bytes that one query holds.
+- The upgrade from `cdcf252`, decommissioning, imports from several clients, and what `erase` leaves on disk.
+- JSON, renaming, dropping and retyping columns, and drivers other than pgx and psql.
 
-## First check: up to `b3c613f`
+## Earlier checks
 
-### Promises and their checks
+Both used SIGKILL, SIGSTOP, old and empty directories and range moves, on 6 to 150 stores. They had no partitions, and lost no unsynced write.
 
-| Promise | Check on the record |
-| --- | --- |
-| P1 Snapshot | No read is older than a write or read that ended before it began, on either gateway. No version is visible before its `COMMIT` was sent. Both sides of a transfer appear together, snapshots are totally ordered, and a transaction reads the same rows after a delay of up to 18 s. |
-| P2 Completeness, P3 Order | Each result equals the expected rows, in order. The rows before an error are a prefix of them. |
-| P4 Memory | A sort above its budget fails. Each gateway's peak resident memory is below `--memory-limit`. |
-| P5 Durability | Every acknowledged or observed write is in the final state. |
-| Snapshot isolation | No update is lost, and no unique key has two rows. |
-| Documented errors | Only documented SQLSTATEs occur. A definite failure wrote nothing; an unknown outcome wrote all or nothing. |
-| Recovery | No process exits by itself, groups and meta regain their members, both gateways commit again, and `admin check` passes. |
-| Commands | `demo`, `local`, `workload`, `admin`, `dump`, `restore` and the README's SQL work from a fresh clone, with the binary outside it. |
+| Check | Last commit | Runs after the fixes | Edits that the checker reported |
+| --- | --- | --- | --- |
+| First | `b3c613f` | 1,162,761 requests and 266 faults, with no violation | 8 of 8 |
+| Second | `344b12f` | 518,262 requests and 140 faults, with no violation | 14 of 14 |
 
-### Method
+1. **A page silently lacked a committed row.** The store's cache warmer, since removed, missed an entry that was inserted between two of its steps. `bcc03d0` fixed it.
+2. **Two rows with one unique value were committed.** An aborted transaction could insert a value twice, and `ROLLBACK TO` repeated both writes in a new transaction. The load showed it once in
+   237,472 requests, and a client added to provoke it six times in 25 s. `344b12f` fixed it; see [savepoints](savepoints.md). The second `INSERT` can still report success, but its transaction cannot commit.
+3. An aborted transaction got 23505 instead of 40001 when it inserted a key that it had deleted. `c9fab9d` fixed it.
+4. `ordex local` could not reopen its directory after `admin decommission`, and `workload init` adopted an unrelated `orders` table. Both were fixed.
 
-The cluster is `ordex local --stores 6 --gateways 2 --port 0 --cores 6` with a gateway memory limit of 256 MiB, on six
-cores of a shared machine. The schema has text, uuid and composite keys, a unique index and three indexes with a `DESC` column.
-36 clients run transfers, joined pages, long read transactions, races for unique names, feeds that insert at one end and
-delete at the other, and joined scans under budgets from 64 kB and timeouts from 10 ms. `admin split`, `scatter` and `merge` run throughout.
-
-| Schedule | Faults |
-| --- | --- |
-| Moves only | None |
-| Normal | SIGKILL and SIGSTOP of stores, meta members, the meta leader and gateways; SIGKILL of everything; a store or meta member restarted on an empty directory or an old copy, alone or with everything else killed too |
-| Harsh | The same directory faults, 30 kills and pauses in quick succession, and five stores or three meta members down for 14 s (18 s at `e1029f3`). Meta has `--gc-delay 1s --repair-delay 4s --max-range-size 512KiB --max-snapshot-age 8s`. |
-
-The checker can fail. It reported each of eight edits to a copy of a record: a dropped, a duplicated and a swapped row,
-a stale read, mixed snapshots, a lost commit, a false failure and an undocumented SQLSTATE.
-
-### Runs
-
-| Commit | Runs | Requests | Faults | Range moves | Wrong answers |
-| --- | --- | --- | --- | --- | --- |
-| `1f1879b` | Normal, without feeds or faults aimed at the leader | 63,472 | 17 | 807 | 0 |
-| `2516efa` | Harsh, without feeds | 78,311 | 42 | 1,038 | **12** |
-| `2516efa` | Moves only | 106,627 | 0 | 757 | **18** |
-| `e7ff407` (fixed) | 2 moves only, 1 harsh | 276,709 | 42 | 2,205 | 0 |
-| `e4ae9be` | 1 normal, 3 harsh (one with a 2 MiB store cache) | 429,189 | 144 | 3,429 | 0 |
-| `e1029f3` | One of each, with the seeds of both failed runs | 322,916 | 61 | 2,407 | 0 |
-| `b3c613f` | Normal, with a 2 MiB store cache | 133,947 | 19 | 904 | 0 |
-
-At `e1029f3`, 312,918 requests succeeded and 849 were rolled back on purpose. The others ended with 40001 (4,518), 23505
-(3,336), a lost connection (613), 57014 (373), 53200 (227), 58000 (52), 72000 (26) or 40003 (4). 336 results ended in an
-error after some rows, and each was a correct prefix. Of nine transfers with an unknown outcome, five had committed, in full.
-Gateway memory peaked at 165 MiB. One `admin scatter` gave up with an error because no meta leader answered.
-
-At `1f1879b`, 150 stalled readers and sorters of rows up to 960 kB ran against a 128 MiB gateway. 16 finished and 134 got
-53000, all 30 concurrent small pages succeeded, memory peaked at 104 MiB, and the reserved bytes returned to 0.
-
-### Findings
-
-1. **A page silently lacked a committed row (P2).** The store's cache warmer resumed its scan at the first key of the
-   next prefix. An entry inserted before that key between two steps, as the newest row of a `DESC` index is, was left out
-   of a window cached as whole. It needed no fault, only a warming pass, which follows a move. The feeds were added
-   to provoke it, and a deterministic test confirmed the cause. `bcc03d0` fixes it; see [row cache](row-cache.md).
-   It occurred once in each of two runs, so the clean runs are weaker evidence of the fix than the warmer's unit test.
-2. **`ordex local` could not reopen its directory after `admin decommission`.** Fixed, and checked again at `e4ae9be`.
-3. **`workload init` adopted the README's `orders` table**, failed with 42703 and left other tables behind. It now
-   refuses first; checked again at `e4ae9be`.
-
-### Not checked
-
-- The harsh schedule and the default cache size at `b3c613f`, which changes only the store's read service.
-- Power loss: SIGKILL keeps the page cache, so these runs say nothing about `fsync`.
-- Network partitions, clock jumps, full or damaged disks, several machines, and speed.
-- Schema changes under load, TLS under faults, and drivers other than pgx and psql.
-- The bytes that one query holds. Only its errors and the gateway's totals were observed.
-- The commands were tried at `1f1879b`, and apart from `local` and `admin` not again at `b3c613f`.
+At `1f1879b`, 150 stalled readers and sorters ran against a 128 MiB gateway. 134 got 53000, all 30 concurrent pages succeeded, and memory peaked at 104 MiB.
+The second check found two fault tests less strict, which `29dc1d2` restored. It also noted that `f0f1e2e` measures an export's heap only with `--disable-sampling`.
