@@ -19,6 +19,23 @@ The method is that of [performance](../docs/performance.md#method). Each list ha
 
 `peak` had [4,920 per core](released-figures.md) before, on another day.
 
+## Pages against earlier versions, at `07a7912`
+
+`ordex bench reference --repeats 1`, with the earlier version loaded by COPY, since it has no import. Runs lasted 3 s after 5 s of cache
+warm-up against the release, and 2 s after 3 s against the [baseline](baseline.md). CPU µs per query:
+
+| Earlier version | Mix | Now | Then | Ratios |
+| --- | --- | --- | --- | --- |
+| `cdcf252` | `newest` | 97, 83, 91 | 90, 76, 87 | 1.08, 1.08, 1.04 |
+| | `history` | 166, 133, 135 | 140, 130, 124 | 1.18, 1.02, 1.09 |
+| | `peak` | 226, 211, 224 | 205, 179, 179 | 1.10, 1.18, 1.25 |
+| `baseline` | `newest` | 92, 81, 89 | 625, 538, 582 | 0.15, 0.15, 0.15 |
+| | `history` | 155, 156, 161 | 1,150, 1,730, 1,280 | 0.14, 0.09, 0.13 |
+| | `peak` | 222, 218, 222 | 1,070, 1,070, 1,290 | 0.21, 0.20, 0.17 |
+
+So the goal is missed: every run costs more than the release, and `peak` saturates at 44,600 to 47,100 reads/s against 49,300 to 55,400.
+The cause for `peak` is [below](#where-peak-became-more-expensive). That of the 8 to 9% on pages without writes was not found.
+
 ## Writes against the release
 
 `ordex bench writes --duration 1s --warmup 300ms --repeats 1`, at the same commit. CPU µs per commit:
