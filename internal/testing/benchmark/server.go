@@ -26,7 +26,7 @@ type Server struct {
 	// Stop ends the server and deletes its data.
 	Stop     func()
 	getUsage func() (cluster.Usage, error)
-	// cluster is nil for PostgreSQL.
+	// cluster is nil for PostgreSQL and for a reference binary.
 	cluster *cluster.Cluster
 	// postgres is nil for Ordex.
 	postgres *postgres.Server
@@ -115,7 +115,9 @@ func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64, settings ..
 func (s *Suite) getPostgresCacheBytes() int64 { return 256<<20 + 1500*s.OrderCount }
 
 func (s *Suite) loadShop(ctx context.Context, server *Server, parameters shop.Parameters) (workload.LoadResult, error) {
-	result, err := workload.Load(ctx, workload.LoadOptions{DSNs: server.DSNs, Parameters: parameters, DeferIndexes: server.postgres != nil})
+	// A reference binary may predate imports.
+	options := workload.LoadOptions{DSNs: server.DSNs, Parameters: parameters, DeferIndexes: server.postgres != nil, UsesCopy: server.cluster == nil}
+	result, err := workload.Load(ctx, options)
 	if err != nil {
 		return result, fmt.Errorf("load the shop into %s: %w", server.Name, err)
 	}
