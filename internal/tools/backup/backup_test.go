@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -155,10 +156,14 @@ func TestS3(t *testing.T) {
 
 	expected := client.MustRun(contentQuery)
 	options := Options{DSN: c.DSNs[0], Location: bucketURL + "/backups"}
-	for _, isIncremental := range []bool{false, true} {
-		result, err := Write(t.Context(), options)
+	result, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	require.Positive(t, result.ByteCount)
+	// Background merges and range changes replace files for a while after the load.
+	for deadline := time.Now().Add(sqltest.Timeout); result.ByteCount > 0; {
+		require.True(t, time.Now().Before(deadline), "a backup of unchanged rows still writes %d bytes", result.ByteCount)
+		result, err = Write(t.Context(), options)
 		require.NoError(t, err)
-		require.Equal(t, isIncremental, result.ByteCount == 0)
 	}
 	client.MustRun("DROP TABLE customers, products, orders, line_items, shop_settings, notes")
 	_, err = Restore(t.Context(), options, Selection{})
