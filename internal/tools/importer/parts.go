@@ -113,17 +113,34 @@ func (i *importer) sendPart(ctx context.Context, sender *session, part queuedPar
 	rowCount, err := sender.copyFrom(ctx, source,
 		i.formatCopy(part.shardIndex, "import_part %d, import_file %s, import_line_offset %d", part.index, sqlclient.QuoteText(part.FileName), part.LineOffset))
 	i.sentRowCount.Add(rowCount)
-	return cmp.Or(source.err, err)
+	return cmp.Or(source.stopReading(), err)
 }
 
 // observedReader reports each read, and keeps the error that the driver would only send to the server.
 type observedReader struct {
 	source io.Reader
 	onRead func(byteCount int)
-	err    error
+
+	mutex     sync.Mutex
+	isStopped bool
+	err       error
+}
+
+// stopReading ends the use of source and returns its error. After a lost connection, CopyFrom
+// returns without waiting for the goroutine that reads.
+func (r *observedReader) stopReading() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStopped = true
+	return r.err
 }
 
 func (r *observedReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return 0, io.ErrClosedPipe
+	}
 	byteCount, err := r.source.Read(buffer)
 	r.onRead(byteCount)
 	if !errors.Is(err, io.EOF) {
