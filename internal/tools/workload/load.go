@@ -288,7 +288,10 @@ func (s *loadSession) copyBatch(ctx context.Context, b batch) error {
 		var rowCount int64
 		s.buffer, rowCount = b.appendCopyData(s.buffer[:0])
 		tag, err := s.connection.CopyFrom(ctx, bytes.NewReader(s.buffer), "COPY "+b.source.name+" FROM STDIN (FORMAT binary)")
-		if err == nil && tag.RowsAffected() != rowCount {
+		if err != nil {
+			// After a lost connection, the driver may still be reading the buffer.
+			s.buffer = nil
+		} else if tag.RowsAffected() != rowCount {
 			return newWrongAnswer(fmt.Sprintf("COPY of %d rows reported %q", rowCount, tag))
 		}
 		s.rowCount.Add(tag.RowsAffected())
