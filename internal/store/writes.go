@@ -113,6 +113,8 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		respond(replication.Position{}, nil, replication.ErrOverloaded)
 		return
 	}
+	// The transport reuses request once this function returns.
+	isAddingData := (isBulk || isYielding) && addsData(kind, request)
 	s.tasks.Go(func() {
 		defer waitingBytes.Add(-size)
 		for start := time.Now(); isYielding && group.IsResolving() && time.Since(start) < yieldTimeout; {
@@ -125,7 +127,7 @@ func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder tr
 		case err != nil:
 			respond(replication.Position{}, nil, err)
 		case isBulk || isYielding:
-			position, result, err := s.proposeBulk(context.Background(), replica, command, addsData(kind, request))
+			position, result, err := s.proposeBulk(context.Background(), replica, command, isAddingData)
 			if errors.Is(err, errLacksSpace) {
 				responder.Fail(newDiskFullError(groupID))
 				return
