@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -165,9 +166,18 @@ func (t *testbed) monitor(ctx context.Context, abort context.CancelCauseFunc) {
 	}
 }
 
+// getMemoryOverheadFactor allows for the race detector's shadow memory, which is resident but outside the
+// Go heap and so outside --memory-limit. Go documents a factor of 5 to 10.
+var getMemoryOverheadFactor = sync.OnceValue(func() int64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 5
+	}
+	return 1
+})
+
 func (t *testbed) checkGatewayMemory() error {
 	for _, gateway := range t.cluster.Gateways {
-		if usage, err := gateway.GetUsage(); err == nil && usage.ResidentBytes > gatewayMemoryLimitBytes {
+		if usage, err := gateway.GetUsage(); err == nil && usage.ResidentBytes/getMemoryOverheadFactor() > gatewayMemoryLimitBytes {
 			return history.Violation{Promise: history.Memory, Description: fmt.Sprintf(
 				"%s has %d resident bytes, above its --memory-limit of %d", gateway.Name, usage.ResidentBytes, gatewayMemoryLimitBytes)}
 		}
