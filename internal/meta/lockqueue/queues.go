@@ -11,7 +11,6 @@
 package lockqueue
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -44,6 +43,8 @@ type Queues struct {
 	releases map[uint64]release
 	// aliases has the waiters by their AliasId.
 	aliases map[uint64]*waiter
+	// suspensions has the waiters that are between two calls, whether or not their waits have ended since.
+	suspensions map[uint64]suspension
 }
 
 // release lists a transaction's undone sequences, for the refusals that preceded the undo and arrive after it.
@@ -89,69 +90,8 @@ func New(getStatuses func([]*metapb.TransactionRef) *metapb.StatusReply) *Queues
 	return &Queues{
 		getStatuses: getStatuses, queues: map[string]*queue{}, waiters: map[uint64]*waiter{},
 		owners: map[uint64]*owner{}, releases: map[uint64]release{}, aliases: map[uint64]*waiter{},
+		suspensions: map[uint64]suspension{},
 	}
-}
-
-// Wait returns when the wait has a result, after pollInterval, or when ctx ends.
-func (q *Queues) Wait(ctx context.Context, request *metapb.LockWaitRequest) *metapb.LockWaitReply {
-	return q.WaitForHolders(ctx, request, request.GetHolders)
-}
-
-// WaitForHolders is Wait with the holders that listHolders returns. No Release comes between that call and the wait.
-func (q *Queues) WaitForHolders(ctx context.Context, request *metapb.LockWaitRequest, listHolders func() []*storepb.LockHolder) *metapb.LockWaitReply {
-	if q.getStatuses([]*metapb.TransactionRef{metapb.NewTransactionRef(request.Transaction)}).Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
-		return &metapb.LockWaitReply{Result: metapb.LockWaitResult_LOCK_WAIT_RESULT_ABORTED}
-	}
-	added := q.addWaiter(request, listHolders)
-	select {
-	case <-added.done:
-		return added.reply
-	case <-time.After(pollInterval):
-	case <-ctx.Done():
-	}
-	q.mutex.Lock()
-	defer q.unlock()
-	if q.waiters[request.Transaction.Id] == added {
-		q.finishWait(added, metapb.LockWaitResult_LOCK_WAIT_RESULT_CONTINUE)
-		q.advanceQueue(added.queue)
-	}
-	return added.reply
-}
-
-func (q *Queues) unlock() {
-	waiterGauge.Set(float64(len(q.waiters)))
-	q.mutex.Unlock()
-}
-
-func (q *Queues) addWaiter(request *metapb.LockWaitRequest, listHolders func() []*storepb.LockHolder) *waiter {
-	q.mutex.Lock()
-	defer q.unlock()
-	id := request.Transaction.Id
-	q.cancelWait(id)
-	q.recordRelease(id, request.Released)
-	target := q.queues[string(request.Key)]
-	if target == nil {
-		target = &queue{key: string(request.Key)}
-		q.queues[target.key] = target
-	}
-	added := &waiter{request, target, &metapb.LockWaitReply{}, make(chan struct{})}
-	index, _ := slices.BinarySearchFunc(target.waiters, request.StartTime+1, func(w *waiter, limit int64) int { return cmp.Compare(w.StartTime, limit) })
-	target.waiters = slices.Insert(target.waiters, index, added)
-	q.waiters[id], q.aliases[request.AliasId] = added, added
-
-	var reported []*owner
-	for _, found := range listHolders() {
-		if !q.isReleased(found) {
-			reported = append(reported, q.addHolder(target, found))
-		}
-	}
-	changed := append(q.removeDecided(reported), target)
-	// Whether a waiting transaction got the keys of its earlier turns decides deadlocks, so it is not presumed.
-	changed = append(changed, q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 || q.isReleased(h.LockHolder) })...)
-	changed = append(changed, q.removeHolders(q.owners[request.AliasId], func(h holder) bool { return h.Sequence == 0 })...)
-	q.advanceQueues(changed)
-	q.breakDeadlocks(added)
-	return added
 }
 
 // Release ends the wait of a transaction, and forgets that it holds any key.
@@ -198,6 +138,11 @@ func (q *Queues) removeExpired(now time.Time) {
 	q.mutex.Lock()
 	defer q.unlock()
 	maps.DeleteFunc(q.releases, func(_ uint64, r release) bool { return now.After(r.expiryTime) })
+	for id, suspended := range q.suspensions {
+		if now.After(suspended.expiryTime) {
+			q.cancelWait(id)
+		}
+	}
 	var changed []*queue
 	for _, found := range q.owners {
 		changed = append(changed, q.removeHolders(found, func(h holder) bool { return now.After(h.expiryTime) })...)
@@ -206,6 +151,7 @@ func (q *Queues) removeExpired(now time.Time) {
 }
 
 func (q *Queues) cancelWait(transactionID uint64) {
+	delete(q.suspensions, transactionID)
 	if previous := q.waiters[transactionID]; previous != nil {
 		q.finishWait(previous, metapb.LockWaitResult_LOCK_WAIT_RESULT_CONTINUE)
 		q.advanceQueue(previous.queue)

@@ -42,7 +42,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 		test(f)
 		time.Sleep(3 * pollInterval)
 		f.removeExpired(time.Now())
-		require.Zero(t, len(f.queues)+len(f.waiters)+len(f.owners)+len(f.aliases), "expected no state to remain")
+		require.Zero(t, len(f.queues)+len(f.waiters)+len(f.owners)+len(f.aliases)+len(f.suspensions), "expected no state to remain")
 	})
 }
 
@@ -128,6 +128,37 @@ func TestUnusedTurnPassesOn(t *testing.T) {
 		f.requireResults(results{4: continued})
 		f.removeExpired(time.Now().Add(2 * pollInterval))
 		f.requireResults(results{2: granted, 5: granted})
+	})
+}
+
+func TestWaiterKeepsItsPositionBetweenCalls(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		first, second := buildRequest(2, "k", updateMode, 1), buildRequest(3, "k", updateMode, 1)
+		second.StartTime = 1
+		f.startWaits(first, second)
+		time.Sleep(pollInterval)
+		f.requireResults(results{2: continued, 3: continued})
+		f.startWaits(second)
+		require.Len(f.t, f.ListWaits(), 2)
+		f.commit(1, 10)
+		f.requireResults(results{})
+		f.startWaits(first)
+		f.requireResults(results{2: granted})
+		require.EqualValues(f.t, 10, f.replies[2].CommitTimestamp)
+		f.commit(2, 11)
+		f.requireResults(results{3: granted})
+	})
+}
+
+func TestWaiterThatDoesNotCallAgainLosesItsPosition(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.startWaits(buildRequest(2, "k", updateMode, 1))
+		time.Sleep(5 * pollInterval / 2)
+		f.requireResults(results{2: continued})
+		f.startWaits(buildRequest(3, "k", updateMode, 1))
+		f.removeExpired(time.Now())
+		f.commit(1, 10)
+		f.requireResults(results{3: granted})
 	})
 }
 
