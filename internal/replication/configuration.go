@@ -31,6 +31,7 @@ type peerHealth struct {
 	hasSlowDisk    atomic.Bool
 	diskLevel      atomic.Uint32
 	headroomBytes  atomic.Uint64
+	memoryPercent  atomic.Uint32
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is

@@ -51,6 +51,9 @@ type Config struct {
 	Settings Settings
 	// GetDiskUsage, unless nil, makes the Host keep the reserve of its disk. It must not block.
 	GetDiskUsage func() diskspace.Usage
+	// GetMemoryPercent, unless nil, returns how much of their memory the state machines will use after
+	// commands of pendingBytes. It must not block.
+	GetMemoryPercent func(pendingBytes int64) uint32
 	// Files is nil if no command or snapshot names a file.
 	Files FileStore
 	// FileSystem holds Directory. The default is vfs.Default.
@@ -98,6 +101,9 @@ type Host struct {
 	getDiskUsage     func() diskspace.Usage
 	diskLevel        atomic.Uint32
 	headroomBytes    atomic.Uint64
+	getMemoryPercent func(pendingBytes int64) uint32
+	// proposedBytes counts the proposals of all groups that have no outcome yet.
+	proposedBytes    atomic.Int64
 	diskWarnings     rate.Sometimes
 	snapshotWarnings rate.Sometimes
 	latency          latencyTracker
@@ -138,6 +144,7 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		snapshotLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
 		getDiskUsage:     config.GetDiskUsage,
+		getMemoryPercent: config.GetMemoryPercent,
 		diskWarnings:     rate.Sometimes{Interval: time.Minute},
 		snapshotWarnings: rate.Sometimes{First: 10, Interval: time.Minute},
 		latency:          latencyTracker{startTime: time.Now()},

@@ -33,6 +33,7 @@ func (p *proposal) getCost() int64 { return int64(len(p.data) + proposalOverhead
 
 func (p *proposal) finish(position Position, result []byte, err error) {
 	p.replica.proposals.unappliedBytes.Add(-p.getCost())
+	p.replica.host.proposedBytes.Add(-p.getCost())
 	p.done(position, result, err)
 }
 
@@ -119,8 +120,10 @@ func (r *Replica) ProposeLazily(data []byte) {
 }
 
 func (r *Replica) submit(p proposal) {
+	r.host.proposedBytes.Add(p.getCost())
+	unappliedBytes := r.proposals.unappliedBytes.Add(p.getCost())
 	var err error
-	switch data, unappliedBytes := p.data, r.proposals.unappliedBytes.Add(p.getCost()); {
+	switch data := p.data; {
 	case len(data) == 0 || len(data) > MaxProposalBytes:
 		err = fmt.Errorf("a command has %d bytes, but must have 1 to %d", len(data), MaxProposalBytes)
 	case !r.getStatus().isRaftLeader():

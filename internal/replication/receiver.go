@@ -96,6 +96,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load()
 		beat.diskLevel, beat.headroomBytes = r.host.getDiskLevel(), r.host.headroomBytes.Load()
+		beat.memoryPercent = r.host.getOwnMemoryPercent()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.nodeID = current.leader.ID
@@ -117,6 +118,7 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
 	follower.diskLevel.Store(ack.diskLevel)
 	follower.headroomBytes.Store(ack.headroomBytes)
+	follower.memoryPercent.Store(ack.memoryPercent)
 	follower.hasSlowDisk.Store(ack.hasSlowDisk)
 	if follower.isDisconnected.Swap(false) {
 		signal(r.host.reportNeeded)

@@ -84,15 +84,16 @@ type heartbeat struct {
 	committed Position
 	// isIdle announces that the next heartbeat comes after idleIntervalTicks.
 	isIdle bool
-	// hasSlowDisk, diskLevel and headroomBytes are set by the follower, in the acknowledgment.
+	// The remaining fields are set by the follower, in the acknowledgment.
 	hasSlowDisk   bool
 	diskLevel     diskLevel
 	headroomBytes uint64
+	memoryPercent uint32
 }
 
 func (b heartbeat) appendTo(buffer []byte) []byte {
 	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index,
-		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk), uint64(b.diskLevel), b.headroomBytes)
+		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk), uint64(b.diskLevel), b.headroomBytes, uint64(b.memoryPercent))
 }
 
 func readHeartbeat(reader *varint.Reader) heartbeat {
@@ -100,6 +101,6 @@ func readHeartbeat(reader *varint.Reader) heartbeat {
 		groupID: reader.ReadUint32(), leaderID: reader.ReadUint64(), followerID: reader.ReadUint64(), term: reader.ReadUint64(),
 		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()},
 		isIdle: reader.ReadUint64() != 0, hasSlowDisk: reader.ReadUint64() != 0, diskLevel: reader.ReadUint32(),
-		headroomBytes: reader.ReadUint64(),
+		headroomBytes: reader.ReadUint64(), memoryPercent: reader.ReadUint32(),
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/jackc/pgerrcode"
-	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
@@ -63,13 +62,9 @@ func newDiskFullError(groupID uint32) error {
 		WithHint("Delete rows, drop tables or add stores. 'ordex admin status' names the stores.")
 }
 
-// addsData reports whether a write request needs space that it does not give back.
-func addsData(kind mvcc.CommandKind, request []byte) bool {
-	prepare := &storepb.PrepareRequest{}
-	if kind != mvcc.CommandPrepare || proto.Unmarshal(request, prepare) != nil {
-		return false
-	}
-	for write, rest, err := storepb.NextWrite(prepare.Writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
+// addsData reports whether packed writes need space that they do not give back.
+func addsData(writes []byte) bool {
+	for write, rest, err := storepb.NextWrite(writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
 		if write.Kind.HasValue() {
 			return true
 		}

@@ -64,10 +64,18 @@ func getBlockCacheBytes(cacheBytes int64) int64 {
 
 func (m memoryPlan) getReadBufferBytes() int64 { return m.heapBytes / 3 }
 
+func (m memoryPlan) getWriteBufferBytes() int64 { return m.heapBytes / 8 }
+
+func (m memoryPlan) getIntentBytes() int64 { return m.heapBytes / 4 }
+
+// getRuntimeBytes leaves a part of the heap's share for the blocks that cursors pin outside Pebble's cache,
+// and for what the runtime allocates beyond its limit while a collection runs.
+func (m memoryPlan) getRuntimeBytes() int64 { return m.heapBytes - m.heapBytes/6 }
+
 // limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
 // objects alone come close to that, it raises the limit, since collecting without pause would free nothing.
 func (m memoryPlan) limitHeap(ctx context.Context) {
-	limitBytes := m.heapBytes
+	limitBytes := m.getRuntimeBytes()
 	previousLimitBytes := debug.SetMemoryLimit(limitBytes)
 	defer debug.SetMemoryLimit(previousLimitBytes)
 	previousPercent := debug.SetGCPercent(heapGrowthPercent)
@@ -75,7 +83,7 @@ func (m memoryPlan) limitHeap(ctx context.Context) {
 	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for range wait.TickAligned(ctx, heapCheckInterval) {
 		metrics.Read(liveBytes)
-		if neededBytes := max(m.heapBytes, int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
+		if neededBytes := max(m.getRuntimeBytes(), int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
 			limitBytes = neededBytes
 			debug.SetMemoryLimit(limitBytes)
 		}

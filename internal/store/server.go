@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
@@ -50,6 +51,8 @@ type server struct {
 	host     *replication.Host
 	space    *diskspace.Monitor
 	limiter  diskspace.Limiter
+	// waitingWriteBytes is the size of the write requests that wait before they are logged.
+	waitingWriteBytes atomic.Int64
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
 }
@@ -109,6 +112,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.engine.IntentMemory.MaxFilterBytes = s.memory.getIntentBytes() / 2
 	s.reads, err = s.newReadService()
 	if err != nil {
 		return err
@@ -136,6 +140,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 		Transport:        s.node,
 		Files:            logFiles{s},
 		GetDiskUsage:     s.getUsageForWrites,
+		GetMemoryPercent: s.getIntentMemoryPercent,
 		Settings:         s.config.Replication,
 		FileSystem:       chooseLogFileSystem(),
 		GetRoundInterval: s.getRoundInterval,

@@ -5,35 +5,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
-	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (
-	// bulkWriteBytes is the size from which a write request waits for compactions and for the log.
-	bulkWriteBytes = 64 << 10
-	// maxWaitingWriteBytes bounds the bulk requests that wait. Further ones are told to retry.
-	maxWaitingWriteBytes = 256 << 20
-	bulkWriteTimeout     = 5 * time.Second
-	overloadRetryDelay   = 5 * time.Millisecond
-	// A prepare of yieldingWriteBytes waits up to yieldTimeout for a group that is resolving.
-	yieldingWriteBytes = 2 << 10
-	yieldTimeout       = time.Second
-	yieldPollInterval  = 20 * time.Millisecond
-	// servingRoundInterval holds the fixed cost of rounds to about 5% of a core (journal/fleet-tail.md).
-	servingRoundInterval = 20 * time.Millisecond
 	// groupIDField is the field number of group_id in every request that a gateway logs.
 	groupIDField = 1
 	// maxProbeBytes is the size of a ResolveRequest without resolutions, which only finds the leader.
@@ -41,7 +23,6 @@ const (
 )
 
 func (s *server) registerWriteHandlers() {
-	waitingBytes := new(atomic.Int64)
 	for method, kind := range map[transport.Method]mvcc.CommandKind{
 		storepb.MethodPrepare:    mvcc.CommandPrepare,
 		storepb.MethodResolve:    mvcc.CommandResolve,
@@ -49,110 +30,82 @@ func (s *server) registerWriteHandlers() {
 		storepb.MethodFinishMove: mvcc.CommandFinishMove,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) {
-			s.handleWrite(kind, request, responder, waitingBytes)
+			s.handleWrite(&write{kind: kind, responder: responder}, request)
 		})
 	}
 }
 
-// handleWrite logs request as it is. Only the state machine decodes and checks it.
-func (s *server) handleWrite(kind mvcc.CommandKind, request []byte, responder transport.Responder, waitingBytes *atomic.Int64) {
-	appendReply := func(_ replication.Position, result []byte, err error) {
-		if err != nil {
-			result, _ = proto.Marshal(buildRedirection(err))
-		}
-		responder.AppendReply(result)
-	}
-	respond := func(position replication.Position, result []byte, err error) {
-		appendReply(position, result, err)
-		responder.Conn().Flush()
-	}
+// write is a call whose request becomes a log entry.
+type write struct {
+	kind      mvcc.CommandKind
+	responder transport.Responder
+	replica   *replication.Replica
+	group     *mvcc.Group
+	command   []byte
+}
+
+// handleWrite logs request, which is valid only during the call. Only the state machine decodes and checks it.
+func (s *server) handleWrite(w *write, request []byte) {
 	groupID, err := findGroupID(request)
 	if err == nil && len(request) >= replication.MaxProposalBytes {
 		err = fmt.Errorf("write request of %d bytes exceeds the limit of %d", len(request), replication.MaxProposalBytes)
 	}
 	if err != nil {
-		responder.Fail(err)
+		w.responder.Fail(err)
 		return
 	}
-	replica := s.host.GetReplica(groupID)
-	if replica == nil {
-		respond(replication.Position{}, nil, replication.ErrStopped)
+	w.replica, w.group = s.host.GetReplica(groupID), s.engine.GetGroup(groupID)
+	if w.replica == nil {
+		w.fail(replication.ErrStopped)
 		return
 	}
-	if replica.LacksSpace() && addsData(kind, request) {
-		responder.Fail(newDiskFullError(groupID))
-		return
-	}
-	group, loggedKind := s.engine.GetGroup(groupID), kind
-	if kind == mvcc.CommandResolve {
-		loggedKind = group.GetResolveKind()
-	}
-	command := mvcc.WrapCommand(loggedKind, request)
-	size := int64(len(command))
 	// Small resolutions get no round of their own. They still precede every later prepare, and the
 	// sweeper repeats those that are lost.
-	if isProbe := len(request) <= maxProbeBytes; kind == mvcc.CommandResolve && replica.IsLeader() && (isProbe || !group.HasLargePrepares()) {
+	if isProbe := len(request) <= maxProbeBytes; w.kind == mvcc.CommandResolve && w.replica.IsLeader() && (isProbe || !w.group.HasLargePrepares()) {
 		if !isProbe {
-			replica.ProposeLazily(command)
+			w.replica.ProposeLazily(w.buildCommand(request))
 		}
-		responder.Reply(nil)
+		w.responder.Reply(nil)
 		return
 	}
-	// Prepares must not outrun the resolution of spilled intents, or ever more of them would spill.
-	isYielding := kind == mvcc.CommandPrepare && size >= yieldingWriteBytes && group.IsResolving()
-	isBulk := size >= bulkWriteBytes || kind == mvcc.CommandResolve && group.IsResolving()
-	// A small prepare that exceeds the disk's rate waits like a large one.
-	isBulk = isBulk || kind == mvcc.CommandPrepare && !isYielding && !s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) && addsData(kind, request)
-	readsFiles := kind == mvcc.CommandPrepare && replica.IsLeader() && group.NeedsInsertCheck(findWrites(request))
-	if !isBulk && !isYielding && !readsFiles || !replica.IsLeader() {
-		replica.ProposeBuffered(command, appendReply, responder.Conn())
+	conditions, err := s.admitWrite(w, request)
+	if err != nil {
+		w.fail(err)
 		return
 	}
-	if waitingBytes.Add(size) > maxWaitingWriteBytes {
-		waitingBytes.Add(-size)
-		respond(replication.Position{}, nil, replication.ErrOverloaded)
-		return
+	w.command = w.buildCommand(request)
+	if conditions == (writeConditions{}) || !w.replica.IsLeader() {
+		w.propose()
+	} else {
+		s.proposeAfterConditions(w, conditions)
 	}
-	// The transport reuses request once this function returns.
-	isAddingData := (isBulk || isYielding) && addsData(kind, request)
-	s.tasks.Go(func() {
-		defer waitingBytes.Add(-size)
-		for start := time.Now(); isYielding && group.IsResolving() && time.Since(start) < yieldTimeout; {
-			time.Sleep(yieldPollInterval)
-		}
-		if readsFiles {
-			command, err = s.addInsertCheck(context.Background(), group, command)
-		}
-		switch {
-		case err != nil:
-			respond(replication.Position{}, nil, err)
-		case isBulk || isYielding:
-			position, result, err := s.proposeBulk(context.Background(), replica, command, isAddingData)
-			if errors.Is(err, errLacksSpace) {
-				responder.Fail(newDiskFullError(groupID))
-				return
-			}
-			respond(position, result, err)
-		default:
-			replica.ProposeBuffered(command, appendReply, responder.Conn())
-		}
-	})
 }
 
-// chooseLogFileSystem keeps the syncs of the log from holding an only core.
-func chooseLogFileSystem() vfs.FS {
-	if machine.GetCoreCount() == 1 {
-		return device.NewLogFileSystem()
+func (w *write) buildCommand(request []byte) []byte {
+	if w.kind == mvcc.CommandResolve {
+		return mvcc.WrapCommand(w.group.GetResolveKind(), request)
 	}
-	return vfs.Default
+	return mvcc.WrapCommand(w.kind, request)
 }
 
-// getRoundInterval spaces the rounds of replication while they would compete with queries for an only core.
-func (s *server) getRoundInterval() time.Duration {
-	if s.db.IsServing() && machine.GetCoreCount() == 1 {
-		return servingRoundInterval
+func (w *write) propose() {
+	w.replica.ProposeBuffered(addSpillDecision(w.replica, w.command), w.appendReply, w.responder.Conn())
+}
+
+func (w *write) appendReply(_ replication.Position, result []byte, err error) {
+	if err != nil {
+		result, _ = proto.Marshal(buildRedirection(err))
 	}
-	return 0
+	w.responder.AppendReply(result)
+}
+
+func (w *write) fail(err error) {
+	if errors.Is(err, errLacksSpace) {
+		w.responder.Fail(newDiskFullError(w.replica.GroupID()))
+		return
+	}
+	w.appendReply(replication.Position{}, nil, err)
+	w.responder.Conn().Flush()
 }
 
 // findGroupID reads the group_id of an encoded request without copying its writes.
@@ -170,28 +123,6 @@ func findGroupID(request []byte) (uint32, error) {
 		request = request[size:]
 	}
 	return 0, nil
-}
-
-// proposeBulk logs a large command once compactions and the log have capacity for it. If they have none
-// within bulkWriteTimeout, it returns replication.ErrOverloaded.
-func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, needsSpace bool) (replication.Position, []byte, error) {
-	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
-	defer cancel()
-	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
-		if needsSpace && replica.LacksSpace() {
-			return replication.Position{}, nil, errLacksSpace
-		}
-		if !needsSpace || !replica.IsLeader() || s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) {
-			position, result, err := replica.Propose(ctx, command)
-			if !errors.Is(err, replication.ErrOverloaded) {
-				return position, result, err
-			}
-		}
-		if wait.Sleep(waitContext, overloadRetryDelay) != nil {
-			break
-		}
-	}
-	return replication.Position{}, nil, replication.ErrOverloaded
 }
 
 // buildRedirection tells the caller to repeat a request that err kept from being applied here.

@@ -492,7 +492,9 @@ type PrepareRequest struct {
 	PreviousIndex uint64      `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	SkipLocked    *SkipLocked `protobuf:"bytes,9,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
 	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
-	InsertCheck   *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
+	InsertCheck *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
+	// must_spill is added by the leader if a replica lacks the memory for the intents.
+	MustSpill     bool `protobuf:"varint,14,opt,name=must_spill,json=mustSpill,proto3" json:"must_spill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *PrepareRequest) GetInsertCheck() *InsertCheck {
 		return x.InsertCheck
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetMustSpill() bool {
+	if x != nil {
+		return x.MustSpill
+	}
+	return false
 }
 
 // InsertCheck tells which keys of a prepare's inserts existed in a state at or after a log position.
@@ -1043,7 +1052,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"isUnlogged\x12#\n" +
 	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
-	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xb1\x03\n" +
+	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xd0\x03\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -1055,7 +1064,9 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x128\n" +
 	"\vskip_locked\x18\t \x01(\v2\x17.ordex.store.SkipLockedR\n" +
 	"skipLocked\x12;\n" +
-	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\"\\\n" +
+	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\x12\x1d\n" +
+	"\n" +
+	"must_spill\x18\x0e \x01(\bR\tmustSpill\"\\\n" +
 	"\vInsertCheck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +

@@ -56,8 +56,9 @@ type removal struct {
 }
 
 // NewCommand makes table that of a group, and returns its only command.
-func NewCommand(table *Table, groupID uint32, limits *Limits, batch *disk.Batch, versions Versions) *Command {
+func NewCommand(table *Table, groupID uint32, limits *Limits, memory *Memory, batch *disk.Batch, versions Versions) *Command {
 	table.groupID, table.limits = groupID, limits
+	table.memory = memory
 	return &Command{table: table, limits: limits, batch: batch, versions: versions}
 }
 
@@ -117,7 +118,7 @@ func (c *Command) End() {
 		c.table.removePrepares(resolved.owner, resolved.start, resolved.end, resolved.spilled)
 	}
 	if !c.table.HasSpilled() {
-		c.table.spilledKeys = spilledKeys{}
+		c.table.spilledKeys.reset(c.table.memory)
 	}
 	c.undone, c.spilled = nil, nil
 	c.added, c.resolved = truncate(c.added), truncate(c.resolved)

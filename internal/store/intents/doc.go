@@ -5,7 +5,8 @@
 //
 // Intents are normally in memory: those of a small prepare in a B-tree, and those of a large one as a
 // sorted run. A prepare that is unresolved at a checkpoint is stored as one record, from which a restart
-// rebuilds them. Above Limits, a transaction spills its further intents to disk, key by key.
+// rebuilds them. Above Limits, or when the leader asks for it, a transaction spills its further intents
+// to disk, key by key.
 //
 // Every intent holds its key in a lock mode. All writes of a key have one owner, since any two
 // conflict, but several transactions can lock it. Each intent has its prepare's sequence number, by

@@ -46,7 +46,7 @@ func (g *testGroup) openDatabase() {
 func (g *testGroup) loadTable() {
 	defer g.cursor.Close()
 	g.table = &Table{}
-	g.command = NewCommand(g.table, 1, &g.limits, g.batch, g)
+	g.command = NewCommand(g.table, 1, &g.limits, &Memory{}, g.batch, g)
 	g.table.Reset()
 	require.NoError(g.t, g.table.Load(g.GetCursor(), g.newestTimestamp))
 }

@@ -59,6 +59,8 @@ func TestLocksAndUndoMatchModel(t *testing.T) {
 		}
 		require.Len(t, m.codeCounts, 4, "seed %d: expected every outcome", seed)
 		require.Empty(t, m.group.table.transactions)
+		require.Zero(t, m.group.table.memory.GetIntentBytes())
+		require.Zero(t, m.group.table.memory.filterBytes.Load())
 		require.Zero(t, m.group.table.memoryBytes+m.group.table.writes.Len()+m.group.table.locks.Len())
 		require.Empty(t, m.group.listStored(spaceSpilledIntents))
 		require.Empty(t, m.group.listStored(spaceSpilledLocks))
@@ -161,6 +163,7 @@ func (m *lockModel) prepare(x *modelTransaction) {
 	writes := m.pickWrites(x)
 	request := buildPrepare(0, x.sequence, writes...)
 	request.Transaction, request.LocksOnConflict = x.record, true
+	request.MustSpill = m.random.IntN(20) == 0
 	request.ReadTimestamp = max(x.record.Snapshot, m.timestamp-m.random.Uint64N(min(m.timestamp, 4)))
 	expected, added := m.predictOutcome(x, writes, request.ReadTimestamp)
 	m.codeCounts[expected]++

@@ -58,7 +58,7 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	if len(accepted) <= MaxSmallWrites && len(table.runs) == 0 && request.Transaction.Snapshot >= table.recent.newest {
 		table.recent.releaseFilters()
 	}
-	if c.mustSpill(owner, getMemoryBytes(request, len(accepted))) {
+	if request.MustSpill || c.mustSpill(owner, getMemoryBytes(request, len(accepted))) {
 		c.spill(owner, request, accepted)
 	} else {
 		c.added = append(c.added, addition{&prepare{request: request, logIndex: c.logIndex}, accepted})

@@ -17,17 +17,26 @@ var spilledFilterWords = [...]int{128 << 10, 1 << 20, 4 << 20}
 // spilledKeys proves, for most keys, that they have no spilled intent. It only ever saves work, so replicas
 // may differ in it. It is emptied when no transaction has spilled intents.
 type spilledKeys struct {
-	// A filter is added when the last one is full, until the largest exists. That one then loses precision.
+	// A filter is added when the last one is full, while memory permits. The last one then loses precision.
 	filters []*keyFilter
 	// isIncomplete is set if intents were spilled before a restart.
 	isIncomplete bool
 }
 
-func (s *spilledKeys) add(writes []storepb.Write) {
-	if count := len(s.filters); count == 0 || count < len(spilledFilterWords) && !s.filters[count-1].hasCapacity(len(writes)) {
+func (s *spilledKeys) add(writes []storepb.Write, memory *Memory) {
+	count := len(s.filters)
+	if count == 0 || count < len(spilledFilterWords) && !s.filters[count-1].hasCapacity(len(writes)) && memory.canAddFilter(spilledFilterWords[count]) {
 		s.filters = append(s.filters, newKeyFilter(spilledFilterWords[count]))
+		memory.filterBytes.Add(getFilterBytes(spilledFilterWords[count]))
 	}
 	s.filters[len(s.filters)-1].add(writes)
+}
+
+func (s *spilledKeys) reset(memory *Memory) {
+	for _, filter := range s.filters {
+		memory.filterBytes.Add(-getFilterBytes(len(filter.words)))
+	}
+	*s = spilledKeys{}
 }
 
 func (s *spilledKeys) listCandidates(writes []storepb.Write) []int {
@@ -107,7 +116,7 @@ func (c *Command) spill(owner *Transaction, request *storepb.PrepareRequest, wri
 		record.ResolveKey = encoding.AppendIndexID(nil, 0)
 	}
 	request.PreviousIndex, record.LastIndex = record.LastIndex, c.logIndex
-	c.table.spilledKeys.add(writes)
+	c.table.spilledKeys.add(writes, c.table.memory)
 	c.putSpilledPrepare(record, request, writes, c.logIndex)
 	c.putSpilledRecord(record)
 	c.spilled = record

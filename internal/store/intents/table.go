@@ -43,6 +43,7 @@ type Table struct {
 	isResolving, isLarge   atomic.Bool
 	groupID                uint32
 	limits                 *Limits
+	memory                 *Memory
 
 	mutex         sync.RWMutex
 	writes, locks intentTree
@@ -64,6 +65,12 @@ type Table struct {
 func (t *Table) Reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, owner := range t.transactions {
+		for _, removed := range owner.prepares {
+			t.memory.intentBytes.Add(-removed.getHeapBytes())
+		}
+	}
+	t.spilledKeys.reset(t.memory)
 	t.writes, t.locks = newIntentTree(), newIntentTree()
 	t.runs, t.unstored = nil, nil
 	t.transactions, t.fences = map[uint64]*Transaction{}, map[uint64]fence{}
@@ -146,6 +153,7 @@ func (t *Table) addPrepare(added *prepare, writes []storepb.Write) {
 	} else {
 		added.intents = make([]intent, len(writes))
 	}
+	t.memory.intentBytes.Add(added.getHeapBytes())
 	if !added.isStored {
 		t.unstored = append(t.unstored, added)
 	}
@@ -179,6 +187,7 @@ func (t *Table) removePrepares(owner *Transaction, start, end int, spilled *stor
 	defer t.mutex.Unlock()
 	for _, removed := range slices.Backward(owner.prepares[start:end]) {
 		t.removeIntentsLocked(removed)
+		t.memory.intentBytes.Add(-removed.getHeapBytes())
 		owner.memoryBytes -= removed.memoryBytes
 		t.addMemoryBytesLocked(-removed.memoryBytes)
 	}

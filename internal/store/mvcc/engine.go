@@ -16,6 +16,9 @@ const maxGroupID = 1 << 22
 
 // Engine holds the groups of one store. It is safe for concurrent use.
 type Engine struct {
+	// IntentMemory is shared by all groups.
+	IntentMemory intents.Memory
+
 	db            *disk.DB
 	files         *files.Directory
 	unlisted      unlistedFiles

@@ -128,7 +128,7 @@ func (g *Group) replaceState(replace func() error) error {
 func (g *Group) clear() {
 	g.cancelMerge(layout.Extent{})
 	g.command = command{group: g, batch: g.engine.db.NewBatch()}
-	g.command.intents = intents.NewCommand(&g.intents, g.id, &g.engine.limits, g.command.batch, committedVersions{&g.command})
+	g.command.intents = intents.NewCommand(&g.intents, g.id, &g.engine.limits, &g.engine.IntentMemory, g.command.batch, committedVersions{&g.command})
 	g.replaceView(&storepb.GroupState{MinRouteVersion: routeVersionCleared}, layout.NewList(nil))
 	g.setCheckpoint(checkpoint{})
 	g.markChanged()

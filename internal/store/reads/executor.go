@@ -24,12 +24,13 @@ type interruption string
 func (i interruption) Error() string { return string(i) }
 
 const (
-	errNeedsPages interruption = "the request needs its page set from the device"
-	errDeviceBusy interruption = "the request must queue for the device"
-	errReplyFull  interruption = "the reply has no capacity for what the device would read"
-	errMayBlock   interruption = "the request needs a goroutine that may block"
-	errIsLong     interruption = "the request needs a dedicated goroutine"
-	errCancelled  interruption = "the request is cancelled"
+	errNeedsPages  interruption = "the request needs its page set from the device"
+	errDeviceBusy  interruption = "the request must queue for the device"
+	errReplyFull   interruption = "the reply has no capacity for what the device would read"
+	errMayBlock    interruption = "the request needs a goroutine that may block"
+	errIsLong      interruption = "the request needs a dedicated goroutine"
+	errNeedsMemory interruption = "the request must wait for the memory of a large entry"
+	errCancelled   interruption = "the request is cancelled"
 )
 
 // These errors end one attempt at an item.

@@ -150,7 +150,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	require.NoError(t, err)
 	caches, err := OpenCaches(options.pageCacheBytes, options.rowCacheBytes)
 	require.NoError(t, err)
-	intents.NewCommand(&f.group.intents, deltaSpace.GroupID, &intents.Limits{}, nil, nil)
+	intents.NewCommand(&f.group.intents, deltaSpace.GroupID, &intents.Limits{}, &intents.Memory{}, nil, nil)
 	f.group.intents.Reset()
 	f.group.list = writeFiles(t, directory, options)
 	f.service, err = NewService(Config{

@@ -28,7 +28,8 @@ type longRequest struct {
 	// sliceStartedAt is zero while the request has no core.
 	sliceStartedAt time.Time
 	runTime        time.Duration
-	reservedBytes  int64
+	// reservedBytes of longScheduler.largeEntryMemory are less than neededBytes after errNeedsMemory.
+	reservedBytes, neededBytes int64
 }
 
 // tryStartLongRequest continues r on a goroutine of its own, unless too many requests wait.
@@ -79,10 +80,7 @@ func (l *longRequest) tryAnswer(key requestKey) (isAnswered bool, err error) {
 	if err := l.acquireCore(); err != nil {
 		return false, err
 	}
-	e := s.acquireExecutor(scheduling{dedicated: l, mayBlock: true})
-	err = e.advance(r)
-	s.releaseExecutor(e)
-	if err != nil || r.shouldWait() {
+	if err := l.advance(); err != nil || r.shouldWait() {
 		return false, err
 	}
 	// The gateway may reuse the ID as soon as it has the reply.
@@ -90,6 +88,21 @@ func (l *longRequest) tryAnswer(key requestKey) (isAnswered bool, err error) {
 	r.appendReply()
 	r.conn.Flush()
 	return true, nil
+}
+
+// advance waits for memory without an executor, whose cursor pins blocks of the delta that no budget covers.
+func (l *longRequest) advance() error {
+	for {
+		e := l.service.acquireExecutor(scheduling{dedicated: l, mayBlock: true})
+		err := e.advance(l.request)
+		l.service.releaseExecutor(e)
+		if !errors.Is(err, errNeedsMemory) {
+			return err
+		}
+		if err := l.waitForMemory(); err != nil {
+			return err
+		}
+	}
 }
 
 // waitForAdmission also waits until the connection can take a reply, so that a stalled gateway holds no admission.
@@ -157,17 +170,25 @@ func (l *longRequest) readPages() error {
 
 func (l *longRequest) reserveMemory(size int) error {
 	scheduler := l.service.long
-	neededBytes := min(largeEntryCopyCount*int64(size), scheduler.largeEntryBytes)
-	if neededBytes <= l.reservedBytes {
+	l.neededBytes = min(largeEntryCopyCount*int64(size), scheduler.largeEntryBytes)
+	if l.neededBytes <= l.reservedBytes {
 		return nil
 	}
+	if !scheduler.largeEntryMemory.TryAcquire(l.neededBytes - l.reservedBytes) {
+		return errNeedsMemory
+	}
+	l.reservedBytes = l.neededBytes
+	return nil
+}
+
+func (l *longRequest) waitForMemory() error {
 	// A request that waited while it held memory or a core could deadlock with another.
 	l.releaseCore()
 	l.releaseMemory()
-	if scheduler.largeEntryMemory.Acquire(l.ctx, neededBytes) != nil {
+	if l.service.long.largeEntryMemory.Acquire(l.ctx, l.neededBytes) != nil {
 		return errCancelled
 	}
-	l.reservedBytes = neededBytes
+	l.reservedBytes = l.neededBytes
 	return l.acquireCore()
 }
 

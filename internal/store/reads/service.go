@@ -18,8 +18,6 @@ import (
 const (
 	// slowDeltaPeriod is how long reads of the delta avoid the shared goroutines after one has waited for a file.
 	slowDeltaPeriod = 100 * time.Millisecond
-	// blockingGoroutineCount is the queue depth of those reads.
-	blockingGoroutineCount = 32
 	// maxPooledExecutorBytes is the buffer capacity above which an executor is not reused.
 	maxPooledExecutorBytes = 4 << 20
 )
@@ -50,7 +48,7 @@ type Service struct {
 
 	// waitingMemory is charged for requests that wait for anything but the device.
 	waitingMemory *semaphore.Weighted
-	blockingSlots *semaphore.Weighted
+	blockingSlots *blockingSlots
 	admission     deviceAdmission
 	// deltaSlowUntil is in Unix nanoseconds.
 	deltaSlowUntil atomic.Int64
@@ -67,7 +65,7 @@ func NewService(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, long: long,
-		waitingMemory: semaphore.NewWeighted(config.BufferBytes / 8), blockingSlots: semaphore.NewWeighted(blockingGoroutineCount),
+		waitingMemory: semaphore.NewWeighted(config.BufferBytes / 8), blockingSlots: newBlockingSlots(config.BufferBytes / 8),
 	}
 	s.admission.maxQueuedBytes = config.BufferBytes / 4
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -109,6 +107,7 @@ func (s *Service) releaseExecutor(e *executor) {
 	if e.isDeltaSlow() {
 		s.deltaSlowUntil.Store(time.Now().Add(slowDeltaPeriod).UnixNano())
 	}
+	s.blockingSlots.recordValueSize(e.scheduling.largestValueBytes)
 	s.config.DB.RecordReads(e.statistics.itemCount)
 	e.statistics.moveToCounters()
 	if cap(e.cached.record)+cap(e.pages.buffer)+cap(e.span.data)+cap(e.span.spare) <= maxPooledExecutorBytes {

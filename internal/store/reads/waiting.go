@@ -38,9 +38,8 @@ func (s *Service) runBlocking(requests []*request) {
 	for _, r := range requests {
 		r.path = max(r.path, pathDelta)
 	}
-	// Without a deadline, Acquire cannot fail.
-	_ = s.blockingSlots.Acquire(context.Background(), 1)
-	defer s.blockingSlots.Release(1)
+	slotCount := s.blockingSlots.acquire()
+	defer s.blockingSlots.release(slotCount)
 	s.runRound(requests, true)
 }
 

@@ -46,6 +46,8 @@ type scheduling struct {
 	work, nextCheckWork int
 	lastEntryCost       int
 	firstCheckAt        time.Time
+	// largestValueBytes is exact only above maxSharedEntryBytes.
+	largestValueBytes int
 }
 
 func (s *scheduling) startRequest() {
@@ -66,6 +68,7 @@ func (e *executor) chargeEntry(value []byte) error {
 	if s.work < s.nextCheckWork && len(value) <= maxSharedEntryBytes {
 		return nil
 	}
+	s.largestValueBytes = max(s.largestValueBytes, len(value))
 	if err := s.admitSize(len(value)); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 func TestStoreStaysWithinItsLimitWithLargeRows(t *testing.T) {
 	const limitBytes, rowCount, clientCount = 384 << 20, 16, 128
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{
-		cluster.RoleStore: {fmt.Sprint("--memory-limit=", limitBytes)},
+		cluster.RoleStore: {fmt.Sprint("--memory-limit=", limitBytes), "--cache-size=32MiB"},
 	}})
 	owner := sqltest.Connect(t, c.DSNs[0])
 	owner.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text)")
@@ -35,12 +35,42 @@ func TestStoreStaysWithinItsLimitWithLargeRows(t *testing.T) {
 	}
 	close(connected)
 	clients.Wait()
+	assertStoresStayedWithin(t, c, limitBytes)
+}
+
+// Each transaction and each group stays below its own limit of intents in memory.
+func TestStoreStaysWithinItsLimitWithOpenTransactions(t *testing.T) {
+	const limitBytes, transactionCount, statementCount, rowCount = 256 << 20, 24, 5, 200
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{
+		cluster.RoleStore: {fmt.Sprint("--memory-limit=", limitBytes)},
+	}})
+	clients := make([]*sqltest.Client, transactionCount)
+	for index := range clients {
+		clients[index] = sqltest.Connect(t, c.DSNs[0])
+		clients[index].MustRun(fmt.Sprintf("CREATE TABLE documents%d (id int PRIMARY KEY, body text)", index))
+	}
+	for index, client := range clients {
+		client.MustRun("BEGIN")
+		for statement := range statementCount {
+			client.MustRun(fmt.Sprintf("INSERT INTO documents%d SELECT %d + n, repeat('x', 10000) FROM generate_series(1, %d) n", index, statement*rowCount, rowCount))
+		}
+	}
+	for index, client := range clients {
+		client.MustRun("COMMIT")
+		result := client.ExecParams(t.Context(), fmt.Sprintf("SELECT count(*) FROM documents%d", index), nil, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		require.Equal(t, fmt.Sprint(statementCount*rowCount), string(result.Rows[0][0]))
+	}
+	assertStoresStayedWithin(t, c, limitBytes)
+}
+
+func assertStoresStayedWithin(t *testing.T, c *cluster.Cluster, limitBytes uint64) {
 	for _, store := range c.Stores {
 		process, err := procfs.NewProc(store.GetPID())
 		require.NoError(t, err)
 		status, err := process.NewStatus()
 		require.NoError(t, err)
 		t.Logf("%s had a peak resident size of %d MiB", store.Name, status.VmHWM>>20)
-		assert.Less(t, status.VmHWM, uint64(limitBytes))
+		assert.Less(t, status.VmHWM, limitBytes)
 	}
 }

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+const (
+	// bulkWriteBytes is the size from which a write request waits for compactions and for the log.
+	bulkWriteBytes     = 64 << 10
+	bulkWriteTimeout   = 5 * time.Second
+	overloadRetryDelay = 5 * time.Millisecond
+	// A prepare of yieldingWriteBytes waits up to yieldTimeout for a group that is resolving.
+	yieldingWriteBytes = 2 << 10
+	yieldTimeout       = time.Second
+	yieldPollInterval  = 20 * time.Millisecond
+)
+
+// writeConditions are what must precede the logging of a write. With the zero value, it is logged at once.
+type writeConditions struct {
+	// yieldsToResolutions keeps prepares from outrunning the resolution of spilled intents, or ever more would spill.
+	yieldsToResolutions bool
+	// needsCapacity refers to compactions, the log, and the disk's rate if needsSpace is set.
+	needsCapacity, needsSpace bool
+	needsInsertCheck          bool
+}
+
+// admitWrite returns the conditions of a request to a leader, or errLacksSpace.
+func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
+	conditions := writeConditions{needsCapacity: len(request) >= bulkWriteBytes || w.kind == mvcc.CommandResolve && w.group.IsResolving()}
+	if w.kind != mvcc.CommandPrepare {
+		return conditions, nil
+	}
+	writes := findWrites(request)
+	needsSpace := addsData(writes)
+	if needsSpace && w.replica.LacksSpace() {
+		return conditions, errLacksSpace
+	}
+	conditions.needsInsertCheck = w.group.NeedsInsertCheck(writes)
+	conditions.yieldsToResolutions = len(request) >= yieldingWriteBytes && w.group.IsResolving()
+	// A small prepare that exceeds the disk's rate waits like a large one.
+	conditions.needsCapacity = conditions.needsCapacity || conditions.yieldsToResolutions ||
+		needsSpace && !s.limiter.TryAdmit(time.Now(), w.replica.GetHeadroomBytes(), len(request))
+	conditions.needsSpace = conditions.needsCapacity && needsSpace
+	return conditions, nil
+}
+
+// addSpillDecision keeps the intents of all groups within their share of each replica's memory limit.
+// Half of that share is reserved for small prepares.
+func addSpillDecision(replica *replication.Replica, command []byte) []byte {
+	maxPercent := uint32(50)
+	if len(command) <= intents.DefaultLimits.SmallPrepareBytes {
+		maxPercent = 100
+	}
+	if mvcc.CommandKind(command[0]) == mvcc.CommandPrepare && replica.GetMemoryPercent() >= maxPercent {
+		// A message without strings always marshals.
+		command, _ = proto.MarshalOptions{}.MarshalAppend(command, &storepb.PrepareRequest{MustSpill: true})
+	}
+	return command
+}
+
+func (s *server) getIntentMemoryPercent(pendingBytes int64) uint32 {
+	return uint32(100 * (s.engine.IntentMemory.GetIntentBytes() + pendingBytes) / s.memory.getIntentBytes())
+}
+
+// proposeAfterConditions logs w on another goroutine, unless too many writes wait.
+func (s *server) proposeAfterConditions(w *write, conditions writeConditions) {
+	size := int64(len(w.command))
+	if waitingBytes := s.waitingWriteBytes.Load(); waitingBytes > 0 && waitingBytes+size > s.memory.getWriteBufferBytes() {
+		w.fail(replication.ErrOverloaded)
+		return
+	}
+	s.waitingWriteBytes.Add(size)
+	s.tasks.Go(func() {
+		defer s.waitingWriteBytes.Add(-size)
+		if err := s.waitAndPropose(w, conditions); err != nil {
+			w.fail(err)
+		}
+	})
+}
+
+// waitAndPropose answers w unless it returns an error.
+func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error) {
+	for start := time.Now(); conditions.yieldsToResolutions && w.group.IsResolving() && time.Since(start) < yieldTimeout; {
+		time.Sleep(yieldPollInterval)
+	}
+	if conditions.needsInsertCheck {
+		w.command, err = s.addInsertCheck(context.Background(), w.group, w.command)
+		if err != nil {
+			return err
+		}
+	}
+	if !conditions.needsCapacity {
+		w.propose()
+		return nil
+	}
+	_, result, err := s.proposeBulk(context.Background(), w.replica, w.command, conditions.needsSpace)
+	if err == nil {
+		w.responder.Reply(result)
+	}
+	return err
+}
+
+// proposeBulk logs a large command once compactions and the log have capacity for it. If they have none
+// within bulkWriteTimeout, it returns replication.ErrOverloaded.
+func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, needsSpace bool) (replication.Position, []byte, error) {
+	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
+	defer cancel()
+	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
+		if needsSpace && replica.LacksSpace() {
+			return replication.Position{}, nil, errLacksSpace
+		}
+		if !needsSpace || !replica.IsLeader() || s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) {
+			position, result, err := replica.Propose(ctx, addSpillDecision(replica, command))
+			if !errors.Is(err, replication.ErrOverloaded) {
+				return position, result, err
+			}
+		}
+		if wait.Sleep(waitContext, overloadRetryDelay) != nil {
+			break
+		}
+	}
+	return replication.Position{}, nil, replication.ErrOverloaded
+}
