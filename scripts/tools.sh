@@ -68,6 +68,26 @@ install_clients() {
 		retry_download npm install --no-save --no-audit --no-fund --prefix "$tools_directory/node" pg@8.23.1 pg-cursor@2.22.1
 }
 
+# The application stacks of internal/testing/frameworks. Each installation is named after a checksum of
+# its list of packages, so a changed list is installed afresh.
+install_stacks() {
+	local lists=internal/testing/frameworks/testdata prefix node_directory
+	prefix=$conda_directory/stacks-$(cksum <"$lists/conda-packages.txt" | cut -d ' ' -f 1)
+	node_directory=$conda_directory/node-$(cksum <"$lists/javascript/package.json" | cut -d ' ' -f 1)
+	if [[ ! -e $prefix/installed ]]; then
+		retry_download micromamba create -q -y -p "$prefix" -c conda-forge --file "$lists/conda-packages.txt"
+		touch "$prefix/installed"
+	fi
+	if [[ ! -e $node_directory/installed ]]; then
+		install -D -m 644 -t "$node_directory" "$lists/javascript/package.json"
+		PATH=$prefix/bin:$PATH retry_download npm install --ignore-scripts --no-audit --no-fund --prefix "$node_directory"
+		touch "$node_directory/installed"
+	fi
+	ln -sfn "$prefix" "$conda_directory/stacks"
+	ln -sfn "$node_directory" "$conda_directory/node"
+	/usr/bin/ruby -r active_record -r pg -e '' 2>/dev/null || install_debian_packages ruby ruby-activerecord ruby-pg
+}
+
 install_linter() {
 	local version=2.15.0
 	export PATH=$tools_directory/bin:$PATH

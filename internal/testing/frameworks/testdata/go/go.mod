@@ -1,0 +1,3 @@
+module ordex.invalid/stacks
+
+go 1.26.0
