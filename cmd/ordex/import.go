@@ -41,7 +41,7 @@ Repeat an interrupted command to resume it.`,
 		if *cancels == (len(files) > 0) {
 			return errors.New("expected either files or --cancel")
 		}
-		options.Table = strings.TrimPrefix(options.Table, catalog.SchemaName+".")
+		options.Table = strings.TrimPrefix(options.Table, catalog.PublicSchemaName+".")
 		if *cancels {
 			return cancelImport(command, options)
 		}

@@ -50,7 +50,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		})
 	}
 	rangeCounts := make([]uint64, len(view.Topology.Groups))
-	for _, table := range view.Catalog.Tables {
+	for _, table := range view.Catalog.ListTables() {
 		tableStatus := &metapb.TableStatus{Name: table.Name, IndexCount: uint64(len(table.Indexes))}
 		isUsed := make([]bool, len(rangeCounts))
 		for _, index := range table.Indexes {

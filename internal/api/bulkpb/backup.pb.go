@@ -102,11 +102,14 @@ func (x *BackupExtent) GetSizeBytes() uint64 {
 
 // Manifest is one backup. It is complete by itself, whatever earlier backups wrote its files.
 type Manifest struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId        uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	TableDescriptors [][]byte               `protobuf:"bytes,3,rep,name=table_descriptors,json=tableDescriptors,proto3" json:"table_descriptors,omitempty"`
-	RangeStarts      [][]byte               `protobuf:"bytes,4,rep,name=range_starts,json=rangeStarts,proto3" json:"range_starts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Timestamp uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// descriptors has the tables and the other objects of the catalog.
+	Descriptors [][]byte `protobuf:"bytes,3,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	// descriptor_ids has the IDs by which descriptors refer to each other. It is empty in a backup that predates objects.
+	DescriptorIds []uint32 `protobuf:"varint,20,rep,packed,name=descriptor_ids,json=descriptorIds,proto3" json:"descriptor_ids,omitempty"`
+	RangeStarts   [][]byte `protobuf:"bytes,4,rep,name=range_starts,json=rangeStarts,proto3" json:"range_starts,omitempty"`
 	// extents are sorted and disjoint.
 	Extents []*BackupExtent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
 	// store_addresses maps a group's ID to the replica whose files the backup has. Other replicas may have other files.
@@ -161,9 +164,16 @@ func (x *Manifest) GetTimestamp() uint64 {
 	return 0
 }
 
-func (x *Manifest) GetTableDescriptors() [][]byte {
+func (x *Manifest) GetDescriptors() [][]byte {
 	if x != nil {
-		return x.TableDescriptors
+		return x.Descriptors
+	}
+	return nil
+}
+
+func (x *Manifest) GetDescriptorIds() []uint32 {
+	if x != nil {
+		return x.DescriptorIds
 	}
 	return nil
 }
@@ -435,12 +445,13 @@ const file_internal_api_bulkpb_backup_proto_rawDesc = "" +
 	"\rbase_checksum\x18\x03 \x01(\fR\fbaseChecksum\x12%\n" +
 	"\x0edelta_checksum\x18\x04 \x01(\fR\rdeltaChecksum\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"\xff\x03\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"\x9b\x04\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12+\n" +
-	"\x11table_descriptors\x18\x03 \x03(\fR\x10tableDescriptors\x12!\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12 \n" +
+	"\vdescriptors\x18\x03 \x03(\fR\vdescriptors\x12%\n" +
+	"\x0edescriptor_ids\x18\x14 \x03(\rR\rdescriptorIds\x12!\n" +
 	"\frange_starts\x18\x04 \x03(\fR\vrangeStarts\x122\n" +
 	"\aextents\x18\x05 \x03(\v2\x18.ordex.bulk.BackupExtentR\aextents\x12Q\n" +
 	"\x0fstore_addresses\x18\x06 \x03(\v2(.ordex.bulk.Manifest.StoreAddressesEntryR\x0estoreAddresses\x12W\n" +

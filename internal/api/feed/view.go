@@ -123,6 +123,11 @@ func (c *Catalog) GetSettings() *metapb.DatabaseSettings {
 	return cmp.Or(c.settings, firstReleaseSettings)
 }
 
+// ListTables returns Tables without the objects that have no rows.
+func (c *Catalog) ListTables() []*metapb.Table {
+	return slices.DeleteFunc(slices.Clone(c.Tables), (*metapb.Table).GetIsObject)
+}
+
 // GetTable returns the table with the ID, or nil.
 func (c *Catalog) GetTable(id uint32) *metapb.Table {
 	if i, found := searchTable(c.Tables, id); found {

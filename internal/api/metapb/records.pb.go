@@ -420,8 +420,10 @@ type Table struct {
 	Indexes    []*Index `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// Writers that used a version in [oldest_writable_version, version] may commit. 0 means version.
 	OldestWritableVersion uint64 `protobuf:"varint,6,opt,name=oldest_writable_version,json=oldestWritableVersion,proto3" json:"oldest_writable_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// is_object marks an entry without rows, such as a view or a role. Meta versions and names it like a table.
+	IsObject      bool `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -494,6 +496,13 @@ func (x *Table) GetOldestWritableVersion() uint64 {
 		return x.OldestWritableVersion
 	}
 	return 0
+}
+
+func (x *Table) GetIsObject() bool {
+	if x != nil {
+		return x.IsObject
+	}
+	return false
 }
 
 // TableChange creates, replaces or drops a table. Meta creates ranges for index IDs that appear, and
@@ -1046,7 +1055,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xca\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xe7\x01\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1055,7 +1064,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"definition\x18\x04 \x01(\fR\n" +
 	"definition\x12+\n" +
 	"\aindexes\x18\x05 \x03(\v2\x11.ordex.meta.IndexR\aindexes\x126\n" +
-	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\"\xaa\x01\n" +
+	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\x12\x1b\n" +
+	"\tis_object\x18\a \x01(\bR\bisObject\"\xaa\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +

@@ -13,9 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// schemaName is the only schema that holds tables.
-const schemaName = "public"
-
 func (r registry) addSessionFunctions() {
 	text := types.Text
 	addGetter := func(names string, result types.Type, get func(Session) types.Datum) {
@@ -24,11 +21,19 @@ func (r registry) addSessionFunctions() {
 	addGetter("current_user session_user current_role user", types.Name, func(session Session) types.Datum { return types.NewText(session.GetUser()) })
 	addGetter("current_database current_catalog", types.Name, func(session Session) types.Datum { return types.NewText(session.GetDatabase()) })
 	addGetter("pg_backend_pid", types.Int4, func(session Session) types.Datum { return types.NewInt(int64(session.GetBackendPID())) })
-	addGetter("current_schema", types.Name, func(Session) types.Datum { return types.NewText(schemaName) })
+	addGetter("current_schema", types.Name, func(session Session) types.Datum {
+		if path := session.GetSearchPath(); len(path) > 0 {
+			return types.NewText(path[0])
+		}
+		return types.Null
+	})
 	// Every gateway accepts writes. Drivers ask this to find a primary.
 	addGetter("pg_is_in_recovery", types.Bool, func(Session) types.Datum { return types.NewBool(false) })
-	r.addStable("current_schemas", types.Name.Array(), func(_ *Context, values arguments) (types.Datum, error) {
-		schemas := []types.Datum{types.NewText("pg_catalog"), types.NewText(schemaName)}
+	r.addStable("current_schemas", types.Name.Array(), func(ctx *Context, values arguments) (types.Datum, error) {
+		schemas := []types.Datum{types.NewText("pg_catalog")}
+		for _, name := range ctx.Session.GetSearchPath() {
+			schemas = append(schemas, types.NewText(name))
+		}
 		if !values[0].Bool() {
 			schemas = schemas[1:]
 		}

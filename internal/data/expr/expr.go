@@ -48,6 +48,8 @@ type Session interface {
 	// SetSetting changes a setting as SET [LOCAL] does.
 	SetSetting(name, value string, isLocal bool) error
 	GetUser() string
+	// GetSearchPath returns the schemas of search_path that exist.
+	GetSearchPath() []string
 	GetDatabase() string
 	GetBackendPID() int32
 	// SignalBackend cancels the statement of a session, or ends it, and reports whether it exists.

@@ -28,7 +28,7 @@ type CheckReport struct {
 // selectTables returns the named table, or all tables if name is empty.
 func selectTables(view *feed.View, name string) ([]*metapb.Table, error) {
 	if name == "" {
-		return view.Catalog.Tables, nil
+		return view.Catalog.ListTables(), nil
 	}
 	table, err := findTable(view, name)
 	return []*metapb.Table{table}, err
@@ -143,7 +143,7 @@ func (c *checker) scrubStores(ctx context.Context, view *feed.View) {
 func (c *checker) checkTables(ctx context.Context, reader *kv.Reader, tableName string) error {
 	c.timestamp = reader.Snapshot().Timestamp
 	var spans []*storepb.Span
-	for _, stored := range reader.Snapshot().Catalog.Tables {
+	for _, stored := range reader.Snapshot().Catalog.ListTables() {
 		if tableName != "" && stored.Name != tableName {
 			continue
 		}

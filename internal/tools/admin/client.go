@@ -77,11 +77,11 @@ func (c *Client) getView(ctx context.Context) (*feed.View, error) {
 }
 
 func findTable(view *feed.View, name string) (*metapb.Table, error) {
-	i := slices.IndexFunc(view.Catalog.Tables, func(table *metapb.Table) bool { return table.Name == name })
+	i := slices.IndexFunc(view.Catalog.ListTables(), func(table *metapb.Table) bool { return table.Name == name })
 	if i < 0 {
 		return nil, fmt.Errorf("table %q does not exist", name)
 	}
-	return view.Catalog.Tables[i], nil
+	return view.Catalog.ListTables()[i], nil
 }
 
 // Layout is the placement of one table.

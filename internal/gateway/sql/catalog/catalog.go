@@ -1,16 +1,19 @@
-// Package catalog describes tables and indexes, and defines the descriptor that meta stores for them.
+// Package catalog describes tables, indexes and other named objects, and defines the descriptors that meta stores.
 //
 // A Catalog is the schema at one position of the commit order. It and everything that it refers to
 // is immutable and shared between sessions, so a plan is valid exactly as long as the snapshot's
-// catalog is the one that the plan was made with (I2). All relations belong to the schema "public".
+// catalog and the session's search path are those that the plan was made with (I2).
+//
+// Tables and objects refer to each other by ID, and Entry.VisitReferences lists every such reference.
+// DROP, concurrent schema changes and restores all rely on that list. Only a foreign key and the
+// membership of a schema go by name.
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
@@ -18,8 +21,8 @@ import (
 const (
 	// DatabaseName is the only database.
 	DatabaseName = "ordex"
-	// SchemaName is the only schema that holds tables.
-	SchemaName = "public"
+	// PublicSchemaName is the schema that a new database has.
+	PublicSchemaName = "public"
 )
 
 // CheckDatabase refuses the database part of a qualified name unless it is empty or DatabaseName.
@@ -30,58 +33,116 @@ func CheckDatabase(name string) error {
 	return nil
 }
 
-// Catalog is the set of tables at one catalog version.
+// Catalog is the set of tables and objects at one catalog version, with a search path for unqualified names.
 type Catalog struct {
 	Version uint64
-	tables  map[string]*Table
-	// references has the foreign keys by the names of both their tables.
-	references map[string][]*Reference
+	// SearchPath has only schemas that exist.
+	SearchPath []string
+	*contents
 }
 
-// New returns a catalog of tables whose layouts are built.
-func New(version uint64, tables []*Table) *Catalog {
-	result := &Catalog{Version: version, tables: make(map[string]*Table, len(tables))}
+// contents is what the catalogs of one version share.
+type contents struct {
+	byID map[uint32]Entry
+	// byKey also has each table under the full names of its public indexes.
+	byKey map[string]Entry
+	// references has the foreign keys by the full names of both their tables.
+	references  map[string][]*Reference
+	searchPaths searchPathCache
+}
+
+// New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
+func New(version uint64, tables []*Table, objects ...*Object) *Catalog {
+	c := &Catalog{Version: version, contents: &contents{byID: make(map[uint32]Entry, len(tables)), byKey: make(map[string]Entry, 2*len(tables))}}
+	for _, object := range slices.Concat(builtInObjects, objects) {
+		c.byID[object.ID] = object
+	}
+	for _, object := range c.ListObjects() {
+		c.byKey[object.GetKey()] = object
+	}
 	for _, table := range tables {
-		result.tables[table.Name] = table
-	}
-	result.collectReferences(tables)
-	return result
-}
-
-// GetTable returns the table with the given name.
-func (c *Catalog) GetTable(name string) (*Table, bool) {
-	table, found := c.tables[name]
-	return table, found
-}
-
-// ResolveTable returns the table with the given schema, which may be empty, and name, or SQLSTATE 42P01.
-func (c *Catalog) ResolveTable(schema, name string) (*Table, error) {
-	if table, found := c.tables[name]; found && (schema == "" || schema == SchemaName) {
-		return table, nil
-	}
-	if schema != "" {
-		name = schema + "." + name
-	}
-	return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, name)
-}
-
-// FindIndex returns the index with the given name and its table, or nil twice.
-func (c *Catalog) FindIndex(name string) (*Table, *Index) {
-	for _, table := range c.tables {
-		if index := table.FindIndex(name); index != nil {
-			return table, index
+		c.byID[table.ID] = table
+		for _, fullName := range table.ListRelationNames() {
+			c.byKey[fullName] = table
 		}
+	}
+	c.collectReferences(tables)
+	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
+	return c
+}
+
+// GetEntry returns the table or object with the given ID, or nil.
+func (c *Catalog) GetEntry(id uint32) Entry { return c.byID[id] }
+
+// GetObject returns the object with the given ID, or nil.
+func (c *Catalog) GetObject(id uint32) *Object {
+	object, _ := c.byID[id].(*Object)
+	return object
+}
+
+// GetTable returns the table with the given full name, which JoinName and Table.GetKey give.
+func (c *Catalog) GetTable(fullName string) (*Table, bool) {
+	if table, isTable := c.byKey[fullName].(*Table); isTable && table.GetKey() == fullName {
+		return table, true
+	}
+	return nil, false
+}
+
+// FindIndex returns the index with the given full name and its table, or nil twice.
+func (c *Catalog) FindIndex(fullName string) (*Table, *Index) {
+	if table, isTable := c.byKey[fullName].(*Table); isTable && table.GetKey() != fullName {
+		return table, table.FindIndex(strings.TrimPrefix(fullName, JoinName(table.Schema, "")))
 	}
 	return nil, nil
 }
 
-// HasRelation reports whether a table or an index has the given name.
-func (c *Catalog) HasRelation(name string) bool {
-	_, index := c.FindIndex(name)
-	return index != nil || c.tables[name] != nil
+// FindObject returns the object with the given kind and full name, or nil.
+func (c *Catalog) FindObject(kind Kind, fullName string) *Object {
+	if object, isObject := c.byKey[kind.getKey(fullName)].(*Object); isObject && object.Kind == kind {
+		return object
+	}
+	return nil
 }
 
-// ListTables returns the tables in name order.
+// HasName reports whether the full name is taken in the namespace of kind.
+func (c *Catalog) HasName(kind Kind, fullName string) bool {
+	return c.byKey[kind.getKey(fullName)] != nil
+}
+
+// HasRelation reports whether a table, an index, a view or a sequence has the given full name.
+func (c *Catalog) HasRelation(fullName string) bool { return c.HasName(KindTable, fullName) }
+
+// ListTables returns the tables in the order of their full names.
 func (c *Catalog) ListTables() []*Table {
-	return slices.SortedFunc(maps.Values(c.tables), func(a, b *Table) int { return strings.Compare(a.Name, b.Name) })
+	tables := filterEntries[*Table](c.ListEntries())
+	slices.SortFunc(tables, func(a, b *Table) int {
+		return cmp.Or(strings.Compare(a.Schema, b.Schema), strings.Compare(a.Name, b.Name))
+	})
+	return tables
+}
+
+// ListObjects returns the objects of the given kinds, or of all kinds, in ID order.
+func (c *Catalog) ListObjects(kinds ...Kind) []*Object {
+	return slices.DeleteFunc(filterEntries[*Object](c.ListEntries()), func(object *Object) bool {
+		return object.IsDropped || len(kinds) > 0 && !slices.Contains(kinds, object.Kind)
+	})
+}
+
+// ListEntries returns all tables and objects in ID order, with the built-in objects that were dropped.
+func (c *Catalog) ListEntries() []Entry {
+	return slices.SortedFunc(maps.Values(c.byID), func(a, b Entry) int { return cmp.Compare(a.GetID(), b.GetID()) })
+}
+
+// NewFromEntries is New for a mixed list.
+func NewFromEntries(version uint64, entries []Entry) *Catalog {
+	return New(version, filterEntries[*Table](entries), filterEntries[*Object](entries)...)
+}
+
+func filterEntries[T Entry](entries []Entry) (matches []T) {
+	for _, entry := range entries {
+		if match, isMatch := entry.(T); isMatch {
+			matches = append(matches, match)
+		}
+	}
+	return matches
 }

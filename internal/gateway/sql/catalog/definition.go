@@ -17,6 +17,11 @@ func QuoteName(name string) string {
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
+// formatShortName returns the SQL that names entry under the default search path.
+func formatShortName(entry Entry) string {
+	return strings.TrimPrefix(FormatName(entry), PublicSchemaName+".")
+}
+
 // FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints but not its other indexes.
 func (t *Table) FormatDefinition() string {
 	var elements []string
@@ -37,7 +42,7 @@ func (t *Table) FormatDefinition() string {
 			elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
 		}
 	}
-	return "CREATE TABLE " + QuoteName(t.Name) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
+	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
 }
 
 // formatOptions returns the WITH clause of the options that last beyond the creation of i.
@@ -84,8 +89,8 @@ func (t *Table) FormatIndex(index *Index) string {
 	if index.Unique {
 		command = "CREATE UNIQUE INDEX"
 	}
-	return fmt.Sprintf("%s %s ON %s.%s USING btree %s%s",
-		command, QuoteName(index.Name), SchemaName, QuoteName(t.Name), t.formatIndexColumns(index), index.formatOptions())
+	return fmt.Sprintf("%s %s ON %s USING btree %s%s",
+		command, QuoteName(index.Name), FormatName(t), t.formatIndexColumns(index), index.formatOptions())
 }
 
 // FormatConstraint returns the PRIMARY KEY or UNIQUE clause that declares an index of t.

@@ -18,6 +18,9 @@ const (
 	foreignKeyFormatVersion = 3
 	// migrationFormatVersion does the same for dropped columns and unvalidated CHECK constraints.
 	migrationFormatVersion = 4
+	// objectReferenceFormatVersion does the same for schemas and references to objects.
+	objectReferenceFormatVersion = 5
+	latestFormatVersion          = objectReferenceFormatVersion
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -36,13 +39,16 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.IsDropped }) || slices.ContainsFunc(t.Checks, func(c Check) bool { return c.IsNotValid }) {
 		version = migrationFormatVersion
 	}
+	if t.Schema != "" || len(ListReferencedIDs(t)) > 0 {
+		version = objectReferenceFormatVersion
+	}
 	return append([]byte{version}, body...), nil
 }
 
 // DecodeDescriptor returns the table that descriptor describes, with its layouts built.
 func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, error) {
-	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > migrationFormatVersion {
-		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, migrationFormatVersion)
+	if len(descriptor) == 0 || descriptor[0] < baseFormatVersion || descriptor[0] > latestFormatVersion {
+		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, latestFormatVersion)
 	}
 	table := &Table{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], table); err != nil {

@@ -46,7 +46,7 @@ func TestDescriptorRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 16, decoded.Indexes[1].Layout.BucketCount)
 
-	descriptor[0] = migrationFormatVersion + 1
+	descriptor[0] = latestFormatVersion + 1
 	_, err = DecodeDescriptor(table.ID, table.Version, descriptor)
 	require.ErrorContains(t, err, "format version")
 }

@@ -24,7 +24,8 @@ var ActionCodes = map[Action]string{NoAction: "a", Restrict: "r", Cascade: "c", 
 type ForeignKey struct {
 	Name string `json:"name"`
 	// Columns and ParentColumns are parallel lists of positions.
-	Columns       []int  `json:"columns"`
+	Columns []int `json:"columns"`
+	// ParentName is a full name.
 	ParentName    string `json:"parent"`
 	ParentColumns []int  `json:"parent_columns"`
 	OnDelete      Action `json:"on_delete,omitempty"`
@@ -74,8 +75,8 @@ func (c *Catalog) FindReference(earlier *Reference) *Reference {
 	isSame := func(current *Reference) bool {
 		return current.Child.ID == earlier.Child.ID && current.Name == earlier.Name
 	}
-	if index := slices.IndexFunc(c.references[earlier.Child.Name], isSame); index >= 0 {
-		return c.references[earlier.Child.Name][index]
+	if index := slices.IndexFunc(c.references[earlier.Child.GetKey()], isSame); index >= 0 {
+		return c.references[earlier.Child.GetKey()][index]
 	}
 	for _, references := range c.references {
 		if index := slices.IndexFunc(references, isSame); index >= 0 {
@@ -89,8 +90,9 @@ func (c *Catalog) collectReferences(tables []*Table) {
 	c.references = map[string][]*Reference{}
 	for _, child := range tables {
 		for i, key := range child.ForeignKeys {
-			reference := &Reference{&child.ForeignKeys[i], child, c.tables[key.ParentName]}
-			for _, name := range slices.Compact([]string{child.Name, key.ParentName}) {
+			parent, _ := c.GetTable(key.ParentName)
+			reference := &Reference{&child.ForeignKeys[i], child, parent}
+			for _, name := range slices.Compact([]string{child.GetKey(), key.ParentName}) {
 				c.references[name] = append(c.references[name], reference)
 			}
 		}
@@ -108,7 +110,7 @@ func (t *Table) FormatColumns(positions []int) string {
 
 // FormatConstraint returns the FOREIGN KEY clause.
 func (r *Reference) FormatConstraint() string {
-	text := "FOREIGN KEY (" + r.Child.FormatColumns(r.Columns) + ") REFERENCES " + QuoteName(r.ParentName) + "(" + r.Parent.FormatColumns(r.ParentColumns) + ")"
+	text := "FOREIGN KEY (" + r.Child.FormatColumns(r.Columns) + ") REFERENCES " + formatShortName(r.Parent) + "(" + r.Parent.FormatColumns(r.ParentColumns) + ")"
 	for _, clause := range []struct {
 		isPresent bool
 		text      Action

@@ -12,7 +12,11 @@ import (
 type Table struct {
 	ID      uint32 `json:"-"`
 	Version uint64 `json:"-"`
-	Name    string `json:"name"`
+	// OldestWritableVersion is the oldest version whose writers may still commit, or 0 for Version.
+	OldestWritableVersion uint64 `json:"-"`
+	// Name is without the schema. GetKey gives the name by which a Catalog finds the table.
+	Name string `json:"name"`
+	Properties
 	// Columns is in row order. A column's position never changes.
 	Columns []Column `json:"columns"`
 	// Indexes starts with the primary index.
@@ -40,13 +44,16 @@ const MaxColumnCount = 1600
 
 // Column is a column of a table.
 type Column struct {
-	Name    string     `json:"name"`
-	Type    types.Type `json:"-"`
-	NotNull bool       `json:"not_null,omitempty"`
+	Name string     `json:"name"`
+	Type types.Type `json:"-"`
+	// TypeID is the object that defines Type, or 0 for a built-in type.
+	TypeID  uint32 `json:"type_id,omitempty"`
+	NotNull bool   `json:"not_null,omitempty"`
 	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
 	Collation string `json:"collation,omitempty"`
 	// Default is the SQL text of the DEFAULT expression, or empty.
-	Default string `json:"default,omitempty"`
+	Default             string       `json:"default,omitempty"`
+	DefaultDependencies []Dependency `json:"default_dependencies,omitempty"`
 	// Missing is the value in rows that were written before ALTER TABLE added the column.
 	Missing  types.Datum `json:"-"`
 	Identity Identity    `json:"identity,omitempty"`
@@ -76,7 +83,8 @@ func (s Sequence) GetCounterName() string {
 type Check struct {
 	Name string `json:"name"`
 	// Expression is SQL text over the columns of the table.
-	Expression string `json:"expression"`
+	Expression   string       `json:"expression"`
+	Dependencies []Dependency `json:"dependencies,omitempty"`
 	// IsNotValid reports that the rows which predate the constraint were not checked.
 	IsNotValid bool `json:"not_valid,omitempty"`
 	// BuilderSnapshot is set until the statement that adds the constraint has checked those rows. Once the GC

@@ -34,7 +34,7 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 }
 
 func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTableCmd) (err error) {
-	next := table.Clone()
+	before, next := s.schema, table.Clone()
 	switch command.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
 		return s.addColumnToRows(table, command.Def.GetColumnDef(), command.MissingOk)
@@ -65,7 +65,7 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		return err
 	}
 	s.replaceTable(table, next, false)
-	return s.dropDanglingForeignKeys(command.Behavior)
+	return s.dropDependents(before, command.Behavior)
 }
 
 // addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value.
@@ -91,7 +91,7 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 		err = s.validateRows(next)
 	}
 	for i := 0; i < len(constraints) && err == nil; i++ {
-		current, _ := s.schema.GetTable(table.Name)
+		current, _ := s.schema.GetTable(table.GetKey())
 		err = s.addConstraintToRows(current, constraints[i])
 	}
 	return err
@@ -164,7 +164,8 @@ func changeDefault(table *catalog.Table, name string, node *pg.Node) error {
 	if column.Identity != catalog.IdentityNone {
 		return sqlerror.NewUnsupported("changing the default of an identity or serial column")
 	}
-	if column.Default = ""; node == nil {
+	column.Default, column.DefaultDependencies = "", nil
+	if node == nil {
 		return nil
 	}
 	return setDefault(column, node)
@@ -206,7 +207,7 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
 		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
 	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:
-		return s.addForeignKey(table.Name, constraint)
+		return s.addForeignKey(table.GetKey(), constraint)
 	case s.isAlone && !constraint.SkipValidation:
 		return s.addCheckOnline(table, constraint.Constraint)
 	}

@@ -36,14 +36,14 @@ func (m *Manager) BackUp(ctx context.Context, location string) (summary BackupSu
 	err = m.runJob(ctx, &metapb.Job{Kind: metapb.JobKind_JOB_KIND_BACKUP, Description: location, State: job.StateBuilding}, func(running bulk.Job) error {
 		manifest, snapshotTime := &bulkpb.Manifest{}, time.Now()
 		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
-			indexIDs, err := m.describeTables(ctx, reader.Snapshot(), manifest)
+			tableCount, indexIDs, err := m.describeCatalog(ctx, reader.Snapshot(), manifest)
 			if err == nil {
+				summary.TableCount = tableCount
 				summary.ByteCount, err = running.Export(ctx, location, indexIDs, manifest, previous)
 			}
 			return err
 		})
 		if err == nil {
-			summary.TableCount = len(manifest.TableDescriptors)
 			summary.Name, err = archive.WriteManifest(ctx, manifest, snapshotTime)
 		}
 		if err == nil {
@@ -54,34 +54,41 @@ func (m *Manager) BackUp(ctx context.Context, location string) (summary BackupSu
 	return summary, err
 }
 
-// describeTables adds the tables of snapshot to manifest, and returns their indexes.
-func (m *Manager) describeTables(ctx context.Context, snapshot *kv.Snapshot, manifest *bulkpb.Manifest) (indexIDs []uint32, err error) {
+// describeCatalog adds the tables and objects of snapshot to manifest, and returns the indexes of the tables.
+func (m *Manager) describeCatalog(ctx context.Context, snapshot *kv.Snapshot, manifest *bulkpb.Manifest) (tableCount int, indexIDs []uint32, err error) {
 	schema, err := m.LoadCatalog(snapshot)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	manifest.Timestamp = snapshot.Timestamp
 	manifest.DatabaseSettings = snapshot.Catalog.GetSettings().Values
-	for _, table := range schema.ListTables() {
-		table = table.Clone()
-		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
-		table.Checks = slices.DeleteFunc(table.Checks, catalog.Check.IsPending)
-		for _, index := range table.Indexes {
-			indexIDs = append(indexIDs, index.ID)
+	for _, entry := range schema.ListEntries() {
+		if entry.GetVersion() == 0 {
+			continue
 		}
-		for _, saved := range listSequences(table) {
-			saved.First, err = sequence.GetFirstUnreservedValue(ctx, m.client, *saved)
-			if err != nil {
-				return nil, err
+		entry = catalog.CloneEntry(entry)
+		if table, isTable := entry.(*catalog.Table); isTable {
+			tableCount++
+			table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State == catalog.IndexBuilding })
+			table.Checks = slices.DeleteFunc(table.Checks, catalog.Check.IsPending)
+			for _, index := range table.Indexes {
+				indexIDs = append(indexIDs, index.ID)
 			}
 		}
-		descriptor, err := table.EncodeDescriptor()
-		if err != nil {
-			return nil, err
+		for _, saved := range listSequences(entry) {
+			saved.First, err = sequence.GetFirstUnreservedValue(ctx, m.client, *saved)
+			if err != nil {
+				return 0, nil, err
+			}
 		}
-		manifest.TableDescriptors = append(manifest.TableDescriptors, descriptor)
+		descriptor, err := entry.EncodeDescriptor()
+		if err != nil {
+			return 0, nil, err
+		}
+		manifest.Descriptors = append(manifest.Descriptors, descriptor)
+		manifest.DescriptorIds = append(manifest.DescriptorIds, entry.GetID())
 	}
-	return indexIDs, m.checkCountersExist(ctx, schema)
+	return tableCount, indexIDs, m.checkCountersExist(ctx, schema)
 }
 
 // checkCountersExist fails if a counter of schema has been dropped, since it may then have been read as unused.
@@ -91,11 +98,11 @@ func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalo
 		if err != nil {
 			return err
 		}
-		for _, table := range schema.ListTables() {
-			current, found := latest.GetTable(table.Name)
-			for _, saved := range listSequences(table) {
-				if !found || !slices.ContainsFunc(listSequences(current), func(candidate *catalog.Sequence) bool { return candidate.CounterID == saved.CounterID }) {
-					return newConcurrentChangeError(table)
+		for _, entry := range schema.ListEntries() {
+			current := listSequences(latest.GetEntry(entry.GetID()))
+			for _, saved := range listSequences(entry) {
+				if !slices.ContainsFunc(current, func(candidate *catalog.Sequence) bool { return candidate.CounterID == saved.CounterID }) {
+					return newConcurrentChangeError(entry)
 				}
 			}
 		}
@@ -103,10 +110,13 @@ func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalo
 	})
 }
 
-func listSequences(table *catalog.Table) (sequences []*catalog.Sequence) {
-	for position := range table.Columns {
-		if column := &table.Columns[position]; column.Identity != catalog.IdentityNone {
-			sequences = append(sequences, &column.Sequence)
+// listSequences returns the sequences that entry, which may be nil, holds.
+func listSequences(entry catalog.Entry) (sequences []*catalog.Sequence) {
+	if table, isTable := entry.(*catalog.Table); isTable {
+		for position := range table.Columns {
+			if column := &table.Columns[position]; column.Identity != catalog.IdentityNone {
+				sequences = append(sequences, &column.Sequence)
+			}
 		}
 	}
 	return sequences

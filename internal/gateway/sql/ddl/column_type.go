@@ -66,7 +66,7 @@ func (s *statement) checkTypeDependents(table *catalog.Table, position int, keep
 	if _, err := planner.BindColumnDefault(table, position); err != nil {
 		return err
 	}
-	for _, key := range s.schema.ListReferences(table.Name) {
+	for _, key := range s.schema.ListReferences(table.GetKey()) {
 		if !keepsRows && (key.Child == table && slices.Contains(key.Columns, position) || key.Parent == table && slices.Contains(key.ParentColumns, position)) {
 			return sqlerror.NewUnsupported("a change of type that rewrites a column of a foreign key").
 				WithHint(`Drop the constraint "` + key.Name + `", and add it again afterwards.`)

@@ -97,7 +97,7 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 }
 
 func (s *statement) isRelationNameTaken(table *catalog.Table, name string) bool {
-	return s.schema.HasRelation(name) || table.Name == name || table.FindIndex(name) != nil
+	return s.schema.HasRelation(catalog.JoinName(table.Schema, name)) || table.Name == name || table.FindIndex(name) != nil
 }
 
 func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, suffix string) string {

@@ -24,12 +24,7 @@ type tableConstraint struct {
 }
 
 func checkTableClauses(node *pg.CreateStmt) error {
-	if err := catalog.CheckDatabase(node.Relation.Catalogname); err != nil {
-		return err
-	}
 	switch {
-	case isUndefinedSchema(node.Relation.Schemaname):
-		return newUndefinedSchemaError(node.Relation.Schemaname)
 	case node.Relation.Relpersistence != "p":
 		return sqlerror.NewUnsupported("a temporary or unlogged table")
 	case len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil:
@@ -45,8 +40,9 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		return err
 	}
 	table := &catalog.Table{Name: node.Relation.Relname}
-	if s.schema.HasRelation(table.Name) {
-		return s.skipOrFail(newDuplicateRelationError(table.Name), node.IfNotExists)
+	table.Properties, err = s.newProperties(catalog.KindTable, node.Relation)
+	if err != nil {
+		return s.skipIfDuplicate(err, node.IfNotExists)
 	}
 	if table.ID, err = s.manager.reserveID(s.ctx); err != nil {
 		return err
@@ -74,7 +70,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		if constraint.Contype != pg.ConstrType_CONSTR_FOREIGN {
 			continue
 		}
-		if err := s.addForeignKey(table.Name, constraint); err != nil {
+		if err := s.addForeignKey(table.GetKey(), constraint); err != nil {
 			return err
 		}
 	}

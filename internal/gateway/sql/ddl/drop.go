@@ -11,65 +11,75 @@ import (
 )
 
 func (s *statement) dropObjects(node *pg.DropStmt) error {
-	if node.RemoveType != pg.ObjectType_OBJECT_TABLE && node.RemoveType != pg.ObjectType_OBJECT_INDEX {
+	kind, isEntry := entryKinds[node.RemoveType]
+	if !isEntry && node.RemoveType != pg.ObjectType_OBJECT_INDEX {
 		return sqlerror.NewUnsupported("DROP " + formatEnumName(node.RemoveType.String(), "OBJECT_"))
 	}
-	var droppedNames []string
+	// All names are resolved in the catalog from before the statement.
+	before := &Transaction{host: s.host, schema: s.schema}
 	for _, object := range node.Objects {
-		relation, err := convertQualifiedName(listNames(object.GetList().Items))
-		if err != nil {
-			return err
+		var err error
+		if isEntry {
+			err = s.dropNamedEntry(before, kind, object, node.Behavior)
+		} else {
+			err = s.dropIndex(before, object)
 		}
-		if isUndefinedSchema(relation.Schemaname) {
-			if err := s.skipOrFail(newUndefinedSchemaError(relation.Schemaname), node.MissingOk); err != nil {
-				return err
-			}
-			continue
-		}
-		name := relation.Relname
-		if slices.Contains(droppedNames, name) {
-			continue
-		}
-		droppedNames = append(droppedNames, name)
-		drop := s.dropIndex
-		if node.RemoveType == pg.ObjectType_OBJECT_TABLE {
-			drop = s.dropTable
-		}
-		if err := drop(name, node.MissingOk); err != nil {
+		if err != nil && s.skipIfUndefined(err, node.MissingOk) != nil {
 			return err
 		}
 	}
-	return s.dropDanglingForeignKeys(node.Behavior)
+	return s.dropDependents(before.schema, node.Behavior)
 }
 
-func (s *statement) dropTable(name string, isOptional bool) error {
-	table, found := s.schema.GetTable(name)
-	switch {
-	case !found && s.schema.HasRelation(name):
-		return sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not a table`, name)
-	case !found:
-		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedTable, `table "%s" does not exist`, name), isOptional)
+func (s *statement) dropNamedEntry(before *Transaction, kind catalog.Kind, name *pg.Node, behavior pg.DropBehavior) error {
+	entry, err := before.resolveEntry(kind, name)
+	if err != nil {
+		return err
 	}
-	for _, column := range table.Columns {
-		if column.Identity != catalog.IdentityNone {
-			s.droppedCounters = append(s.droppedCounters, column.Sequence.GetCounterName())
+	if kind == catalog.KindSchema {
+		for _, member := range s.listMembers(entry.GetName()) {
+			if err := s.checkCascade(entry, catalog.DescribeEntry(member), behavior); err != nil {
+				return err
+			}
+			s.dropEntry(member.GetID())
 		}
 	}
-	s.replaceTable(table, nil, false)
+	s.dropEntry(entry.GetID())
 	return nil
 }
 
-func (s *statement) dropIndex(name string, isOptional bool) error {
-	table, index := s.schema.FindIndex(name)
+// dropEntry drops the entry with the ID, if it still exists. dropDependents must follow.
+func (s *statement) dropEntry(id uint32) {
+	switch entry := s.schema.GetEntry(id).(type) {
+	case *catalog.Table:
+		for _, sequence := range listSequences(entry) {
+			s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
+		}
+		s.replaceTable(entry, nil, false)
+	case *catalog.Object:
+		s.replaceObject(entry, nil)
+	}
+}
+
+func (s *statement) dropIndex(before *Transaction, node *pg.Node) error {
+	relation, err := convertObjectName(node)
+	if err != nil {
+		return err
+	}
+	name := relation.Relname
+	table, index := before.resolveIndex(relation)
 	switch {
-	case index == nil && s.schema.HasRelation(name):
+	case relation.Schemaname != "" && !s.schema.HasSchema(relation.Schemaname):
+		return catalog.NewUndefinedSchemaError(relation.Schemaname)
+	case index == nil && s.schema.ResolveName(catalog.KindTable, relation.Schemaname, name) != "":
 		return sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not an index`, name)
 	case index == nil:
-		return s.skipOrFail(sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name), isOptional)
+		return sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name)
 	case index.IsConstraint || index == table.GetPrimaryIndex():
 		return sqlerror.Newf(pgerrcode.DependentObjectsStillExist,
 			"cannot drop index %s because constraint %s on table %s requires it", name, name, table.Name)
 	}
+	table, _ = s.schema.GetTable(table.GetKey())
 	next := table.Clone()
 	removeIndex(next, index.ID)
 	s.replaceTable(table, next, false)

@@ -64,7 +64,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 func newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (key catalog.ForeignKey, err error) {
 	const matchFull = "f"
 	key = catalog.ForeignKey{
-		Name: constraint.Conname, ParentName: parent.Name, IsMatchFull: constraint.FkMatchtype == matchFull,
+		Name: constraint.Conname, ParentName: parent.GetKey(), IsMatchFull: constraint.FkMatchtype == matchFull,
 		IsDeferrable: constraint.Deferrable, IsInitiallyDeferred: constraint.Initdeferred, IsNotValid: constraint.SkipValidation,
 	}
 	for action, code := range catalog.ActionCodes {
@@ -156,7 +156,7 @@ func (s *statement) validateConstraint(table *catalog.Table, name string) error 
 	next := table.Clone()
 	next.FindForeignKey(name).IsNotValid = false
 	s.replaceTable(table, next, true)
-	return s.validateForeignKey(table.Name, name, isEnforced)
+	return s.validateForeignKey(table.GetKey(), name, isEnforced)
 }
 
 func newUndefinedConstraintError(table *catalog.Table, name string) error {
@@ -202,7 +202,7 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 		}
 	}
 	for i := 0; i < len(tables); i++ {
-		for _, reference := range s.schema.ListReferences(tables[i].Name) {
+		for _, reference := range s.schema.ListReferences(tables[i].GetKey()) {
 			if slices.Contains(tables, reference.Child) {
 				continue
 			}
@@ -221,8 +221,8 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 func keepOwnForeignKeys(table *catalog.Table, name string) (omitted []catalog.ForeignKey) {
 	var kept []catalog.ForeignKey
 	for _, key := range table.ForeignKeys {
-		if key.ParentName == table.Name {
-			key.ParentName = name
+		if key.ParentName == table.GetKey() {
+			key.ParentName = catalog.JoinName(table.Schema, name)
 			kept = append(kept, key)
 		} else {
 			omitted = append(omitted, key)

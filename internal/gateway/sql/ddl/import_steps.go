@@ -118,7 +118,7 @@ func (i *Import) buildAndPublish(ctx context.Context) error {
 
 // buildPublication returns the change that replaces the table's indexes, if they are still empty at the commit.
 func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema *catalog.Catalog, parts []*bulkpb.Part) (*metapb.CatalogChange, error) {
-	current, found := schema.GetTable(i.Table.Name)
+	current, found := schema.GetTable(i.Table.GetKey())
 	var descriptor []byte
 	if found && current.ID == i.Table.ID {
 		descriptor, _ = encodeImportDescriptor(current) // An error also means that the table has changed.

@@ -22,6 +22,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,7 +39,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// idCounterName is the counter of table, index and sequence IDs.
+// idCounterName is the counter of table, index, object and sequence IDs.
 const idCounterName = "catalog_id"
 
 // Manager decodes and changes the catalog for all sessions of a gateway.
@@ -77,31 +78,30 @@ func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
 			return known, nil
 		}
 	}
-	var tables []*catalog.Table
+	var entries []catalog.Entry
 	for _, stored := range snapshot.Catalog.Tables {
-		if stored.Name == stagingTableName {
+		if stored.Name == stagingTableName && !stored.IsObject {
 			continue
 		}
-		table, found := latest.GetTable(stored.Name)
-		if !found || table.ID != stored.Id || table.Version != stored.Version {
+		entry := latest.GetEntry(stored.Id)
+		if entry == nil || entry.GetVersion() != stored.Version {
 			var err error
-			if table, err = catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition); err != nil {
+			entry, err = catalog.DecodeEntry(stored.Id, stored.Version, stored.Definition)
+			if err != nil {
 				return nil, err
 			}
+			if table, isTable := entry.(*catalog.Table); isTable {
+				table.OldestWritableVersion = stored.OldestWritableVersion
+			}
 		}
-		tables = append(tables, table)
+		entries = append(entries, entry)
 	}
-	result := catalog.New(snapshot.Catalog.Version, tables)
+	result := catalog.NewFromEntries(snapshot.Catalog.Version, entries)
 	m.previous = result
 	if result.Version > latest.Version {
 		m.previous = m.latest.Swap(result)
 	}
 	return result, nil
-}
-
-// newPrivateCatalog returns a catalog whose version no other has, so that cached plans do not mix them.
-func (m *Manager) newPrivateCatalog(tables []*catalog.Table) *catalog.Catalog {
-	return catalog.New(1<<63|m.privateVersionCount.Add(1), tables)
 }
 
 func (m *Manager) reserveID(ctx context.Context) (uint32, error) {
@@ -161,7 +161,7 @@ type tableEdit struct {
 
 // buildChange returns the change that applies e to the version of target in schema.
 func (e tableEdit) buildChange(schema *catalog.Catalog, target *catalog.Table) (*metapb.CatalogChange, error) {
-	current, found := schema.GetTable(target.Name)
+	current, found := schema.GetTable(target.GetKey())
 	if !found || current.ID != target.ID {
 		return nil, newConcurrentChangeError(target)
 	}
@@ -184,8 +184,8 @@ func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tab
 	})
 }
 
-func newConcurrentChangeError(table *catalog.Table) error {
-	return sqlerror.Newf(pgerrcode.SerializationFailure, `table "%s" was changed by a concurrent transaction`, table.Name)
+func newConcurrentChangeError(entry catalog.Entry) error {
+	return sqlerror.Newf(pgerrcode.SerializationFailure, `%s "%s" was changed by a concurrent transaction`, entry.GetKind(), entry.GetName())
 }
 
 // newTableChange returns the change from previous, nil for a new table, to next, nil for a dropped one.
@@ -199,14 +199,14 @@ func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.T
 	}
 	definition, err := next.EncodeDescriptor()
 	change.TableId = next.ID
-	change.Table = &metapb.Table{Id: next.ID, Name: next.Name, Version: change.ExpectedVersion + 1, Definition: definition}
-	if keepsWriters {
-		change.Table.OldestWritableVersion = change.ExpectedVersion
+	change.Table = &metapb.Table{Id: next.ID, Name: next.GetKey(), Version: change.ExpectedVersion + 1, Definition: definition}
+	if keepsWriters && previous != nil {
+		change.Table.OldestWritableVersion = cmp.Or(previous.OldestWritableVersion, previous.Version)
 	}
 	for _, index := range next.Indexes {
 		stored := &metapb.Index{Id: index.ID}
 		if index.State == catalog.IndexPublic {
-			stored.Name = index.Name
+			stored.Name = catalog.JoinName(next.Schema, index.Name)
 		}
 		change.Table.Indexes = append(change.Table.Indexes, stored)
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,7 +42,7 @@ func chooseName(parts []string, suffix string, isTaken func(string) bool) string
 }
 
 func newDuplicateRelationError(name string) error {
-	return sqlerror.Newf(pgerrcode.DuplicateTable, `relation "%s" already exists`, name)
+	return catalog.KindTable.NewDuplicateError(name)
 }
 
 // convertQualifiedName returns the relation that the parts of a dotted name identify.
@@ -54,10 +55,76 @@ func convertQualifiedName(parts []string) (*pg.RangeVar, error) {
 	return &pg.RangeVar{Catalogname: parts[0], Schemaname: parts[1], Relname: parts[2]}, catalog.CheckDatabase(parts[0])
 }
 
-func isUndefinedSchema(name string) bool { return name != "" && name != catalog.SchemaName }
+// convertObjectName returns the name of the object of a DROP, ALTER, COMMENT or GRANT statement.
+func convertObjectName(node *pg.Node) (*pg.RangeVar, error) {
+	switch name := node.GetNode().(type) {
+	case *pg.Node_RangeVar:
+		return name.RangeVar, catalog.CheckDatabase(name.RangeVar.Catalogname)
+	case *pg.Node_TypeName:
+		return convertQualifiedName(listNames(name.TypeName.Names))
+	case *pg.Node_List:
+		return convertQualifiedName(listNames(name.List.Items))
+	}
+	return &pg.RangeVar{Relname: node.GetString_().GetSval()}, nil
+}
 
-func newUndefinedSchemaError(name string) *sqlerror.Error {
-	return sqlerror.Newf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, name)
+// wrapName returns the name of a statement's object, which the parser gives in one of two fields.
+func wrapName(relation *pg.RangeVar, object *pg.Node) *pg.Node {
+	if relation == nil {
+		return object
+	}
+	return &pg.Node{Node: &pg.Node_RangeVar{RangeVar: relation}}
+}
+
+// entryKinds has the kinds that DROP, RENAME, SET SCHEMA, OWNER TO and COMMENT treat alike.
+var entryKinds = map[pg.ObjectType]catalog.Kind{
+	pg.ObjectType_OBJECT_TABLE: catalog.KindTable, pg.ObjectType_OBJECT_VIEW: catalog.KindView, pg.ObjectType_OBJECT_SEQUENCE: catalog.KindSequence,
+	pg.ObjectType_OBJECT_TYPE: catalog.KindType, pg.ObjectType_OBJECT_SCHEMA: catalog.KindSchema,
+}
+
+// resolveEntry returns the entry of the given kind that node names.
+func (t *Transaction) resolveEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry, error) {
+	name, err := convertObjectName(node)
+	if err != nil {
+		return nil, err
+	}
+	fullName := t.schema.ResolveName(kind, name.Schemaname, name.Relname)
+	if table, isTable := t.schema.GetTable(fullName); isTable && kind == catalog.KindTable {
+		return table, nil
+	}
+	switch object := t.schema.FindObject(kind, fullName); {
+	case object != nil:
+		return object, nil
+	case fullName != "":
+		return nil, kind.NewWrongKindError(name.Relname)
+	case name.Schemaname != "" && !t.schema.HasSchema(name.Schemaname):
+		return nil, catalog.NewUndefinedSchemaError(name.Schemaname)
+	}
+	return nil, kind.NewUndefinedError(name.Relname)
+}
+
+// resolveAlteredEntry is resolveEntry for an ALTER statement. As in PostgreSQL, ALTER TABLE takes any relation.
+func (t *Transaction) resolveAlteredEntry(objectType pg.ObjectType, node *pg.Node) (catalog.Entry, error) {
+	kind, isKnown := entryKinds[objectType]
+	if !isKnown {
+		return nil, sqlerror.NewUnsupported("ALTER " + formatEnumName(objectType.String(), "OBJECT_"))
+	}
+	name, err := convertObjectName(node)
+	if err != nil || kind != catalog.KindTable {
+		return t.resolveEntry(kind, node)
+	}
+	return t.schema.ResolveRelation(name.Schemaname, name.Relname)
+}
+
+// skipIfUndefined turns an error about a missing entry into a notice if the statement has IF EXISTS.
+func (t *Transaction) skipIfUndefined(err error, hasIfExists bool) error {
+	codes := []string{pgerrcode.UndefinedTable, pgerrcode.UndefinedObject, pgerrcode.InvalidSchemaName}
+	return t.skipOrFail(err, hasIfExists && slices.Contains(codes, sqlerror.Convert(err).Code))
+}
+
+// resolveIndex returns the index that name names and its table, or nil twice.
+func (t *Transaction) resolveIndex(name *pg.RangeVar) (*catalog.Table, *catalog.Index) {
+	return t.schema.FindIndex(t.schema.ResolveName(catalog.KindTable, name.GetSchemaname(), name.GetRelname()))
 }
 
 // resolveTable returns the table that relation names.
@@ -65,9 +132,5 @@ func (t *Transaction) resolveTable(relation *pg.RangeVar) (*catalog.Table, error
 	if err := catalog.CheckDatabase(relation.Catalogname); err != nil {
 		return nil, err
 	}
-	table, err := t.schema.ResolveTable(relation.Schemaname, relation.Relname)
-	if err != nil && t.schema.HasRelation(relation.Relname) && relation.Schemaname == "" {
-		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not a table`, relation.Relname)
-	}
-	return table, err
+	return t.schema.ResolveTable(relation.Schemaname, relation.Relname)
 }

@@ -118,7 +118,7 @@ func (s *statement) validatePendingCheck(reader *kv.Reader, table *catalog.Table
 	if err != nil {
 		return err
 	}
-	current, isFound := schema.GetTable(table.Name)
+	current, isFound := schema.GetTable(table.GetKey())
 	if !isFound || current.ID != table.ID {
 		return newConcurrentChangeError(table)
 	}

@@ -88,7 +88,7 @@ func (b *indexBuild) publishIndex(schema *catalog.Catalog, table *catalog.Table)
 	if index == nil {
 		return newConcurrentChangeError(table)
 	}
-	if schema.HasRelation(index.Name) {
+	if schema.HasRelation(catalog.JoinName(table.Schema, index.Name)) {
 		return newDuplicateRelationError(index.Name)
 	}
 	index.State, index.BuilderJobID = catalog.IndexPublic, 0

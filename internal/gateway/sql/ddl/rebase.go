@@ -8,27 +8,41 @@ import (
 
 // Rebase moves the uncommitted changes onto committed, the catalog of a later snapshot, and returns the result.
 func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, error) {
-	tables := committed.ListTables()
+	var replaced, added []catalog.Entry
 	for _, change := range t.changes {
-		if replaced := change.committed; replaced != nil {
-			index := slices.IndexFunc(tables, func(table *catalog.Table) bool { return table.ID == replaced.ID })
-			if index < 0 || tables[index].Version != replaced.Version {
-				return nil, newConcurrentChangeError(replaced)
-			}
-			tables = slices.Delete(tables, index, index+1)
-		}
+		replaced, added = appendEntry(replaced, change.committed), appendEntry(added, change.working)
 	}
-	for _, change := range t.changes {
-		if working := change.working; working != nil {
-			// The commit reports a name that another transaction has taken.
-			tables = append(slices.DeleteFunc(tables, func(table *catalog.Table) bool { return table.Name == working.Name }), working)
-		}
+	for _, change := range t.objectChanges {
+		replaced, added = appendEntry(replaced, change.committed), appendEntry(added, change.working)
 	}
+	replacedIDs, addedKeys := map[uint32]bool{}, map[string]bool{}
+	for _, entry := range replaced {
+		if current := committed.GetEntry(entry.GetID()); current == nil || current.GetVersion() != entry.GetVersion() {
+			return nil, newConcurrentChangeError(entry)
+		}
+		replacedIDs[entry.GetID()] = true
+	}
+	for _, entry := range added {
+		addedKeys[entry.GetKey()] = true
+	}
+	// The commit reports a name that another transaction has taken.
+	entries := slices.DeleteFunc(committed.ListEntries(), func(entry catalog.Entry) bool { return replacedIDs[entry.GetID()] || addedKeys[entry.GetKey()] })
 	// An unchanged catalog keeps its version, and so its cached plans.
-	if rebased := t.manager.newPrivateCatalog(tables); !slices.Equal(rebased.ListTables(), t.schema.ListTables()) {
+	if rebased := t.newPrivateCatalog(append(entries, added...)); !slices.Equal(rebased.ListEntries(), t.schema.ListEntries()) {
 		t.schema = rebased
 	}
 	return t.schema, nil
+}
+
+// appendEntry appends entry unless it is nil.
+func appendEntry[T interface {
+	*catalog.Table | *catalog.Object
+	catalog.Entry
+}](entries []catalog.Entry, entry T) []catalog.Entry {
+	if entry == nil {
+		return entries
+	}
+	return append(entries, entry)
 }
 
 // ListScannedTableIDs returns the tables whose changes hold only for as long as no other transaction writes to them.

@@ -22,39 +22,70 @@ func getRenameCommand(node *pg.RenameStmt) string {
 }
 
 func (s *statement) renameObject(node *pg.RenameStmt) error {
-	if command := getRenameCommand(node); command != "ALTER TABLE" && command != "ALTER INDEX" {
-		return sqlerror.NewUnsupported(command)
+	objectType := node.RenameType
+	switch objectType {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		return s.renameSchema(node.Subname, node.Newname)
+	case pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT:
+		return s.renameTablePart(node)
+	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX:
+		// As in PostgreSQL, either command renames any kind of relation.
+		if table, index := s.resolveIndex(node.Relation); index != nil {
+			return s.renameIndex(table, index.Name, node.Newname)
+		}
+		objectType = pg.ObjectType_OBJECT_TABLE
 	}
-	// As in PostgreSQL, either command renames either kind of relation.
-	if table, index := s.schema.FindIndex(node.Relation.Relname); index != nil && node.Subname == "" && !isUndefinedSchema(node.Relation.Schemaname) {
-		return s.renameIndex(table, index.Name, node.Newname)
+	entry, err := s.resolveAlteredEntry(objectType, wrapName(node.Relation, node.Object))
+	if err != nil {
+		return s.skipIfUndefined(err, node.MissingOk)
 	}
+	return s.moveEntry(entry.GetID(), entry.GetProperties().GetSchemaName(), node.Newname)
+}
+
+func (s *statement) renameTablePart(node *pg.RenameStmt) error {
 	table, err := s.resolveTable(node.Relation)
 	switch {
 	case err != nil:
-		return s.skipOrFail(err, node.MissingOk)
+		return s.skipIfUndefined(err, node.MissingOk)
 	case node.RenameType == pg.ObjectType_OBJECT_COLUMN:
 		return s.renameColumn(table, node.Subname, node.Newname)
-	case node.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
-		return s.renameConstraint(table, node.Subname, node.Newname)
 	}
-	return s.renameTable(table, node.Newname)
+	return s.renameConstraint(table, node.Subname, node.Newname)
 }
 
-func (s *statement) renameTable(table *catalog.Table, newName string) error {
-	if s.schema.HasRelation(newName) {
-		return newDuplicateRelationError(newName)
+// moveEntry gives the entry with the ID another schema or name.
+func (s *statement) moveEntry(id uint32, schemaName, name string) error {
+	entry := s.schema.GetEntry(id)
+	destination, err := s.newProperties(entry.GetKind(), &pg.RangeVar{Schemaname: schemaName, Relname: name})
+	if err != nil {
+		return err
 	}
+	object, isObject := entry.(*catalog.Object)
+	if !isObject {
+		return s.moveTable(entry.(*catalog.Table), destination.Schema, name)
+	}
+	next := object.Clone()
+	next.Schema, next.Name = destination.Schema, name
+	s.replaceObject(object, next)
+	return nil
+}
+
+func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 	next := table.Clone()
-	next.Name = newName
+	next.Schema, next.Name = schema, name
+	for _, index := range next.Indexes {
+		if schema != table.Schema && s.schema.HasRelation(catalog.JoinName(schema, index.Name)) {
+			return newDuplicateRelationError(index.Name)
+		}
+	}
 	if err := rewriteChecks(table, next); err != nil {
 		return err
 	}
 	s.replaceTable(table, next, false)
-	for _, reference := range s.schema.ListReferences(table.Name) {
-		child, _ := s.schema.GetTable(reference.Child.Name)
+	for _, reference := range s.schema.ListReferences(table.GetKey()) {
+		child, _ := s.schema.GetTable(reference.Child.GetKey())
 		nextChild := child.Clone()
-		nextChild.FindForeignKey(reference.Name).ParentName = newName
+		nextChild.FindForeignKey(reference.Name).ParentName = next.GetKey()
 		s.replaceTable(child, nextChild, false)
 	}
 	return nil

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"maps"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -11,6 +12,7 @@ import (
 type Savepoint struct {
 	schema              *catalog.Catalog
 	changes             map[uint32]*pendingChange
+	objectChanges       map[uint32]objectChange
 	droppedCounterCount int
 	settings            *metapb.DatabaseSettings
 }
@@ -20,13 +22,17 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	if err := t.StageIndexes(ctx); err != nil {
 		return nil, err
 	}
-	return &Savepoint{schema: t.schema, changes: cloneChanges(t.changes), droppedCounterCount: len(t.droppedCounters), settings: t.settings}, nil
+	return &Savepoint{
+		schema: t.schema, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
+		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
+	}, nil
 }
 
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.settings = savepoint.settings
+	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)

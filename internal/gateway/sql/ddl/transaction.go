@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -32,6 +33,8 @@ type Host interface {
 	GetWrites() *kv.Transaction
 	// UnpinSnapshot ends all reads and writes. The current statement must be the only one of the transaction.
 	UnpinSnapshot()
+	// ApplySearchPath returns schema with the session's search path.
+	ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog
 	SendNotice(notice *sqlerror.Error)
 	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
 	HasPendingKeyChecks() bool
@@ -41,10 +44,11 @@ type Host interface {
 
 // Transaction holds the uncommitted schema changes of one SQL transaction.
 type Transaction struct {
-	manager *Manager
-	host    Host
-	schema  *catalog.Catalog
-	changes map[uint32]*pendingChange
+	manager       *Manager
+	host          Host
+	schema        *catalog.Catalog
+	changes       map[uint32]*pendingChange
+	objectChanges map[uint32]objectChange
 	// unstagedSplitKeys has an entry for each new index that has no ranges yet.
 	unstagedSplitKeys map[uint32][][]byte
 	stagingTables     []*catalog.Table
@@ -71,7 +75,7 @@ type pendingChange struct {
 func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 	return &Transaction{
 		manager: m, host: host, schema: schema,
-		changes: map[uint32]*pendingChange{}, unstagedSplitKeys: map[uint32][][]byte{},
+		changes: map[uint32]*pendingChange{}, objectChanges: map[uint32]objectChange{}, unstagedSplitKeys: map[uint32][][]byte{},
 	}
 }
 
@@ -92,6 +96,10 @@ func GetCommand(node *pg.Node) string {
 	switch node := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE"
+	case *pg.Node_CreateSchemaStmt:
+		return "CREATE SCHEMA"
+	case *pg.Node_AlterObjectSchemaStmt:
+		return "ALTER " + formatEnumName(node.AlterObjectSchemaStmt.ObjectType.String(), "OBJECT_")
 	case *pg.Node_IndexStmt:
 		return "CREATE INDEX"
 	case *pg.Node_AlterTableStmt:
@@ -115,10 +123,15 @@ func GetCommand(node *pg.Node) string {
 
 // Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
 func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
+	t.schema = t.host.ApplySearchPath(t.schema)
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
 	switch kind := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return s.createTable(kind.CreateStmt)
+	case *pg.Node_CreateSchemaStmt:
+		return s.createSchema(kind.CreateSchemaStmt)
+	case *pg.Node_AlterObjectSchemaStmt:
+		return s.changeSchema(kind.AlterObjectSchemaStmt)
 	case *pg.Node_IndexStmt:
 		return s.createIndex(kind.IndexStmt)
 	case *pg.Node_AlterTableStmt:
@@ -137,11 +150,12 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 
 // replaceTable records that next takes the place of previous. Either may be nil.
 func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters bool) {
-	tables := slices.DeleteFunc(t.schema.ListTables(), func(table *catalog.Table) bool { return table == previous })
-	changed := previous
-	if next != nil {
+	changed := cmp.Or(next, previous)
+	if next == nil {
+		t.removeEntry(previous)
+	} else {
 		next.BuildLayouts()
-		tables, changed = append(tables, next), next
+		t.putEntry(next)
 	}
 	change := t.changes[changed.ID]
 	if change == nil {
@@ -149,7 +163,6 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 		t.changes[changed.ID] = change
 	}
 	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
-	t.schema = t.manager.newPrivateCatalog(tables)
 }
 
 func (t *Transaction) isUnstaged(index *catalog.Index) bool {
@@ -197,7 +210,8 @@ func (t *Transaction) StageIndexes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		staging.ID, staging.Name, staging.Version = id, stagingTableName, 1
+		staging.ID, staging.Version = id, 1
+		staging.Schema, staging.Name = "", stagingTableName
 		tableChange, err := newTableChange(nil, staging, false)
 		if err != nil {
 			return err
@@ -250,6 +264,13 @@ func (t *Transaction) PrepareCommit() error {
 		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
 		change.Tables = append(change.Tables, tableChange)
 	}
+	for _, pending := range t.objectChanges {
+		objectChange, err := pending.encode()
+		if err != nil {
+			return err
+		}
+		change.Tables = append(change.Tables, objectChange)
+	}
 	if len(change.Tables) > 0 || change.Settings != nil {
 		t.host.GetWrites().SetCatalogChange(change)
 	}
@@ -279,7 +300,7 @@ func (t *Transaction) skipOrFail(err error, isSkippable bool) error {
 	}
 	cause := sqlerror.Convert(err)
 	code := pgerrcode.SuccessfulCompletion
-	if cause.Code == pgerrcode.DuplicateTable || cause.Code == pgerrcode.DuplicateColumn {
+	if slices.Contains([]string{pgerrcode.DuplicateTable, pgerrcode.DuplicateColumn, pgerrcode.DuplicateSchema, pgerrcode.DuplicateObject}, cause.Code) {
 		code = cause.Code
 	}
 	t.host.SendNotice(sqlerror.New(code, cause.Message+", skipping"))

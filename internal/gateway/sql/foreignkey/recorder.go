@@ -54,7 +54,7 @@ type Recorder struct {
 
 // NewRecorder returns a recorder of the rows of table, or nil if no foreign key concerns it.
 func NewRecorder(schema *catalog.Catalog, table *catalog.Table) *Recorder {
-	references := schema.ListReferences(table.Name)
+	references := schema.ListReferences(table.GetKey())
 	if len(references) == 0 {
 		return nil
 	}
@@ -72,17 +72,17 @@ func (r *Recorder) GetSizeBytes() int {
 // ObserveRow records a change. oldRow is nil for an insert, and newRow for a deletion.
 func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
 	for index, reference := range r.references {
-		if reference.ParentName == r.table.Name && oldRow == nil {
+		if reference.Parent.ID == r.table.ID && oldRow == nil {
 			r.addOwnParent(reference, newRow)
 		}
-		if positions := reference.ParentColumns; reference.ParentName == r.table.Name && oldRow != nil && countNulls(oldRow, positions) == 0 {
+		if positions := reference.ParentColumns; reference.Parent.ID == r.table.ID && oldRow != nil && countNulls(oldRow, positions) == 0 {
 			if newRow == nil {
 				r.addKey(index, parentDeleted, positions, oldRow)
 			} else if r.isKeyChanged(oldRow, newRow, positions) {
 				r.addKey(index, parentUpdated, positions, oldRow, newRow)
 			}
 		}
-		if positions := reference.Columns; reference.Child.Name == r.table.Name && newRow != nil {
+		if positions := reference.Columns; reference.Child.ID == r.table.ID && newRow != nil {
 			// A partly NULL key matches no parent.
 			nullCount := countNulls(newRow, positions)
 			needsParent := nullCount == 0 || reference.IsMatchFull && nullCount < len(positions)

@@ -37,6 +37,10 @@ var errConcurrentChange = sqlerror.New(pgerrcode.SerializationFailure, "could no
 
 // In the statements, k is the batch's keys, c the child and p the parent.
 
+func quoteTable(table *catalog.Table) string {
+	return pgx.Identifier{table.GetSchemaName(), table.Name}.Sanitize()
+}
+
 func quoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 // formatEach joins format, applied to the name and the index of each column at positions.
@@ -92,7 +96,7 @@ func (b *batch) check(host Host, mayBeOutdated bool) error {
 
 // listOrphans locks the parents, and returns the indexes of the keys that have none.
 func (b *batch) listOrphans(host Host) (indexes []int, err error) {
-	statement := b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.ParentName)+" p ON "+b.formatParentMatch()+" FOR KEY SHARE OF p")
+	statement := b.newStatement("SELECT k.index FROM", "JOIN "+quoteTable(b.Parent)+" p ON "+b.formatParentMatch()+" FOR KEY SHARE OF p")
 	rows, _, err := host.RunStatement(statement)
 	hasParent := make([]bool, len(b.columns[0]))
 	for _, row := range rows {
@@ -132,14 +136,14 @@ func (b *batch) checkChildrenAreGone(host Host) error {
 	if b.IsMatchFull {
 		match = formatEach(b.Child, b.Columns, "c.%s IS NOT DISTINCT FROM k.key%d", " AND ")
 	}
-	return b.requireNoRow(host, b.newStatement("SELECT k.index FROM", "JOIN "+quoteName(b.Child.Name)+" c ON "+match+" LIMIT 1"))
+	return b.requireNoRow(host, b.newStatement("SELECT k.index FROM", "JOIN "+quoteTable(b.Child)+" c ON "+match+" LIMIT 1"))
 }
 
 // checkNoChild locks the child that it finds, and so waits for a transaction that is deleting it.
 func (b *batch) checkNoChild(host Host) error {
-	suffix := "JOIN " + quoteName(b.Child.Name) + " c ON " + b.formatChildMatch()
+	suffix := "JOIN " + quoteTable(b.Child) + " c ON " + b.formatChildMatch()
 	if b.getAction() != catalog.Restrict {
-		suffix += " WHERE NOT EXISTS (SELECT FROM " + quoteName(b.ParentName) + " p WHERE " + b.formatParentMatch() + ")"
+		suffix += " WHERE NOT EXISTS (SELECT FROM " + quoteTable(b.Parent) + " p WHERE " + b.formatParentMatch() + ")"
 	}
 	statement := b.newStatement("SELECT k.index FROM", suffix+" LIMIT 1 FOR KEY SHARE OF c")
 	statement.NeedsNewSnapshot = true
@@ -156,7 +160,7 @@ func (b *batch) requireNoRow(host Host, statement Statement) error {
 
 // runAction returns the changes that it has made to the child.
 func (b *batch) runAction(host Host) (*Recorder, error) {
-	action, child := b.getAction(), quoteName(b.Child.Name)
+	action, child := b.getAction(), quoteTable(b.Child)
 	if action == catalog.Restrict {
 		return nil, b.checkNoChild(host)
 	}
@@ -185,8 +189,8 @@ func Validate(host Host, reference *catalog.Reference) error {
 		separator = " OR "
 	}
 	text := fmt.Sprintf("SELECT * FROM (SELECT %s FROM %s WHERE %s) k WHERE NOT EXISTS (SELECT FROM %s p WHERE %s) LIMIT 1",
-		formatEach(b.Child, b.Columns, "%s AS key%d", ", "), quoteName(b.Child.Name), formatEach(b.Child, b.Columns, "%[1]s IS NOT NULL", separator),
-		quoteName(b.ParentName), b.formatParentMatch())
+		formatEach(b.Child, b.Columns, "%s AS key%d", ", "), quoteTable(b.Child), formatEach(b.Child, b.Columns, "%[1]s IS NOT NULL", separator),
+		quoteTable(b.Parent), b.formatParentMatch())
 	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true})
 	if len(rows) == 0 {
 		return err
@@ -206,12 +210,12 @@ func (b *batch) newViolation(keyIndex int) error {
 	key := "Key (" + table.FormatColumns(positions) + ")=(" + mutation.FormatValues(table, positions, row) + ")"
 	result := &sqlerror.Error{
 		Code: pgerrcode.ForeignKeyViolation, TableName: b.Child.Name, ConstraintName: b.Name,
-		Message: fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, b.ParentName, b.Name, b.Child.Name),
+		Message: fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, b.Parent.Name, b.Name, b.Child.Name),
 		Detail:  fmt.Sprintf(`%s is still referenced from table "%s".`, key, b.Child.Name),
 	}
 	if b.change == childWritten {
 		result.Message = fmt.Sprintf(`insert or update on table "%s" violates foreign key constraint "%s"`, b.Child.Name, b.Name)
-		result.Detail = fmt.Sprintf(`%s is not present in table "%s".`, key, b.ParentName)
+		result.Detail = fmt.Sprintf(`%s is not present in table "%s".`, key, b.Parent.Name)
 	} else if b.getAction() == catalog.Restrict {
 		result.Code = pgerrcode.RestrictViolation
 	}

@@ -24,7 +24,7 @@ type identifierType struct {
 }
 
 var (
-	schemaNames = map[int64]string{publicSchemaOID: catalog.SchemaName, systemSchemaOID: SchemaName}
+	schemaNames = map[int64]string{publicSchemaOID: catalog.PublicSchemaName, systemSchemaOID: SchemaName}
 	// classNames has the system relations that clients name as the class of an object.
 	classNames = map[int64]string{1247: "pg_type", 1259: "pg_class", 2606: "pg_constraint", 2615: "pg_namespace", 3079: "pg_extension"}
 
@@ -50,7 +50,7 @@ func findKey(names map[int64]string, name string) int64 {
 }
 
 func (o *Objects) findRelationOID(name string) int64 {
-	for _, prefix := range []string{catalog.DatabaseName + "." + catalog.SchemaName + ".", SchemaName + ".", catalog.SchemaName + ".", `"` + catalog.SchemaName + `".`} {
+	for _, prefix := range []string{catalog.DatabaseName + "." + catalog.PublicSchemaName + ".", SchemaName + ".", catalog.PublicSchemaName + ".", `"` + catalog.PublicSchemaName + `".`} {
 		name = strings.TrimPrefix(name, prefix)
 	}
 	if unquoted, isQuoted := strings.CutPrefix(name, `"`); isQuoted {

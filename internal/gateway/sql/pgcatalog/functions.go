@@ -101,7 +101,7 @@ func formatSequenceName(objects *Objects, values []types.Datum) types.Datum {
 	if !isFound || table.Columns[position].Identity == catalog.IdentityNone {
 		return types.Null
 	}
-	return types.NewText(catalog.SchemaName + "." + catalog.QuoteName(getSequenceName(table.Table, &table.Columns[position])))
+	return types.NewText(catalog.PublicSchemaName + "." + catalog.QuoteName(getSequenceName(table.Table, &table.Columns[position])))
 }
 
 func formatIndex(objects *Objects, values []types.Datum) types.Datum {

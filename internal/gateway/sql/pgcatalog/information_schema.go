@@ -20,7 +20,7 @@ const (
 
 var standardRelations = map[string]*Relation{
 	"schemata": newConstantRelation("catalog_name text ordex, schema_name text, schema_owner text ordex",
-		row{"schema_name": types.NewText(SchemaName)}, row{"schema_name": types.NewText(catalog.SchemaName)}),
+		row{"schema_name": types.NewText(SchemaName)}, row{"schema_name": types.NewText(catalog.PublicSchemaName)}),
 	"tables": newTableRelation(standardTableColumns+"table_type text BASE TABLE",
 		listTable, func(o object) row { return row{"table_name": types.NewText(o.getName())} }),
 	"columns": newTableRelation(standardTableColumns+`column_name text, ordinal_position int4, column_default text, is_nullable text, data_type text,

@@ -12,7 +12,7 @@ import (
 var relations = map[string]*Relation{
 	"pg_namespace": newConstantRelation("oid oid, nspname text, nspowner oid 10, nspacl text[]",
 		row{"oid": newInt(systemSchemaOID), "nspname": types.NewText(SchemaName)},
-		row{"oid": newInt(publicSchemaOID), "nspname": types.NewText(catalog.SchemaName)}),
+		row{"oid": newInt(publicSchemaOID), "nspname": types.NewText(catalog.PublicSchemaName)}),
 	"pg_database": newConstantRelation(`oid oid 1, datname text ordex, datdba oid 10, encoding int4 6, datlocprovider text c, datcollate text C,
 		datctype text C, datlocale text, daticulocale text, daticurules text, datallowconn bool t, datistemplate bool f, datacl text[]`, row{}),
 	"pg_roles": newConstantRelation(`oid oid 10, rolname text ordex, rolsuper bool t, rolcanlogin bool t, rolinherit bool t, rolcreaterole bool f,

@@ -104,7 +104,7 @@ func getSchemaName(alias string, table *catalog.Table) string {
 	if alias != table.Name {
 		return ""
 	}
-	return catalog.SchemaName
+	return table.GetSchemaName()
 }
 
 func newTableSource(table *logical.Table) *source {

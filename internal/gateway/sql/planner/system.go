@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -16,8 +17,8 @@ import (
 // bindSystemRelation adds a virtual table to s.block. It returns nil if node names no system relation.
 func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error) {
 	relation := pgcatalog.FindRelation(node.Schemaname, node.Relname)
-	switch _, isUserTable := b.catalog.GetTable(node.Relname); {
-	case node.Catalogname != "" || isUserTable && node.Schemaname == "":
+	switch {
+	case node.Catalogname != "" || b.catalog.ResolveName(catalog.KindTable, node.Schemaname, node.Relname) != "":
 		return nil, nil
 	case relation == nil && pgcatalog.IsSystemSchema(node.Schemaname):
 		return nil, newUnsupportedError(node.Location, "the system relation "+node.Schemaname+"."+node.Relname)

@@ -20,6 +20,14 @@ func (h functionHost) GetBackendPID() int32                   { return h.backend
 func (h functionHost) GetStatementContext() context.Context   { return h.getContext() }
 func (h functionHost) GetSetting(name string) (string, error) { return h.settings.Current.Get(name) }
 
+func (h functionHost) GetSearchPath() []string {
+	schema, err := h.transaction.GetCatalog(h.getContext())
+	if err != nil {
+		return nil
+	}
+	return schema.SearchPath
+}
+
 func (h functionHost) SetSetting(name, value string, isLocal bool) error {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return err

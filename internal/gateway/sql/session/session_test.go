@@ -194,7 +194,7 @@ func testIdentity(_ *testing.T, first, second *sqltest.Client) {
 func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	for _, text := range []string{
 		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "COMMIT AND CHAIN", "LISTEN news",
-		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "SET search_path = other", "COPY t FROM '/etc/hostname'",
+		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "COPY t FROM '/etc/hostname'",
 		"EXPLAIN (FORMAT yaml) SELECT 1",
 	} {
 		client.Expect(text, "ERROR 0A000")

@@ -13,6 +13,8 @@ import (
 // UserName is the only user.
 const UserName = "ordex"
 
+const searchPathSetting = "search_path"
+
 // definition describes one setting.
 type definition struct {
 	name         string
@@ -63,7 +65,7 @@ var definitions = []definition{
 		return text, err
 	}},
 	{name: "row_security", defaultValue: "on", apply: applyBoolean},
-	{name: "search_path", defaultValue: `"$user", public`, apply: applySearchPath},
+	{name: searchPathSetting, defaultValue: `"$user", public`, apply: applySearchPath},
 	{name: "server_encoding", defaultValue: "UTF8", isReported: true},
 	{name: "server_version", defaultValue: "17.0 (Ordex)", isReported: true},
 	{name: "server_version_num", defaultValue: "170000"},

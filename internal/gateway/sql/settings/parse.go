@@ -65,14 +65,11 @@ func applyIntervalStyle(target *Values, value string) (string, error) {
 	return style, err
 }
 
-// applySearchPath also accepts the empty path of a script from pg_dump, which qualifies every name.
-func applySearchPath(_ *Values, value string) (string, error) {
-	for schema := range strings.SplitSeq(value, ",") {
-		if strings.Trim(schema, ` "`) == catalog.SchemaName || value == "" {
-			return value, nil
-		}
-	}
-	return "", sqlerror.NewUnsupported("a search path without the schema " + catalog.SchemaName)
+func applySearchPath(target *Values, value string) (string, error) {
+	value = strings.Clone(value)
+	schemas, err := catalog.SplitIdentifiers(value, ',')
+	target.SearchPath = catalog.SearchPathSetting{Text: value, Schemas: schemas}
+	return value, err
 }
 
 // unit is a suffix of a quantity. A list of units starts with the largest.

@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 // formatSettingValue returns the text of the arguments of SET.
@@ -34,6 +35,14 @@ func formatSettingValue(arguments []*pg.Node) (string, error) {
 	return strings.Join(values, ", "), nil
 }
 
+func formatSearchPath(arguments []*pg.Node) string {
+	names := make([]string, len(arguments))
+	for i, argument := range arguments {
+		names[i] = catalog.QuoteName(argument.GetAConst().GetSval().GetSval())
+	}
+	return strings.Join(names, ", ")
+}
+
 // formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to hours east of UTC.
 func formatZoneInterval(text string) (string, error) {
 	value, err := types.ParseText(types.Interval, text, nil)
@@ -54,6 +63,9 @@ func (s *State) Apply(node *pg.VariableSetStmt) error {
 		value, err := formatSettingValue(node.Args)
 		if err != nil {
 			return err
+		}
+		if node.Name == searchPathSetting {
+			value = formatSearchPath(node.Args)
 		}
 		return s.Set(node.Name, value, node.IsLocal)
 	case pg.VariableSetKind_VAR_SET_MULTI:

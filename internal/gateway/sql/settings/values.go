@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 const (
@@ -30,6 +31,7 @@ type Values struct {
 	MaxTransactionBytes    int
 	Location               *time.Location
 	LockTimeout            time.Duration
+	SearchPath             catalog.SearchPathSetting
 	hasISOIntervals        bool
 	TransactionModes
 }

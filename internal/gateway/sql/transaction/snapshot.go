@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
 // GetReader returns the reader of the snapshot.
@@ -24,7 +25,15 @@ func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, 
 			err = t.loadCatalog()
 		}
 	}
-	return t.schema, err
+	if err != nil {
+		return nil, err
+	}
+	return t.ApplySearchPath(t.schema), nil
+}
+
+// ApplySearchPath returns schema with the session's current search path.
+func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog {
+	return schema.WithSearchPath(t.settings.Current.SearchPath, settings.UserName)
 }
 
 func (t *Transaction) loadCatalog() (err error) {

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// maxCachedSearchPathCount bounds the search paths for which one catalog version keeps a Catalog.
+const maxCachedSearchPathCount = 256
+
+// JoinName returns the full name of a member of a schema: schema.name, or only name in the schema "public". So
+// "a.b" in that schema and b in the schema a cannot both exist.
+func JoinName(schema, name string) string {
+	if schema == "" || schema == PublicSchemaName {
+		return name
+	}
+	return schema + "." + name
+}
+
+// FormatQualifiedName returns the SQL for a name in schema, which is "public" if it is empty.
+func FormatQualifiedName(schema, name string) string {
+	return QuoteName(cmp.Or(schema, PublicSchemaName)) + "." + QuoteName(name)
+}
+
+// EncodeSchemaName returns the form of a schema's name that descriptors hold, which is empty for "public".
+func EncodeSchemaName(name string) string {
+	if name == PublicSchemaName {
+		return ""
+	}
+	return name
+}
+
+// NewUndefinedSchemaError returns SQLSTATE 3F000.
+func NewUndefinedSchemaError(name string) *sqlerror.Error { return KindSchema.NewUndefinedError(name) }
+
+// HasSchema reports whether the schema exists.
+func (c *Catalog) HasSchema(name string) bool { return c.HasName(KindSchema, name) }
+
+// ResolveName returns the full name that name has in the namespace of kind, or "" if there is none. An empty schema
+// stands for the search path.
+func (c *Catalog) ResolveName(kind Kind, schema, name string) string {
+	candidates := c.SearchPath
+	if schema != "" || !kind.IsInSchema() {
+		candidates = []string{schema}
+	}
+	for _, candidate := range candidates {
+		fullName := JoinName(candidate, name)
+		if entry := c.byKey[kind.getKey(fullName)]; entry != nil && entry.GetProperties().Schema == EncodeSchemaName(candidate) {
+			return fullName
+		}
+	}
+	return ""
+}
+
+// ResolveObject returns the object that ResolveName finds, or nil if there is none or it is of another kind.
+func (c *Catalog) ResolveObject(kind Kind, schema, name string) *Object {
+	return c.FindObject(kind, c.ResolveName(kind, schema, name))
+}
+
+// ResolveRelation returns the table, view or sequence with the given schema, which may be empty, and name.
+func (c *Catalog) ResolveRelation(schema, name string) (Entry, error) {
+	fullName := c.ResolveName(KindTable, schema, name)
+	switch entry := c.byKey[fullName]; {
+	case entry != nil && entry.GetKey() == fullName:
+		return entry, nil
+	case entry != nil:
+		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is an index`, name)
+	case schema != "":
+		name = schema + "." + name
+	}
+	return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, name)
+}
+
+// ResolveTable returns the table with the given schema, which may be empty, and name.
+func (c *Catalog) ResolveTable(schema, name string) (*Table, error) {
+	entry, err := c.ResolveRelation(schema, name)
+	table, isTable := entry.(*Table)
+	if !isTable && !sqlerror.HasCode(err, pgerrcode.UndefinedTable) {
+		return nil, KindTable.NewWrongKindError(name)
+	}
+	return table, err
+}
+
+// GetCreationSchema returns the encoded name of the schema of a new object. An empty schema stands for the search path.
+func (c *Catalog) GetCreationSchema(schema string) (string, error) {
+	switch {
+	case schema == "" && len(c.SearchPath) == 0:
+		return "", sqlerror.New(pgerrcode.InvalidSchemaName, "no schema has been selected to create in")
+	case schema == "":
+		schema = c.SearchPath[0]
+	case !c.HasSchema(schema):
+		return "", NewUndefinedSchemaError(schema)
+	}
+	return EncodeSchemaName(schema), nil
+}
+
+// SearchPathSetting is a value of the setting search_path.
+type SearchPathSetting struct {
+	Text string
+	// Schemas may have "$user", and schemas that do not exist.
+	Schemas []string
+}
+
+type searchPathKey struct{ text, userName string }
+
+// searchPathCache is replaced as a whole, so that a statement reads it without a lock.
+type searchPathCache = atomic.Pointer[map[searchPathKey]*Catalog]
+
+// WithSearchPath returns the same version with the search path that setting gives the user.
+func (c *Catalog) WithSearchPath(setting SearchPathSetting, userName string) *Catalog {
+	key := searchPathKey{setting.Text, userName}
+	cached := c.searchPaths.Load()
+	if cached != nil {
+		if result := (*cached)[key]; result != nil {
+			return result
+		}
+	}
+	result := &Catalog{Version: c.Version, SearchPath: c.filterSearchPath(setting.Schemas, userName), contents: c.contents}
+	extended := map[searchPathKey]*Catalog{key: result}
+	if cached != nil && len(*cached) < maxCachedSearchPathCount {
+		maps.Copy(extended, *cached)
+	}
+	c.searchPaths.Store(&extended)
+	return result
+}
+
+func (c *Catalog) filterSearchPath(schemas []string, userName string) (path []string) {
+	for _, schema := range schemas {
+		if schema == "$user" {
+			schema = userName
+		}
+		if c.HasSchema(schema) && !slices.Contains(path, schema) {
+			path = append(path, schema)
+		}
+	}
+	return path
+}
+
+// SplitIdentifiers splits text at each separator outside double quotes, and unquotes or lower-cases the parts.
+func SplitIdentifiers(text string, separator rune) (names []string, err error) {
+	isQuoted := false
+	parts := strings.FieldsFunc(text, func(character rune) bool {
+		isQuoted = isQuoted != (character == '"')
+		return character == separator && !isQuoted
+	})
+	for _, part := range parts {
+		switch part = strings.TrimSpace(part); {
+		case len(part) >= 2 && part[0] == '"' && part[len(part)-1] == '"':
+			names = append(names, strings.ReplaceAll(part[1:len(part)-1], `""`, `"`))
+		case strings.ContainsAny(part, `" `):
+			return nil, sqlerror.New(pgerrcode.InvalidName, "invalid name syntax")
+		case part != "":
+			names = append(names, strings.Map(convertASCIIToLower, part))
+		}
+	}
+	return names, nil
+}
+
+func convertASCIIToLower(character rune) rune {
+	if 'A' <= character && character <= 'Z' {
+		return character + 'a' - 'A'
+	}
+	return character
+}

@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// objectFormatVersion is the first byte of an object's descriptor. The versions of tables stay below it.
+const objectFormatVersion = 128
+
+// The IDs of built-in objects are above any that the counter gives.
+const (
+	firstBuiltInID = 1<<31 + iota
+	// PublicSchemaID is the ID of the schema "public" until it is dropped.
+	PublicSchemaID
+)
+
+// builtInObjects exist in every catalog. Meta holds one only once it has been changed.
+var builtInObjects = []*Object{{ID: PublicSchemaID, Kind: KindSchema, Name: PublicSchemaName}}
+
+// IsBuiltIn reports whether the entry with the ID exists in a new database.
+func IsBuiltIn(id uint32) bool { return id > firstBuiltInID }
+
+// Object is one version of a named entry that has no rows. It is immutable once it is part of a Catalog.
+type Object struct {
+	ID      uint32 `json:"-"`
+	Version uint64 `json:"-"`
+	Kind    Kind   `json:"kind"`
+	Name    string `json:"name"`
+	Properties
+	Dependencies []Dependency `json:"dependencies,omitempty"`
+	// IsDropped marks what remains of a built-in object after DROP.
+	IsDropped bool `json:"dropped,omitempty"`
+}
+
+// GetID implements Entry.
+func (o *Object) GetID() uint32 { return o.ID }
+
+// GetVersion implements Entry.
+func (o *Object) GetVersion() uint64 { return o.Version }
+
+// GetKind implements Entry.
+func (o *Object) GetKind() Kind { return o.Kind }
+
+// GetName implements Entry.
+func (o *Object) GetName() string { return o.Name }
+
+// GetKey implements Entry.
+func (o *Object) GetKey() string {
+	if o.IsDropped {
+		return ""
+	}
+	return o.Kind.getKey(JoinName(o.Schema, o.Name))
+}
+
+// VisitReferences implements Entry.
+func (o *Object) VisitReferences(visit func(id *uint32)) { visitDependencies(o.Dependencies, visit) }
+
+// Clone returns a shallow copy of o. The caller replaces its slices, and does not change their elements.
+func (o *Object) Clone() *Object { return new(*o) }
+
+// EncodeDescriptor implements Entry.
+func (o *Object) EncodeDescriptor() ([]byte, error) {
+	body, err := json.Marshal(o)
+	if err != nil {
+		return nil, fmt.Errorf("encode descriptor of %s: %w", DescribeEntry(o), err)
+	}
+	return append([]byte{objectFormatVersion}, body...), nil
+}
+
+func decodeObject(id uint32, version uint64, descriptor []byte) (*Object, error) {
+	if descriptor[0] != objectFormatVersion {
+		return nil, fmt.Errorf("descriptor of object %d has format version %d, expected %d", id, descriptor[0], objectFormatVersion)
+	}
+	object := &Object{ID: id, Version: version}
+	if err := json.Unmarshal(descriptor[1:], object); err != nil {
+		return nil, fmt.Errorf("decode descriptor of object %d: %w", id, err)
+	}
+	return object, nil
+}

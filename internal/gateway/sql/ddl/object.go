@@ -1,0 +1,129 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// objectChange is the uncommitted change of one object.
+type objectChange struct {
+	// committed is nil for a new object, and working for a dropped one.
+	committed, working *catalog.Object
+}
+
+func (c objectChange) encode() (change *metapb.TableChange, err error) {
+	change = &metapb.TableChange{TableId: cmp.Or(c.committed, c.working).ID}
+	if c.committed != nil {
+		change.ExpectedVersion = c.committed.Version
+	}
+	if c.working != nil {
+		change.Table = &metapb.Table{Id: change.TableId, Name: c.working.GetKey(), Version: change.ExpectedVersion + 1, IsObject: true}
+		change.Table.Definition, err = c.working.EncodeDescriptor()
+	}
+	return change, err
+}
+
+// replaceObject records that next takes the place of previous. Either may be nil.
+func (t *Transaction) replaceObject(previous, next *catalog.Object) {
+	id := cmp.Or(next, previous).ID
+	if next == nil && catalog.IsBuiltIn(id) {
+		next = &catalog.Object{ID: id, Version: previous.Version, Kind: previous.Kind, IsDropped: true}
+	}
+	if next == nil {
+		t.removeEntry(previous)
+	} else {
+		t.putEntry(next)
+	}
+	change, isChanged := t.objectChanges[id]
+	if !isChanged {
+		change.committed = previous
+	}
+	change.working = next
+	t.objectChanges[id] = change
+	if change == (objectChange{}) {
+		delete(t.objectChanges, id)
+	}
+}
+
+// replaceEntry records a change of a table or an object that concurrent writers need not know of.
+func (t *Transaction) replaceEntry(previous, next catalog.Entry) {
+	if table, isTable := previous.(*catalog.Table); isTable {
+		t.replaceTable(table, next.(*catalog.Table), true)
+	} else {
+		t.replaceObject(previous.(*catalog.Object), next.(*catalog.Object))
+	}
+}
+
+// newPrivateCatalog returns a catalog whose version no other has, so that cached plans do not mix them.
+func (t *Transaction) newPrivateCatalog(entries []catalog.Entry) *catalog.Catalog {
+	return t.host.ApplySearchPath(catalog.NewFromEntries(1<<63|t.manager.privateVersionCount.Add(1), entries))
+}
+
+func (t *Transaction) listOtherEntries(entry catalog.Entry) []catalog.Entry {
+	return slices.DeleteFunc(t.schema.ListEntries(), func(other catalog.Entry) bool { return other.GetID() == entry.GetID() })
+}
+
+func (t *Transaction) removeEntry(entry catalog.Entry) {
+	t.schema = t.newPrivateCatalog(t.listOtherEntries(entry))
+}
+
+// putEntry adds or replaces an entry of the private catalog. Each entry that it newly needs gets a new version, so
+// that this transaction and one that drops or changes that entry without knowing of the dependency cannot both commit.
+func (t *Transaction) putEntry(entry catalog.Entry) {
+	var previousIDs []uint32
+	if previous := t.schema.GetEntry(entry.GetID()); previous != nil {
+		previousIDs = listRequiredIDs(t.schema, previous)
+	}
+	t.schema = t.newPrivateCatalog(append(t.listOtherEntries(entry), entry))
+	for _, id := range listRequiredIDs(t.schema, entry) {
+		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && !catalog.IsBuiltIn(id) {
+			t.replaceEntry(required, catalog.CloneEntry(required))
+		}
+	}
+}
+
+// listRequiredIDs returns the schema of entry and the entries that it refers to.
+func listRequiredIDs(source *catalog.Catalog, entry catalog.Entry) []uint32 {
+	ids := catalog.ListReferencedIDs(entry)
+	if schema := source.FindObject(catalog.KindSchema, entry.GetProperties().Schema); schema != nil {
+		ids = append(ids, schema.ID)
+	}
+	return ids
+}
+
+// newObject returns an object with an ID and the name that a CREATE statement gives, which must be free.
+func (s *statement) newObject(kind catalog.Kind, name *pg.RangeVar) (object *catalog.Object, err error) {
+	object = &catalog.Object{Kind: kind, Name: name.Relname}
+	object.Properties, err = s.newProperties(kind, name)
+	if err != nil {
+		return nil, err
+	}
+	object.ID, err = s.manager.reserveID(s.ctx)
+	return object, err
+}
+
+// newProperties returns the properties of a new entry, whose name must be free.
+func (s *statement) newProperties(kind catalog.Kind, name *pg.RangeVar) (properties catalog.Properties, err error) {
+	if err := catalog.CheckDatabase(name.Catalogname); err != nil {
+		return properties, err
+	}
+	if kind.IsInSchema() {
+		properties.Schema, err = s.schema.GetCreationSchema(name.Schemaname)
+	}
+	if err == nil && s.schema.HasName(kind, catalog.JoinName(properties.Schema, name.Relname)) {
+		err = kind.NewDuplicateError(name.Relname)
+	}
+	return properties, err
+}
+
+// skipIfDuplicate turns an error of newProperties about a taken name into a notice if the statement has IF NOT EXISTS.
+func (s *statement) skipIfDuplicate(err error, hasIfNotExists bool) error {
+	return s.skipOrFail(err, hasIfNotExists && (sqlerror.HasCode(err, pgerrcode.DuplicateTable) || sqlerror.HasCode(err, pgerrcode.DuplicateSchema)))
+}
