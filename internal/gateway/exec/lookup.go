@@ -279,7 +279,7 @@ func (l *lookup) close() {
 	}
 	l.window.close(maxRetainedCount)
 	if l.sizer.firstRowLimit > 0 {
-		l.estimates.learnDemand(l.sizer.wasShort, l.sizer.firstRowLimit, roundTrip)
+		l.estimates.learnDemand(&l.sizer, roundTrip)
 	}
 	l.scratch, l.input.err = resetSlice(l.scratch), nil
 }

@@ -19,7 +19,7 @@ const (
 	// minConcurrentPageSize is the least first page of a concurrent task that filters its rows.
 	minConcurrentPageSize = 4
 	// The bounds of the share of executions that need a second page, and its value when no read had to wait.
-	minShortfallRate, maxShortfallRate, cachedShortfallRate = 0.005, 0.5, 0.05
+	minShortfallRate, maxShortfallRate, cachedShortfallRate = 0.02, 0.5, 0.05
 )
 
 // lookupEstimates is what the executions of one plan step learn for the following ones.
@@ -30,20 +30,22 @@ type lookupEstimates struct {
 	demandFactor atomic.Int64
 }
 
-func (e *lookupEstimates) scaleDemand(rowCount int) int {
-	return int((int64(rowCount)*e.demandFactor.Load() + demandUnit/2) / demandUnit)
+func scaleDemand(rowCount int, factor int64) int {
+	return int((int64(rowCount)*factor + demandUnit/2) / demandUnit)
 }
 
 // learnDemand adapts the first page of later executions to the rows that filters drop. The size settles
 // where the rows that a larger page would waste take as long as the two round trips that it would save.
-func (e *lookupEstimates) learnDemand(wasShort bool, pageRowCount int, roundTrip time.Duration) {
+func (e *lookupEstimates) learnDemand(outcome *pageSizer, roundTrip time.Duration) {
 	factor := float64(e.demandFactor.Load())
-	if wasShort {
-		e.demandFactor.Store(int64(min(factor*(1+demandGrowth), maxDemandFactor)))
+	if outcome.wasShort {
+		// Concurrent executions have all tried the same size, so their growth must not compound.
+		grownFactor := min(float64(outcome.demandFactor)*(1+demandGrowth), maxDemandFactor)
+		e.demandFactor.Store(int64(max(factor, grownFactor)))
 	} else if factor > demandUnit {
 		rate := cachedShortfallRate
 		if roundTrip > 0 {
-			wastedTime := demandGrowth * float64(pageRowCount) * float64(rowReadTime)
+			wastedTime := demandGrowth * float64(outcome.firstRowLimit) * float64(rowReadTime)
 			rate = min(max(wastedTime/float64(2*roundTrip), minShortfallRate), maxShortfallRate)
 		}
 		e.demandFactor.Store(int64(max(factor/(1+demandGrowth*rate/(1-rate)), demandUnit)))
@@ -58,6 +60,8 @@ type pageSizer struct {
 	isSingleGroup bool
 	// isConcurrent reports that other tasks wait for the same round trips, so pages grow faster.
 	isConcurrent bool
+	// demandFactor is the estimate that the first limits were scaled by.
+	demandFactor int64
 	// firstRowLimit is the row limit of the first page of each span, or 0. maxRowLimit bounds later ones, or is 0.
 	firstRowLimit, maxRowLimit int
 	// spanByteLimit caps the reply of one position.
@@ -75,17 +79,17 @@ type pageSizer struct {
 }
 
 func (f *fetcher) newPageSizer(demand demand, layout *stageLayout) pageSizer {
-	q := f.query
+	q, factor := f.query, f.estimates.demandFactor.Load()
 	s := pageSizer{
 		isLazy: demand.isLazy(), isSingleGroup: layout.depth == layout.rootDepth, isConcurrent: q.isConcurrent,
-		firstRowLimit: f.estimates.scaleDemand(demand.groupRows), maxRowLimit: q.options.MaxBatchRows,
+		demandFactor: factor, firstRowLimit: scaleDemand(demand.groupRows, factor), maxRowLimit: q.options.MaxBatchRows,
 		spanByteLimit:    min(maxSpanPageBytes, f.account.readAheadBytes/3),
 		maxPositionLimit: cmp.Or(q.options.MaxBatchRows, maxChunkPositions),
 	}
 	s.firstPositionLimit = s.maxPositionLimit
 	if s.isLazy {
 		// Each group has a position for its end besides those for its rows.
-		s.firstPositionLimit = f.estimates.scaleDemand((layout.depth + 1) * demand.totalRows)
+		s.firstPositionLimit = scaleDemand((layout.depth+1)*demand.totalRows, factor)
 	}
 	if s.isConcurrent && s.isLazy && demand.exactRows == 0 {
 		s.firstRowLimit = max(s.firstRowLimit, minConcurrentPageSize)
