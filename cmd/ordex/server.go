@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway"
 	"ordex.invalid/ordex.git/internal/meta"
 	"ordex.invalid/ordex.git/internal/store"
+	"ordex.invalid/ordex.git/internal/store/device"
 )
 
 func newMetaCommand() *cobra.Command {
@@ -18,6 +19,7 @@ func newMetaCommand() *cobra.Command {
 	return newServerCommand("meta", "Run a meta member: the commit order, the catalog and placement",
 		config.RegisterFlags, &config.Config, nil, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
+			config.Replication.FileSystem = device.NewLogFileSystem()
 			return meta.Run(ctx, config)
 		})
 }
@@ -27,6 +29,7 @@ func newStoreCommand() *cobra.Command {
 	return newServerCommand("store", "Run a store: replicas of rows and index entries",
 		config.RegisterFlags, &config.Config, nil, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
+			config.Replication.FileSystem = device.NewLogFileSystem()
 			return store.Run(ctx, config)
 		})
 }

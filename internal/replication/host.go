@@ -56,8 +56,6 @@ type Config struct {
 	GetMemoryPercent func(pendingBytes int64) uint32
 	// Files is nil if no command or snapshot names a file.
 	Files FileStore
-	// FileSystem holds Directory. The default is vfs.Default.
-	FileSystem vfs.FS
 	// GetRoundInterval, unless nil, returns the least time between two rounds that this Host starts. It must not block.
 	GetRoundInterval func() time.Duration
 }
@@ -72,7 +70,7 @@ type environment struct {
 
 func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time.Duration) environment {
 	segmentBytes := cmp.Or(config.Settings.SegmentBytes, defaultSegmentBytes)
-	return environment{network: transportNetwork{config.Transport}, fileSystem: cmp.Or(config.FileSystem, vfs.Default), segmentBytes: segmentBytes, tickInterval: tickInterval}
+	return environment{network: transportNetwork{config.Transport}, fileSystem: cmp.Or(config.Settings.FileSystem, vfs.Default), segmentBytes: segmentBytes, tickInterval: tickInterval}
 }
 
 // Host runs all replicas of one process over one log.

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
@@ -24,6 +25,8 @@ const (
 
 // Settings holds what an operator can tune. Zero values select the defaults.
 type Settings struct {
+	// FileSystem holds the log. The default is vfs.Default.
+	FileSystem   vfs.FS
 	SegmentBytes uint32
 	// SnapshotBytesPerSecond limits all snapshots that a process sends, together.
 	SnapshotBytesPerSecond uint32

@@ -70,16 +70,9 @@ func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*
 	if err != nil {
 		return err
 	}
-	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: reply.ListResolutions(records), InSteps: true}
-	sweptTransactions.Add(float64(len(request.Resolutions)))
-	for isUnfinished := len(request.Resolutions) > 0; isUnfinished; {
-		outcome, err := s.propose(ctx, groupID, s.engine.GetGroup(groupID).GetResolveKind(), request)
-		if err != nil {
-			return err
-		}
-		isUnfinished = len(outcome.Unfinished) > 0
-	}
-	return nil
+	resolutions := reply.ListResolutions(records)
+	sweptTransactions.Add(float64(len(resolutions)))
+	return s.resolveInSteps(ctx, groupID, resolutions)
 }
 
 func (s *server) logWatermark(group *mvcc.Group, watermark *storepb.CollectGarbageRequest) {

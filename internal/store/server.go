@@ -142,7 +142,6 @@ func (s *server) serve(ctx context.Context) (err error) {
 		GetDiskUsage:     s.getUsageForWrites,
 		GetMemoryPercent: s.getIntentMemoryPercent,
 		Settings:         s.config.Replication,
-		FileSystem:       chooseLogFileSystem(),
 		GetRoundInterval: s.getRoundInterval,
 		Self:             replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
@@ -150,7 +149,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 		return err
 	}
 	s.reads.Register(s.node)
-	s.registerWriteHandlers()
+	s.registerWriteHandlers(ctx)
 	s.registerTransferHandlers()
 	s.copier.RegisterHandlers()
 	defer s.serveBulkJobs(ctx)()

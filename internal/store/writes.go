@@ -22,7 +22,9 @@ const (
 	maxProbeBytes = 1 + binary.MaxVarintLen32
 )
 
-func (s *server) registerWriteHandlers() {
+func (s *server) registerWriteHandlers(ctx context.Context) {
+	decisions := &decisionHandler{server: s, ctx: ctx, backlogs: map[uint32][]*storepb.Resolution{}}
+	s.node.HandleMessages(storepb.MethodDecisions, func(*transport.Conn) transport.MessageHandler { return decisions })
 	for method, kind := range map[transport.Method]mvcc.CommandKind{
 		storepb.MethodPrepare:    mvcc.CommandPrepare,
 		storepb.MethodResolve:    mvcc.CommandResolve,
@@ -141,12 +143,17 @@ func (s *server) propose(ctx context.Context, groupID uint32, kind mvcc.CommandK
 	if replica == nil {
 		return nil, replication.ErrStopped
 	}
+	command := mvcc.EncodeCommand(kind, request)
+	return s.proposeCommand(ctx, replica, command, len(command) >= bulkWriteBytes)
+}
+
+func (s *server) proposeCommand(ctx context.Context, replica *replication.Replica, command []byte, needsCapacity bool) (*storepb.Outcome, error) {
 	var result []byte
 	var err error
-	if command := mvcc.EncodeCommand(kind, request); len(command) < bulkWriteBytes {
-		_, result, err = replica.Propose(ctx, command)
-	} else {
+	if needsCapacity {
 		_, result, err = s.proposeBulk(ctx, replica, command, false)
+	} else {
+		_, result, err = replica.Propose(ctx, command)
 	}
 	if err != nil {
 		return nil, err

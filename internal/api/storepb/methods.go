@@ -10,6 +10,10 @@ const (
 	MethodUndo    transport.Method = 120 // UndoRequest
 )
 
+// MethodDecisions is a message to the leader of a group: ResolveRequest. The leader takes all steps of the
+// resolution. Any other replica drops it, which leaves the intents to the group's sweeper.
+const MethodDecisions transport.Method = 84
+
 // Control calls.
 const (
 	MethodTransfer   transport.Method = 85 // TransferRequest to the source's leader; TransferReply

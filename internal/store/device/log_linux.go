@@ -21,8 +21,8 @@ var systemFileSystem = vfs.Default
 
 // NewLogFileSystem returns vfs.Default, with appends and syncs that the Go scheduler does not see as system calls.
 //
-// With one processor, a blocking fdatasync stops every goroutine until the runtime's monitor thread has
-// handed the processor to another thread. The monitor then polls at its highest rate (journal/fleet-tail.md).
+// A blocking fdatasync holds its processor until the runtime's monitor thread has handed that to
+// another thread. The monitor then polls at its highest rate (journal/write-cost.md).
 func NewLogFileSystem() vfs.FS {
 	if vfs.Default != systemFileSystem {
 		return vfs.Default

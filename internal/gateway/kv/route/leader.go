@@ -55,11 +55,12 @@ func (c *Cluster) NewLeaderCall(groupID uint32, method transport.Method, request
 }
 
 func (l *LeaderCall) appendAttempt() {
-	l.route, l.target, l.attempt, l.err = l.cluster.GetLatestTable().GetGroup(l.GroupID), nil, nil, errNoReplica
-	if len(l.route.Replicas) == 0 {
+	l.route = l.cluster.GetLatestTable().GetGroup(l.GroupID)
+	l.target = l.route.GetPresumedLeader()
+	if l.target == nil {
+		l.attempt, l.err = nil, errNoReplica
 		return
 	}
-	l.target = &l.route.Replicas[max(l.route.findReplica(l.route.leaderStoreID.Load()), 0)]
 	peer := l.target.Store.WritePeer
 	if len(l.request) >= BulkWriteBytes {
 		peer = l.target.Store.BulkPeer
@@ -152,6 +153,14 @@ func (l *LeaderCall) waitForAttempt(ctx context.Context, deadline time.Time) (*s
 	}
 	outcome := &storepb.Outcome{}
 	return outcome, proto.Unmarshal(reply, outcome)
+}
+
+// GetPresumedLeader returns nil if the group has no known replica.
+func (g *Group) GetPresumedLeader() *Replica {
+	if len(g.Replicas) == 0 {
+		return nil
+	}
+	return &g.Replicas[max(g.findReplica(g.leaderStoreID.Load()), 0)]
 }
 
 // replaceLeader moves the hint away from a store that did not act as the leader: to suggestedStoreID

@@ -11,6 +11,7 @@ package transaction
 import (
 	"time"
 
+	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -25,10 +26,9 @@ type Client struct {
 func NewClient(cluster *route.Cluster, pacingInterval time.Duration) *Client {
 	c := &Client{Cluster: cluster}
 	c.writeRequests = newWriteDispatcher(c, pacingInterval)
-	c.resolver = newResolver(c)
-	cluster.Go(c.resolver.run)
+	c.resolver = &resolver{client: c, queues: map[*transport.Peer]*resolutionQueue{}}
 	return c
 }
 
-// Drain waits briefly for pending resolutions.
-func (c *Client) Drain() { c.resolver.drain() }
+// Drain sends the queued resolutions.
+func (c *Client) Drain() { c.resolver.sendAll() }

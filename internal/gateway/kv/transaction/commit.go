@@ -150,7 +150,10 @@ func (t *Transaction) decideAndResolve() {
 // resolve queues the resolution of the intents. commitTimestamp is 0 for an abort.
 func (t *Transaction) resolve(commitTimestamp uint64) {
 	resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
-	t.client.resolver.add(t.groups.listIDs(), queuedResolution{resolution, t.footprint.getSample()})
+	prefixHashes := t.footprint.getSample()
+	for _, groupID := range t.groups.listIDs() {
+		t.client.resolver.add(queuedResolution{groupID, resolution, prefixHashes})
+	}
 }
 
 // CheckNoWrites fails if a change with RequiresNoWrites of these tables could not commit as of the reader's snapshot.

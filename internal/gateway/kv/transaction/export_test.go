@@ -21,7 +21,7 @@ func AbortAndRemoveIntents(t *testing.T, aborted *Transaction) {
 const (
 	MaxFlushCount       = maxFlushCount
 	FlushThresholdBytes = flushThresholdBytes
-	ResolveDelay        = resolveDelay
+	ResolveDelay        = maxResolveDelay
 )
 
 // BuildNextPrepare returns the request of the next flush, whose writes are in one group.

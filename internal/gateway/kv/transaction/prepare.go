@@ -34,13 +34,12 @@ func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) erro
 	client, isPaced := t.client, f.sizeBytes < route.BulkWriteBytes && !t.waiter.hasWaited
 	calls := make([]*route.LeaderCall, len(requests))
 	var conns []*transport.Conn
-	var resolveCalls []*route.LeaderCall
 	for i, request := range requests {
 		if isPaced {
-			conns = append(conns, client.resolver.expedite(request.groupID, f.prefixHashes))
-		} else if len(t.waiter.resolutions) > 0 {
-			// The reply is not needed: if the call is lost, the prepare is blocked again.
-			resolveCalls = append(resolveCalls, client.newResolveCall(request.groupID, t.waiter.resolutions).LeaderCall)
+			client.resolver.appendDue(request.groupID, f.prefixHashes)
+		} else if len(t.waiter.resolutions) > 0 && f.sizeBytes < route.BulkWriteBytes {
+			// If they are lost, the prepare is blocked again.
+			client.resolver.appendForeign(request.groupID, t.waiter.resolutions)
 		}
 		calls[i] = f.newCall(request)
 		if isPaced {
@@ -55,7 +54,6 @@ func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) erro
 		defer client.writeRequests.pacer.EndWait()
 	} else {
 		flushCalls(calls)
-		flushCalls(resolveCalls)
 		t.waiter.resolutions = nil
 	}
 	for i, request := range requests {
@@ -110,6 +108,7 @@ func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) e
 		}
 	}
 	for request.outcome.Code == storepb.Code_CODE_BLOCKED {
+		t.client.resolver.recordContention(request.groupID)
 		reply, err := t.waitForBlockers(ctx, &f.statement, request.outcome)
 		if err != nil {
 			return err

@@ -1,182 +1,177 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 const (
-	// resolveDelay lets the resolutions of a group share one log entry. Until then, a store that meets
-	// an intent asks meta.
-	resolveDelay = 25 * time.Millisecond
-	// maxQueuedResolutions bounds the queue of a group. The group's sweeper resolves what is dropped.
-	maxQueuedResolutions = 1 << 14
+	// minResolveDelay lets the resolutions of a group share one log entry.
+	minResolveDelay = 25 * time.Millisecond
+	// maxResolveDelay is how long they wait to share the socket write of a prepare. Until they are applied,
+	// read requests name the commits.
+	maxResolveDelay = 250 * time.Millisecond
+	// For contentionPeriod after a blocked prepare, its store gets resolutions after minResolveDelay, since
+	// an intent costs the writers of other gateways a call to meta.
+	contentionPeriod = 2 * time.Second
 	// overlapSearchCount bounds the queued resolutions that a prepare is compared with.
-	overlapSearchCount   = 64
-	resolverDrainTimeout = time.Second
+	overlapSearchCount = 256
 )
 
 type queuedResolution struct {
+	groupID    uint32
 	resolution *storepb.Resolution
 	// prefixHashes are some or all of those that the transaction wrote.
 	prefixHashes []uint64
 }
 
-// resolver turns the intents of decided transactions into versions, in the background.
+// resolver sends the decisions of transactions to the leaders of their groups. Nothing acknowledges them:
+// meta has every decision, and a group's sweeper or a blocked writer fetches a lost one.
 type resolver struct {
 	client *Client
-	wake   chan struct{}
-
 	mutex  sync.Mutex
-	queues map[uint32][]queuedResolution
-	// busyGroups have a call in flight, so that an unavailable group holds one goroutine.
-	busyGroups map[uint32]bool
+	queues map[*transport.Peer]*resolutionQueue
 }
 
-func newResolver(client *Client) *resolver {
-	return &resolver{
-		client: client, wake: make(chan struct{}, 1), queues: map[uint32][]queuedResolution{}, busyGroups: map[uint32]bool{},
+// resolutionQueue holds the resolutions for one store.
+type resolutionQueue struct {
+	peer *transport.Peer
+
+	mutex   sync.Mutex
+	entries []queuedResolution
+	// timer runs while there are entries, of which the first was added at firstTime.
+	timer                        *time.Timer
+	firstTime, contentionEndTime monotonic.Instant
+}
+
+// withQueue calls use with the locked queue of the group's presumed leader, if it has one.
+func (r *resolver) withQueue(groupID uint32, use func(*resolutionQueue)) {
+	leader := r.client.GetLatestTable().GetGroup(groupID).GetPresumedLeader()
+	if leader == nil {
+		return
 	}
+	queue := r.getOrAddQueue(leader.Store.WritePeer)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	use(queue)
 }
 
-func (r *resolver) add(groupIDs []uint32, resolution queuedResolution) {
+func (r *resolver) getOrAddQueue(peer *transport.Peer) *resolutionQueue {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, groupID := range groupIDs {
-		if len(r.queues[groupID]) < maxQueuedResolutions {
-			r.queues[groupID] = append(r.queues[groupID], resolution)
-		}
+	if r.queues[peer] == nil {
+		r.queues[peer] = &resolutionQueue{peer: peer, contentionEndTime: monotonic.Now()}
 	}
-	wait.Signal(r.wake)
+	return r.queues[peer]
 }
 
-func (r *resolver) run() {
-	for ctx := r.client.Context(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.wake:
-		}
-		if wait.Sleep(ctx, resolveDelay) != nil {
+func (r *resolver) add(entry queuedResolution) {
+	r.withQueue(entry.groupID, func(q *resolutionQueue) {
+		q.entries = append(q.entries, entry)
+		if len(q.entries) > 1 {
 			return
 		}
-		r.sendQueues()
-	}
+		q.firstTime = monotonic.Now()
+		delay := maxResolveDelay
+		if q.firstTime < q.contentionEndTime {
+			delay = minResolveDelay
+		}
+		q.timer = time.AfterFunc(delay, q.send)
+	})
 }
 
-func (r *resolver) sendQueues() {
-	var conns []*transport.Conn
+func (r *resolver) recordContention(groupID uint32) {
+	r.withQueue(groupID, func(q *resolutionQueue) { q.contentionEndTime = monotonic.Now() + contentionPeriod })
+}
+
+// appendDue buffers the queued resolutions ahead of a prepare of prefixHashes, which the caller flushes,
+// if they have waited long enough or if one of their intents may block it.
+func (r *resolver) appendDue(groupID uint32, prefixHashes []uint64) {
+	mayBlock := func(entry queuedResolution) bool {
+		return entry.groupID == groupID && slices.ContainsFunc(entry.prefixHashes, func(hash uint64) bool { return slices.Contains(prefixHashes, hash) })
+	}
+	r.withQueue(groupID, func(q *resolutionQueue) {
+		if monotonic.Now()-q.firstTime >= minResolveDelay || slices.ContainsFunc(q.entries[max(len(q.entries)-overlapSearchCount, 0):], mayBlock) {
+			q.appendEntriesLocked()
+		}
+	})
+}
+
+// appendForeign buffers the resolutions of other transactions ahead of a prepare, which the caller flushes.
+func (r *resolver) appendForeign(groupID uint32, resolutions []*storepb.Resolution) {
+	r.withQueue(groupID, func(q *resolutionQueue) { q.appendMessage(groupID, resolutions) })
+}
+
+// sendAll empties the queues.
+func (r *resolver) sendAll() {
 	r.mutex.Lock()
-	for groupID := range r.queues {
-		if !r.busyGroups[groupID] {
-			conns = append(conns, r.startCallLocked(groupID))
-		}
-	}
+	queues := slices.Collect(maps.Values(r.queues))
 	r.mutex.Unlock()
-	if len(conns) > 0 {
-		r.client.writeRequests.submit(conns...)
+	for _, queue := range queues {
+		queue.send()
 	}
 }
 
-// expedite starts the queued resolutions of a group now if one of them holds an intent on one of
-// prefixHashes. The prepare that follows on the returned connection, which may be nil, is then not blocked.
-func (r *resolver) expedite(groupID uint32, prefixHashes []uint64) *transport.Conn {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	queue := r.queues[groupID]
-	for _, queued := range queue[max(len(queue)-overlapSearchCount, 0):] {
-		if !r.busyGroups[groupID] && slices.ContainsFunc(queued.prefixHashes, func(hash uint64) bool { return slices.Contains(prefixHashes, hash) }) {
-			return r.startCallLocked(groupID)
+func (q *resolutionQueue) send() {
+	q.mutex.Lock()
+	q.appendEntriesLocked()
+	q.mutex.Unlock()
+	q.peer.Flush()
+}
+
+func (q *resolutionQueue) appendEntriesLocked() {
+	if len(q.entries) == 0 {
+		return
+	}
+	q.timer.Stop()
+	slices.SortStableFunc(q.entries, func(a, b queuedResolution) int { return cmp.Compare(a.groupID, b.groupID) })
+	var resolutions []*storepb.Resolution
+	for index, entry := range q.entries {
+		resolutions = append(resolutions, entry.resolution)
+		if index == len(q.entries)-1 || q.entries[index+1].groupID != entry.groupID {
+			q.appendMessage(entry.groupID, resolutions)
+			resolutions = resolutions[:0]
 		}
 	}
-	return nil
+	q.entries = slices.Delete(q.entries, 0, len(q.entries))
 }
 
-// startCallLocked returns the connection, or nil, that the caller must submit to the write dispatcher.
-func (r *resolver) startCallLocked(groupID uint32) *transport.Conn {
-	resolutions := make([]*storepb.Resolution, len(r.queues[groupID]))
-	for i, queued := range r.queues[groupID] {
-		resolutions[i] = queued.resolution
-	}
-	r.busyGroups[groupID] = true
-	delete(r.queues, groupID)
-	call := r.client.newResolveCall(groupID, resolutions)
-	conn := call.GetConn()
-	r.client.Go(func() { r.finishCall(call) })
-	return conn
+func (q *resolutionQueue) appendMessage(groupID uint32, resolutions []*storepb.Resolution) {
+	// A request without strings always marshals, and the message may be lost.
+	message, _ := proto.Marshal(newResolveRequest(groupID, resolutions))
+	_ = q.peer.Append(storepb.MethodDecisions, message)
 }
 
-func (r *resolver) finishCall(call resolveCall) {
-	if err := call.finish(r.client.Context()); err != nil && r.client.Context().Err() == nil {
-		slog.Warn("leaving intents to the group's sweeper", "group", call.GroupID, "transactions", len(call.resolutions), "error", err)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.busyGroups, call.GroupID)
-	if len(r.queues[call.GroupID]) > 0 {
-		wait.Signal(r.wake)
-	}
+func newResolveRequest(groupID uint32, resolutions []*storepb.Resolution) *storepb.ResolveRequest {
+	return &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
 }
 
-// drain waits briefly for the queues to empty.
-func (r *resolver) drain() {
-	for deadline := monotonic.Now() + resolverDrainTimeout; monotonic.Now() < deadline; time.Sleep(resolveDelay) {
-		r.mutex.Lock()
-		groupCount := len(r.queues) + len(r.busyGroups)
-		r.mutex.Unlock()
-		if groupCount == 0 {
-			return
-		}
-	}
-}
-
-// resolveCall applies decisions to one group.
-type resolveCall struct {
-	*route.LeaderCall
-	client      *Client
-	resolutions []*storepb.Resolution
-}
-
-func (c *Client) newResolveCall(groupID uint32, resolutions []*storepb.Resolution) resolveCall {
-	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
-	return resolveCall{c.NewLeaderCall(groupID, storepb.MethodResolve, request), c, resolutions}
-}
-
+// applyResolutions returns once the leader has queued the resolutions ahead of all later prepares.
 func (c *Client) applyResolutions(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
-	if len(resolutions) == 0 {
-		return nil
-	}
-	call := c.newResolveCall(groupID, resolutions)
-	call.Flush()
-	return call.finish(ctx)
-}
-
-// finish returns once the leader has queued the resolutions ahead of all later prepares.
-func (r resolveCall) finish(ctx context.Context) error {
-	for {
-		outcome, err := r.Wait(ctx)
+	for len(resolutions) > 0 {
+		call := c.NewLeaderCall(groupID, storepb.MethodResolve, newResolveRequest(groupID, resolutions))
+		call.Flush()
+		outcome, err := call.Wait(ctx)
 		if err != nil {
 			return err
 		}
 		if outcome.Code != storepb.Code_CODE_OK {
-			return fmt.Errorf("group %d refused a resolution with %s: %s", r.GroupID, outcome.Code, outcome.Message)
+			return fmt.Errorf("group %d refused a resolution with %s: %s", groupID, outcome.Code, outcome.Message)
 		}
-		if len(outcome.Unfinished) == 0 {
-			return nil
-		}
-		r = r.client.newResolveCall(r.GroupID, slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution *storepb.Resolution) bool {
+		resolutions = slices.DeleteFunc(slices.Clone(resolutions), func(resolution *storepb.Resolution) bool {
 			return !slices.Contains(outcome.Unfinished, resolution.TransactionId)
-		}))
-		r.Flush()
+		})
 	}
+	return nil
 }

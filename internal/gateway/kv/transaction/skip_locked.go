@@ -3,10 +3,14 @@ package transaction
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
+
+// rerouteDelay separates the attempts to lock keys that are being moved.
+const rerouteDelay = 25 * time.Millisecond
 
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
 // their indexes. keys may repeat.
@@ -114,7 +118,7 @@ func (f *flush) buildLockRequests(candidates [][]byte, mode storepb.LockMode, ma
 func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (isCurrent bool, err error) {
 	client := f.transaction.client
 	if request.needsRerouting() {
-		if err := wait.Sleep(ctx, resolveDelay); err != nil {
+		if err := wait.Sleep(ctx, rerouteDelay); err != nil {
 			return false, err
 		}
 		_, err := client.RefreshView(ctx)
@@ -130,5 +134,6 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 	if err != nil || !isOutdated {
 		return true, err
 	}
+	client.resolver.recordContention(request.groupID)
 	return false, client.applyResolutions(ctx, request.groupID, resolutions)
 }

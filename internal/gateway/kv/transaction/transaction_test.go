@@ -41,6 +41,7 @@ func TestTransactions(t *testing.T) {
 	t.Run("LargeTransaction", f.testLargeTransaction)
 	t.Run("LatePrepare", f.testLatePrepare)
 	t.Run("LostCommitReply", f.testLostCommitReply)
+	t.Run("LostDecisions", f.testLostDecisions)
 	t.Run("TransfersSurviveFaults", f.testTransfersSurviveFaults)
 }
 
@@ -186,6 +187,23 @@ func (f writeFixture) testLostCommitReply(t *testing.T) {
 		kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"unknown"}, key)
 		time.Sleep(transaction.ResolveDelay)
 	}
+}
+
+func (f writeFixture) testLostDecisions(t *testing.T) {
+	key, proxy := kvtest.CreateIndex(t, f.client).MakeKey(1), kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	var lostCount atomic.Int32
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodDecisions {
+			lostCount.Add(1)
+		}
+		return kvtest.Fault{IsBroken: method == storepb.MethodDecisions}
+	})
+	for _, value := range []string{"a", "b", "c"} {
+		require.NoError(t, kvtest.CommitWrites(t.Context(), client, func(w *kv.Transaction) { w.Put(key, []byte(value)) }))
+		kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{value}, key)
+	}
+	require.Positive(t, lostCount.Load())
 }
 
 // transfer moves one unit between two random accounts, after checking the total of all accounts.

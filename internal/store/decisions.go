@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+// maxQueuedResolutions bounds the backlog of a group. The sweeper resolves what is dropped.
+const maxQueuedResolutions = 1 << 14
+
+// decisionHandler receives storepb.MethodDecisions from all connections.
+type decisionHandler struct {
+	server *server
+	ctx    context.Context
+
+	mutex sync.Mutex
+	// backlogs has an entry for each group for which resolveBacklog runs.
+	backlogs map[uint32][]*storepb.Resolution
+}
+
+func (d *decisionHandler) HandleMessage(message []byte) error {
+	groupID, err := findGroupID(message)
+	replica, group := d.server.host.GetReplica(groupID), d.server.engine.GetGroup(groupID)
+	if err != nil || replica == nil || !replica.IsLeader() {
+		return err
+	}
+	if !group.IsResolving() {
+		replica.ProposeLazily(mvcc.WrapCommand(group.GetResolveKind(), message))
+	}
+	if !group.HasLargePrepares() {
+		return nil
+	}
+	request := &storepb.ResolveRequest{}
+	if err := proto.Unmarshal(message, request); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	backlog, isRunning := d.backlogs[groupID]
+	if len(backlog) < maxQueuedResolutions {
+		d.backlogs[groupID] = append(backlog, request.Resolutions...)
+	}
+	if !isRunning {
+		d.server.tasks.Go(func() { d.resolveBacklog(groupID) })
+	}
+	return nil
+}
+
+func (d *decisionHandler) EndBurst() {}
+func (d *decisionHandler) Close()    {}
+
+func (d *decisionHandler) resolveBacklog(groupID uint32) {
+	for backlog := d.takeBacklog(groupID); len(backlog) > 0; backlog = d.takeBacklog(groupID) {
+		if err := d.server.resolveInSteps(d.ctx, groupID, backlog); err != nil {
+			slog.Debug("leaving intents to the group's sweeper", "group_id", groupID, "error", err)
+		}
+	}
+}
+
+func (d *decisionHandler) takeBacklog(groupID uint32) []*storepb.Resolution {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	backlog := d.backlogs[groupID]
+	if len(backlog) == 0 {
+		delete(d.backlogs, groupID)
+	} else {
+		d.backlogs[groupID] = nil
+	}
+	return backlog
+}
+
+// resolveInSteps logs resolutions until their transactions have no intent in the group.
+func (s *server) resolveInSteps(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
+	replica, group := s.host.GetReplica(groupID), s.engine.GetGroup(groupID)
+	if replica == nil {
+		return replication.ErrStopped
+	}
+	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
+	for isUnfinished := len(resolutions) > 0; isUnfinished; {
+		outcome, err := s.proposeCommand(ctx, replica, mvcc.EncodeCommand(group.GetResolveKind(), request), group.IsResolving())
+		switch {
+		case err == nil:
+			isUnfinished = len(outcome.Unfinished) > 0
+		case !errors.Is(err, replication.ErrOverloaded) || !replica.IsLeader() || wait.Sleep(ctx, overloadRetryDelay) != nil:
+			return err
+		}
+	}
+	return nil
+}
