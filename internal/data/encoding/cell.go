@@ -10,9 +10,9 @@ import (
 // Cell is one column of a key or one field of a value, split off without a schema. The concatenation
 // of the cells' bytes is exactly the input, even if that is malformed.
 type Cell struct {
-	Kind    CellKind
+	Kind CellKind
+	// Integer is the payload, as ReadCells returns it.
 	Integer int64
-	Text    []byte
 }
 
 // CellKind says how a cell's payload is converted back to bytes. Segment files store these numbers.
@@ -59,93 +59,6 @@ func (k CellKind) HasPayload() bool { return k >= cellIndexID }
 
 // HasText reports whether a cell of kind k has a text.
 func (k CellKind) HasText() bool { return k >= cellKeyText }
-
-// SplitKey appends the cells of key, which may be any byte string. Columns after the first
-// maxCellCount cells become one CellRemainder.
-func SplitKey(cells []Cell, key []byte, maxCellCount int) []Cell {
-	offset := 0
-	if len(key) >= IndexIDLength {
-		cells = append(cells, Cell{Kind: cellIndexID, Integer: int64(GetIndexID(key))})
-		if bucket, found := GetBucket(key); found {
-			cells = append(cells, Cell{Kind: cellBucket, Integer: int64(bucket)})
-		}
-		cells, offset = splitKeyColumns(cells, key, maxCellCount)
-	}
-	return appendRemainder(cells, key[offset:])
-}
-
-func splitKeyColumns(cells []Cell, key []byte, maxCellCount int) (result []Cell, offset int) {
-	for offset = skipBucketHeader(key); len(cells) < maxCellCount; {
-		end := findColumnEnd(key, offset)
-		if end < 0 {
-			break
-		}
-		mask := getDirectionMask(key[offset])
-		direction := CellKind(mask & 1)
-		switch key[offset] ^ mask {
-		case tagNullFirst:
-			cells = append(cells, Cell{Kind: cellKeyNullFirst + direction})
-		case tagTerminated:
-			cells = append(cells, Cell{Kind: cellKeyText + direction, Text: key[offset+1 : end-1]})
-		case tagFixed:
-			cells = append(cells,
-				Cell{Kind: cellKeyFixedHigh + direction, Integer: int64(binary.BigEndian.Uint64(key[offset+1:]) ^ signBit)},
-				Cell{Kind: cellKeyFixedLow, Integer: int64(binary.BigEndian.Uint64(key[offset+9:]) ^ signBit)})
-		default:
-			value := decodeColumn(key, offset, end, false, nil).Int()
-			var scratch [9]byte
-			if appendInteger(scratch[:0], value)[0] != key[offset]^mask {
-				return cells, offset
-			}
-			cells = append(cells, Cell{Kind: cellKeyInteger + direction, Integer: value ^ int64(int8(mask))})
-		}
-		offset = end
-	}
-	return cells, offset
-}
-
-// SplitValue appends the cells of value, which may be any byte string: one for the version, and one for
-// each field. Fields after the first maxCellCount cells become one CellRemainder.
-func SplitValue(cells []Cell, value []byte, maxCellCount int) []Cell {
-	if len(value) == 0 || value[0] != valueVersion {
-		return appendRemainder(cells, value)
-	}
-	cells = append(cells, Cell{Kind: cellValueVersion})
-	offset := 1
-	for offset < len(value) && len(cells) < maxCellCount {
-		field, end := types.ReadPacked(value, offset)
-		cell, canonicalLength := convertField(field)
-		if end != offset+canonicalLength {
-			break
-		}
-		cells = append(cells, cell)
-		offset = end
-	}
-	return appendRemainder(cells, value[offset:])
-}
-
-func convertField(field types.Datum) (cell Cell, canonicalLength int) {
-	var scratch [1 + binary.MaxVarintLen64]byte
-	switch {
-	case field.IsNull():
-		return Cell{Kind: CellNull}, 1
-	case field.IsScalar():
-		return Cell{Kind: CellInteger, Integer: field.Int()}, len(types.AppendPackedScalar(scratch[:0], field.Int()))
-	}
-	text := field.Bytes()
-	canonicalLength = len(types.AppendPackedLength(scratch[:0], len(text))) + len(text)
-	if scaled, scale, ok := parseDecimal(text); ok {
-		return Cell{Kind: cellValueDecimal + CellKind(scale), Integer: scaled}, canonicalLength
-	}
-	return Cell{Kind: cellValueBytes, Text: text}, canonicalLength
-}
-
-func appendRemainder(cells []Cell, remainder []byte) []Cell {
-	if len(remainder) == 0 {
-		return cells
-	}
-	return append(cells, Cell{Kind: CellRemainder, Text: remainder})
-}
 
 // AppendScalarCell appends the original bytes of a cell without text.
 func AppendScalarCell(buffer []byte, kind CellKind, integer int64) []byte {

@@ -19,9 +19,10 @@ const (
 var decimalPadding = [4]uint64{1, 1000, 100, 10}
 
 // parseDecimal returns the arguments for which appendDecimal produces exactly data, if there are any.
-// A text or bytea field that matches by coincidence is therefore restored correctly too.
+// A text or bytea field that matches by coincidence is therefore restored correctly too. data has at
+// least decimalHeaderLength bytes.
 func parseDecimal(data []byte) (scaled int64, scale int, ok bool) {
-	if len(data) < decimalHeaderLength || data[0] != 0 || len(data) != decimalHeaderLength+2*int(data[1]) || data[7] > maxDecimalScale {
+	if len(data) != decimalHeaderLength+2*int(data[1]) || data[7] > maxDecimalScale {
 		return 0, 0, false
 	}
 	scale = int(data[7])

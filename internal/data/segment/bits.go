@@ -5,6 +5,9 @@ import (
 	"math/bits"
 )
 
+// goldenRatio is the multiplier of Fibonacci hashing.
+const goldenRatio = 0x9e3779b97f4a7c15
+
 func getByteCount(bitCount int) int     { return (bitCount + 7) >> 3 }
 func getUvarintLength(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 func getMask(width uint) uint64         { return 1<<width - 1 }

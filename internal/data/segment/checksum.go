@@ -55,7 +55,6 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // computeCRC is seeded with the file's salt and the offset of data, so that an intact page of another
 // file or offset is detected.
 func computeCRC(data []byte, salt uint64, offset int64) uint32 {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	return crc32.Update(uint32(salt*goldenRatio>>32)+uint32(offset/UnitSize), castagnoliTable, data)
 }
 

@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
@@ -18,6 +19,9 @@ const (
 	maxPaddingRatio   = 6
 	// toleratedPadding ends the search for the row count that fills a page.
 	toleratedPadding = 24
+
+	// splitRowCount rows are split together, one cell position at a time. They fit the first-level cache.
+	splitRowCount = 256
 
 	maxKeyCellCount = 128
 	// A stream costs about 10 bytes in every page, which a page of few rows does not repay. So values
@@ -46,7 +50,10 @@ func (c *column) getStream(kind encoding.CellKind) *streamBuilder {
 type pageBuilder struct {
 	keyColumns, valueColumns []column
 	compressor               textCompressor
-	cells                    []encoding.Cell
+	// The state of the rows that are being split.
+	cursors  [splitRowCount]encoding.Cursor
+	kinds    [splitRowCount]encoding.CellKind
+	payloads [splitRowCount]int64
 
 	// pageStreams are the nonempty streams of the last planned page.
 	pageStreams        []*streamBuilder
@@ -55,20 +62,24 @@ type pageBuilder struct {
 
 // loadBatch replaces the contents of the streams with the cells of batch, and compresses their texts.
 func (b *pageBuilder) loadBatch(batch *Rows, yield func()) {
-	const rowsPerYield = 1024
 	b.visitStreams(func(_ columnID, stream *streamBuilder) { stream.resetCells() })
 	valueCellCount := maxValueCellCount
 	if batch.Size() > longValueSize*batch.Len() {
 		valueCellCount = maxLongValueCellCount
 	}
-	for row := range batch.Len() {
-		if row%rowsPerYield == rowsPerYield-1 {
-			yield()
+	for firstRow := 0; firstRow < batch.Len(); firstRow += splitRowCount {
+		cursors := b.cursors[:min(splitRowCount, batch.Len()-firstRow)]
+		ends, keyStart := batch.strings.ends[2*firstRow:], uint32(batch.strings.getOffset(2*firstRow))
+		for index := range cursors {
+			cursors[index] = encoding.NewKeyCursor(keyStart, ends[2*index])
+			keyStart = ends[2*index+1]
 		}
-		b.cells = encoding.SplitKey(b.cells[:0], batch.Key(row), maxKeyCellCount)
-		addCells(&b.keyColumns, row, b.cells)
-		b.cells = encoding.SplitValue(b.cells[:0], batch.Value(row), valueCellCount)
-		addCells(&b.valueColumns, row, b.cells)
+		b.splitRows(&b.keyColumns, batch.strings.data, cursors, firstRow, maxKeyCellCount)
+		for index := range cursors {
+			cursors[index] = encoding.NewValueCursor(ends[2*index], ends[2*index+1])
+		}
+		b.splitRows(&b.valueColumns, batch.strings.data, cursors, firstRow, valueCellCount)
+		yield()
 	}
 	indexPrefix := string(getIndexPrefix(batch.Key(0)))
 	b.visitStreams(func(id columnID, stream *streamBuilder) {
@@ -96,13 +107,38 @@ func (b *pageBuilder) releaseBuffers() {
 	*b = pageBuilder{compressor: b.compressor}
 }
 
-func addCells(columns *[]column, row int, cells []encoding.Cell) {
-	for len(*columns) < len(cells) {
-		*columns = append(*columns, nil)
+// splitRows adds the cells of consecutive rows to columns. Those after the first maxCellCount become one.
+func (b *pageBuilder) splitRows(columns *[]column, data []byte, cursors []encoding.Cursor, firstRow, maxCellCount int) {
+	kinds, payloads := b.kinds[:len(cursors)], b.payloads[:len(cursors)]
+	for position, hasCells := 0, true; hasCells; position++ {
+		for index := 0; position == maxCellCount && index < len(cursors); index++ {
+			cursors[index].StopSplitting()
+		}
+		encoding.ReadCells(data, cursors, kinds, payloads)
+		if position == len(*columns) {
+			*columns = append(*columns, nil)
+		}
+		hasCells = false
+		for start, end := 0, 0; start < len(kinds); start = end {
+			end = start + countEqualKinds(kinds[start:], start == 0)
+			if kinds[start] != encoding.CellEnd {
+				(*columns)[position].getStream(kinds[start]).addCells(firstRow+start, payloads[start:end], data)
+				hasCells = true
+			}
+		}
 	}
-	for position := range cells {
-		(*columns)[position].getStream(cells[position].Kind).addCell(row, &cells[position])
+}
+
+// countEqualKinds returns how many elements at the start equal the first. expectsAll tries one vectorized comparison first.
+func countEqualKinds(kinds []encoding.CellKind, expectsAll bool) int {
+	if view := unsafe.String((*byte)(&kinds[0]), len(kinds)); expectsAll && view[1:] == view[:len(view)-1] {
+		return len(kinds)
 	}
+	count := 1
+	for count < len(kinds) && kinds[count] == kinds[0] {
+		count++
+	}
+	return count
 }
 
 func getUnitCount(length int) int { return (length + UnitSize - 1) / UnitSize }

@@ -3,6 +3,8 @@ package segment
 import (
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -105,6 +107,8 @@ func generateUnfavorableTables(size int) map[string][]entry {
 					row[position] = types.NewBytes(drawBytes(random, 16))
 				case columnType == types.Bytea:
 					row[position] = types.NewBytes(drawBytes(random, 100))
+				case columnType == types.Varchar:
+					row[position] = types.NewText(drawSentence(random))
 				case columnType == types.Text:
 					row[position] = types.NewText(fmt.Sprintf("%x", random.Uint32()))
 				default:
@@ -120,9 +124,24 @@ func generateUnfavorableTables(size int) map[string][]entry {
 	return map[string][]entry{
 		"uuid_key":       generateTable(types.UUID, types.UUID, types.Int8),
 		"incompressible": generateTable(types.Int8, types.Bytea),
+		"prose":          generateTable(types.Int8, types.Varchar),
 		"40_columns":     generateTable(slices.Repeat([]types.Type{types.Int8, types.Text}, 20)...),
 		"200_columns":    generateTable(slices.Repeat([]types.Type{types.Int8, types.Text}, 100)...),
 	}
+}
+
+// drawSentence returns words of a large vocabulary with skewed frequencies, which compress about as well as English.
+func drawSentence(random *rand.Rand) string {
+	const letters = "eeeettaaooiinnssrrhldcumfpgwybvk"
+	var text []byte
+	for range 5 + random.IntN(10) {
+		word := uint64(math.Exp(9*random.Float64())) * goldenRatio
+		for length := 2 + word>>61; length > 0; length-- {
+			text = append(text, letters[word>>(5*length)%32])
+		}
+		text = append(text, ' ')
+	}
+	return string(text)
 }
 
 func TestOrderWithItemsAndIndexEntriesTakesAtMost75Bytes(t *testing.T) {

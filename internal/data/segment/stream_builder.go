@@ -60,22 +60,36 @@ func (s *streamBuilder) startsRun(index int) bool {
 	return index == s.first || s.values[index] != s.values[index-1]
 }
 
-func (s *streamBuilder) addCell(row int, cell *encoding.Cell) {
-	count, value := len(s.values), cell.Integer
-	if row != count {
+// addCells adds the cells that encoding.ReadCells has read from data, for consecutive rows.
+func (s *streamBuilder) addCells(firstRow int, payloads []int64, data []byte) {
+	count := len(s.values)
+	if firstRow != count {
 		for len(s.rows) < count {
 			s.rows = append(s.rows, int32(len(s.rows)))
 		}
-		s.rows = append(s.rows, int32(row))
-	}
-	if s.storesText {
-		value = int64(count)
-		if count > 0 && bytes.Equal(cell.Text, s.texts.getString(count-1)) {
-			value = s.values[count-1]
+		for index := range payloads {
+			s.rows = append(s.rows, int32(firstRow+index))
 		}
-		s.texts.addString(cell.Text)
 	}
-	s.values = append(s.values, value)
+	s.values = append(s.values, payloads...)
+	for index := 0; s.storesText && index < len(payloads); index++ {
+		s.texts.addString(encoding.GetCellText(data, payloads[index]))
+	}
+}
+
+// numberTextRuns gives adjacent equal texts the same value.
+func (s *streamBuilder) numberTextRuns() {
+	var previous []byte
+	var start uint32
+	var runNumber int64
+	for index, end := range s.texts.ends {
+		text := s.texts.data[start:end]
+		if !bytes.Equal(text, previous) {
+			runNumber++
+		}
+		s.values[index] = runNumber
+		previous, start = text, end
+	}
 }
 
 // selectCells ends the current page before endRow, and returns its cell count.
@@ -114,14 +128,28 @@ func (s *streamBuilder) planStream(flags byte, rowCount int) int {
 	return length + payloadLength
 }
 
+// compareValues returns 0 if a equals b, and otherwise 1. It has no branch, since short runs are unpredictable.
+func compareValues(a, b int64) uint64 { return uint64((a-b)|(b-a)) >> 63 }
+
 func countRuns(values []int64) int {
-	count := 1
-	for index := 1; index < len(values); index++ {
-		if values[index] != values[index-1] {
-			count++
-		}
+	count, previous := uint64(1), values[0]
+	for _, value := range values {
+		count += compareValues(value, previous)
+		previous = value
 	}
-	return count
+	return int(count)
+}
+
+// listRunValues returns one element for each run of values, in the memory of buffer.
+func listRunValues(buffer, values []int64) []int64 {
+	buffer = slices.Grow(buffer[:0], len(values))[:len(values)]
+	last, previous := uint64(0), values[0]
+	for _, value := range values {
+		last += compareValues(value, previous)
+		buffer[last] = value
+		previous = value
+	}
+	return buffer[:last+1]
 }
 
 func (s *streamBuilder) planPayload(plan *payloadPlan, usesRuns bool) int {
@@ -129,18 +157,20 @@ func (s *streamBuilder) planPayload(plan *payloadPlan, usesRuns bool) int {
 		if !usesRuns {
 			return plan.chooseLayout(s.values[s.first:s.end])
 		}
-		plan.scratch = slices.Compact(append(plan.scratch[:0], s.values[s.first:s.end]...))
+		plan.scratch = listRunValues(plan.scratch, s.values[s.first:s.end])
 		return plan.chooseLayout(plan.scratch)
 	}
 	plan.textPrefix = s.findTextPrefix()
 	prefixLength, textLength := len(plan.textPrefix), 0
-	plan.scratch = append(plan.scratch[:0], 0)
-	for index := s.first; index < s.end; index++ {
-		if !usesRuns || s.startsRun(index) {
-			textLength += len(s.texts.getString(index)) - prefixLength
-			plan.scratch = append(plan.scratch, int64(textLength))
+	offsets, start := append(plan.scratch[:0], 0), s.texts.getOffset(s.first)
+	for index, end := range s.texts.ends[s.first:s.end] {
+		if !usesRuns || s.startsRun(s.first+index) {
+			textLength += int(end) - start - prefixLength
+			offsets = append(offsets, int64(textLength))
 		}
+		start = int(end)
 	}
+	plan.scratch = offsets
 	return plan.chooseLayout(plan.scratch) + getUvarintLength(uint64(prefixLength)) + prefixLength +
 		getUvarintLength(uint64(textLength)) + textLength
 }
@@ -181,6 +211,9 @@ func (s *streamBuilder) appendStream(buffer []byte, firstRow, rowCount int) []by
 		return buffer
 	}
 	buffer = binary.AppendUvarint(varint.AppendBytes(buffer, plan.textPrefix), uint64(plan.values[len(plan.values)-1]))
+	if !usesRuns && len(plan.textPrefix) == 0 {
+		return append(buffer, s.texts.data[s.texts.getOffset(s.first):s.texts.getOffset(s.end)]...)
+	}
 	for index := s.first; index < s.end; index++ {
 		if !usesRuns || s.startsRun(index) {
 			buffer = append(buffer, s.texts.getString(index)[len(plan.textPrefix):]...)
@@ -203,13 +236,14 @@ func (s *streamBuilder) appendPresenceBitmap(buffer []byte, firstRow, rowCount i
 }
 
 func (s *streamBuilder) appendRunBitmap(buffer []byte) []byte {
-	writer := bitWriter{buffer: buffer}
-	for index := s.first; index < s.end; index++ {
-		var bit uint64
-		if s.startsRun(index) {
-			bit = 1
+	writer, previous := bitWriter{buffer: buffer}, ^s.values[s.first]
+	for values := range slices.Chunk(s.values[s.first:s.end], 64) {
+		var word uint64
+		for index, value := range values {
+			word |= compareValues(value, previous) << (index & 63)
+			previous = value
 		}
-		writer.writeBits(bit, 1)
+		writer.writeBits(word, uint(len(values)))
 	}
 	return writer.flushBits()
 }

@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -14,6 +15,10 @@ const (
 	trainingRoundCount = 8
 	// singleByteGain exceeds 1 because a byte without a symbol costs an escape.
 	singleByteGain = 4
+
+	mediumSymbolLength = 3
+	longSymbolLength   = 5
+	slotBits           = 10
 )
 
 // symbolTable is the part that a reader keeps in memory. Words are little-endian.
@@ -64,68 +69,115 @@ type symbol struct {
 	length int
 }
 
-// symbolEncoder finds the longest symbol that a text starts with.
+// symbolEncoder finds the longest symbol that a text starts with, by three independent lookups and no
+// branch. A symbol whose slot is taken is left out of the table.
 type symbolEncoder struct {
 	symbolTable
-	// pairCodes and nextCodes link the symbols that share their first two bytes, longest first. escapeCode ends a list.
-	pairCodes [1 << 16]uint8
-	nextCodes [256]uint8
-	byteCodes [256]uint8
+	// longSlots has the symbols from longSymbolLength, and mediumSlots the others from mediumSymbolLength,
+	// each by a hash of that many bytes.
+	longSlots, mediumSlots [1 << slotBits]symbolSlot
+	// pairMatches has the longest symbol of at most two bytes.
+	pairMatches [1 << 16]symbolMatch
+	byteMatches [256]symbolMatch
 }
 
+// symbolMatch is a code, and in its high byte the length of the text that the code stands for.
+type symbolMatch uint16
+
+// symbolSlot matches the words w for which w&mask == word.
+type symbolSlot struct {
+	word, mask uint64
+	match      symbolMatch
+}
+
+func hashSymbol(word uint64, length int) uint64 {
+	return word << (64 - 8*length) >> 8 * goldenRatio >> (64 - slotBits)
+}
+
+// setSymbols takes the first symbols that fit.
 func (e *symbolEncoder) setSymbols(symbols []symbol) {
 	e.symbolTable = symbolTable{}
-	for index := range e.pairCodes {
-		e.pairCodes[index], e.byteCodes[uint8(index)] = escapeCode, escapeCode
+	emptySlot := symbolSlot{word: 1}
+	for index := range e.longSlots {
+		e.longSlots[index], e.mediumSlots[index] = emptySlot, emptySlot
+		e.byteMatches[uint8(index)] = 1<<8 | escapeCode
 	}
-	slices.SortStableFunc(symbols, func(a, b symbol) int { return a.length - b.length })
-	for code, s := range symbols {
-		e.words[code], e.lengths[code] = s.word, uint8(s.length)
-		if s.length == 1 {
-			e.byteCodes[uint8(s.word)] = uint8(code)
-		} else {
-			e.nextCodes[code], e.pairCodes[uint16(s.word)] = e.pairCodes[uint16(s.word)], uint8(code)
+	clear(e.pairMatches[:])
+	for code := 0; code < escapeCode && len(symbols) > 0; symbols = symbols[1:] {
+		s := symbols[0]
+		if e.addMatch(s, symbolMatch(s.length<<8|code)) {
+			e.words[code], e.lengths[code] = s.word, uint8(s.length)
+			code++
+		}
+	}
+	for pair, match := range e.pairMatches[:] {
+		if match == 0 {
+			e.pairMatches[pair] = e.byteMatches[uint8(pair)]
 		}
 	}
 }
 
-// matchSymbol requires a capacity of at least 8 bytes in text.
-func (e *symbolEncoder) matchSymbol(text []byte) (code uint8, length int) {
-	word := binary.LittleEndian.Uint64(text[:8])
-	for code = e.pairCodes[uint16(word)]; code != escapeCode; code = e.nextCodes[code] {
-		length = int(e.lengths[code])
-		if (word^e.words[code])<<(-8*length&63) == 0 && length <= len(text) {
-			return code, length
-		}
+func (e *symbolEncoder) addMatch(s symbol, match symbolMatch) (isAdded bool) {
+	slot := &e.longSlots[hashSymbol(s.word, longSymbolLength)]
+	switch {
+	case s.length == 1:
+		e.byteMatches[s.word] = match
+		return true
+	case s.length == 2:
+		e.pairMatches[s.word] = match
+		return true
+	case s.length < longSymbolLength:
+		slot = &e.mediumSlots[hashSymbol(s.word, mediumSymbolLength)]
 	}
-	return e.byteCodes[uint8(word)], 1
+	if slot.mask != 0 {
+		return false
+	}
+	*slot = symbolSlot{s.word, getMask(8 * uint(s.length)), match}
+	return true
 }
 
 // appendEncoded requires 8 bytes of capacity after the end of text.
 func (e *symbolEncoder) appendEncoded(buffer, text []byte) []byte {
-	for len(text) > 0 {
-		code, length := e.matchSymbol(text)
-		buffer = append(buffer, code)
-		if code == escapeCode {
-			buffer = append(buffer, text[0])
-		}
-		text = text[length:]
+	length := len(buffer)
+	buffer = slices.Grow(buffer, 2*len(text))
+	for offset := 0; offset < len(text); {
+		word := binary.LittleEndian.Uint64(text[offset : offset+8])
+		// A match above maxMatch is longer than the rest of the text.
+		maxMatch := uint64(len(text)-offset)<<8 | 0xff
+		match, byteMatch := uint64(e.pairMatches[uint16(word)]), uint64(e.byteMatches[uint8(word)])
+		match ^= (match ^ byteMatch) & getSignMask(maxMatch-match)
+		match = e.mediumSlots[hashSymbol(word, mediumSymbolLength)].extendMatch(match, word, maxMatch)
+		match = e.longSlots[hashSymbol(word, longSymbolLength)].extendMatch(match, word, maxMatch)
+		binary.LittleEndian.PutUint16(buffer[length:length+2], uint16(word<<8|match&0xff))
+		length += int(match&0xff+1)>>8 + 1 // The literal counts only after escapeCode.
+		offset += int(match >> 8)
 	}
-	return buffer
+	return buffer[:length]
 }
+
+// extendMatch returns the match of s if word starts with its symbol, and otherwise shorter.
+func (s *symbolSlot) extendMatch(shorter, word, maxMatch uint64) uint64 {
+	_, isMatch := bits.Sub64(word&s.mask^s.word|(maxMatch-uint64(s.match))>>63, 1, 0)
+	return shorter ^ (shorter^uint64(s.match))&-isMatch
+}
+
+func getSignMask(value uint64) uint64 { return uint64(int64(value) >> 63) }
 
 // trainSymbols encodes samples repeatedly. After each round it keeps the symbols, and the concatenations
 // of adjacent symbols, that cover the most bytes.
 func trainSymbols(samples [][]byte) *symbolEncoder {
 	encoder, gains := &symbolEncoder{}, map[symbol]int{}
 	encoder.setSymbols(nil)
+	var codes []byte
 	for round := range trainingRoundCount {
 		clear(gains)
 		for _, text := range samples {
-			for previous := (symbol{}); len(text) > 0; text = text[previous.length:] {
-				current := symbol{uint64(text[0]), 1}
-				if code, length := encoder.matchSymbol(text); code != escapeCode {
-					current = symbol{encoder.words[code], length}
+			codes = encoder.appendEncoded(codes[:0], text)
+			for index, previous := 0, (symbol{}); index < len(codes); index++ {
+				current := symbol{encoder.words[codes[index]], int(encoder.lengths[codes[index]])}
+				if codes[index] == escapeCode {
+					index++
+					current = symbol{uint64(codes[index]), 1}
 				}
 				if current.length == 1 {
 					gains[current] += singleByteGain
@@ -158,7 +210,7 @@ func selectSymbols(gains map[symbol]int) (symbols []symbol) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(b.gain-a.gain, cmp.Compare(a.word, b.word), a.length-b.length)
 	})
-	for _, c := range candidates[:min(len(candidates), escapeCode)] {
+	for _, c := range candidates {
 		symbols = append(symbols, c.symbol)
 	}
 	return symbols

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -28,8 +30,10 @@ type textCompressor struct {
 
 // dictionaryBuilder extends one dictionary for all batches of a column, until it overflows.
 type dictionaryBuilder struct {
-	model         textModel
-	codesByText   map[string]uint8
+	model       textModel
+	codesByText map[string]uint8
+	// likelyCodes is indexed by a hash of the start of a text, and spares most lookups in codesByText.
+	likelyCodes   [1 << 12]uint8
 	textEncoding  int
 	hasOverflowed bool
 }
@@ -47,7 +51,12 @@ func (c *textCompressor) addModel(model *textModel) (textEncoding int) {
 
 // compressStream converts the texts of s with the first encoding that suits them, if any does.
 func (c *textCompressor) compressStream(column columnID, s *streamBuilder) {
-	if !c.applyDictionary(column, s) && !c.applyBlocks(s) {
+	s.texts.data = slices.Grow(s.texts.data, maxSymbolLength)
+	if c.applyDictionary(column, s) {
+		return
+	}
+	s.numberTextRuns()
+	if !c.applyBlocks(s) {
 		c.applySymbols(column, s)
 	}
 }
@@ -83,6 +92,12 @@ func (d *dictionaryBuilder) appendCodes(codes []uint8, texts *stringList) []uint
 	maxCount := min(maxDictionaryEntryCount, previousCount+texts.getCount()/4)
 	for index := range texts.getCount() {
 		text := texts.getString(index)
+		head := binary.LittleEndian.Uint64(text[:8]) & getMask(8*uint(len(text)))
+		likelyCode := &d.likelyCodes[(head+uint64(len(text)))*goldenRatio>>52]
+		if int(*likelyCode) < entries.getCount() && bytes.Equal(text, entries.getString(int(*likelyCode))) {
+			codes = append(codes, *likelyCode)
+			continue
+		}
 		code, found := d.codesByText[string(text)]
 		if !found {
 			if entries.getCount() >= maxCount || len(entries.data)+len(text) > maxDictionarySize {
@@ -95,6 +110,7 @@ func (d *dictionaryBuilder) appendCodes(codes []uint8, texts *stringList) []uint
 			d.codesByText[string(text)] = code
 			entries.addString(text)
 		}
+		*likelyCode = code
 		codes = append(codes, code)
 	}
 	return codes
@@ -125,7 +141,6 @@ func appendDecodedBlock(buffer, block []byte) (result []byte, isValid bool) {
 }
 
 func (c *textCompressor) applySymbols(column columnID, s *streamBuilder) {
-	s.texts.data = slices.Grow(s.texts.data, maxSymbolLength)
 	trained := c.trainedModels.getOrTrain(column, &s.texts)
 	if trained == nil || !trained.isUseful() {
 		return

@@ -23,8 +23,8 @@ const (
 	maxUsefulRatio = 0.9
 	// maxRatioDrift is the factor by which compression may worsen before a table is outdated.
 	maxRatioDrift = 1.15
-	// maxCachedModelCount bounds Models to 17 MiB.
-	maxCachedModelCount = 256
+	// maxCachedModelCount bounds Models to 23 MiB.
+	maxCachedModelCount = 128
 )
 
 // Models caches the symbol tables that writers train, so that the files of an index reuse them. The

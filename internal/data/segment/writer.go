@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"math/bits"
 	"math/rand/v2"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -97,6 +99,33 @@ func (w *Writer) Add(key, value []byte) error {
 	if size := len(key) + len(value); size > MaxEntrySize {
 		return fmt.Errorf("segment entry has %d bytes, expected at most %d", size, MaxEntrySize)
 	}
+	// Nearly every key shares its index ID with the previous one, and exceeds it within two words.
+	if w.batch.Len() == 0 || !isCloseSuccessor(w.batch.strings.getString(w.batch.strings.getCount()-2), key) {
+		if err := w.checkKey(key); err != nil {
+			return err
+		}
+	}
+	w.batch.Add(key, value)
+	if w.batch.Size() >= batchSize {
+		w.flushBatch(false)
+	}
+	return w.err
+}
+
+// isCloseSuccessor reports whether key first differs from previousKey after the index ID and within 16 bytes,
+// by a greater byte. It may miss such a key.
+func isCloseSuccessor(previousKey, key []byte) bool {
+	if cap(previousKey) < 16 || cap(key) < 16 {
+		return false
+	}
+	equalBits := bits.TrailingZeros64(binary.LittleEndian.Uint64(key[:8]) ^ binary.LittleEndian.Uint64(previousKey[:8]))
+	equalBits += bits.TrailingZeros64(binary.LittleEndian.Uint64(key[8:16])^binary.LittleEndian.Uint64(previousKey[8:16])) & -(equalBits >> 6)
+	offset := equalBits >> 3
+	return offset >= encoding.IndexIDLength && offset < min(len(key), len(previousKey)) && key[offset] > previousKey[offset]
+}
+
+// checkKey checks the order of the next key, and ends the batch if the key starts another index.
+func (w *Writer) checkKey(key []byte) error {
 	previousKey := w.footer.lastKey
 	if w.batch.Len() > 0 {
 		previousKey = w.batch.Key(w.batch.Len() - 1)
@@ -107,13 +136,6 @@ func (w *Writer) Add(key, value []byte) error {
 	}
 	if !bytes.Equal(getIndexPrefix(key), getIndexPrefix(previousKey)) {
 		w.flushBatch(true)
-	}
-	if w.err != nil {
-		return w.err
-	}
-	w.batch.Add(key, value)
-	if w.batch.Size() >= batchSize {
-		w.flushBatch(false)
 	}
 	return w.err
 }

@@ -49,6 +49,14 @@ func AppendPackedScalar(buffer []byte, value int64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buffer, byte(width)), uint64(value))[:end]
 }
 
+// GetPackedScalarLength returns the number of bytes that AppendPackedScalar appends.
+func GetPackedScalarLength(value int64) int {
+	if uint64(value) < packedShortBytes-packedSmallScalar {
+		return 1
+	}
+	return bits.Len64(uint64(value^value>>63))>>3 + 2
+}
+
 // ReadPacked decodes the packed value at data[offset:] and returns the offset after it, or a
 // negative offset if the value is truncated. The result points into data.
 func ReadPacked(data []byte, offset int) (value Datum, next int) {
