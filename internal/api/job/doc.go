@@ -6,8 +6,8 @@
 //  1. Sampling. A sample of the keys gives the bounds of the ranges, which meta spreads over the groups.
 //  2. Planning. The ranges of each group are packed into partitions that fit a store's sort memory.
 //     One replica of the group becomes the partition's store.
-//  3. Loading. The input is divided into parts. A Sender sorts a part's entries in large batches,
-//     and appends each partition's share to a file on its store. These runs have no replicas and are
+//  3. Loading. The input is divided into parts. A Sender collects a part's entries by partition,
+//     and appends each partition's blocks to a file on its store. These runs have no replicas and are
 //     not synced. Each attempt at a part has its own upload ID, and only a finished one counts.
 //  4. Sealing. The stores count the entries of the finished uploads. A part that has lost entries is
 //     sent again. Then meta records the uploads, and the entry count of every partition.

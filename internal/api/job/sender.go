@@ -2,177 +2,152 @@ package job
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sort"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 const (
-	// maxRequestBytes is the size at which the blocks for a store continue in another request.
+	// maxRequestBytes is the size at which the blocks for a store are sent.
 	maxRequestBytes = 1 << 20
 	// maxConcurrentStoreCount bounds the stores to which one sender has a request in flight.
 	maxConcurrentStoreCount = 16
+	// blockOverheadBytes is the memory of a bulkpb.Block without its data.
+	blockOverheadBytes = 96
 )
 
-// Sender is one upload: it sends entries, in any order, to the stores of their partitions. It sends
-// one batch while its caller fills the next.
+// Sender is one upload: it sends entries, in any order, to the stores of their partitions, in the background.
 type Sender struct {
-	buffer *sortedrun.Buffer
-	writer sortedrun.BlockWriter
+	partitioner *sortedrun.Partitioner
+	// finders is parallel to indexIDs.
+	indexIDs []uint32
+	finders  []*rangemap.Finder
 
 	ctx          context.Context
-	cancel       context.CancelFunc
+	cancel       context.CancelCauseFunc
 	node         *transport.Node
 	plan         *Plan
 	part         *bulkpb.Part
 	lastSequence uint32
-	sending      errgroup.Group
+
+	// queues is parallel to the plan's store addresses. A queue is sent once it has requestBytes.
+	queues       []storeQueue
+	requestBytes int
+	// window limits the requests that have left their queues to windowBytes.
+	window      *semaphore.Weighted
+	windowBytes int
+	storeSlots  chan struct{}
+	sending     sync.WaitGroup
+}
+
+type storeQueue struct {
+	blocks    []*bulkpb.Block
+	sizeBytes int
+	// lastDone is closed when the store has answered all earlier requests. It is nil before the first.
+	lastDone chan struct{}
 }
 
 // GetBatchBytes returns the buffer size with which a Sender's requests and blocks are large enough to be
 // efficient. It works with any size.
 func (p *Plan) GetBatchBytes() int {
-	const bytesPerStore, bytesPerPartition, maxBytes = 3 << 20, 64 << 10, 256 << 20
-	return min(max(len(p.StoreAddresses)*bytesPerStore, len(p.Partitions)*bytesPerPartition), maxBytes)
+	const bytesPerPartition, minBytes, maxBytes = 32 << 10, 8 << 20, 192 << 20
+	return min(max(len(p.Partitions)*bytesPerPartition, minBytes), maxBytes)
 }
 
-// NewSender returns a sender that collects its batches in buffer, and needs about half as much memory
-// again for a compressed batch. The caller must close it.
+// NewSender returns a sender that collects its blocks in buffer, and needs half as much memory again
+// for requests. The caller must close it.
 func NewSender(ctx context.Context, node *transport.Node, plan *Plan, buffer *sortedrun.Buffer) *Sender {
-	buffer.Clear()
-	s := &Sender{buffer: buffer, node: node, plan: plan, part: &bulkpb.Part{UploadId: rand.Uint64()}}
-	s.ctx, s.cancel = context.WithCancel(ctx)
+	batchBytes := min(plan.GetBatchBytes(), buffer.GetLimitBytes())
+	s := &Sender{
+		node: node, plan: plan, part: &bulkpb.Part{UploadId: rand.Uint64()}, indexIDs: plan.Ranges.ListIndexIDs(),
+		queues: make([]storeQueue, len(plan.StoreAddresses)), requestBytes: min(batchBytes/4/len(plan.StoreAddresses), maxRequestBytes),
+		windowBytes: batchBytes / 4, storeSlots: make(chan struct{}, maxConcurrentStoreCount),
+	}
+	s.window = semaphore.NewWeighted(int64(s.windowBytes))
+	s.partitioner = sortedrun.NewPartitioner(buffer, batchBytes, len(plan.Partitions), s.queueBlock)
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	for _, indexID := range s.indexIDs {
+		s.finders = append(s.finders, plan.Ranges.GetIndex(indexID).NewFinder())
+	}
 	return s
 }
 
 // Add copies an entry. line is that of sortedrun.Entry.
-func (s *Sender) Add(key, value []byte, line uint32) { s.buffer.Add(key, value, line) }
-
-// FlushIfFull must follow every few calls of Add.
-func (s *Sender) FlushIfFull() error {
-	if !s.buffer.IsFull() {
-		return nil
+func (s *Sender) Add(key, value []byte, line uint32) error {
+	position := slices.Index(s.indexIDs, rangemap.GetIndexID(key))
+	if position < 0 {
+		return fmt.Errorf("index %d is not in job %d", rangemap.GetIndexID(key), s.plan.JobID)
 	}
-	return s.flush()
+	return s.partitioner.Add(int(s.finders[position].FindGroup(key))-1, key, value, line)
 }
 
 // Finish returns the upload's ID and entry count, once the stores have all its entries.
 func (s *Sender) Finish() (*bulkpb.Part, error) {
-	if err := s.flush(); err != nil {
+	if err := s.partitioner.Flush(); err != nil {
 		return nil, err
 	}
-	return s.part, s.sending.Wait()
+	// In a fixed order, all senders would load the same store at once.
+	for _, storeIndex := range rand.Perm(len(s.queues)) {
+		if err := s.sendQueue(storeIndex); err != nil {
+			return nil, err
+		}
+	}
+	s.sending.Wait()
+	return s.part, context.Cause(s.ctx)
 }
 
 // Close abandons what has not been sent.
 func (s *Sender) Close() {
-	s.cancel()
-	_ = s.sending.Wait()
+	s.cancel(nil)
+	s.sending.Wait()
 }
 
-func (s *Sender) flush() error {
-	s.buffer.Sort()
-	// A store must receive an upload's blocks in order.
-	if err := s.sending.Wait(); err != nil {
-		return err
-	}
-	storeBlocks, err := s.encodeBlocks()
-	if err != nil {
-		return err
-	}
-	s.part.EntryCount += uint64(s.buffer.Len())
-	s.buffer.Clear()
-	s.sending.Go(func() error {
-		group, ctx := errgroup.WithContext(s.ctx)
-		group.SetLimit(maxConcurrentStoreCount)
-		// In a fixed order, all senders would load the same store at once.
-		for _, storeIndex := range rand.Perm(len(storeBlocks)) {
-			group.Go(func() error { return s.sendBlocks(ctx, s.plan.StoreAddresses[storeIndex], storeBlocks[storeIndex]) })
-		}
-		return group.Wait()
-	})
-	return nil
-}
-
-// encodeBlocks cuts the sorted buffer at the bounds of the ranges, and returns the blocks by store index.
-func (s *Sender) encodeBlocks() ([][]*bulkpb.Block, error) {
-	intervals, err := s.divideBuffer()
-	if err != nil {
-		return nil, err
-	}
-	storeBlocks := make([][]*bulkpb.Block, len(s.plan.StoreAddresses))
-	for i, current := range intervals {
-		blocks := &storeBlocks[s.plan.Partitions[current.partitionNumber-1].StoreIndex]
-		for entry := range s.buffer.All(current.start, current.end) {
-			if s.writer.IsFull() {
-				*blocks = append(*blocks, s.finishBlock(current.partitionNumber))
-			}
-			s.writer.Add(entry)
-		}
-		if i == len(intervals)-1 || intervals[i+1].partitionNumber != current.partitionNumber {
-			*blocks = append(*blocks, s.finishBlock(current.partitionNumber))
-		}
-	}
-	return storeBlocks, nil
-}
-
-// interval is the part of the sorted buffer that lies in one range.
-type interval struct {
-	partitionNumber uint32
-	start, end      int
-}
-
-// divideBuffer returns the intervals by partition, and within a partition in key order.
-func (s *Sender) divideBuffer() (intervals []interval, err error) {
-	for start := 0; start < s.buffer.Len(); {
-		key := s.buffer.GetKey(start)
-		current, found := s.plan.Ranges.Find(key)
-		if !found {
-			return nil, fmt.Errorf("key %x is in no index of job %d", key, s.plan.JobID)
-		}
-		// An exponential search suits both a few entries per range and millions.
-		isAfter := func(offset int) bool { return bytes.Compare(s.buffer.GetKey(start+offset), current.End) >= 0 }
-		limit := 1
-		for start+limit < s.buffer.Len() && !isAfter(limit) {
-			limit *= 2
-		}
-		end := start + sort.Search(min(limit, s.buffer.Len()-start), isAfter)
-		intervals = append(intervals, interval{current.GroupID, start, end})
-		start = end
-	}
-	slices.SortFunc(intervals, func(a, b interval) int {
-		return cmp.Or(cmp.Compare(a.partitionNumber, b.partitionNumber), a.start-b.start)
-	})
-	return intervals, nil
-}
-
-func (s *Sender) finishBlock(partitionNumber uint32) *bulkpb.Block {
+func (s *Sender) queueBlock(partitionIndex, entryCount int, data []byte) error {
+	storeIndex := int(s.plan.Partitions[partitionIndex].StoreIndex)
+	queue := &s.queues[storeIndex]
 	s.lastSequence++
-	block := &bulkpb.Block{PartitionNumber: partitionNumber, Sequence: s.lastSequence, EntryCount: uint32(s.writer.Len())}
-	block.Data = s.writer.Finish()
-	return block
+	s.part.EntryCount += uint64(entryCount)
+	queue.blocks = append(queue.blocks, &bulkpb.Block{
+		PartitionNumber: uint32(partitionIndex + 1), Sequence: s.lastSequence, EntryCount: uint32(entryCount), Data: bytes.Clone(data),
+	})
+	queue.sizeBytes += len(data) + blockOverheadBytes
+	if queue.sizeBytes < s.requestBytes {
+		return nil
+	}
+	return s.sendQueue(storeIndex)
 }
 
-func (s *Sender) sendBlocks(ctx context.Context, address string, blocks []*bulkpb.Block) error {
-	for len(blocks) > 0 {
-		count := 0
-		for byteCount := 0; count < len(blocks) && byteCount < maxRequestBytes; count++ {
-			byteCount += len(blocks[count].Data)
-		}
-		request := &bulkpb.AppendRunsRequest{JobId: s.plan.JobID, UploadId: s.part.UploadId, Blocks: blocks[:count]}
-		if err := CallStore(ctx, s.node, address, bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{}); err != nil {
-			return err
-		}
-		blocks = blocks[count:]
+// sendQueue starts a request with the queued blocks of a store, once the window has space for it.
+func (s *Sender) sendQueue(storeIndex int) error {
+	queue := s.queues[storeIndex]
+	weight := int64(min(queue.sizeBytes, s.windowBytes))
+	if len(queue.blocks) == 0 || s.window.Acquire(s.ctx, weight) != nil {
+		return context.Cause(s.ctx)
 	}
+	done := make(chan struct{})
+	s.queues[storeIndex] = storeQueue{lastDone: done}
+	request := &bulkpb.AppendRunsRequest{JobId: s.plan.JobID, UploadId: s.part.UploadId, Blocks: queue.blocks}
+	s.sending.Go(func() {
+		defer close(done)
+		defer s.window.Release(weight)
+		// A store must receive an upload's blocks in order.
+		if queue.lastDone != nil {
+			<-queue.lastDone
+		}
+		s.storeSlots <- struct{}{}
+		defer func() { <-s.storeSlots }()
+		if err := CallStore(s.ctx, s.node, s.plan.StoreAddresses[storeIndex], bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{}); err != nil {
+			s.cancel(err)
+		}
+	})
 	return nil
 }

@@ -19,7 +19,7 @@ func MapMemory(size int) ([]byte, error) {
 	memory, err := MapSparseMemory(size)
 	// The first touch of a huge page can take 10 ms on a virtual machine, which would stall an only core.
 	if err == nil && size >= minHugePageMappingBytes && runtime.NumCPU() > 1 {
-		requestHugePages(memory)
+		RequestHugePages(memory)
 	}
 	return memory, err
 }

@@ -2,5 +2,5 @@ package machine
 
 import "golang.org/x/sys/unix"
 
-// requestHugePages has no effect on a kernel without transparent huge pages.
-func requestHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+// RequestHugePages has no effect on a kernel without transparent huge pages.
+func RequestHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

@@ -2,4 +2,5 @@
 
 package machine
 
-func requestHugePages([]byte) {}
+// RequestHugePages has no effect on this system.
+func RequestHugePages([]byte) {}

@@ -20,7 +20,11 @@ const (
 // ComputeBucket returns the bucket of key, which has a whole first column and no header. It hashes the
 // column's key encoding, which is the same for all values that compare equal.
 func ComputeBucket(key []byte, bucketCount int) int {
-	bucket, _ := bits.Mul64(xxhash.Sum64(key[IndexIDLength:GetPrefixLength(key)]), uint64(bucketCount))
+	return hashColumn(key[IndexIDLength:GetPrefixLength(key)], bucketCount)
+}
+
+func hashColumn(column []byte, bucketCount int) int {
+	bucket, _ := bits.Mul64(xxhash.Sum64(column), uint64(bucketCount))
 	return int(bucket)
 }
 

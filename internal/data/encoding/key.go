@@ -64,9 +64,12 @@ type KeyColumn struct {
 }
 
 // isLossy reports whether values that compare equal can differ, so that the key cannot restore them.
-func (c KeyColumn) isLossy() bool {
+func (c *KeyColumn) isLossy() bool {
 	return c.Type.IsArray || c.Type.IsFloat() || c.Type.Kind == types.KindNumeric || c.Type.Kind == types.KindInterval || c.Type.Kind == types.KindJSONB
 }
+
+// isAscendingInteger reports whether appendInteger encodes the scalars of c.
+func (c *KeyColumn) isAscendingInteger() bool { return !c.IsDescending && !c.Type.IsFloat() }
 
 // Append appends the encoding of value, which may be NULL. Equal values have equal encodings, for
 // every type, so it also serves for grouping and sorting.

@@ -46,44 +46,71 @@ func (l *IndexLayout) HasColumn(column int) bool {
 func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, isUnique bool) {
 	start := len(key)
 	key, isUnique = AppendIndexID(key, l.IndexID), l.IsUnique
-	for _, column := range l.KeyColumns {
-		key = column.Append(key, row[column.Column])
-		isUnique = isUnique && !row[column.Column].IsNull()
+	if l.BucketCount > 0 {
+		key = append(key, tagBucket, 0)
 	}
-	if !isUnique {
-		for _, column := range l.SuffixColumns {
-			key = column.Append(key, row[column.Column])
+	firstColumnStart := len(key)
+	for index := range l.KeyColumns {
+		column := &l.KeyColumns[index]
+		value := &row[column.Column]
+		if value.IsScalar() && column.isAscendingInteger() {
+			key = appendInteger(key, value.Int())
+		} else {
+			key = column.Append(key, *value)
+			isUnique = isUnique && !value.IsNull()
+		}
+		if index == 0 && l.BucketCount > 0 {
+			key[start+IndexIDLength+1] = byte(hashColumn(key[firstColumnStart:], l.BucketCount))
 		}
 	}
-	return InsertBucket(key, start, l.BucketCount), isUnique
+	for index := 0; !isUnique && index < len(l.SuffixColumns); index++ {
+		key = l.SuffixColumns[index].Append(key, row[l.SuffixColumns[index].Column])
+	}
+	return key, isUnique
 }
 
 // visitValueFields calls visit for the fields of a value in order: the key and suffix columns that
 // the key may not restore, then the stored columns.
 func (l *IndexLayout) visitValueFields(visit func(column int, missing types.Datum)) {
-	for _, column := range l.KeyColumns {
-		if column.isLossy() {
-			visit(column.Column, types.Null)
-		}
-	}
-	for _, column := range l.SuffixColumns {
-		if l.IsUnique || column.isLossy() {
-			visit(column.Column, types.Null)
-		}
+	for _, column := range l.appendRepeatedColumns(nil) {
+		visit(column, types.Null)
 	}
 	for index := range l.StoredColumns {
 		visit(l.StoredColumns[index].Column, l.StoredColumns[index].Missing)
 	}
 }
 
+// appendRepeatedColumns appends the positions of the key and suffix columns that are also in the value.
+func (l *IndexLayout) appendRepeatedColumns(positions []int) []int {
+	for index := range l.KeyColumns {
+		if column := &l.KeyColumns[index]; column.isLossy() {
+			positions = append(positions, column.Column)
+		}
+	}
+	for index := range l.SuffixColumns {
+		if column := &l.SuffixColumns[index]; l.IsUnique || column.isLossy() {
+			positions = append(positions, column.Column)
+		}
+	}
+	return positions
+}
+
 // AppendValue appends the value of the entry for a table row. It may be empty.
 func (l *IndexLayout) AppendValue(value []byte, row []types.Datum) []byte {
-	start := len(value)
-	l.visitValueFields(func(column int, _ types.Datum) {
-		if len(value) == start {
-			value = append(value, valueVersion)
-		}
+	repeatedColumns := l.appendRepeatedColumns(make([]int, 0, 4))
+	if len(repeatedColumns)+len(l.StoredColumns) == 0 {
+		return value
+	}
+	value = append(value, valueVersion)
+	for _, column := range repeatedColumns {
 		value = row[column].AppendPacked(value)
-	})
+	}
+	for index := range l.StoredColumns {
+		if field := &row[l.StoredColumns[index].Column]; field.IsScalar() {
+			value = types.AppendPackedScalar(value, field.Int())
+		} else {
+			value = field.AppendPacked(value)
+		}
+	}
 	return value
 }

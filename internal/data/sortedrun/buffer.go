@@ -1,13 +1,11 @@
-// Package sortedrun sorts index entries with bounded memory, and encodes sorted entries as compressed blocks.
-//
-// A bulk job uses it at both ends of its shuffle. A sender fills a Buffer, sorts it, and cuts it into one
-// block per partition. A store passes the blocks of a partition to a Sorter, which yields them in key order.
+// Package sortedrun has both ends of a bulk job's shuffle, each with bounded memory. A sender's Partitioner
+// collects entries into compact blocks, by partition. A store passes the blocks of one partition to a
+// Sorter, which yields their entries in key order.
 package sortedrun
 
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 	"unsafe"
 
@@ -19,58 +17,83 @@ const (
 	recordHeaderBytes = 6
 	// itemBytes covers an item and its copy during a sort.
 	itemBytes = 32
-	// EntryOverheadBytes is the memory that an entry takes in a Buffer, besides its key and value.
+	// EntryOverheadBytes is the memory that an entry takes in a Sorter, besides its key and value.
 	EntryOverheadBytes = recordHeaderBytes + itemBytes
-
-	// The records of chunkItemCount items fit the first-level cache.
-	chunkItemCount = 128
-	pauseItemCount = 1024
+	// slackBytes follow the limit of a Buffer, for the last entry or block. Only touched pages take memory.
+	slackBytes = 8 << 20
 )
 
-// Entry is an index entry.
+// Entry is an index entry. Its key is shorter than 64 KiB, and its value than 7 MiB.
 type Entry struct {
 	Key, Value []byte
 	// Line identifies the input row in the error about a duplicate key. It is 0 if the key need not be checked.
 	Line uint32
+	// IsDuplicate is set by a Sorter if the previous entry has the same key.
+	IsDuplicate bool
 }
 
 // item is what a sort moves.
 type item struct {
-	// prefix is the part of the key that the sort currently compares.
+	// prefix is the part of the key that the sort currently compares, or duplicatePrefix.
 	prefix       uint64
 	offset, line uint32
 }
 
-// Buffer holds entries outside the Go heap, where they cause neither collections nor copies as they grow.
+// recordList holds decoded entries.
+type recordList struct {
+	records      []byte
+	items        []item
+	decompressed []byte
+}
+
+func (l *recordList) clear() { l.records, l.items = l.records[:0], l.items[:0] }
+
+func (l *recordList) getSizeBytes() int { return len(l.records) + itemBytes*len(l.items) }
+
+func (l *recordList) loadEntry(current *item, entry *Entry) {
+	keyStart := current.offset + recordHeaderBytes
+	header := binary.LittleEndian.Uint64(l.records[current.offset : current.offset+8])
+	keyEnd := keyStart + uint32(uint16(header))
+	entry.Key = l.records[keyStart:keyEnd]
+	entry.Value = l.records[keyEnd : keyEnd+uint32(header>>16)]
+	entry.Line = current.line
+	entry.IsDuplicate = current.prefix == duplicatePrefix
+}
+
+func (l *recordList) getKey(offset uint32) []byte {
+	keyStart := offset + recordHeaderBytes
+	return l.records[keyStart : keyStart+uint32(binary.LittleEndian.Uint16(l.records[offset:keyStart]))]
+}
+
+// Buffer is the memory of one Sorter or Partitioner at a time. It is outside the Go heap, where it causes
+// neither collections nor copies as it fills.
 type Buffer struct {
-	// Pause, unless nil, is called after every thousand steps of Sort and All, so that higher-priority work can run.
+	// Pause, unless nil, is called after every thousand steps of a sort, so that higher-priority work can run.
 	Pause func()
 
-	limitBytes     int
-	mapping        []byte
-	records        []byte
-	items, scratch []item
-	// workCount is the number of items visited since the last pause.
-	workCount int
-	// prefetched keeps the compiler from dropping the loads of a prefetch.
-	prefetched byte
+	limitBytes int
+	mapping    []byte
+	recordList
 }
 
 // NewBuffer returns a buffer that is full at limitBytes, which is at most 1 GiB. The caller must close it.
 func NewBuffer(limitBytes int) (*Buffer, error) {
-	// Only touched pages take memory. If the last row overshoots the limit by more than the slack, it moves to the heap.
-	const slackBytes = 8 << 20
+	// The items come first. The rest has the records, followed by the copy of the items during a sort.
 	itemCount := (limitBytes + slackBytes) / itemBytes
-	mapping, err := machine.MapMemory(itemCount*itemBytes + limitBytes + slackBytes)
+	recordsStart := itemCount * int(unsafe.Sizeof(item{}))
+	mapping, err := machine.MapMemory(recordsStart + limitBytes + slackBytes)
 	if err != nil {
 		return nil, fmt.Errorf("allocate a sort buffer of %d bytes: %w", limitBytes, err)
 	}
-	items := unsafe.Slice((*item)(unsafe.Pointer(&mapping[0])), 2*itemCount)
-	return &Buffer{
-		limitBytes: limitBytes, mapping: mapping, records: mapping[itemCount*itemBytes:][:0],
-		items: items[:0:itemCount], scratch: items[itemCount:],
-	}, nil
+	items := unsafe.Slice((*item)(unsafe.Pointer(&mapping[0])), itemCount)
+	return &Buffer{limitBytes: limitBytes, mapping: mapping, recordList: recordList{records: mapping[recordsStart:][:0], items: items[:0]}}, nil
 }
+
+// GetLimitBytes returns the size at which b is full.
+func (b *Buffer) GetLimitBytes() int { return b.limitBytes }
+
+// UseHugePages asks for huge pages also on a machine with one core, where their first touch stalls queries.
+func (b *Buffer) UseHugePages() { machine.RequestHugePages(b.mapping) }
 
 // Close frees the memory.
 func (b *Buffer) Close() {
@@ -79,86 +102,10 @@ func (b *Buffer) Close() {
 	*b = Buffer{}
 }
 
-// Clear empties b.
-func (b *Buffer) Clear() { b.records, b.items = b.records[:0], b.items[:0] }
-
-// Len returns the number of entries.
-func (b *Buffer) Len() int { return len(b.items) }
-
-func (b *Buffer) getSizeBytes() int { return len(b.records) + itemBytes*len(b.items) }
-
-// IsFull reports whether b has reached its limit.
-func (b *Buffer) IsFull() bool { return b.getSizeBytes() >= b.limitBytes }
-
-// Add copies an entry, whose key is shorter than 64 KiB.
-func (b *Buffer) Add(key, value []byte, line uint32) {
-	offset := len(b.records)
-	end := offset + recordHeaderBytes + len(key) + len(value)
-	// The sort reads whole words, which may end after a key.
-	b.records = slices.Grow(b.records, end+wordBytes-offset)[:end]
-	record := b.records[offset:]
-	binary.LittleEndian.PutUint16(record, uint16(len(key)))
-	binary.LittleEndian.PutUint32(record[2:], uint32(len(value)))
-	copy(record[recordHeaderBytes:], key)
-	copy(record[recordHeaderBytes+len(key):], value)
-	b.items = append(b.items, item{offset: uint32(offset), line: line})
-}
-
-// All yields the entries from index start up to end.
-func (b *Buffer) All(start, end int) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
-		for chunk := range b.iterateChunks(b.items[start:end]) {
-			b.prefetch(chunk)
-			for _, current := range chunk {
-				if !yield(b.getEntry(current)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// iterateChunks divides a pass over items into chunks, between which it may pause.
-func (b *Buffer) iterateChunks(items []item) iter.Seq[[]item] {
-	return func(yield func([]item) bool) {
-		for start := 0; start < len(items); start += chunkItemCount {
-			chunk := items[start:min(start+chunkItemCount, len(items))]
-			b.recordWork(len(chunk))
-			if !yield(chunk) {
-				return
-			}
-		}
-	}
-}
-
-func (b *Buffer) recordWork(itemCount int) {
-	b.workCount += itemCount
-	if b.workCount >= pauseItemCount && b.Pause != nil {
-		b.workCount = 0
-		b.Pause()
-	}
-}
-
-// prefetch touches the records of a chunk, which are scattered once they are sorted, so that their cache misses overlap.
-func (b *Buffer) prefetch(chunk []item) {
-	const cacheLineBytes = 64
-	var sum byte
-	for _, current := range chunk {
-		sum += b.records[current.offset] + b.records[min(int(current.offset)+cacheLineBytes, len(b.records)-1)]
-	}
-	b.prefetched = sum
-}
-
-// GetKey returns the key at index.
-func (b *Buffer) GetKey(index int) []byte { return b.getKey(b.items[index].offset) }
-
-func (b *Buffer) getEntry(current item) Entry {
-	record := b.records[current.offset:]
-	keyEnd := recordHeaderBytes + int(binary.LittleEndian.Uint16(record))
-	return Entry{record[recordHeaderBytes:keyEnd], record[keyEnd : keyEnd+int(binary.LittleEndian.Uint32(record[2:]))], current.line}
-}
-
-func (b *Buffer) getKey(offset uint32) []byte {
-	record := b.records[offset:]
-	return record[recordHeaderBytes : recordHeaderBytes+int(binary.LittleEndian.Uint16(record))]
+// getScratch returns memory for a copy of the items.
+func (b *Buffer) getScratch() []item {
+	const alignment = int(unsafe.Sizeof(item{}))
+	start := (len(b.records)/alignment + 1) * alignment
+	b.records = slices.Grow(b.records, (len(b.items)+2)*alignment)
+	return unsafe.Slice((*item)(unsafe.Pointer(&b.records[:start+1][start])), len(b.items))
 }

@@ -1,10 +1,10 @@
 package sortedrun
 
 import (
-	"bytes"
 	"encoding/binary"
+	"iter"
+	"math"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -15,54 +15,144 @@ const (
 	// maxDigitBits keeps the counters of a radix pass in the first-level cache.
 	maxDigitBits          = 10
 	maxInsertionSortCount = 24
+	// duplicatePrefix marks a sorted item whose key equals that of its predecessor.
+	duplicatePrefix = math.MaxUint64
+
+	// The records of chunkItemCount items fit the first-level cache.
+	chunkItemCount = 128
+	pauseItemCount = 1024
 )
 
-// Sort orders the entries by key. Entries with equal keys keep their order.
+// sortPass visits the entries of a buffer in key order. Entries with equal keys keep their order.
 //
 // It is a radix sort from the most significant bit, on seven bytes of each key at a time. So it reads
-// a key about twice, where a comparison sort would take a cache miss in each of 20 comparisons.
-func (b *Buffer) Sort() {
+// a key about twice, where a comparison sort would take a cache miss in each of 20 comparisons. It visits
+// entries as soon as their order is final, while the second read still has them in the cache.
+type sortPass struct {
+	*Buffer
+	visit func(*Entry) error
+	// err is the first error of visit.
+	err     error
+	entry   Entry
+	scratch []item
+	// visitedCount items have been visited, and workCount processed since the last pause.
+	visitedCount, workCount int
+	// prefetched keeps the compiler from dropping the loads of a prefetch.
+	prefetched byte
+}
+
+func (b *Buffer) visitSorted(visit func(*Entry) error) error {
+	s := &sortPass{Buffer: b, visit: visit, scratch: b.getScratch()}
 	if len(b.items) > 1 {
-		b.scratch = slices.Grow(b.scratch[:0], len(b.items))[:len(b.items)]
-		b.sortByKey(b.items, 0)
+		s.sortByKey(0, len(b.items), 0)
+	}
+	s.visitUpTo(len(b.items))
+	return s.err
+}
+
+func (s *sortPass) visitUpTo(end int) {
+	for chunk := range s.iterateChunks(s.items[s.visitedCount:end]) {
+		s.prefetch(chunk)
+		for i := 0; i < len(chunk) && s.err == nil; i++ {
+			s.loadEntry(&chunk[i], &s.entry)
+			if err := s.visit(&s.entry); err != nil {
+				s.err = err
+			}
+		}
+	}
+	s.visitedCount = end
+}
+
+// iterateChunks divides a pass over items into chunks, between which it may pause.
+func (s *sortPass) iterateChunks(items []item) iter.Seq[[]item] {
+	return func(yield func([]item) bool) {
+		for start := 0; start < len(items); start += chunkItemCount {
+			chunk := items[start:min(start+chunkItemCount, len(items))]
+			s.recordWork(len(chunk))
+			if !yield(chunk) {
+				return
+			}
+		}
 	}
 }
 
-// sortByKey sorts items whose keys are equal before depth.
-func (b *Buffer) sortByKey(items []item, depth int) {
-	common := b.getKey(items[0].offset)[depth:]
+func (s *sortPass) recordWork(itemCount int) {
+	s.workCount += itemCount
+	if s.workCount >= pauseItemCount && s.Pause != nil {
+		s.workCount = 0
+		s.Pause()
+	}
+}
+
+// prefetch touches the records of a chunk, which are scattered once they are sorted, so that their cache misses overlap.
+func (s *sortPass) prefetch(chunk []item) {
+	const cacheLineBytes = 64
+	records := s.records
+	meanBytes := len(records) / len(s.items)
+	secondOffset, thirdOffset := min(meanBytes, cacheLineBytes), min(meanBytes, 2*cacheLineBytes)
+	var sum byte
+	for i := range chunk {
+		offset := min(int(chunk[i].offset), len(records)-thirdOffset)
+		sum += records[offset] + records[offset+secondOffset-1] + records[offset+thirdOffset-1]
+	}
+	s.prefetched = sum
+}
+
+// sortByKey sorts the items from start up to end, whose keys are equal before depth.
+func (s *sortPass) sortByKey(start, end, depth int) {
+	items := s.items[start:end]
+	common := s.getKey(items[0].offset)[depth:]
 	// A guess from a few keys saves a pass over all of them. It is corrected if it was too long.
 	for _, index := range [...]int{len(items) / 3, len(items) / 2, len(items) - 1} {
-		common = common[:countCommonBytes(common, b.getKey(items[index].offset)[depth:])]
+		common = common[:countCommonBytes(common, s.getKey(items[index].offset)[depth:])]
 	}
-	if commonLength := b.loadPrefixes(items, depth, common); commonLength < len(common) {
+	if commonLength := s.loadPrefixes(items, depth, common); commonLength < len(common) {
 		common = common[:commonLength]
-		b.loadPrefixes(items, depth, common)
+		s.loadPrefixes(items, depth, common)
 	}
 	depth += len(common)
-	b.sortByPrefix(items)
-	for len(items) > 1 {
-		count := countLeadingEquals(items, 0)
-		if count > 1 && byte(items[0].prefix) == wordBytes {
-			b.sortByKey(items[:count], depth+prefixKeyBytes)
+	s.sortByPrefix(items)
+	for i := 1; i < len(items) && s.err == nil; i++ {
+		if items[i].prefix != items[i-1].prefix {
+			continue
 		}
-		items = items[count:]
+		equalStart := i - 1
+		i = equalStart + countLeadingEquals(items[equalStart:], 0)
+		if byte(items[equalStart].prefix) < wordBytes {
+			markDuplicates(items[equalStart+1 : i])
+			continue
+		}
+		s.sortByKey(start+equalStart, start+i, depth+prefixKeyBytes)
+		if start+i-s.visitedCount >= chunkItemCount {
+			s.visitUpTo(start + i)
+		}
+	}
+}
+
+func markDuplicates(items []item) {
+	for i := range items {
+		items[i].prefix = duplicatePrefix
 	}
 }
 
 // loadPrefixes sets each prefix to the bytes that follow common, which starts at depth. It returns the
 // length of the part of common that all keys have. Unless that is all of it, the prefixes are invalid.
-func (b *Buffer) loadPrefixes(items []item, depth int, common []byte) int {
-	for chunk := range b.iterateChunks(items) {
-		b.prefetch(chunk)
+func (s *sortPass) loadPrefixes(items []item, depth int, common []byte) int {
+	commonWord := binary.LittleEndian.Uint64(common[:wordBytes])
+	for chunk := range s.iterateChunks(items) {
+		if depth > 0 {
+			s.prefetch(chunk)
+		}
 		for i := range chunk {
-			rest := b.getKey(chunk[i].offset)[depth:]
-			if !bytes.HasPrefix(rest, common) {
+			rest := s.getKey(chunk[i].offset)[depth:]
+			equalBits := bits.TrailingZeros64(binary.LittleEndian.Uint64(rest[:wordBytes]) ^ commonWord)
+			if min(equalBits>>3, len(rest)) < len(common) {
 				common = common[:countCommonBytes(common, rest)]
 			}
-			rest = rest[len(common):]
-			paddingMask := ^uint64(0) >> (8 * min(len(rest), prefixKeyBytes))
-			chunk[i].prefix = binary.BigEndian.Uint64(rest[:wordBytes])&^paddingMask | uint64(min(len(rest), wordBytes))
+			restLength := len(rest) - len(common)
+			paddingMask := ^uint64(0) >> (8 * min(restLength, prefixKeyBytes) & 63)
+			word := binary.BigEndian.Uint64(rest[len(common) : len(common)+wordBytes])
+			chunk[i].prefix = word&^paddingMask | uint64(min(restLength, wordBytes))
 		}
 	}
 	return len(common)
@@ -77,65 +167,69 @@ func countLeadingEquals(items []item, ignoredBits int) int {
 	return count
 }
 
-func (b *Buffer) sortByPrefix(items []item) {
-	b.recordWork(len(items))
-	if len(items) <= maxInsertionSortCount {
-		sortByInsertion(items)
-		return
-	}
+func (s *sortPass) sortByPrefix(items []item) { s.sortInto(items, items, s.scratch[:len(items)]) }
+
+// sortInto sorts source by prefix into result. spare is as long, and result is one of the two.
+func (s *sortPass) sortInto(result, source, spare []item) {
+	s.recordWork(len(source))
 	var differingBits, hasInversion uint64
-	for i := 1; i < len(items); i++ {
-		_, borrow := bits.Sub64(items[i].prefix, items[i-1].prefix, 0)
-		hasInversion |= borrow
-		differingBits |= items[i].prefix ^ items[i-1].prefix
+	if len(source) > maxInsertionSortCount {
+		previous := source[0].prefix
+		for i := range source {
+			_, borrow := bits.Sub64(source[i].prefix, previous, 0)
+			hasInversion |= borrow
+			differingBits |= source[i].prefix ^ previous
+			previous = source[i].prefix
+		}
 	}
 	if hasInversion == 0 {
+		sortByInsertion(result, source)
 		return
 	}
-	digitBits := min(bits.Len(uint(len(items))), maxDigitBits)
-	shift := max(bits.Len64(differingBits)-digitBits, 0)
-	b.sortByDigit(items, shift, digitBits)
-	for shift > 0 && len(items) > 1 {
-		count := countLeadingEquals(items, shift)
-		if count > 1 {
-			b.sortByPrefix(items[:count])
+	digitBits := min(bits.Len(uint(len(source))), maxDigitBits)
+	var ends [1 << maxDigitBits]uint32
+	s.distribute(spare, source, &ends, max(bits.Len64(differingBits)-digitBits, 0), digitBits)
+	// One insertion sort covers all small buckets between two large ones.
+	var smallStart, start uint32
+	for _, end := range ends[:1<<digitBits] {
+		if end-start > maxInsertionSortCount {
+			sortByInsertion(result[smallStart:start], spare[smallStart:start])
+			s.sortInto(result[start:end], spare[start:end], source[start:end])
+			smallStart = end
 		}
-		items = items[count:]
+		start = end
 	}
+	sortByInsertion(result[smallStart:], spare[smallStart:])
 }
 
-func (b *Buffer) sortByDigit(items []item, shift, digitBits int) {
-	var counters [1 << maxDigitBits]uint32
+// distribute orders source by one digit into destination, and sets the end of each digit's bucket.
+func (s *sortPass) distribute(destination, source []item, ends *[1 << maxDigitBits]uint32, shift, digitBits int) {
 	shift &= 63
-	mask := uint64(1<<digitBits-1) % uint64(len(counters))
-	for _, current := range items {
-		counters[current.prefix>>shift&mask]++
+	mask := uint64(1<<digitBits-1) % uint64(len(ends))
+	for i := range source {
+		ends[source[i].prefix>>shift&mask]++
 	}
 	var start uint32
-	for digit, count := range counters[:mask+1] {
-		counters[digit] = start
+	for digit, count := range ends[:mask+1] {
+		ends[digit] = start
 		start += count
 	}
-	scratch := b.scratch
-	for chunk := range b.iterateChunks(items) {
+	for chunk := range s.iterateChunks(source) {
 		for _, current := range chunk {
-			next := &counters[current.prefix>>shift&mask]
-			scratch[*next] = current
+			next := &ends[current.prefix>>shift&mask]
+			destination[*next] = current
 			*next++
 		}
 	}
-	for chunk := range b.iterateChunks(items) {
-		scratch = scratch[copy(chunk, scratch):]
-	}
 }
 
-func sortByInsertion(items []item) {
-	for i := 1; i < len(items); i++ {
-		current, target := items[i], i
-		for ; target > 0 && items[target-1].prefix > current.prefix; target-- {
-			items[target] = items[target-1]
+// sortByInsertion accepts the same slice as result and source.
+func sortByInsertion(result, source []item) {
+	for target, current := range source {
+		for ; target > 0 && result[target-1].prefix > current.prefix; target-- {
+			result[target] = result[target-1]
 		}
-		items[target] = current
+		result[target] = current
 	}
 }
 

@@ -16,21 +16,26 @@ type Sorter struct {
 	file      *os.File
 	fileBytes int64
 	runs      runHeap
+
+	compressor blockCompressor
+	block      []byte
 }
 
 // NewSorter returns a sorter that uses buffer, and a file in directory. The caller must close it.
 func NewSorter(buffer *Buffer, directory string) *Sorter {
-	buffer.Clear()
+	buffer.clear()
 	return &Sorter{buffer: buffer, directory: directory}
 }
 
-// Add copies an entry.
-func (s *Sorter) Add(entry *Entry) error {
-	s.buffer.Add(entry.Key, entry.Value, entry.Line)
-	if s.buffer.IsFull() {
-		return s.spill()
+// AddBlock copies the entries of a block, and returns their number.
+func (s *Sorter) AddBlock(block []byte) (entryCount int, err error) {
+	previousCount := len(s.buffer.items)
+	err = s.buffer.addBlock(block)
+	entryCount = len(s.buffer.items) - previousCount
+	if err == nil && s.buffer.getSizeBytes() >= s.buffer.limitBytes {
+		err = s.spill()
 	}
-	return nil
+	return entryCount, err
 }
 
 func (s *Sorter) spill() error {
@@ -44,43 +49,42 @@ func (s *Sorter) spill() error {
 			return err
 		}
 	}
-	s.buffer.Sort()
 	run := &spilledRun{file: s.file}
-	var writer BlockWriter
-	remainingCount := s.buffer.Len()
-	for entry := range s.buffer.All(0, remainingCount) {
-		writer.Add(entry)
-		remainingCount--
-		if writer.IsFull() || remainingCount == 0 {
-			block := writer.Finish()
-			if _, err := s.file.Write(block); err != nil {
-				return err
-			}
-			run.blocks = append(run.blocks, blockLocation{s.fileBytes, len(block), crc32.ChecksumIEEE(block)})
-			s.fileBytes += int64(len(block))
-		}
-	}
 	s.runs = append(s.runs, run)
-	s.buffer.Clear()
-	return nil
+	defer s.buffer.clear()
+	var encoder entryEncoder
+	var entries []byte
+	remainingCount := len(s.buffer.items)
+	return s.buffer.visitSorted(func(entry *Entry) (err error) {
+		entries = slices.Grow(entries, getMaxEncodedBytes(entry.Key, entry.Value))
+		entries = entries[:len(entries)+encoder.encodeEntry(entries[len(entries):cap(entries)], entry.Key, entry.Value, entry.Line)]
+		remainingCount--
+		if len(entries) >= maxBlockBytes || remainingCount == 0 {
+			err = s.writeBlock(run, entries)
+			entries, encoder = entries[:0], entryEncoder{}
+		}
+		return err
+	})
+}
+
+func (s *Sorter) writeBlock(run *spilledRun, entries []byte) error {
+	s.block = s.compressor.appendBlock(s.block[:0], entries)
+	run.blocks = append(run.blocks, blockLocation{s.fileBytes, len(s.block), crc32.ChecksumIEEE(s.block)})
+	s.fileBytes += int64(len(s.block))
+	_, err := s.file.Write(s.block)
+	return err
 }
 
 // Finish calls visit for every entry, in key order.
-func (s *Sorter) Finish(visit func(Entry) error) error {
+func (s *Sorter) Finish(visit func(*Entry) error) error {
 	if s.file != nil {
 		return s.mergeRuns(visit)
 	}
-	s.buffer.Sort()
-	for entry := range s.buffer.All(0, s.buffer.Len()) {
-		if err := visit(entry); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.buffer.visitSorted(visit)
 }
 
-func (s *Sorter) mergeRuns(visit func(Entry) error) error {
-	if s.buffer.Len() > 0 {
+func (s *Sorter) mergeRuns(visit func(*Entry) error) error {
+	if len(s.buffer.items) > 0 {
 		if err := s.spill(); err != nil {
 			return err
 		}
@@ -90,9 +94,13 @@ func (s *Sorter) mergeRuns(visit func(Entry) error) error {
 			return err
 		}
 	}
-	for heap.Init(&s.runs); len(s.runs) > 0; {
+	heap.Init(&s.runs)
+	var previousKey []byte
+	for isFirst := true; len(s.runs) > 0; isFirst = false {
 		least := s.runs[0]
-		if err := visit(least.reader.Entry); err != nil {
+		least.reader.IsDuplicate = !isFirst && bytes.Equal(least.reader.Key, previousKey)
+		previousKey = append(previousKey[:0], least.reader.Key...)
+		if err := visit(&least.reader.Entry); err != nil {
 			return err
 		}
 		hasEntry, err := least.advance()
@@ -131,8 +139,8 @@ type spilledRun struct {
 
 func (r *spilledRun) advance() (hasEntry bool, err error) {
 	for !r.reader.Next() {
-		if r.reader.Err() != nil || len(r.blocks) == 0 {
-			return false, r.reader.Err()
+		if len(r.blocks) == 0 {
+			return false, nil
 		}
 		next := r.blocks[0]
 		r.blocks = r.blocks[1:]

@@ -88,15 +88,13 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 }
 
 func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentWriter) error {
-	if err := b.readEntries(func(_ uint64, entry *sortedrun.Entry) error { return sorter.Add(entry) }); err != nil {
+	if err := b.readBlocks(func(stored frame) (int, error) { return sorter.AddBlock(stored.block) }); err != nil {
 		return err
 	}
-	var previousKey []byte
-	err := sorter.Finish(func(entry sortedrun.Entry) error {
-		if bytes.Equal(entry.Key, previousKey) {
+	err := sorter.Finish(func(entry *sortedrun.Entry) error {
+		if entry.IsDuplicate {
 			return b.recordDuplicate(entry)
 		}
-		previousKey = append(previousKey[:0], entry.Key...)
 		return output.add(entry.Key, entry.Value)
 	})
 	if err != nil {
@@ -105,24 +103,17 @@ func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentW
 	return output.finish()
 }
 
-// readEntries visits the entries of the finished uploads, and then fails if any is missing.
-func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedrun.Entry) error) error {
-	var reader sortedrun.BlockReader
+// readBlocks visits the blocks of the finished uploads, and then fails if any entry is missing.
+func (b *partitionBuild) readBlocks(visit func(frame) (entryCount int, err error)) error {
 	var entryCount uint64
 	err := b.visitFrames(func(stored frame) error {
 		if !b.seal.isFinishedUpload[stored.uploadID] {
 			return nil
 		}
 		b.Pause()
-		if err := reader.Reset(stored.block); err != nil {
-			return err
-		}
-		for ; reader.Next(); entryCount++ {
-			if err := visit(stored.uploadID, &reader.Entry); err != nil {
-				return err
-			}
-		}
-		return reader.Err()
+		count, err := visit(stored)
+		entryCount += uint64(count)
+		return err
 	})
 	if expectedCount := b.seal.entryCounts[b.request.PartitionNumber-1]; err == nil && entryCount != expectedCount {
 		return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s has lost sorted runs: partition %d has %d entries, expected %d",
@@ -131,7 +122,7 @@ func (b *partitionBuild) readEntries(visit func(uploadID uint64, entry *sortedru
 	return err
 }
 
-func (b *partitionBuild) recordDuplicate(entry sortedrun.Entry) error {
+func (b *partitionBuild) recordDuplicate(entry *sortedrun.Entry) error {
 	switch {
 	case b.request.AllowsDuplicates:
 		b.reply.DuplicateKey = append(b.reply.DuplicateKey[:0], entry.Key...)
@@ -144,10 +135,13 @@ func (b *partitionBuild) recordDuplicate(entry sortedrun.Entry) error {
 
 // findOrigins reads the runs again, so that a build without duplicates need not sort the origins.
 func (b *partitionBuild) findOrigins() error {
-	return b.readEntries(func(uploadID uint64, entry *sortedrun.Entry) error {
-		if len(b.reply.Origins) < 2 && bytes.Equal(entry.Key, b.reply.DuplicateKey) {
-			b.reply.Origins = append(b.reply.Origins, &bulkpb.Origin{UploadId: uploadID, Line: entry.Line})
+	var reader sortedrun.BlockReader
+	return b.readBlocks(func(stored frame) (entryCount int, err error) {
+		for err = reader.Reset(stored.block); reader.Next(); entryCount++ {
+			if len(b.reply.Origins) < 2 && bytes.Equal(reader.Key, b.reply.DuplicateKey) {
+				b.reply.Origins = append(b.reply.Origins, &bulkpb.Origin{UploadId: stored.uploadID, Line: reader.Line})
+			}
 		}
-		return nil
+		return entryCount, err
 	})
 }

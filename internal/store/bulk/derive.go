@@ -141,8 +141,7 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 			if err := derived.derive(key, value); err != nil {
 				return err
 			}
-			sender.Add(derived.Key, derived.Value, 0)
-			return sender.FlushIfFull()
+			return sender.Add(derived.Key, derived.Value, 0)
 		})
 		if err == nil {
 			part, err = sender.Finish()

@@ -16,6 +16,8 @@ const (
 	// A move or a merge handles whole files, so a file ends with its range unless it is below minFileBytes.
 	minFileBytes = 1 << 20
 	maxFileBytes = 8 << 20
+
+	sizeCheckIntervalBytes = 64 << 10
 )
 
 // extentWriter turns the sorted entries of disjoint spans into segment files, and extents that cover the spans.
@@ -29,6 +31,8 @@ type extentWriter struct {
 	// file is nil between two files.
 	file   *files.Writer
 	writer *segment.Writer
+	// uncheckedBytes is the size of the entries that file takes before its size is checked again.
+	uncheckedBytes int
 	// openExtents belong to file, and have no checksum yet.
 	extents, openExtents []*storepb.Extent
 	committed            []*files.File
@@ -86,7 +90,18 @@ func (w *extentWriter) commitFile(output *files.Writer, checksum segment.Checksu
 	return err
 }
 
-func (w *extentWriter) add(key, value []byte) (err error) {
+func (w *extentWriter) add(key, value []byte) error {
+	w.uncheckedBytes -= len(key) + len(value)
+	if w.uncheckedBytes < 0 || bytes.Compare(key, w.spans[0].End) >= 0 {
+		if err := w.selectFile(key); err != nil {
+			return err
+		}
+	}
+	return w.writer.Add(key, value)
+}
+
+// selectFile opens the file and the extent of key. The segment writer checks that the following keys ascend.
+func (w *extentWriter) selectFile(key []byte) (err error) {
 	for len(w.spans) > 0 && bytes.Compare(key, w.spans[0].End) >= 0 {
 		if err := w.endSpan(); err != nil {
 			return err
@@ -109,7 +124,8 @@ func (w *extentWriter) add(key, value []byte) (err error) {
 		w.writer.Reset(w.file)
 		w.openExtents = nil
 	}
-	return w.writer.Add(key, value)
+	w.uncheckedBytes = sizeCheckIntervalBytes
+	return nil
 }
 
 func (w *extentWriter) endExtent(end []byte) {
@@ -121,6 +137,7 @@ func (w *extentWriter) endExtent(end []byte) {
 func (w *extentWriter) endSpan() error {
 	w.endExtent(w.spans[0].End)
 	w.spans = w.spans[1:]
+	w.uncheckedBytes = 0
 	if len(w.spans) > 0 {
 		w.start = w.spans[0].Start
 	}

@@ -36,57 +36,70 @@ func (r *Reader) readBinaryHeader() error {
 	return nil
 }
 
-// readBinaryRow consumes one row of the binary format.
+// readBinaryRow consumes one row of the binary format, and sets fields.
 func (r *Reader) readBinaryRow() ([]byte, error) {
 	r.lineNumber++
-	if hasRow, err := r.input.require(1); !hasRow {
-		return nil, cmp.Or(err, io.EOF) // The trailer is optional.
-	}
-	if err := r.requireBinary(2); err != nil {
-		return nil, err
-	}
-	fieldCount := int(int16(binary.BigEndian.Uint16(r.input.unread)))
-	if fieldCount == -1 {
-		r.input.consume(2)
-		return nil, r.input.checkEnd()
-	}
-	if fieldCount != len(r.parsers) && !r.acceptsAnyFieldCount {
-		return nil, newFormatError(fmt.Sprintf("row field count is %d, expected %d", fieldCount, len(r.parsers)))
-	}
-	// Reading more input moves the buffer, so the row is measured before it is sliced.
-	rowLength := 2
-	for range fieldCount {
-		if rowLength+4 > len(r.input.unread) {
-			if err := r.requireBinary(rowLength + 4); err != nil {
-				return nil, err
-			}
+	if len(r.input.unread) < 2 {
+		if hasRow, err := r.input.require(1); !hasRow {
+			return nil, cmp.Or(err, io.EOF) // The trailer is optional.
 		}
-		length := int(int32(binary.BigEndian.Uint32(r.input.unread[rowLength:])))
-		if length < -1 {
-			return nil, newFormatError(fmt.Sprintf("invalid field size %d", length))
+		if err := r.requireBinary(2); err != nil {
+			return nil, err
 		}
-		rowLength += 4 + max(length, 0)
 	}
-	if err := r.input.checkRowLength(rowLength); err != nil {
-		return nil, err
+	if fieldCount := int(int16(binary.BigEndian.Uint16(r.input.unread))); fieldCount != len(r.fields) || fieldCount == 0 {
+		if err := r.setBinaryFieldCount(fieldCount); err != nil {
+			return nil, err
+		}
 	}
-	if err := r.requireBinary(rowLength); err != nil {
-		return nil, err
+	for {
+		// Reading more input moves the buffer, so the row is then divided again.
+		rowLength, err := divideBinaryRow(r.input.unread, r.fields)
+		if err == nil && rowLength <= min(len(r.input.unread), r.input.maxRowBytes) {
+			return r.input.consume(rowLength), nil
+		}
+		if err := cmp.Or(err, r.input.checkRowLength(rowLength)); err != nil {
+			return nil, err
+		}
+		if err := r.requireBinary(rowLength); err != nil {
+			return nil, err
+		}
 	}
-	return r.input.consume(rowLength), nil
 }
 
-func (r *Reader) readBinaryFields() error {
-	row, err := r.readBinaryRow()
-	if err != nil {
-		return err
+func (r *Reader) setBinaryFieldCount(fieldCount int) error {
+	if fieldCount == -1 {
+		r.input.consume(2)
+		return r.input.checkEnd()
 	}
-	row = row[2:]
-	r.fields = r.fields[:0]
-	for range r.parsers {
-		length := int(int32(binary.BigEndian.Uint32(row)))
-		end := 4 + max(length, 0)
-		r.fields, row = append(r.fields, field{data: row[4:end], isNull: length < 0}), row[end:]
+	if fieldCount != len(r.parsers) && !r.acceptsAnyFieldCount {
+		return newFormatError(fmt.Sprintf("row field count is %d, expected %d", fieldCount, len(r.parsers)))
 	}
+	r.fields = make([]field, max(fieldCount, 0))
 	return nil
+}
+
+// divideBinaryRow sets fields from the row at the start of data. If data ends early, rowLength exceeds its length.
+func divideBinaryRow(data []byte, fields []field) (rowLength int, err error) {
+	rowLength = 2
+	for index := range fields {
+		start := rowLength + 4
+		if start > len(data) {
+			return start, nil
+		}
+		length := int(int32(binary.BigEndian.Uint32(data[rowLength:start])))
+		fields[index].isNull = length < 0
+		if length < 0 {
+			if length != -1 {
+				return 0, newFormatError(fmt.Sprintf("invalid field size %d", length))
+			}
+			length = 0
+		}
+		rowLength = start + length
+		if rowLength > len(data) {
+			return rowLength, nil
+		}
+		fields[index].data = data[start:rowLength]
+	}
+	return rowLength, nil
 }

@@ -71,13 +71,17 @@ func (r *Reader) ReadRow(row []types.Datum) error {
 		}
 		return r.AddContext(err)
 	}
+	fields := r.fields[:len(r.parsers)]
 	for index, parse := range r.parsers {
-		var err error
-		if r.fields[index].isNull {
+		if fields[index].isNull {
 			row[index] = types.Null
-		} else if row[index], err = parse(r.fields[index].data, r.environment); err != nil {
+			continue
+		}
+		value, err := parse(fields[index].data, r.environment)
+		if err != nil {
 			return r.explainValueError(err, index)
 		}
+		row[index] = value
 	}
 	return nil
 }
@@ -98,7 +102,8 @@ func (r *Reader) readFields() error {
 		}
 	}
 	if r.config.IsBinary() {
-		return r.readBinaryFields()
+		_, err := r.readBinaryRow()
+		return err
 	}
 	line, err := r.readTextFields()
 	if err != nil {

@@ -51,8 +51,10 @@ func (b *batchBuffers) acquire(ctx context.Context, pool *exec.MemoryPool, prefe
 	buffer.Buffer, err = sortedrun.NewBuffer(buffer.reservedBytes * 2 / 3)
 	if err != nil {
 		pool.Release(buffer.reservedBytes)
+		return nil, err
 	}
-	return buffer, err
+	buffer.UseHugePages()
+	return buffer, nil
 }
 
 func (b *batchBuffers) release(buffer *batchBuffer) {

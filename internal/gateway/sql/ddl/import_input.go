@@ -138,12 +138,14 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 			if entry.IsUnique {
 				line = max(uint32(source.GetLineNumber()-input.LineOffset), 1)
 			}
-			sender.Add(entry.Key, entry.Value, line)
+			if err := sender.Add(entry.Key, entry.Value, line); err != nil {
+				return err
+			}
 		}
 		for k, position := range input.IdentityPositions {
 			maximums[k] = max(maximums[k], row[position].Int())
 		}
-		return sender.FlushIfFull()
+		return nil
 	})
 	if err != nil {
 		return nil, err
