@@ -50,9 +50,12 @@ var foreignComponents = map[string][]string{
 	"gateway": {"meta", "replication", "store"},
 }
 
+// minProcs leaves a store a second processor, so that reads do not wait for syncs, merges or scans.
+var minProcs = map[string]int{"meta": 1, "store": 2, "gateway": 1}
+
 func newServerCommand(name, description string, registerFlags func(*pflag.FlagSet), network *transport.Config, availability *node.Availability,
 	serve func(ctx context.Context, markReady func()) error) *cobra.Command {
-	config := node.Config{ForeignComponents: foreignComponents[name], Availability: availability}
+	config := node.Config{ForeignComponents: foreignComponents[name], Availability: availability, MinProcs: minProcs[name]}
 	command := &cobra.Command{
 		Use:   name,
 		Short: description,

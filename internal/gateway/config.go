@@ -3,11 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
@@ -43,10 +43,6 @@ type Config struct {
 	DrainDelay time.Duration
 	// DrainTimeout is how long open transactions may continue after DrainDelay.
 	DrainTimeout time.Duration
-	// HasFixedThreadCount keeps every thread of GOMAXPROCS in use, which lowers the tail latency a little. It is
-	// off because spare threads cost CPU; turn it on where the gateway has its cores to itself and latency
-	// matters more. See journal/client-socket.md.
-	HasFixedThreadCount bool
 	// DisableSampling leaves the planner with the statistics of ANALYZE, so that plans change only with the
 	// catalog. It is off because a table that nobody analyzed can then get a plan that is a hundred times
 	// slower; turn it on to hold plans fixed. See journal/statistics.md.
@@ -70,7 +66,6 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"refuse new transactions while more queries than this work towards their first row; -1 refuses none (default: 128 per core, at least 256)")
 	flags.DurationVar(&c.SlowQueryThreshold, "slow-query-threshold", c.SlowQueryThreshold,
 		"log statements that run longer than this; a negative value logs none")
-	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", c.HasFixedThreadCount, "always use --gomaxprocs threads, and not only as many as the load needs")
 	flags.BoolVar(&c.DisableSampling, "disable-sampling", c.DisableSampling, "plan only with the statistics of ANALYZE, and do not sample tables in the background")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", defaultDrainDelay,
 		"how long to keep serving after SIGTERM while /ready fails, so that balancers and pools can leave; ends early without clients")
@@ -79,7 +74,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // getMaxActiveQueryCount is not part of applyDefaults, since the thread limit is set after the flags are registered.
 func (c *Config) getMaxActiveQueryCount() int {
-	return cmp.Or(c.MaxActiveQueryCount, max(activeQueriesPerCore*runtime.GOMAXPROCS(0), minDefaultActiveQueryCount))
+	return cmp.Or(c.MaxActiveQueryCount, max(activeQueriesPerCore*machine.GetCoreCount(), minDefaultActiveQueryCount))
 }
 
 func (c *Config) applyDefaults() {

@@ -74,9 +74,6 @@ func Run(ctx context.Context, config Config) error {
 	if !config.DisableSampling {
 		background.Go(func() { engine.RunSampling(ctx) })
 	}
-	if !config.HasFixedThreadCount {
-		background.Go(func() { adaptProcessorCount(ctx) })
-	}
 	slog.Info("gateway accepts clients", "address", listener.Addr().String(), "tls", serverConfig.TLS != nil)
 	if config.SetAvailabilityCheck != nil {
 		config.SetAvailabilityCheck(func(ctx context.Context) error { return checkAvailability(ctx, client.Mirror) })

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -27,6 +28,12 @@ type Config struct {
 	// MaxProcs overrides GOMAXPROCS if positive. It is a flag so that a command line alone
 	// restarts a process with the same settings.
 	MaxProcs int
+	// MinProcs is the least GOMAXPROCS under a low load.
+	MinProcs int
+	// HasFixedThreadCount keeps every thread of GOMAXPROCS in use, which lowers the tail latency a little. It is
+	// off because spare threads cost CPU; turn it on where the process has its cores to itself and latency
+	// matters more. See journal/processors.md.
+	HasFixedThreadCount bool
 	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
 	// memory and a copy of every written byte (journal/fault-injection.md).
 	DropUnsyncedWrites bool
@@ -43,6 +50,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.LogLevel, "log-level", "info", "lowest level to log: debug, info, warn or error")
 	flags.StringVar(&c.LogFormat, "log-format", "text", "format of the log on standard error: text or json")
 	flags.IntVar(&c.MaxProcs, "gomaxprocs", 0, "limit on the cores that run Go code at once (default: all)")
+	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", false, "always use --gomaxprocs threads, and not only as many as the load needs")
 	flags.BoolVar(&c.DropUnsyncedWrites, "drop-unsynced-writes", false, "for fault tests: keep written data in memory until it is synced")
 	_ = flags.MarkHidden("drop-unsynced-writes")
 }
@@ -60,6 +68,7 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	if config.MaxProcs > 0 {
 		runtime.GOMAXPROCS(config.MaxProcs)
 	}
+	machine.SetProcessorLimit(runtime.GOMAXPROCS(0))
 	if config.DropUnsyncedWrites {
 		vfs.Default = volatileFS{vfs.Default}
 	}
@@ -73,7 +82,13 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	}
 	slog.Info("starting", "pid", os.Getpid(), "listen", network.ListenAddress, "http", config.HTTPAddress,
 		"zone", network.Zone, "tls", network.CertsDirectory != "")
+	adaptContext, stopAdapting := context.WithCancel(ctx)
+	defer stopAdapting()
 	err = serve(func() {
+		// Until now, libraries have sized themselves by GOMAXPROCS.
+		if !config.HasFixedThreadCount {
+			go adaptProcessorCount(adaptContext, max(config.MinProcs, 1))
+		}
 		hasStarted.Store(true)
 		slog.Info("ready")
 	})

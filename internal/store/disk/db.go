@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -123,7 +122,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		// Purge relies on manifests being replaced as soon as that pays.
 		MaxManifestFileSize:        1,
 		MaxOpenFiles:               4096,
-		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(machine.GetCoreCount()/2, 1), 3) },
 		Logger:                     logger{},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
