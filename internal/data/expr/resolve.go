@@ -54,8 +54,8 @@ func (r registry) addFunction(names string, template function) {
 }
 
 // unsupportedFunctions are widely used in PostgreSQL. They get 0A000, where a misspelled name gets 42883.
-var unsupportedFunctions = strings.Fields(`to_char to_date to_number format generate_series unnest nextval currval
-	setval lastval regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
+var unsupportedFunctions = strings.Fields(`to_char to_date to_number format generate_series unnest
+	regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
 	similar_to_escape quote_literal quote_nullable to_hex array_to_json
 	to_tsvector to_tsquery width_bucket sin cos tan cbrt
 	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof

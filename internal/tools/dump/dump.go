@@ -1,8 +1,9 @@
-// Package dump exports all tables at one snapshot, and restores them.
+// Package dump exports all tables and objects at one snapshot, and restores them.
 //
 // A dump is an SQL script that psql can also run, on Ordex or on PostgreSQL. Its first line has the
-// format version. Each table follows with its definition, its rows in COPY's text format, its other
-// indexes and the next value of each identity column. Then come the database's settings. The last line
+// format version. Roles, schemas and types follow, and then each table with its definition, its rows in
+// COPY's text format and its other indexes. Then come the constraints that need all rows, the other
+// objects, the values of the sequences and the database's settings. The last line
 // has the number of rows, so that a truncated file is never taken for a complete one.
 package dump
 
@@ -11,10 +12,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/jackc/pgx/v5"
 
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
@@ -38,16 +39,19 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		return 0, err
 	}
 	defer connection.Close(ctx)
-	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"); err != nil {
+	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; "+setSearchPath); err != nil {
 		return 0, err
 	}
-	tables, err := queryPairs(ctx, connection, "SELECT name, definition FROM ordex_tables ORDER BY name")
+	tables, err := queryPairs(ctx, connection, "SELECT oid::regclass::text, definition FROM ordex_tables ORDER BY name")
 	if err != nil {
 		return 0, fmt.Errorf("list tables: %w", err)
 	}
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)
 	fmt.Fprint(output, headerLine)
+	if err := writeStatements(ctx, connection, output, "SELECT statement FROM ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
+		return 0, fmt.Errorf("dump objects: %w", err)
+	}
 	for _, table := range tables {
 		tableRowCount, err := writeTable(ctx, connection, output, table)
 		if err != nil {
@@ -55,8 +59,13 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		}
 		rowCount += tableRowCount
 	}
-	if err := writeFinalConstraints(ctx, connection, output); err != nil {
-		return 0, fmt.Errorf("dump constraints: %w", err)
+	for _, query := range []string{finalConstraintsQuery, "SELECT statement FROM ordex_dump_statements WHERE is_after_tables"} {
+		if err := writeStatements(ctx, connection, output, query); err != nil {
+			return 0, fmt.Errorf("dump constraints and objects: %w", err)
+		}
+	}
+	if err := writeSequenceValues(ctx, connection, output); err != nil {
+		return 0, fmt.Errorf("dump sequences: %w", err)
 	}
 	if err := writeDatabaseSettings(ctx, connection, output); err != nil {
 		return 0, fmt.Errorf("dump database settings: %w", err)
@@ -68,62 +77,50 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 // pair is a row of a name and one more column.
 type pair struct{ Name, Value string }
 
-func queryPairs(ctx context.Context, connection *pgx.Conn, text string, arguments ...string) ([]pair, error) {
-	parameters := make([]any, len(arguments))
-	for i, argument := range arguments {
-		parameters[i] = argument
-	}
-	rows, _ := connection.Query(ctx, text, parameters...) // CollectRows returns the error.
+func queryPairs(ctx context.Context, connection *pgx.Conn, text string) ([]pair, error) {
+	rows, _ := connection.Query(ctx, text) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[pair])
 }
 
+// writeStatements writes the statements that query returns.
+func writeStatements(ctx context.Context, connection *pgx.Conn, output io.Writer, query string, arguments ...any) error {
+	var statement string
+	rows, _ := connection.Query(ctx, query, arguments...) // ForEachRow returns the error.
+	_, err := pgx.ForEachRow(rows, []any{&statement}, func() error {
+		_, err := fmt.Fprintf(output, "%s;\n", statement)
+		return err
+	})
+	return err
+}
+
+// writeTable takes the quoted name and the definition of a table.
 func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, table pair) (rowCount int64, err error) {
-	name := pgx.Identifier{table.Name}.Sanitize()
-	fmt.Fprintf(output, "\n%s;\nCOPY %s%s", table.Value, name, copySuffix)
-	tag, err := connection.PgConn().CopyTo(ctx, output, "COPY "+name+" TO STDOUT")
+	fmt.Fprintf(output, "\n%s;\nCOPY %s%s", table.Value, table.Name, copySuffix)
+	tag, err := connection.PgConn().CopyTo(ctx, output, "COPY "+table.Name+" TO STDOUT")
 	if err != nil {
 		return 0, err
 	}
 	fmt.Fprint(output, endOfDataLine)
-	indexes, err := queryPairs(ctx, connection, `SELECT indexname, indexdef FROM pg_indexes WHERE tablename = $1
-		AND NOT EXISTS (SELECT 1 FROM pg_constraint WHERE conname = indexname AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
-	if err != nil {
-		return 0, err
-	}
-	for _, index := range indexes {
-		fmt.Fprintf(output, "%s;\n", index.Value)
-	}
-	return tag.RowsAffected(), writeIdentityRestarts(ctx, connection, output, table.Name)
+	return tag.RowsAffected(), writeStatements(ctx, connection, output, `SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = $1::text::regclass
+		AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
 }
 
-// writeIdentityRestarts makes each identity column continue after every value that it has handed out or holds.
-func writeIdentityRestarts(ctx context.Context, connection *pgx.Conn, output io.Writer, tableName string) error {
-	// CALL takes no parameters, so the driver quotes the name.
-	rows, _ := connection.Query(ctx, "CALL ordex_list_next_identity_values($1)", pgx.QueryExecModeSimpleProtocol, tableName)
-	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Name, NextValue, Increment string }])
-	if err != nil {
-		return err
-	}
-	for _, column := range columns {
-		table, name := pgx.Identifier{tableName}.Sanitize(), pgx.Identifier{column.Name}.Sanitize()
-		var next int64
-		text := fmt.Sprintf("SELECT least(greatest(max(%s)::numeric + %s, %s), %d)::bigint FROM %s",
-			name, column.Increment, column.NextValue, math.MaxInt64, table)
-		if err := connection.QueryRow(ctx, text).Scan(&next); err != nil {
-			return err
-		}
-		fmt.Fprintf(output, "ALTER TABLE %s ALTER COLUMN %s RESTART WITH %d;\n", table, name, next)
-	}
-	return nil
-}
+// finalConstraintsQuery gives the foreign keys and the NOT VALID constraints, which must follow all rows.
+const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
+	FROM pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
 
-// writeFinalConstraints writes the foreign keys and the NOT VALID constraints, which must follow all rows.
-func writeFinalConstraints(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
-	rows, _ := connection.Query(ctx, `SELECT relname, conname, pg_get_constraintdef(k.oid)
-		FROM pg_constraint k JOIN pg_class t ON t.oid = conrelid WHERE contype = 'f' OR NOT convalidated ORDER BY 1, 2`)
-	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ TableName, Name, Definition string }])
-	for _, key := range keys {
-		fmt.Fprintf(output, "ALTER TABLE %s ADD CONSTRAINT %s %s;\n", pgx.Identifier{key.TableName}.Sanitize(), pgx.Identifier{key.Name}.Sanitize(), key.Definition)
+// writeSequenceValues makes each sequence continue after every value that it has handed out. If it ascends without
+// cycling, it also continues after the values of the integer column that owns it.
+func writeSequenceValues(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
+	sequences, err := queryPairs(ctx, connection, `SELECT seqrelid::regclass::text, coalesce((
+			SELECT 'SELECT max(' || quote_ident(attname) || ') FROM ' || attrelid::regclass::text || ' WHERE ' || quote_ident(attname) || ' <= ' || seqmax
+			FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+			WHERE objid = seqrelid AND seqincrement > 0 AND NOT seqcycle AND atttypid IN (20, 21, 23)), 'NULL::bigint')
+		FROM pg_sequence ORDER BY 1`)
+	for i := 0; i < len(sequences) && err == nil; i++ {
+		call := "SELECT setval(" + sqlclient.QuoteText(sequences[i].Name) + ", "
+		err = writeStatements(ctx, connection, output, fmt.Sprintf(`SELECT $1::text || greatest(last_value, highest) || ', ' ||
+			(is_called OR (highest >= last_value) IS TRUE)::text || ')' FROM %s, (SELECT (%s) AS highest) owner`, sequences[i].Name, sequences[i].Value), call)
 	}
 	return err
 }
@@ -135,7 +132,7 @@ func writeDatabaseSettings(ctx context.Context, connection *pgx.Conn, output io.
 	}
 	fmt.Fprint(output, settingsStartLine)
 	for _, setting := range settings {
-		fmt.Fprintf(output, "ALTER DATABASE ordex SET %s = %s;\n", pgx.Identifier{setting.Name}.Sanitize(), sqlclient.QuoteText(setting.Value))
+		fmt.Fprintf(output, "ALTER DATABASE ordex SET %s;\n", catalog.FormatSetting(setting.Name, setting.Value))
 	}
 	fmt.Fprint(output, settingsEndLine)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ const (
 	// maxBatchAttempts bounds the attempts at a batch that a range move or a failover aborts.
 	maxBatchAttempts = 5
 	cleanupTimeout   = time.Minute
+	setSearchPath    = "SET search_path = public"
 )
 
 var errTruncated = errors.New("the dump is truncated: its last line is missing")
@@ -34,14 +36,14 @@ type restorer struct {
 	// connections holds the idle connections.
 	connections chan *pgconn.PgConn
 	rowCount    atomic.Int64
-	// createdTables has quoted names.
-	createdTables []string
+	// dropStatements undo the statements that have created something, last first.
+	dropStatements []string
 	// settingStatements run last and in one transaction, so that a failed restore changes no setting.
 	settingStatements []string
 }
 
 // Restore creates and fills the tables of a dump over connectionCount connections, and returns the number
-// of rows. It fails if a table exists. After any failure it drops the tables that it has created.
+// of rows. It fails if a table exists. After any failure it drops what it has created, except roles and schemas.
 func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount int) (rowCount int64, err error) {
 	if connectionCount < 1 {
 		return 0, fmt.Errorf("the number of connections is %d, but must be at least 1", connectionCount)
@@ -56,6 +58,9 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 			return 0, err
 		}
 		defer connection.Close(ctx)
+		if err := connection.Exec(ctx, setSearchPath).Close(); err != nil {
+			return 0, err
+		}
 		r.connections <- connection
 	}
 	if err := r.runStatements(ctx); err != nil {
@@ -66,12 +71,12 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 
 // dropCreatedTables uses its own connection and timeout, since the failure may have ended the others.
 func (r *restorer) dropCreatedTables(ctx context.Context, dsn string) error {
-	if len(r.createdTables) == 0 {
+	if len(r.dropStatements) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	statement := "DROP TABLE IF EXISTS " + strings.Join(r.createdTables, ", ")
+	statement := setSearchPath + "; " + strings.Join(r.dropStatements, "; ")
 	connection, err := pgconn.Connect(ctx, dsn)
 	if err == nil {
 		defer connection.Close(ctx)
@@ -147,15 +152,37 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	}
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()
-	if err := connection.Exec(ctx, statement).Close(); err != nil {
-		return err
-	}
+	err = connection.Exec(ctx, statement).Close()
 	for _, parsed := range tree.Stmts {
-		if created := parsed.Stmt.GetCreateStmt(); created != nil && !created.IfNotExists {
-			r.createdTables = append(r.createdTables, pgx.Identifier{created.Relation.Relname}.Sanitize())
+		// An existing role keeps its password and attributes.
+		if cause, isSQLError := errors.AsType[*pgconn.PgError](err); isSQLError && cause.Code == pgerrcode.DuplicateObject && parsed.Stmt.GetCreateRoleStmt() != nil {
+			return nil
+		}
+		if kind, name := getCreatedObject(parsed.Stmt); kind != "" && err == nil {
+			name = slices.DeleteFunc(name, func(part string) bool { return part == "" })
+			r.dropStatements = slices.Insert(r.dropStatements, 0, "DROP "+kind+" IF EXISTS "+name.Sanitize()+" CASCADE")
 		}
 	}
-	return nil
+	return err
+}
+
+// getCreatedObject returns an empty kind unless node certainly creates a table, view, sequence or type.
+func getCreatedObject(node *pg.Node) (kind string, name pgx.Identifier) {
+	var relation *pg.RangeVar
+	switch {
+	case node.GetCreateStmt() != nil && !node.GetCreateStmt().IfNotExists:
+		kind, relation = "TABLE", node.GetCreateStmt().Relation
+	case node.GetViewStmt() != nil && !node.GetViewStmt().Replace:
+		kind, relation = "VIEW", node.GetViewStmt().View
+	case node.GetCreateSeqStmt() != nil && !node.GetCreateSeqStmt().IfNotExists:
+		kind, relation = "SEQUENCE", node.GetCreateSeqStmt().Sequence
+	case node.GetCreateEnumStmt() != nil:
+		for _, part := range node.GetCreateEnumStmt().TypeName {
+			name = append(name, part.GetString_().GetSval())
+		}
+		return "TYPE", name
+	}
+	return kind, pgx.Identifier{relation.GetSchemaname(), relation.GetRelname()}
 }
 
 // copyRows loads the data that follows statement, in parallel batches.

@@ -43,7 +43,8 @@ type Catalog struct {
 
 // contents is what the catalogs of one version share.
 type contents struct {
-	byID map[uint32]Entry
+	// byID has the entries that meta stores, and columnSequences the objects inside tables.
+	byID, columnSequences map[uint32]Entry
 	// byKey also has each table under the full names of its public indexes.
 	byKey map[string]Entry
 	// references has the foreign keys by the full names of both their tables.
@@ -53,7 +54,7 @@ type contents struct {
 
 // New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
 func New(version uint64, tables []*Table, objects ...*Object) *Catalog {
-	c := &Catalog{Version: version, contents: &contents{byID: make(map[uint32]Entry, len(tables)), byKey: make(map[string]Entry, 2*len(tables))}}
+	c := &Catalog{Version: version, contents: &contents{byID: map[uint32]Entry{}, columnSequences: map[uint32]Entry{}, byKey: map[string]Entry{}}}
 	for _, object := range slices.Concat(builtInObjects, objects) {
 		c.byID[object.ID] = object
 	}
@@ -66,17 +67,33 @@ func New(version uint64, tables []*Table, objects ...*Object) *Catalog {
 			c.byKey[fullName] = table
 		}
 	}
+	for _, table := range tables {
+		c.addSequences(table)
+	}
+	for _, table := range tables {
+		c.byKey[table.GetKey()] = table // A table from before sequences had names may have the name of one.
+	}
 	c.collectReferences(tables)
 	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
 	return c
 }
 
+func (c *Catalog) addSequences(table *Table) {
+	for _, sequence := range table.ListSequenceObjects() {
+		c.columnSequences[sequence.ID] = sequence
+		c.byKey[sequence.GetKey()] = sequence
+	}
+}
+
+// HasSameContents reports whether other differs from c at most in its search path.
+func (c *Catalog) HasSameContents(other *Catalog) bool { return c.contents == other.contents }
+
 // GetEntry returns the table or object with the given ID, or nil.
-func (c *Catalog) GetEntry(id uint32) Entry { return c.byID[id] }
+func (c *Catalog) GetEntry(id uint32) Entry { return cmp.Or(c.byID[id], c.columnSequences[id]) }
 
 // GetObject returns the object with the given ID, or nil.
 func (c *Catalog) GetObject(id uint32) *Object {
-	object, _ := c.byID[id].(*Object)
+	object, _ := c.GetEntry(id).(*Object)
 	return object
 }
 
@@ -121,7 +138,7 @@ func (c *Catalog) ListTables() []*Table {
 	return tables
 }
 
-// ListObjects returns the objects of the given kinds, or of all kinds, in ID order.
+// ListObjects returns the stored objects of the given kinds, or of all kinds, in ID order.
 func (c *Catalog) ListObjects(kinds ...Kind) []*Object {
 	return slices.DeleteFunc(filterEntries[*Object](c.ListEntries()), func(object *Object) bool {
 		return object.IsDropped || len(kinds) > 0 && !slices.Contains(kinds, object.Kind)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -22,7 +23,8 @@ func formatShortName(entry Entry) string {
 	return strings.TrimPrefix(FormatName(entry), PublicSchemaName+".")
 }
 
-// FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints but not its other indexes.
+// FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints. It lacks the other indexes,
+// and what ListScriptStatements adds.
 func (t *Table) FormatDefinition() string {
 	var elements []string
 	for _, position := range t.ListVisibleColumns() {
@@ -55,19 +57,30 @@ func (i *Index) formatOptions() string {
 
 func (c *Column) formatDefinition() string {
 	definition := QuoteName(c.Name) + " " + c.Type.String()
+	if c.hasDefaultSerialName() {
+		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(c.Sequence.SizeBytes)
+	}
 	if c.Collation != "" {
 		definition += " COLLATE " + QuoteName(c.Collation)
 	}
 	if c.NotNull {
 		definition += " NOT NULL"
 	}
-	if c.Default != "" {
+	if c.Default != "" && len(c.DefaultDependencies) == 0 {
 		definition += " DEFAULT (" + c.Default + ")"
 	}
-	if c.Identity != IdentityNone {
-		definition += fmt.Sprintf(" GENERATED %s AS IDENTITY (START WITH %d INCREMENT BY %d)", c.Identity, c.Sequence.Start, c.Sequence.Increment)
+	if c.Identity != IdentityNone && !c.SequenceObject.IsSerial {
+		options := c.Sequence.FormatOptions()
+		if c.SequenceObject.Name != "" {
+			options += " SEQUENCE NAME " + QuoteName(c.SequenceObject.Name)
+		}
+		definition += fmt.Sprintf(" GENERATED %s AS IDENTITY (%s)", c.Identity, options)
 	}
 	return definition
+}
+
+func (c *Column) hasDefaultSerialName() bool {
+	return c.SequenceObject.IsSerial && c.SequenceObject.Name == ""
 }
 
 // String returns the words between GENERATED and AS IDENTITY.

@@ -18,7 +18,7 @@ const (
 	foreignKeyFormatVersion = 3
 	// migrationFormatVersion does the same for dropped columns and unvalidated CHECK constraints.
 	migrationFormatVersion = 4
-	// objectReferenceFormatVersion does the same for schemas and references to objects.
+	// objectReferenceFormatVersion does the same for schemas, sequences and references to objects.
 	objectReferenceFormatVersion = 5
 	latestFormatVersion          = objectReferenceFormatVersion
 )
@@ -39,7 +39,7 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.IsDropped }) || slices.ContainsFunc(t.Checks, func(c Check) bool { return c.IsNotValid }) {
 		version = migrationFormatVersion
 	}
-	if t.Schema != "" || len(ListReferencedIDs(t)) > 0 {
+	if t.Schema != "" || len(ListReferencedIDs(t))+len(t.Grants) > 0 || slices.ContainsFunc(t.Columns, hasSequenceOptions) {
 		version = objectReferenceFormatVersion
 	}
 	return append([]byte{version}, body...), nil
@@ -71,6 +71,11 @@ func (t *Table) hasValidIndexes() bool {
 
 // BuildLayouts derives the Layout of every index from the other fields of t.
 func (t *Table) BuildLayouts() {
+	for position := range t.Columns {
+		if column := &t.Columns[position]; column.Identity != IdentityNone {
+			column.Sequence.SizeBytes = int(column.Type.Size())
+		}
+	}
 	primary := t.GetPrimaryIndex()
 	for _, index := range t.Indexes {
 		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}

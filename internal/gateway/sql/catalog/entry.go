@@ -24,7 +24,19 @@ type Entry interface {
 // Properties has the fields that tables and objects share.
 type Properties struct {
 	// Schema is empty for the schema "public", and for kinds outside schemas.
-	Schema string `json:"schema,omitempty"`
+	Schema  string `json:"schema,omitempty"`
+	Comment string `json:"comment,omitempty"`
+	// OwnerID is 0 for the built-in administrator. The owner has all privileges.
+	OwnerID uint32  `json:"owner,omitempty"`
+	Grants  []Grant `json:"grants,omitempty"`
+}
+
+// GetOwnerID returns the role that owns the entry.
+func (p *Properties) GetOwnerID() uint32 { return cmp.Or(p.OwnerID, AdministratorID) }
+
+func (p *Properties) visitRoles(visit func(id *uint32)) {
+	visit(&p.OwnerID)
+	visitGrants(p.Grants, visit)
 }
 
 // GetProperties implements Entry.
@@ -40,6 +52,8 @@ type Dependency struct {
 	Name string `json:"name,omitempty"`
 	// Columns has the positions of the table columns that the holder needs.
 	Columns []int `json:"columns,omitempty"`
+	// ColumnNames has, by position, the columns that the relation had when a view was defined.
+	ColumnNames []string `json:"column_names,omitempty"`
 	// IsAutomatic drops the holder even without CASCADE.
 	IsAutomatic bool `json:"automatic,omitempty"`
 }
@@ -108,7 +122,9 @@ func (t *Table) GetKey() string { return JoinName(t.Schema, t.Name) }
 
 // VisitReferences implements Entry.
 func (t *Table) VisitReferences(visit func(id *uint32)) {
+	t.visitRoles(visit)
 	for i := range t.Columns {
+		visitGrants(t.Columns[i].SequenceObject.Grants, visit)
 		visit(&t.Columns[i].TypeID)
 		visitDependencies(t.Columns[i].DefaultDependencies, visit)
 	}
@@ -130,6 +146,9 @@ func ListReferencedIDs(entry Entry) (ids []uint32) {
 // ListRelationNames returns the full names that t and its parts take.
 func (t *Table) ListRelationNames() []string {
 	names := []string{t.GetKey()}
+	for _, sequence := range t.ListSequenceObjects() {
+		names = append(names, sequence.GetKey())
+	}
 	for _, index := range t.Indexes {
 		if index.State == IndexPublic {
 			names = append(names, JoinName(t.Schema, index.Name))

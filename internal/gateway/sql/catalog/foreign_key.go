@@ -30,6 +30,7 @@ type ForeignKey struct {
 	ParentColumns []int  `json:"parent_columns"`
 	OnDelete      Action `json:"on_delete,omitempty"`
 	OnUpdate      Action `json:"on_update,omitempty"`
+	Comment       string `json:"comment,omitempty"`
 	// IsMatchFull refuses a key that is only partly NULL.
 	IsMatchFull         bool `json:"match_full,omitempty"`
 	IsDeferrable        bool `json:"deferrable,omitempty"`
@@ -109,8 +110,9 @@ func (t *Table) FormatColumns(positions []int) string {
 }
 
 // FormatConstraint returns the FOREIGN KEY clause.
-func (r *Reference) FormatConstraint() string {
-	text := "FOREIGN KEY (" + r.Child.FormatColumns(r.Columns) + ") REFERENCES " + formatShortName(r.Parent) + "(" + r.Parent.FormatColumns(r.ParentColumns) + ")"
+func (r *Reference) FormatConstraint(c *Catalog) string {
+	text := "FOREIGN KEY (" + r.Child.FormatColumns(r.Columns) + ") REFERENCES " + c.FormatVisibleName(r.Parent, r.Parent.Name) +
+		"(" + r.Parent.FormatColumns(r.ParentColumns) + ")"
 	for _, clause := range []struct {
 		isPresent bool
 		text      Action

@@ -15,6 +15,8 @@ import (
 // maxCachedSearchPathCount bounds the search paths for which one catalog version keeps a Catalog.
 const maxCachedSearchPathCount = 256
 
+var errInvalidName error = sqlerror.New(pgerrcode.InvalidName, "invalid name syntax")
+
 // JoinName returns the full name of a member of a schema: schema.name, or only name in the schema "public". So
 // "a.b" in that schema and b in the schema a cannot both exist.
 func JoinName(schema, name string) string {
@@ -76,6 +78,26 @@ func (c *Catalog) ResolveRelation(schema, name string) (Entry, error) {
 		name = schema + "." + name
 	}
 	return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, name)
+}
+
+// SplitQualifiedName returns the parts of a name as SQL spells it. schema may be empty.
+func SplitQualifiedName(text string) (schema, name string, err error) {
+	const maxPartCount = 3
+	parts, err := SplitIdentifiers(text, '.')
+	if len(parts) == 0 || len(parts) > maxPartCount {
+		return "", "", cmp.Or(err, errInvalidName)
+	}
+	parts = append(make([]string, maxPartCount-len(parts)), parts...)
+	return parts[1], parts[2], CheckDatabase(parts[0])
+}
+
+// ResolveRelationText is ResolveRelation for a name as SQL spells it.
+func (c *Catalog) ResolveRelationText(text string) (Entry, error) {
+	schema, name, err := SplitQualifiedName(text)
+	if err != nil {
+		return nil, err
+	}
+	return c.ResolveRelation(schema, name)
 }
 
 // ResolveTable returns the table with the given schema, which may be empty, and name.
@@ -155,7 +177,7 @@ func SplitIdentifiers(text string, separator rune) (names []string, err error) {
 		case len(part) >= 2 && part[0] == '"' && part[len(part)-1] == '"':
 			names = append(names, strings.ReplaceAll(part[1:len(part)-1], `""`, `"`))
 		case strings.ContainsAny(part, `" `):
-			return nil, sqlerror.New(pgerrcode.InvalidName, "invalid name syntax")
+			return nil, errInvalidName
 		case part != "":
 			names = append(names, strings.Map(convertASCIIToLower, part))
 		}

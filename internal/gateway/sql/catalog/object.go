@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // objectFormatVersion is the first byte of an object's descriptor. The versions of tables stay below it.
@@ -13,10 +14,15 @@ const (
 	firstBuiltInID = 1<<31 + iota
 	// PublicSchemaID is the ID of the schema "public" until it is dropped.
 	PublicSchemaID
+	// AdministratorID is the ID of the role AdministratorName.
+	AdministratorID
 )
 
 // builtInObjects exist in every catalog. Meta holds one only once it has been changed.
-var builtInObjects = []*Object{{ID: PublicSchemaID, Kind: KindSchema, Name: PublicSchemaName}}
+var builtInObjects = []*Object{
+	{ID: PublicSchemaID, Kind: KindSchema, Name: PublicSchemaName, Properties: Properties{Grants: []Grant{{Everyone, Usage}}}},
+	{ID: AdministratorID, Kind: KindRole, Name: AdministratorName, Role: &Role{CanLogIn: true, IsSuperuser: true}},
+}
 
 // IsBuiltIn reports whether the entry with the ID exists in a new database.
 func IsBuiltIn(id uint32) bool { return id > firstBuiltInID }
@@ -29,6 +35,12 @@ type Object struct {
 	Name    string `json:"name"`
 	Properties
 	Dependencies []Dependency `json:"dependencies,omitempty"`
+	// The field of the object's kind is set.
+	Sequence *Sequence `json:"sequence,omitempty"`
+	View     *View     `json:"view,omitempty"`
+	Role     *Role     `json:"role,omitempty"`
+	// IsInTable marks the sequence of an identity or serial column, which meta holds only as part of the table.
+	IsInTable bool `json:"-"`
 	// IsDropped marks what remains of a built-in object after DROP.
 	IsDropped bool `json:"dropped,omitempty"`
 }
@@ -54,10 +66,29 @@ func (o *Object) GetKey() string {
 }
 
 // VisitReferences implements Entry.
-func (o *Object) VisitReferences(visit func(id *uint32)) { visitDependencies(o.Dependencies, visit) }
+func (o *Object) VisitReferences(visit func(id *uint32)) {
+	o.visitRoles(visit)
+	visitDependencies(o.Dependencies, visit)
+	if o.Role != nil {
+		o.Role.visitReferences(visit)
+	}
+}
 
-// Clone returns a shallow copy of o. The caller replaces its slices, and does not change their elements.
-func (o *Object) Clone() *Object { return new(*o) }
+// Clone returns a copy of o, its Sequence, View and Role. The caller replaces its other parts, and does not change them.
+func (o *Object) Clone() *Object {
+	clone := *o
+	if o.Sequence != nil {
+		clone.Sequence = new(*o.Sequence)
+	}
+	if o.Role != nil {
+		clone.Role = o.Role.clone()
+	}
+	if o.View != nil {
+		clone.View = new(*o.View)
+		clone.View.Columns = slices.Clone(o.View.Columns)
+	}
+	return &clone
+}
 
 // EncodeDescriptor implements Entry.
 func (o *Object) EncodeDescriptor() ([]byte, error) {

@@ -1,5 +1,12 @@
 package catalog
 
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // Phase orders the statements that recreate a catalog.
 type Phase int
 
@@ -15,12 +22,129 @@ type ScriptStatement struct {
 	Text  string
 }
 
-// ListScriptStatements returns the statements that recreate everything but the tables, in an order that works.
-func (c *Catalog) ListScriptStatements() (statements []ScriptStatement) {
+type script struct {
+	*Catalog
+	statements []ScriptStatement
+}
+
+func (s *script) add(phase Phase, format string, arguments ...any) {
+	s.statements = append(s.statements, ScriptStatement{phase, fmt.Sprintf(format, arguments...)})
+}
+
+// ListScriptStatements returns, in an order that works, the statements that recreate everything but the tables, their
+// indexes and constraints, and the values of sequences. They never name the built-in administrator.
+func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatement, error) {
+	s := &script{Catalog: c}
+	s.addRoles(includesPasswords)
 	for _, schema := range c.ListObjects(KindSchema) {
 		if schema.Name != PublicSchemaName {
-			statements = append(statements, ScriptStatement{BeforeTables, "CREATE SCHEMA IF NOT EXISTS " + FormatName(schema)})
+			s.add(BeforeTables, "CREATE SCHEMA IF NOT EXISTS %s", FormatName(schema))
 		}
 	}
-	return statements
+	for _, sequence := range c.ListSequences() {
+		s.addSequence(sequence)
+	}
+	for _, table := range c.ListTables() {
+		s.addDefaults(table)
+	}
+	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
+		return nil, err
+	}
+	for _, entry := range c.ListEntries() {
+		s.addProperties(entry)
+	}
+	for _, role := range c.ListObjects(KindRole) {
+		s.addRoleDefaults(role)
+	}
+	return s.statements, nil
+}
+
+func (s *script) addSequence(sequence *Object) {
+	name, options := FormatName(sequence), sequence.Sequence.FormatOptions()
+	table, position := s.FindOwningColumn(sequence)
+	if table != nil {
+		options += " OWNED BY " + FormatName(table) + "." + QuoteName(table.Columns[position].Name)
+	}
+	switch {
+	case sequence.IsInTable && table.Columns[position].hasDefaultSerialName():
+		s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
+	case !sequence.IsInTable || table.Columns[position].SequenceObject.IsSerial:
+		s.add(AfterTables, "CREATE SEQUENCE %s AS %s %s", name, sequence.Sequence.GetType(), options)
+	}
+}
+
+// addDefaults adds the defaults that need other objects.
+func (s *script) addDefaults(table *Table) {
+	for i := range table.Columns {
+		if column := &table.Columns[i]; len(column.DefaultDependencies) > 0 || column.SequenceObject.IsSerial && !column.hasDefaultSerialName() {
+			s.add(AfterTables, "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s", FormatName(table), QuoteName(column.Name), s.FormatDefault(column))
+		}
+	}
+}
+
+// addViews adds the views among objects, each after those that it reads.
+func (s *script) addViews(objects []*Object, isAdded map[uint32]bool) error {
+	for _, view := range objects {
+		if view == nil || view.View == nil || isAdded[view.ID] {
+			continue
+		}
+		isAdded[view.ID] = true
+		var required []*Object
+		for _, dependency := range view.Dependencies {
+			required = append(required, s.GetObject(dependency.ID))
+		}
+		query, err := s.FormatViewQuery(view)
+		if err := cmp.Or(err, s.addViews(required, isAdded)); err != nil {
+			return err
+		}
+		names := ListColumnNames(view)
+		for i, name := range names {
+			names[i] = QuoteName(name)
+		}
+		s.add(AfterTables, "CREATE VIEW %s (%s) AS %s", FormatName(view), strings.Join(names, ", "), query)
+	}
+	return nil
+}
+
+func (s *script) addProperties(entry Entry) {
+	properties, target := entry.GetProperties(), strings.ToUpper(string(entry.GetKind()))+" "+FormatName(entry)
+	// A sequence that a column owns has the owner of its table.
+	if object, _ := entry.(*Object); properties.GetOwnerID() != AdministratorID && (entry.GetKind() != KindSequence || len(object.Dependencies) == 0) {
+		s.add(AfterTables, "ALTER %s OWNER TO %s", target, s.formatGrantee(properties.OwnerID))
+	}
+	if entry.GetID() == PublicSchemaID && slices.Equal(properties.Grants, builtInObjects[0].Grants) {
+		properties = &Properties{Comment: properties.Comment}
+	} else if entry.GetKey() == KindSchema.getKey(PublicSchemaName) {
+		s.add(AfterTables, "REVOKE ALL ON %s FROM PUBLIC", target)
+	}
+	s.addGrants("", strings.TrimPrefix(target, "VIEW "), properties.Grants)
+	s.addComment(target, properties.Comment)
+	for _, column := range GetColumns(entry) {
+		s.addComment("COLUMN "+FormatName(entry)+"."+QuoteName(column.Name), column.Comment)
+	}
+	if table, isTable := entry.(*Table); isTable {
+		s.addPartProperties(table)
+	}
+}
+
+func (s *script) addPartProperties(table *Table) {
+	formatConstraint := func(name string) string { return "CONSTRAINT " + QuoteName(name) + " ON " + FormatName(table) }
+	for _, index := range table.ListVisibleIndexes() {
+		s.addComment("INDEX "+FormatQualifiedName(table.Schema, index.Name), index.Comment)
+	}
+	for _, check := range table.Checks {
+		s.addComment(formatConstraint(check.Name), check.Comment)
+	}
+	for _, key := range table.ForeignKeys {
+		s.addComment(formatConstraint(key.Name), key.Comment)
+	}
+	for _, sequence := range table.ListSequenceObjects() {
+		s.addProperties(sequence)
+	}
+}
+
+func (s *script) addComment(target, comment string) {
+	if comment != "" {
+		s.add(AfterTables, "COMMENT ON %s IS %s", target, QuoteText(comment))
+	}
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"strconv"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -58,25 +57,13 @@ type Column struct {
 	Missing  types.Datum `json:"-"`
 	Identity Identity    `json:"identity,omitempty"`
 	// Sequence generates the values of a column whose Identity is not IdentityNone.
-	Sequence Sequence `json:"sequence,omitzero"`
+	Sequence       Sequence       `json:"sequence,omitzero"`
+	SequenceObject ColumnSequence `json:"sequence_object,omitzero"`
 	// Hidden marks the key column of a table that was declared without a primary key, and a dropped
 	// column. SQL cannot name it, and * omits it.
-	Hidden    bool `json:"hidden,omitempty"`
-	IsDropped bool `json:"dropped,omitempty"`
-}
-
-// Sequence maps the values 1, 2, ... of a durable counter to First, First+Increment, ...
-type Sequence struct {
-	CounterID uint32 `json:"counter_id"`
-	// Start is the declared START WITH. First differs from it after RESTART WITH.
-	Start     int64 `json:"start"`
-	First     int64 `json:"first"`
-	Increment int64 `json:"increment"`
-}
-
-// GetCounterName returns the name of the sequence's counter in meta.
-func (s Sequence) GetCounterName() string {
-	return "sequence/" + strconv.FormatUint(uint64(s.CounterID), 10)
+	Hidden    bool   `json:"hidden,omitempty"`
+	IsDropped bool   `json:"dropped,omitempty"`
+	Comment   string `json:"comment,omitempty"`
 }
 
 // Check is a CHECK constraint.
@@ -86,7 +73,8 @@ type Check struct {
 	Expression   string       `json:"expression"`
 	Dependencies []Dependency `json:"dependencies,omitempty"`
 	// IsNotValid reports that the rows which predate the constraint were not checked.
-	IsNotValid bool `json:"not_valid,omitempty"`
+	IsNotValid bool   `json:"not_valid,omitempty"`
+	Comment    string `json:"comment,omitempty"`
 	// BuilderSnapshot is set until the statement that adds the constraint has checked those rows. Once the GC
 	// watermark has passed it, the constraint is abandoned.
 	BuilderSnapshot uint64 `json:"builder_snapshot,omitempty"`
@@ -123,7 +111,8 @@ type Index struct {
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
 	// BucketCount is the number of hash buckets of the first key column, or 0.
-	BucketCount int `json:"bucket_count,omitempty"`
+	BucketCount int    `json:"bucket_count,omitempty"`
+	Comment     string `json:"comment,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
 	Layout *encoding.IndexLayout `json:"-"`
 }
@@ -178,7 +167,7 @@ func (t *Table) ListVisibleColumns() []int {
 
 // GetColumnNumber returns PostgreSQL's attribute number, which counts dropped columns but not a hidden key.
 func (t *Table) GetColumnNumber(position int) int {
-	if key := t.GetPrimaryIndex().KeyColumns[0].Position; t.Columns[key].Hidden && key < position {
+	if slices.ContainsFunc(t.Columns[:position], func(c Column) bool { return c.Hidden && !c.IsDropped }) {
 		return position
 	}
 	return position + 1

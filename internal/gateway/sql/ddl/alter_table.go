@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 func (s *statement) alterTable(node *pg.AlterTableStmt) error {
@@ -43,9 +44,9 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	case pg.AlterTableType_AT_AlterColumnType:
 		return s.changeColumnType(table, command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_ColumnDefault:
-		err = changeDefault(next, command.Name, command.Def)
-	case pg.AlterTableType_AT_SetIdentity:
-		err = s.restartIdentity(next, command.Name, command.Def.GetList().Items)
+		return s.changeDefault(table, command.Name, command.Def)
+	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
+		err = s.alterIdentity(next, command)
 	case pg.AlterTableType_AT_DropConstraint:
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
@@ -98,7 +99,7 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 }
 
 func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
-	expression, err := mutation.BindDefault(column)
+	expression, err := planner.BindStoredDefault(column)
 	if err != nil {
 		return types.Null, err
 	}
@@ -155,42 +156,25 @@ func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull b
 	return s.validateRows(next)
 }
 
-func changeDefault(table *catalog.Table, name string, node *pg.Node) error {
+func (s *statement) changeDefault(table *catalog.Table, name string, node *pg.Node) error {
 	positions, err := findColumns(table, []string{name})
 	if err != nil {
 		return err
 	}
-	column := &table.Columns[positions[0]]
-	if column.Identity != catalog.IdentityNone {
-		return sqlerror.NewUnsupported("changing the default of an identity or serial column")
-	}
-	column.Default, column.DefaultDependencies = "", nil
-	if node == nil {
-		return nil
-	}
-	return setDefault(column, node)
-}
-
-// restartIdentity runs ALTER COLUMN ... RESTART [WITH value].
-func (s *statement) restartIdentity(table *catalog.Table, name string, options []*pg.Node) error {
-	positions, err := findColumns(table, []string{name})
-	if err != nil {
-		return err
-	}
-	column, option := &table.Columns[positions[0]], options[0].GetDefElem()
-	if column.Identity == catalog.IdentityNone {
-		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not an identity column`, name, table.Name)
-	}
-	if len(options) > 1 || option.Defname != "restart" {
-		return sqlerror.NewUnsupported("changing an identity column other than by RESTART")
-	}
-	first := column.Sequence.Start
-	if option.Arg != nil {
-		if first, err = parseIntegerOption(option); err != nil {
+	if column := &table.Columns[positions[0]]; column.Identity != catalog.IdentityNone {
+		if err := s.detachSequence(s.schema.GetObject(column.GetSequenceID()), pgerrcode.SyntaxError); err != nil {
 			return err
 		}
+		table, _ = s.schema.GetTable(table.GetKey())
 	}
-	return s.restartSequence(&column.Sequence, first)
+	next := table.Clone()
+	column := &next.Columns[positions[0]]
+	column.Default, column.DefaultDependencies = "", nil
+	if node != nil {
+		err = s.setDefault(column, node)
+	}
+	s.replaceTable(table, next, false)
+	return err
 }
 
 func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableConstraint) error {

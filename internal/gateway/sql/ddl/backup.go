@@ -76,8 +76,7 @@ func (m *Manager) describeCatalog(ctx context.Context, snapshot *kv.Snapshot, ma
 			}
 		}
 		for _, saved := range listSequences(entry) {
-			saved.First, err = sequence.GetFirstUnreservedValue(ctx, m.client, *saved)
-			if err != nil {
+			if err := sequence.Detach(ctx, m.client, saved); err != nil {
 				return 0, nil, err
 			}
 		}
@@ -112,6 +111,9 @@ func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalo
 
 // listSequences returns the sequences that entry, which may be nil, holds.
 func listSequences(entry catalog.Entry) (sequences []*catalog.Sequence) {
+	if object, isObject := entry.(*catalog.Object); isObject && object.Sequence != nil {
+		return []*catalog.Sequence{object.Sequence}
+	}
 	if table, isTable := entry.(*catalog.Table); isTable {
 		for position := range table.Columns {
 			if column := &table.Columns[position]; column.Identity != catalog.IdentityNone {

@@ -7,7 +7,6 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -72,7 +71,7 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 	}
 	typeName := node.TypeName
 	if serialType, isSerial := serialTypes[listNames(typeName.Names)[0]]; isSerial && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
-		column.Type = serialType
+		column.Type, column.SequenceObject.IsSerial = serialType, true
 		return s.addIdentity(column, catalog.IdentityByDefault, nil)
 	}
 	if column.Type, err = planner.BindType(typeName); err != nil {
@@ -96,57 +95,16 @@ func checkCollation(name []*pg.Node) error {
 }
 
 func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint) error {
-	const generatedAlways = "a"
 	switch {
 	case column.Default != "" || column.Identity != catalog.IdentityNone:
 		return sqlerror.Newf(pgerrcode.SyntaxError, `multiple default values specified for column "%s"`, column.Name)
 	case constraint.Contype == pg.ConstrType_CONSTR_DEFAULT:
-		return setDefault(column, constraint.RawExpr)
-	case constraint.GeneratedWhen == generatedAlways:
-		return s.addIdentity(column, catalog.IdentityAlways, constraint.Options)
+		return s.setDefault(column, constraint.RawExpr)
 	}
-	return s.addIdentity(column, catalog.IdentityByDefault, constraint.Options)
+	return s.addIdentity(column, convertIdentity(constraint.GeneratedWhen), constraint.Options)
 }
 
-func setDefault(column *catalog.Column, node *pg.Node) (err error) {
-	if _, err = planner.BindDefault(node, column.Name, column.Type); err == nil {
-		column.Default, err = parser.FormatExpression(node)
-	}
-	return err
-}
-
-func (s *statement) addIdentity(column *catalog.Column, identity catalog.Identity, options []*pg.Node) (err error) {
-	if !column.Type.IsInteger() {
-		return newIdentityTypeError()
-	}
-	column.Identity, column.NotNull, column.Sequence = identity, true, catalog.Sequence{Start: 1, Increment: 1}
-	for _, element := range options {
-		switch option := element.GetDefElem(); option.Defname {
-		case "start":
-			column.Sequence.Start, err = parseIntegerOption(option)
-		case "increment":
-			column.Sequence.Increment, err = parseIntegerOption(option)
-		case "cache":
-			// Gateways size their reservations themselves.
-		default:
-			err = sqlerror.NewUnsupported("the sequence option " + option.Defname)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.restartSequence(&column.Sequence, column.Sequence.Start)
-}
-
-// restartSequence gives sequence a new counter, so that the values that gateways have reserved are not used.
-func (s *statement) restartSequence(sequence *catalog.Sequence, first int64) (err error) {
-	if sequence.Increment < 1 || first < 1 {
-		return sqlerror.NewUnsupported("a sequence whose START or INCREMENT is not positive")
-	}
-	if sequence.CounterID != 0 {
-		s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
-	}
-	sequence.First = first
-	sequence.CounterID, err = s.manager.reserveID(s.ctx)
+func (s *statement) setDefault(column *catalog.Column, node *pg.Node) (err error) {
+	column.Default, column.DefaultDependencies, err = planner.DefineDefault(s.schema, node, column)
 	return err
 }

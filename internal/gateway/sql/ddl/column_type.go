@@ -21,6 +21,9 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 		return err
 	}
 	next, position := table.Clone(), positions[0]
+	if err := s.checkNoViewReads(table, position); err != nil {
+		return err
+	}
 	column := &next.Columns[position]
 	// BindType refuses the serial types, which are no types here.
 	if _, err := planner.BindType(node.TypeName); err != nil {

@@ -14,6 +14,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
+// permanent is the persistence of a relation that is neither temporary nor unlogged.
+const permanent = "p"
+
 // hiddenKeyName is the name of the key column of a table without a primary key.
 const hiddenKeyName = "rowid"
 
@@ -25,7 +28,7 @@ type tableConstraint struct {
 
 func checkTableClauses(node *pg.CreateStmt) error {
 	switch {
-	case node.Relation.Relpersistence != "p":
+	case node.Relation.Relpersistence != permanent:
 		return sqlerror.NewUnsupported("a temporary or unlogged table")
 	case len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil:
 		return sqlerror.NewUnsupported("an inherited, partitioned or typed table")

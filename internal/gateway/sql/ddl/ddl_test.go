@@ -82,7 +82,7 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		"CREATE INDEX ON parent ((a + 1))",
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
 		"ALTER TABLE parent DROP COLUMN id",
-		"CREATE VIEW everything AS SELECT 1",
+		"CREATE MATERIALIZED VIEW everything AS SELECT 1",
 	} {
 		client.Expect(text, "ERROR 0A000")
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -36,6 +37,11 @@ func (s *statement) dropNamedEntry(before *Transaction, kind catalog.Kind, name 
 	if err != nil {
 		return err
 	}
+	if sequence := s.schema.GetObject(entry.GetID()); sequence != nil && sequence.IsInTable {
+		if err := s.detachSequence(sequence, pgerrcode.DependentObjectsStillExist); err != nil {
+			return err
+		}
+	}
 	if kind == catalog.KindSchema {
 		for _, member := range s.listMembers(entry.GetName()) {
 			if err := s.checkCascade(entry, catalog.DescribeEntry(member), behavior); err != nil {
@@ -50,11 +56,11 @@ func (s *statement) dropNamedEntry(before *Transaction, kind catalog.Kind, name 
 
 // dropEntry drops the entry with the ID, if it still exists. dropDependents must follow.
 func (s *statement) dropEntry(id uint32) {
+	for _, sequence := range listSequences(s.schema.GetEntry(id)) {
+		s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
+	}
 	switch entry := s.schema.GetEntry(id).(type) {
 	case *catalog.Table:
-		for _, sequence := range listSequences(entry) {
-			s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
-		}
 		s.replaceTable(entry, nil, false)
 	case *catalog.Object:
 		s.replaceObject(entry, nil)
@@ -62,20 +68,11 @@ func (s *statement) dropEntry(id uint32) {
 }
 
 func (s *statement) dropIndex(before *Transaction, node *pg.Node) error {
-	relation, err := convertObjectName(node)
+	table, index, err := before.requireIndex(node)
 	if err != nil {
 		return err
 	}
-	name := relation.Relname
-	table, index := before.resolveIndex(relation)
-	switch {
-	case relation.Schemaname != "" && !s.schema.HasSchema(relation.Schemaname):
-		return catalog.NewUndefinedSchemaError(relation.Schemaname)
-	case index == nil && s.schema.ResolveName(catalog.KindTable, relation.Schemaname, name) != "":
-		return sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not an index`, name)
-	case index == nil:
-		return sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name)
-	case index.IsConstraint || index == table.GetPrimaryIndex():
+	if name := index.Name; index.IsConstraint || index == table.GetPrimaryIndex() {
 		return sqlerror.Newf(pgerrcode.DependentObjectsStillExist,
 			"cannot drop index %s because constraint %s on table %s requires it", name, name, table.Name)
 	}
@@ -141,12 +138,15 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 		}
 		for position := range next.Columns {
 			if column := &next.Columns[position]; node.RestartSeqs && column.Identity != catalog.IdentityNone {
-				if err := s.restartSequence(&column.Sequence, column.Sequence.Start); err != nil {
+				if err := s.restartSequence(column, column.Sequence.Start); err != nil {
 					return err
 				}
 			}
 		}
 		s.replaceTable(table, next, false)
+		if node.RestartSeqs {
+			err = cmp.Or(err, s.restartOwnedSequences(table))
+		}
 	}
-	return nil
+	return err
 }

@@ -136,8 +136,8 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 		for _, part := range parts {
 			maximum = max(maximum, part.IdentityMaximums[uint32(position)])
 		}
-		if column := &next.Columns[position]; column.Identity != catalog.IdentityNone && maximum >= column.Sequence.First {
-			if err := s.restartSequenceAfter(&column.Sequence, maximum); err != nil {
+		if column := &next.Columns[position]; column.Identity != catalog.IdentityNone && column.Sequence.Increment > 0 && maximum >= column.Sequence.First {
+			if err := s.restartSequenceAfter(column, maximum); err != nil {
 				return nil, err
 			}
 		}
@@ -147,14 +147,15 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}, DroppedCounters: s.droppedCounters}, err
 }
 
-// restartSequenceAfter makes restarted continue after value, which is at least its first, and after all that it has handed out.
-func (s *statement) restartSequenceAfter(restarted *catalog.Sequence, value int64) error {
+// restartSequenceAfter makes the sequence of column continue after value, which is at least its first, and after all that it has handed out.
+func (s *statement) restartSequenceAfter(column *catalog.Column, value int64) error {
+	restarted := &column.Sequence
 	unreserved, err := sequence.GetFirstUnreservedValue(s.ctx, s.manager.client, *restarted)
 	if err != nil {
 		return err
 	}
 	stepCount := uint64((value-restarted.First)/restarted.Increment) + 1
-	return s.restartSequence(restarted, max(unreserved, sequence.Advance(restarted.First, restarted.Increment, stepCount)))
+	return s.restartSequence(column, max(unreserved, sequence.Advance(restarted.First, restarted.Increment, stepCount)))
 }
 
 func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *catalog.Table, span keySpan) error {

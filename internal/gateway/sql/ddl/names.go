@@ -134,3 +134,21 @@ func (t *Transaction) resolveTable(relation *pg.RangeVar) (*catalog.Table, error
 	}
 	return t.schema.ResolveTable(relation.Schemaname, relation.Relname)
 }
+
+// requireIndex returns the index that node names, and its table.
+func (t *Transaction) requireIndex(node *pg.Node) (*catalog.Table, *catalog.Index, error) {
+	name, err := convertObjectName(node)
+	if err != nil {
+		return nil, nil, err
+	}
+	table, index := t.resolveIndex(name)
+	switch {
+	case name.Schemaname != "" && !t.schema.HasSchema(name.Schemaname):
+		err = catalog.NewUndefinedSchemaError(name.Schemaname)
+	case index == nil && t.schema.ResolveName(catalog.KindTable, name.Schemaname, name.Relname) != "":
+		err = sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is not an index`, name.Relname)
+	case index == nil:
+		err = sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name.Relname)
+	}
+	return table, index, err
+}

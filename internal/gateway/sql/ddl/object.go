@@ -32,6 +32,10 @@ func (c objectChange) encode() (change *metapb.TableChange, err error) {
 
 // replaceObject records that next takes the place of previous. Either may be nil.
 func (t *Transaction) replaceObject(previous, next *catalog.Object) {
+	if next != nil && next.IsInTable {
+		t.replaceColumnSequence(next)
+		return
+	}
 	id := cmp.Or(next, previous).ID
 	if next == nil && catalog.IsBuiltIn(id) {
 		next = &catalog.Object{ID: id, Version: previous.Version, Kind: previous.Kind, IsDropped: true}

@@ -64,6 +64,9 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	if !isObject {
 		return s.moveTable(entry.(*catalog.Table), destination.Schema, name)
 	}
+	if object.IsInTable && object.Schema != destination.Schema {
+		return sqlerror.NewUnsupported("moving the sequence of a column into another schema")
+	}
 	next := object.Clone()
 	next.Schema, next.Name = destination.Schema, name
 	s.replaceObject(object, next)
@@ -73,9 +76,9 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 	next := table.Clone()
 	next.Schema, next.Name = schema, name
-	for _, index := range next.Indexes {
-		if schema != table.Schema && s.schema.HasRelation(catalog.JoinName(schema, index.Name)) {
-			return newDuplicateRelationError(index.Name)
+	for _, fullName := range next.ListRelationNames() {
+		if schema != table.Schema && s.schema.HasRelation(fullName) {
+			return newDuplicateRelationError(fullName)
 		}
 	}
 	if err := rewriteChecks(table, next); err != nil {
@@ -87,6 +90,13 @@ func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 		nextChild := child.Clone()
 		nextChild.FindForeignKey(reference.Name).ParentName = next.GetKey()
 		s.replaceTable(child, nextChild, false)
+	}
+	for _, sequence := range s.listOwnedSequences(table) {
+		if sequence.Schema != schema {
+			if err := s.moveEntry(sequence.ID, next.GetSchemaName(), sequence.Name); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -54,10 +54,20 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 			requiredIDs = append(requiredIDs, listRequiredIDs(saved, object)...)
 		}
 	}
-	for _, id := range manifest.DescriptorIds {
-		if object := saved.GetObject(id); object != nil && (!restored.isPartial || slices.Contains(requiredIDs, id)) {
-			restored.objects = append(restored.objects, objectChange{working: object})
+	if !restored.isPartial {
+		requiredIDs = manifest.DescriptorIds
+	}
+	slices.Sort(requiredIDs)
+	for _, id := range slices.Compact(requiredIDs) {
+		object := saved.GetObject(id)
+		if object == nil {
+			continue
 		}
+		if restored.isPartial {
+			// A sequence may be owned by a table that is not restored.
+			object.Dependencies = slices.DeleteFunc(object.Dependencies, func(owner catalog.Dependency) bool { return owner.ID != restored.tables[0].ID })
+		}
+		restored.objects = append(restored.objects, objectChange{working: object})
 	}
 	return restored, nil
 }
@@ -82,13 +92,16 @@ func decodeManifest(manifest *bulkpb.Manifest) (*catalog.Catalog, error) {
 	return catalog.NewFromEntries(0, entries), nil
 }
 
-// renameRestoredTable also renames the indexes, so that the table can exist beside the original.
+// renameRestoredTable also renames the indexes and sequences, so that the table can exist beside the original.
 func renameRestoredTable(table *catalog.Table, name string) {
 	const maxSuffixBytes = maxNameBytes / 2
 	isTaken := func(candidate string) bool { return candidate == name || table.FindIndex(candidate) != nil }
 	for _, index := range table.Indexes {
 		suffix := strings.TrimPrefix(index.Name, table.Name+"_")
 		index.Name = chooseName([]string{name}, strings.ToValidUTF8(suffix[max(len(suffix)-maxSuffixBytes, 0):], ""), isTaken)
+	}
+	for position := range table.Columns {
+		table.Columns[position].SequenceObject.Name = ""
 	}
 	table.Name = name
 }
@@ -148,6 +161,13 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 	for _, entry := range entries {
 		for _, sequence := range listSequences(entry) {
 			replacedIDs = append(replacedIDs, &sequence.CounterID)
+		}
+	}
+	for _, table := range restored.tables {
+		for position := range table.Columns {
+			if id := &table.Columns[position].SequenceObject.ID; *id != 0 {
+				replacedIDs = append(replacedIDs, id)
+			}
 		}
 	}
 	firstUnusedID, err := m.client.ReserveCounter(ctx, idCounterName, 0)

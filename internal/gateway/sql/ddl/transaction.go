@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -82,78 +80,13 @@ func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 // GetCatalog returns the catalog with the changes so far.
 func (t *Transaction) GetCatalog() *catalog.Catalog { return t.schema }
 
-// statement is the execution of one schema statement.
-type statement struct {
-	*Transaction
-	ctx        context.Context
-	evaluation *expr.Context
-	// isAlone reports that the transaction has no other statement, so a step may commit by itself.
-	isAlone bool
-}
-
-// GetCommand returns the command tag of node, or "" if it is not a statement of this package.
-func GetCommand(node *pg.Node) string {
-	switch node := node.Node.(type) {
-	case *pg.Node_CreateStmt:
-		return "CREATE TABLE"
-	case *pg.Node_CreateSchemaStmt:
-		return "CREATE SCHEMA"
-	case *pg.Node_AlterObjectSchemaStmt:
-		return "ALTER " + formatEnumName(node.AlterObjectSchemaStmt.ObjectType.String(), "OBJECT_")
-	case *pg.Node_IndexStmt:
-		return "CREATE INDEX"
-	case *pg.Node_AlterTableStmt:
-		return "ALTER TABLE"
-	case *pg.Node_RenameStmt:
-		return getRenameCommand(node.RenameStmt)
-	case *pg.Node_AlterDatabaseSetStmt:
-		return "ALTER DATABASE"
-	case *pg.Node_TruncateStmt:
-		return "TRUNCATE TABLE"
-	case *pg.Node_DropStmt:
-		return "DROP " + formatEnumName(node.DropStmt.RemoveType.String(), "OBJECT_")
-	case *pg.Node_VacuumStmt:
-		if node.VacuumStmt.IsVacuumcmd {
-			return "VACUUM"
-		}
-		return "ANALYZE"
-	}
-	return ""
-}
-
-// Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
-func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
-	t.schema = t.host.ApplySearchPath(t.schema)
-	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
-	switch kind := node.Node.(type) {
-	case *pg.Node_CreateStmt:
-		return s.createTable(kind.CreateStmt)
-	case *pg.Node_CreateSchemaStmt:
-		return s.createSchema(kind.CreateSchemaStmt)
-	case *pg.Node_AlterObjectSchemaStmt:
-		return s.changeSchema(kind.AlterObjectSchemaStmt)
-	case *pg.Node_IndexStmt:
-		return s.createIndex(kind.IndexStmt)
-	case *pg.Node_AlterTableStmt:
-		return s.alterTable(kind.AlterTableStmt)
-	case *pg.Node_RenameStmt:
-		return s.renameObject(kind.RenameStmt)
-	case *pg.Node_AlterDatabaseSetStmt:
-		return s.alterDatabase(kind.AlterDatabaseSetStmt)
-	case *pg.Node_TruncateStmt:
-		return s.truncateTables(kind.TruncateStmt)
-	case *pg.Node_DropStmt:
-		return s.dropObjects(kind.DropStmt)
-	}
-	return s.analyzeTables(node.GetVacuumStmt())
-}
-
 // replaceTable records that next takes the place of previous. Either may be nil.
 func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters bool) {
 	changed := cmp.Or(next, previous)
 	if next == nil {
 		t.removeEntry(previous)
 	} else {
+		t.nameSequences(previous, next)
 		next.BuildLayouts()
 		t.putEntry(next)
 	}
@@ -246,6 +179,14 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit() error {
+	change, err := t.buildChange()
+	if err == nil && (len(change.Tables) > 0 || change.Settings != nil) {
+		t.host.GetWrites().SetCatalogChange(change)
+	}
+	return err
+}
+
+func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings}
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
@@ -259,7 +200,7 @@ func (t *Transaction) PrepareCommit() error {
 	for _, pending := range changes {
 		tableChange, err := newTableChange(pending.committed, pending.working, pending.keepsWriters)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
 		change.Tables = append(change.Tables, tableChange)
@@ -267,14 +208,11 @@ func (t *Transaction) PrepareCommit() error {
 	for _, pending := range t.objectChanges {
 		objectChange, err := pending.encode()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		change.Tables = append(change.Tables, objectChange)
 	}
-	if len(change.Tables) > 0 || change.Settings != nil {
-		t.host.GetWrites().SetCatalogChange(change)
-	}
-	return nil
+	return change, nil
 }
 
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown

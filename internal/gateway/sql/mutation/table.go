@@ -55,15 +55,6 @@ func Compile(table *catalog.Table) (*Table, error) {
 	return result, nil
 }
 
-// BindDefault binds the DEFAULT expression of a column that has one.
-func BindDefault(column *catalog.Column) (expr.Expr, error) {
-	node, err := parser.ParseExpression(column.Default)
-	if err != nil {
-		return nil, err
-	}
-	return planner.BindDefault(node, column.Name, column.Type)
-}
-
 // CheckRow returns the error of the first NOT NULL or CHECK constraint that row violates.
 func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 	for _, position := range t.notNullPositions {

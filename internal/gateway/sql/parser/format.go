@@ -55,3 +55,15 @@ func isOperation(node *pg.Node) bool {
 	}
 	return false
 }
+
+// FormatQuery is FormatExpression for a SELECT or VALUES.
+func FormatQuery(query *pg.Node) (string, error) {
+	text, err := FormatExpression(&pg.Node{Node: &pg.Node_SubLink{SubLink: &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: query}}})
+	return strings.TrimSuffix(strings.TrimPrefix(text, "("), ")"), err
+}
+
+// ParseQuery parses a result of FormatQuery.
+func ParseQuery(text string) (*pg.Node, error) {
+	node, err := ParseExpression("(" + text + ")")
+	return node.GetSubLink().GetSubselect(), err
+}

@@ -24,21 +24,36 @@ type identifierType struct {
 }
 
 var (
-	schemaNames = map[int64]string{publicSchemaOID: catalog.PublicSchemaName, systemSchemaOID: SchemaName}
 	// classNames has the system relations that clients name as the class of an object.
-	classNames = map[int64]string{1247: "pg_type", 1259: "pg_class", 2606: "pg_constraint", 2615: "pg_namespace", 3079: "pg_extension"}
+	classNames = map[int64]string{1247: "pg_type", classCatalogOID: "pg_class", constraintCatalogOID: "pg_constraint", 2615: "pg_namespace", 3079: "pg_extension"}
 
 	identifierTypes = map[string]identifierType{
 		"regclass": {(*Objects).findRelationOID, (*Objects).findRelationName, pgerrcode.UndefinedTable},
 		"regtype": {findTypeOID, func(_ *Objects, oid int64) string {
 			return formatType(nil, []types.Datum{newInt(oid), types.Null}).Text()
 		}, pgerrcode.UndefinedObject},
-		"regnamespace": {
-			func(_ *Objects, name string) int64 { return findKey(schemaNames, name) },
-			func(_ *Objects, oid int64) string { return schemaNames[oid] }, pgerrcode.InvalidSchemaName,
-		},
+		"regnamespace": newNamedIdentifierType(catalog.KindSchema, map[int64]string{systemSchemaOID: SchemaName}),
+		"regrole":      newNamedIdentifierType(catalog.KindRole, nil),
 	}
 )
+
+// newNamedIdentifierType returns the identifier type of a kind outside schemas.
+func newNamedIdentifierType(kind catalog.Kind, builtInNames map[int64]string) identifierType {
+	findOID := func(objects *Objects, text string) int64 {
+		_, name, _ := catalog.SplitQualifiedName(text)
+		if found := objects.catalog.FindObject(kind, name); found != nil {
+			return ConvertIDToOID(found.ID)
+		}
+		return findKey(builtInNames, name)
+	}
+	findName := func(objects *Objects, oid int64) string {
+		if found := objects.catalog.GetObject(ConvertOIDToID(oid)); found != nil && found.Kind == kind {
+			return catalog.FormatName(found)
+		}
+		return builtInNames[oid]
+	}
+	return identifierType{findOID, findName, kind.NewUndefinedError("").Code}
+}
 
 func findKey(names map[int64]string, name string) int64 {
 	for oid, candidate := range names {
@@ -49,24 +64,20 @@ func findKey(names map[int64]string, name string) int64 {
 	return 0
 }
 
-func (o *Objects) findRelationOID(name string) int64 {
-	for _, prefix := range []string{catalog.DatabaseName + "." + catalog.PublicSchemaName + ".", SchemaName + ".", catalog.PublicSchemaName + ".", `"` + catalog.PublicSchemaName + `".`} {
-		name = strings.TrimPrefix(name, prefix)
+func (o *Objects) findRelationOID(text string) int64 {
+	schema, name, _ := catalog.SplitQualifiedName(text)
+	if _, index := o.catalog.FindIndex(o.catalog.ResolveName(catalog.KindTable, schema, name)); index != nil {
+		return ConvertIDToOID(index.ID)
 	}
-	if unquoted, isQuoted := strings.CutPrefix(name, `"`); isQuoted {
-		name = strings.ReplaceAll(strings.TrimSuffix(unquoted, `"`), `""`, `"`)
-	} else {
-		name = strings.ToLower(name)
+	if entry, err := o.catalog.ResolveRelation(schema, name); err == nil {
+		return ConvertIDToOID(entry.GetID())
 	}
-	if found, isFound := o.byName[name]; isFound {
-		return int64(found.getOID())
-	}
-	return cmp.Or(o.sequenceOIDs[name], findKey(classNames, name))
+	return findKey(classNames, name)
 }
 
 func (o *Objects) findRelationName(oid int64) string {
 	if found, isFound := o.byOID[oid]; isFound {
-		return catalog.QuoteName(found.getName())
+		return o.catalog.FormatVisibleName(found.table.entry, found.getName())
 	}
 	return classNames[oid]
 }
@@ -119,6 +130,15 @@ func (o *Objects) NewCast(typeName string, operand expr.Expr) (expr.Expr, error)
 		}
 	})
 	return &identifier{call, o, typeName}, err
+}
+
+// NewOIDCast returns the OID of an object of an identifier type, given its name or its OID.
+func (o *Objects) NewOIDCast(typeName string, operand expr.Expr) (expr.Expr, error) {
+	value, err := o.NewCast(typeName, operand)
+	if err != nil {
+		return nil, err
+	}
+	return ConvertToOID(value), nil
 }
 
 func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {

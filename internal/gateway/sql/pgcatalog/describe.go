@@ -2,7 +2,6 @@ package pgcatalog
 
 import (
 	"maps"
-	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -40,19 +39,7 @@ func listAllAttributes(table *numberedTable) []attribute {
 func listColumns(table *numberedTable) []attribute { return listAttributes(listTable(table)) }
 
 func listDefaults(table *numberedTable) []attribute {
-	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" })
-}
-
-func listIdentities(table *numberedTable) []attribute {
-	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Identity == catalog.IdentityNone })
-}
-
-func describeSequence(a attribute) row {
-	column := a.column
-	return row{
-		"seqrelid": newInt(getSequenceOID(column)), "seqtypid": newInt(column.Type.OID()), "seqstart": newInt(column.Sequence.Start),
-		"seqincrement": newInt(column.Sequence.Increment), "seqmax": newInt(int64(math.MaxInt64) >> (64 - 8*column.Type.Size())),
-	}
+	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" && !a.column.SequenceObject.IsSerial })
 }
 
 func describeType(t types.Type) row {
@@ -86,6 +73,8 @@ func getTypeCategory(t types.Type) string {
 	return "U"
 }
 
+var relationKinds = map[catalog.Kind]string{catalog.KindTable: "r", catalog.KindView: "v", catalog.KindSequence: "S"}
+
 func describeClass(o object) row {
 	result := row{"oid": newInt(o.getOID()), "relname": types.NewText(o.getName()), "relnatts": newInt(len(o.listPositions()))}
 	if o.table.Statistics != nil {
@@ -93,9 +82,10 @@ func describeClass(o object) row {
 	}
 	if o.index != nil {
 		result["relkind"], result["relam"] = types.NewText("i"), newInt(btreeOID)
+		result["relacl"] = types.Null
 		return result
 	}
-	result["relkind"], result["relchecks"] = types.NewText("r"), newInt(len(o.table.Checks))
+	result["relkind"], result["relchecks"] = types.NewText(relationKinds[o.table.entry.GetKind()]), newInt(len(o.table.Checks))
 	result["relhasindex"] = types.NewBool(len(o.table.ListVisibleIndexes()) > 0)
 	return result
 }
@@ -107,7 +97,9 @@ func describeAttribute(a attribute) row {
 		"atttypid": newInt(column.Type.OID()), "attlen": newInt(column.Type.Size()), "atttypmod": newInt(column.Type.Modifier()),
 	}
 	if a.index == nil {
-		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(column.Default != "")
+		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(column.Default != "" || column.SequenceObject.IsSerial)
+	}
+	if a.index == nil && !column.SequenceObject.IsSerial {
 		result["attidentity"] = types.NewText([...]string{catalog.IdentityByDefault: "d", catalog.IdentityAlways: "a"}[column.Identity])
 	}
 	return result

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -23,15 +24,18 @@ func newConstantFunction(result types.Type, value types.Datum, parameters ...typ
 }
 
 var functions = map[string]function{
-	"pg_table_is_visible":        newConstantFunction(types.Bool, types.NewBool(true), types.OID),
-	"pg_type_is_visible":         newConstantFunction(types.Bool, types.NewBool(true), types.OID),
+	"pg_table_is_visible":        {types.Bool, []types.Type{types.OID}, isVisible},
+	"pg_type_is_visible":         {types.Bool, []types.Type{types.OID}, isVisible},
 	"pg_collation_is_visible":    newConstantFunction(types.Bool, types.NewBool(true), types.OID),
 	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
 	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
-	"pg_get_userbyid":            newConstantFunction(types.Text, types.NewText("ordex"), types.OID),
-	// Ordex keeps no comments, no extended statistics, and no sizes per table.
-	"obj_description":                 newConstantFunction(types.Text, types.Null, types.OID, types.Text),
-	"col_description":                 newConstantFunction(types.Text, types.Null, types.OID, types.Int4),
+	"pg_get_userbyid": {types.Text, []types.Type{types.OID}, func(objects *Objects, values []types.Datum) types.Datum {
+		return types.NewText(cmp.Or(getRoleName(objects.catalog, ConvertOIDToID(values[0].Int())), fmt.Sprintf("unknown (OID=%d)", values[0].Int())))
+	}},
+	"obj_description": {types.Text, []types.Type{types.OID, types.Text}, getObjectComment},
+	"col_description": {types.Text, []types.Type{types.OID, types.Int4}, getColumnComment},
+	"pg_get_viewdef":  {types.Text, []types.Type{types.OID, types.Bool}, formatView},
+	// Ordex keeps no comments on roles and databases, and no extended statistics.
 	"shobj_description":               newConstantFunction(types.Text, types.Null, types.OID, types.Text),
 	"pg_get_statisticsobjdef_columns": newConstantFunction(types.Text, types.Null, types.OID),
 	"pg_table_size":                   newConstantFunction(types.Int8, types.Null, types.OID),
@@ -49,7 +53,7 @@ var functions = map[string]function{
 
 // IsFunction reports whether NewCall knows name.
 func IsFunction(name string) bool {
-	return functions[name].evaluate != nil || getLookupType(name) != ""
+	return functions[name].evaluate != nil || privilegeFunctions[name] != "" || getLookupType(name) != ""
 }
 
 // getLookupType returns the identifier type of a function such as to_regclass, or "".
@@ -66,7 +70,17 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 		oid, err := o.newOIDLookup(typeName, arguments[0], true)
 		return ConvertToName(oid), err
 	}
+	if privilegeFunctions[name] != "" {
+		return o.newPrivilegeCall(name, arguments)
+	}
 	f := functions[name]
+	if name == "pg_get_viewdef" && len(arguments) > 0 {
+		oid, err := o.NewOIDCast("regclass", arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		arguments[0] = oid
+	}
 	for i, argument := range arguments {
 		if i < len(f.parameters) && f.parameters[i] == types.Text {
 			arguments[i] = ConvertToName(argument)
@@ -91,17 +105,27 @@ func formatSize(_ *Objects, values []types.Datum) types.Datum {
 	return types.NewText(fmt.Sprintf("%.0f %s", math.Round(size), units[0]))
 }
 
-// formatSequenceName returns the name that PostgreSQL gives to the sequence of an identity column.
-func formatSequenceName(objects *Objects, values []types.Datum) types.Datum {
-	table := objects.byOID[objects.findRelationOID(values[0].Text())].table
-	if table == nil {
+func formatView(objects *Objects, values []types.Datum) types.Datum {
+	view := objects.catalog.GetObject(ConvertOIDToID(values[0].Int()))
+	if view == nil || view.View == nil {
 		return types.Null
 	}
-	position, isFound := table.FindColumn(values[1].Text())
-	if !isFound || table.Columns[position].Identity == catalog.IdentityNone {
+	query, err := objects.catalog.FormatViewQuery(view)
+	if err != nil {
 		return types.Null
 	}
-	return types.NewText(catalog.PublicSchemaName + "." + catalog.QuoteName(getSequenceName(table.Table, &table.Columns[position])))
+	return types.NewText(" " + query + ";")
+}
+
+// isVisible reports whether the search path finds the relation or type with the OID.
+func isVisible(objects *Objects, values []types.Datum) types.Datum {
+	entry, name := objects.catalog.GetEntry(ConvertOIDToID(values[0].Int())), ""
+	if relation, isRelation := objects.byOID[values[0].Int()]; isRelation {
+		entry, name = relation.table.entry, relation.getName()
+	} else if entry != nil {
+		name = entry.GetName()
+	}
+	return types.NewBool(entry == nil || objects.catalog.FormatVisibleName(entry, name) == catalog.QuoteName(name))
 }
 
 func formatIndex(objects *Objects, values []types.Datum) types.Datum {
@@ -118,14 +142,17 @@ func formatIndex(objects *Objects, values []types.Datum) types.Datum {
 }
 
 func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
-	oid := values[0].Int()
-	if found := objects.byOID[oid]; found.index != nil && found.index.IsConstraint {
+	switch found := objects.findConstraint(values[0].Int()); found.kind {
+	case "":
+		return types.Null
+	case "c":
+		return types.NewText(found.table.FindCheck(found.name).FormatConstraint())
+	case "f":
+		key := found.table.references[int(found.oid-found.table.firstCheckOID)-len(found.table.Checks)]
+		return types.NewText(key.FormatConstraint(objects.catalog))
+	default:
 		return types.NewText(found.table.FormatConstraint(found.index))
 	}
-	if index := oid - firstCheckOID; index >= 0 && index < int64(len(objects.checks)) {
-		return types.NewText(objects.checks[index].FormatConstraint())
-	}
-	return types.Null
 }
 
 func formatType(_ *Objects, values []types.Datum) types.Datum {

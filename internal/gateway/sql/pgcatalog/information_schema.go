@@ -14,23 +14,34 @@ import (
 const (
 	standardSchemaName = "information_schema"
 
-	standardTableColumns      = "table_catalog text ordex, table_schema text public, *table_name text, "
-	standardConstraintColumns = "constraint_catalog text ordex, constraint_schema text public, constraint_name text, "
+	standardTableColumns      = "table_catalog text ordex, table_schema text $schema, *table_name text $name, "
+	standardConstraintColumns = "constraint_catalog text ordex, constraint_schema text $schema, constraint_name text, "
 )
 
 var standardRelations = map[string]*Relation{
-	"schemata": newConstantRelation("catalog_name text ordex, schema_name text, schema_owner text ordex",
-		row{"schema_name": types.NewText(SchemaName)}, row{"schema_name": types.NewText(catalog.PublicSchemaName)}),
-	"tables": newTableRelation(standardTableColumns+"table_type text BASE TABLE",
-		listTable, func(o object) row { return row{"table_name": types.NewText(o.getName())} }),
-	"columns": newTableRelation(standardTableColumns+`column_name text, ordinal_position int4, column_default text, is_nullable text, data_type text,
+	"schemata": newObjectRelation("catalog_name text ordex, schema_name text $name, schema_owner text $owner", catalog.KindSchema, describeByProperties,
+		row{"schema_name": types.NewText(SchemaName), "schema_owner": types.NewText(catalog.AdministratorName)}),
+	"tables": newTableRelation(standardTableColumns+"table_type text, is_insertable_into text", selectKinds(catalog.KindTable, catalog.KindView), func(o object) row {
+		if o.table.entry.GetKind() == catalog.KindView {
+			return row{"table_type": types.NewText("VIEW"), "is_insertable_into": newYesOrNo(false)}
+		}
+		return row{"table_type": types.NewText("BASE TABLE"), "is_insertable_into": newYesOrNo(true)}
+	}),
+	"views": newDependentTableRelation(standardTableColumns+"view_definition text, check_option text NONE, is_updatable text NO",
+		selectKinds(catalog.KindView), func(o *Objects, view object) row {
+			return row{"view_definition": formatView(o, []types.Datum{newInt(view.getOID())})}
+		}),
+	"sequences":         standardSequencesRelation,
+	"table_privileges":  tablePrivilegesRelation,
+	"role_table_grants": tablePrivilegesRelation,
+	"columns": newDependentTableRelation(standardTableColumns+`column_name text, ordinal_position int4, column_default text, is_nullable text, data_type text,
 		character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
 		collation_name text, domain_name text, udt_catalog text ordex, udt_schema text pg_catalog, udt_name text, is_identity text NO,
 		identity_generation text, identity_start text, identity_increment text, is_generated text NEVER, generation_expression text,
 		is_updatable text YES`, listColumns, describeStandardColumn),
 	"table_constraints": newTableRelation(standardConstraintColumns+standardTableColumns+
 		"constraint_type text, is_deferrable text NO, initially_deferred text NO, enforced text YES", listConstraints, describeStandardConstraint),
-	"referential_constraints": newTableRelation(standardConstraintColumns+`unique_constraint_catalog text ordex, unique_constraint_schema text public,
+	"referential_constraints": newTableRelation(standardConstraintColumns+`unique_constraint_catalog text ordex, unique_constraint_schema text $schema,
 		unique_constraint_name text, match_option text NONE, update_rule text, delete_rule text`,
 		func(table *numberedTable) []*catalog.Reference { return table.references }, describeStandardReference),
 	"key_column_usage": newTableRelation(standardConstraintColumns+standardTableColumns+
@@ -49,15 +60,16 @@ func newYesOrNo(isYes bool) types.Datum {
 	return types.NewText("NO")
 }
 
-func describeStandardColumn(a attribute) row {
+func describeStandardColumn(objects *Objects, a attribute) row {
 	column := a.column
 	result := row{
 		"table_name": types.NewText(a.getName()), "column_name": types.NewText(column.Name),
-		"ordinal_position": newInt(a.number), "column_default": newOptionalText(column.Default), "is_nullable": newYesOrNo(!column.NotNull),
-		"data_type": types.NewText(column.Type.Base().String()), "udt_name": types.NewText(column.Type.CatalogName()),
+		"ordinal_position": newInt(a.number), "column_default": newOptionalText(objects.catalog.FormatDefault(column)),
+		"is_nullable": newYesOrNo(!column.NotNull),
+		"data_type":   types.NewText(column.Type.Base().String()), "udt_name": types.NewText(column.Type.CatalogName()),
 		"collation_name": newOptionalText(column.Collation),
 	}
-	if column.Identity != catalog.IdentityNone {
+	if column.Identity != catalog.IdentityNone && !column.SequenceObject.IsSerial {
 		result["is_identity"], result["identity_generation"] = newYesOrNo(true), types.NewText(column.Identity.String())
 		result["identity_start"] = types.NewText(fmt.Sprint(column.Sequence.Start))
 		result["identity_increment"] = types.NewText(fmt.Sprint(column.Sequence.Increment))
@@ -103,8 +115,8 @@ func describeStandardConstraint(c constraint) row {
 
 func describeStandardReference(key *catalog.Reference) row {
 	result := row{
-		"constraint_name": types.NewText(key.Name),
-		"update_rule":     types.NewText(cmp.Or(string(key.OnUpdate), "NO ACTION")), "delete_rule": types.NewText(cmp.Or(string(key.OnDelete), "NO ACTION")),
+		"constraint_name": types.NewText(key.Name), "unique_constraint_schema": types.NewText(key.Parent.GetSchemaName()),
+		"update_rule": types.NewText(cmp.Or(string(key.OnUpdate), "NO ACTION")), "delete_rule": types.NewText(cmp.Or(string(key.OnDelete), "NO ACTION")),
 	}
 	if index := key.Parent.FindUniqueIndex(key.ParentColumns); index.IsConstraint {
 		result["unique_constraint_name"] = types.NewText(index.Name)
@@ -118,7 +130,7 @@ func describeStandardReference(key *catalog.Reference) row {
 func describeColumnUsage(constraintName string, table *catalog.Table, positions []int) (rows []row) {
 	for i, position := range positions {
 		rows = append(rows, row{
-			"constraint_name": types.NewText(constraintName), "table_name": types.NewText(table.Name),
+			"constraint_name": types.NewText(constraintName), "table_schema": types.NewText(table.GetSchemaName()), "table_name": types.NewText(table.Name),
 			"column_name": types.NewText(table.Columns[position].Name), "ordinal_position": newInt(i + 1),
 		})
 	}

@@ -10,19 +10,44 @@ import (
 
 // The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, and other constraints firstCheckOID.
 const (
-	systemSchemaOID = 11
-	btreeOID        = 403
-	publicSchemaOID = 2200
-	firstUserOID    = 16384
-	firstCheckOID   = 1 << 30
+	administratorOID = 10
+	systemSchemaOID  = 11
+	btreeOID         = 403
+	publicSchemaOID  = 2200
+	firstUserOID     = 16384
+	firstCheckOID    = 1 << 30
 )
 
 // SchemaName is the schema of most system relations.
 const SchemaName = "pg_catalog"
 
-// numberedTable is a table with the OID of its first CHECK constraint.
+// ConvertIDToOID returns the OID of a catalog entry or an index.
+func ConvertIDToOID(id uint32) int64 {
+	switch id {
+	case catalog.PublicSchemaID:
+		return publicSchemaOID
+	case catalog.AdministratorID:
+		return administratorOID
+	}
+	return firstUserOID + int64(id)
+}
+
+// ConvertOIDToID is the inverse of ConvertIDToOID.
+func ConvertOIDToID(oid int64) uint32 {
+	for _, id := range []uint32{catalog.PublicSchemaID, catalog.AdministratorID} {
+		if oid == ConvertIDToOID(id) {
+			return id
+		}
+	}
+	return uint32(oid - firstUserOID)
+}
+
+func newOID(id uint32) types.Datum { return newInt(ConvertIDToOID(id)) }
+
+// numberedTable is a table with the OID of its first CHECK constraint, or a view or sequence as a table without indexes.
 type numberedTable struct {
 	*catalog.Table
+	entry         catalog.Entry
 	firstCheckOID uint32
 	// references has its foreign keys, whose OIDs follow.
 	references []*catalog.Reference
@@ -68,16 +93,19 @@ func (o object) listColumnNumbers(positions []int) []int {
 	return numbers
 }
 
-// Objects indexes the tables and indexes of one catalog.
+// Objects is a catalog with an index of its relations.
 type Objects struct {
 	catalog *catalog.Catalog
-	tables  []*numberedTable
-	byOID   map[int64]object
-	byName  map[string]object
-	// sequenceOIDs has the sequences of identity columns, by name.
-	sequenceOIDs map[string]int64
+	*relationIndex
+}
+
+type relationIndex struct {
+	tables []*numberedTable
+	byOID  map[int64]object
+	// byName has, under the name of each relation or index, the relations of all schemas.
+	byName map[string][]*numberedTable
 	// checks has the CHECK constraints and foreign keys, from firstCheckOID on.
-	checks []interface{ FormatConstraint() string }
+	checks []constraint
 }
 
 // latestObjects spares each statement of a client that inspects the catalog from indexing it again.
@@ -85,47 +113,74 @@ var latestObjects atomic.Pointer[Objects]
 
 // GetObjects returns the objects of schema.
 func GetObjects(schema *catalog.Catalog) *Objects {
-	if latest := latestObjects.Load(); latest != nil && latest.catalog == schema {
-		return latest
+	if latest := latestObjects.Load(); latest != nil && latest.catalog.HasSameContents(schema) {
+		return &Objects{schema, latest.relationIndex}
 	}
-	o := &Objects{catalog: schema, byOID: map[int64]object{}, byName: map[string]object{}, sequenceOIDs: map[string]int64{}}
+	o := &Objects{schema, &relationIndex{byOID: map[int64]object{}, byName: map[string][]*numberedTable{}}}
 	for _, descriptor := range schema.ListTables() {
-		table := &numberedTable{Table: descriptor, firstCheckOID: firstCheckOID + uint32(len(o.checks))}
-		o.tables = append(o.tables, table)
-		for i := range table.Checks {
-			o.checks = append(o.checks, &table.Checks[i])
-		}
-		for _, reference := range schema.ListReferences(table.Name) {
+		table := &numberedTable{Table: descriptor, entry: descriptor}
+		for _, reference := range schema.ListReferences(table.GetKey()) {
 			if reference.Child == descriptor {
-				o.checks, table.references = append(o.checks, reference), append(table.references, reference)
+				table.references = append(table.references, reference)
 			}
 		}
-		for _, identity := range listIdentities(table) {
-			o.sequenceOIDs[getSequenceName(descriptor, identity.column)] = getSequenceOID(identity.column)
-		}
-		for _, member := range listTableAndIndexes(table) {
-			o.byOID[int64(member.getOID())], o.byName[member.getName()] = member, member
-		}
+		o.add(table)
+	}
+	for _, entry := range append(schema.ListObjects(catalog.KindView), schema.ListSequences()...) {
+		table := &catalog.Table{ID: entry.ID, Name: entry.Name, Properties: entry.Properties, Columns: catalog.GetColumns(entry)}
+		o.add(&numberedTable{Table: table, entry: entry})
 	}
 	latestObjects.Store(o)
 	return o
 }
 
-func getSequenceName(table *catalog.Table, column *catalog.Column) string {
-	return table.Name + "_" + column.Name + "_seq"
+func (x *relationIndex) add(table *numberedTable) {
+	table.firstCheckOID = firstCheckOID + uint32(len(x.checks))
+	x.tables = append(x.tables, table)
+	x.checks = append(x.checks, make([]constraint, len(table.Checks)+len(table.references))...)
+	for _, listed := range listConstraints(table) {
+		if listed.index == nil {
+			x.checks[listed.oid-firstCheckOID] = listed
+		}
+	}
+	for _, member := range listTableAndIndexes(table) {
+		x.byOID[int64(member.getOID())] = member
+		x.byName[member.getName()] = append(x.byName[member.getName()], table)
+	}
 }
 
-func getSequenceOID(column *catalog.Column) int64 {
-	return firstUserOID + int64(column.Sequence.CounterID)
+// findConstraint returns a constraint with an empty kind if none has the OID.
+func (x *relationIndex) findConstraint(oid int64) constraint {
+	if index := oid - firstCheckOID; index >= 0 && index < int64(len(x.checks)) {
+		return x.checks[index]
+	}
+	if key := x.byOID[oid]; key.index != nil {
+		for _, listed := range listConstraints(key.table) {
+			if listed.object == key {
+				return listed
+			}
+		}
+	}
+	return constraint{}
 }
 
 // GetSizeBytes estimates the memory of o, without the descriptors.
 func (o *Objects) GetSizeBytes() int {
 	const bytesPerObject = 160
-	return bytesPerObject * (len(o.byOID) + len(o.sequenceOIDs))
+	return bytesPerObject * (len(o.byOID) + len(o.checks))
 }
 
 func listTable(table *numberedTable) []object { return []object{{table: table}} }
+
+// selectKinds returns a listTable that omits relations of other kinds.
+func selectKinds(kinds ...catalog.Kind) func(*numberedTable) []object {
+	return func(table *numberedTable) []object {
+		if slices.Contains(kinds, table.entry.GetKind()) {
+			return listTable(table)
+		}
+		return nil
+	}
+}
 
 func listIndexes(table *numberedTable) (objects []object) {
 	for _, index := range table.ListVisibleIndexes() {
@@ -141,8 +196,8 @@ func listTableAndIndexes(table *numberedTable) []object {
 // constraint is a key, whose object is its index, or another, whose object is its table.
 type constraint struct {
 	object
-	oid                    uint32
-	name, kind, definition string
+	oid                 uint32
+	name, kind, comment string
 }
 
 func listConstraints(table *numberedTable) (constraints []constraint) {
@@ -152,17 +207,17 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 			kind = "p"
 		}
 		if key.index.IsConstraint {
-			constraints = append(constraints, constraint{key, key.getOID(), key.getName(), kind, key.table.FormatConstraint(key.index)})
+			constraints = append(constraints, constraint{key, key.getOID(), key.getName(), kind, key.index.Comment})
 		}
 	}
 	for i, check := range table.Checks {
 		if !check.IsPending() {
-			constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.FormatConstraint()})
+			constraints = append(constraints, constraint{object{table: table}, table.firstCheckOID + uint32(i), check.Name, "c", check.Comment})
 		}
 	}
 	for i, key := range table.references {
 		oid := table.firstCheckOID + uint32(len(table.Checks)+i)
-		constraints = append(constraints, constraint{object{table: table}, oid, key.Name, "f", key.FormatConstraint()})
+		constraints = append(constraints, constraint{object{table: table}, oid, key.Name, "f", key.Comment})
 	}
 	return constraints
 }

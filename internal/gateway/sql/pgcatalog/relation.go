@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 // Source supplies the state that is not in the catalog. The Session of the expr.Context implements it.
@@ -14,6 +15,9 @@ type Source interface {
 	ListSessions() ([]*metapb.Session, error)
 	ListLocks() ([]*metapb.LockStatus, error)
 	ListSettings() [][2]string
+	// GetLastValue returns the columns last_value and is_called of a sequence.
+	GetLastValue(sequenceID uint32) (value int64, isCalled bool, err error)
+	GetPrincipal() *catalog.Principal
 }
 
 // Column is a column of a Relation.
@@ -22,6 +26,8 @@ type Column struct {
 	Type types.Type
 	// constant is the value of every row that does not set the column.
 	constant types.Datum
+	// getProperty, unless it is nil, replaces constant by a property of the table that the row belongs to.
+	getProperty func(*catalog.Catalog, catalog.Entry) types.Datum
 	// isKey reports that the value is the OID or the name of the table or index that the row belongs to.
 	isKey bool
 }
@@ -30,8 +36,8 @@ type Column struct {
 type Relation struct {
 	Columns []Column
 	// listTableRows returns the rows about one table. If it is nil, startScan gives all rows.
-	listTableRows func(*numberedTable) []row
-	startScan     func(*expr.Context) (rowIterator, error)
+	listTableRows func(*Objects, *numberedTable) []row
+	startScan     func(*Objects, *expr.Context) (rowIterator, error)
 }
 
 // row maps column names to values.
@@ -54,7 +60,38 @@ func FindRelation(schemaName, name string) *Relation {
 	return nil
 }
 
-// parseColumns takes a comma-separated list of "name type [constant]". A * before the name marks a key.
+var properties = map[string]func(*catalog.Catalog, catalog.Entry) types.Datum{
+	"$oid":  func(_ *catalog.Catalog, entry catalog.Entry) types.Datum { return newOID(entry.GetID()) },
+	"$name": func(_ *catalog.Catalog, entry catalog.Entry) types.Datum { return types.NewText(entry.GetName()) },
+	"$schema": func(_ *catalog.Catalog, entry catalog.Entry) types.Datum {
+		return types.NewText(entry.GetProperties().GetSchemaName())
+	},
+	"$schema_oid": func(c *catalog.Catalog, entry catalog.Entry) types.Datum {
+		if schema := c.GetSchemaOf(entry); schema != nil {
+			return newOID(schema.ID)
+		}
+		return types.Null
+	},
+	"$owner_oid": func(_ *catalog.Catalog, entry catalog.Entry) types.Datum {
+		return newOID(entry.GetProperties().GetOwnerID())
+	},
+	"$owner": func(c *catalog.Catalog, entry catalog.Entry) types.Datum {
+		return types.NewText(getRoleName(c, entry.GetProperties().GetOwnerID()))
+	},
+	"$acl": formatAccessList,
+}
+
+// setProperties completes a row about entry.
+func (r *Relation) setProperties(values row, schema *catalog.Catalog, entry catalog.Entry) row {
+	for _, column := range r.Columns {
+		if _, isSet := values[column.Name]; column.getProperty != nil && !isSet {
+			values[column.Name] = column.getProperty(schema, entry)
+		}
+	}
+	return values
+}
+
+// parseColumns takes a comma-separated list of "name type [constant or property]". A * before the name marks a key.
 func parseColumns(definitions string) (columns []Column) {
 	for definition := range strings.SplitSeq(definitions, ",") {
 		fields := strings.Fields(definition)
@@ -64,7 +101,8 @@ func parseColumns(definitions string) (columns []Column) {
 		dataType, err := types.LookupName(typeName, nil)
 		dataType.IsArray, dataType.IsVector = isArray || isVector, isVector
 		column := Column{Name: name, Type: dataType, isKey: isKey}
-		if err == nil && len(fields) > 2 {
+		column.getProperty = properties[fields[len(fields)-1]]
+		if err == nil && len(fields) > 2 && column.getProperty == nil {
 			column.constant, err = types.ParseText(dataType, strings.Trim(strings.Join(fields[2:], " "), "'"), &types.Environment{})
 		}
 		if err != nil {
@@ -84,25 +122,65 @@ func keepRow(r row) row { return r }
 
 // newSessionRelation returns a relation with a row for each element that list returns when a scan starts.
 func newSessionRelation[T any](columns string, list func(*expr.Context) ([]T, error), describe func(T) row) *Relation {
-	return &Relation{Columns: parseColumns(columns), startScan: func(ctx *expr.Context) (rowIterator, error) {
-		elements, err := list(ctx)
+	return newCatalogRelation(columns, func(_ *Objects, ctx *expr.Context) ([]T, error) { return list(ctx) }, func(_ *Objects, element T) row { return describe(element) })
+}
+
+// newCatalogRelation is newSessionRelation for functions that need the catalog.
+func newCatalogRelation[T any](columns string, list func(*Objects, *expr.Context) ([]T, error), describe func(*Objects, T) row) *Relation {
+	return &Relation{Columns: parseColumns(columns), startScan: func(objects *Objects, ctx *expr.Context) (rowIterator, error) {
+		elements, err := list(objects, ctx)
 		return func() (next row) {
 			if len(elements) > 0 {
-				next, elements = describe(elements[0]), elements[1:]
+				next, elements = describe(objects, elements[0]), elements[1:]
 			}
 			return next
 		}, err
 	}}
 }
 
-// newTableRelation returns a relation with a row for each element that list returns for each table.
+// newObjectRelation returns a relation with builtInRows, and a row for each object of kind.
+func newObjectRelation(columns string, kind catalog.Kind, describe func(*catalog.Object) row, builtInRows ...row) *Relation {
+	relation := &Relation{Columns: parseColumns(columns)}
+	relation.startScan = func(objects *Objects, _ *expr.Context) (rowIterator, error) {
+		rows, entries := builtInRows, objects.catalog.ListObjects(kind)
+		return func() (next row) {
+			if len(rows) > 0 {
+				next, rows = rows[0], rows[1:]
+			} else if len(entries) > 0 {
+				next, entries = relation.setProperties(describe(entries[0]), objects.catalog, entries[0]), entries[1:]
+			}
+			return next
+		}, nil
+	}
+	return relation
+}
+
+// describeByProperties is the description of a row whose columns are all constants or properties.
+func describeByProperties[T any](T) row { return row{} }
+
+// newTableRelation returns a relation with a row for each element that list returns for each table, view and sequence.
 func newTableRelation[T any](columns string, list func(*numberedTable) []T, describe func(T) row) *Relation {
-	return &Relation{Columns: parseColumns(columns), listTableRows: func(table *numberedTable) (rows []row) {
+	return newDependentTableRelation(columns, list, func(_ *Objects, element T) row { return describe(element) })
+}
+
+// newDependentTableRelation is newTableRelation for rows that depend on other entries or the search path.
+func newDependentTableRelation[T any](columns string, list func(*numberedTable) []T, describe func(*Objects, T) row) *Relation {
+	relation := &Relation{Columns: parseColumns(columns)}
+	relation.listTableRows = func(objects *Objects, table *numberedTable) (rows []row) {
 		for _, element := range list(table) {
-			rows = append(rows, describe(element))
+			rows = append(rows, relation.setProperties(describe(objects, element), objects.catalog, table.entry))
 		}
 		return rows
-	}}
+	}
+	return relation
+}
+
+func newTextArray(texts []string) types.Datum {
+	elements := make([]types.Datum, len(texts))
+	for i, text := range texts {
+		elements[i] = types.NewText(text)
+	}
+	return types.NewArray(elements)
 }
 
 func newInt[T int | int16 | int32 | int64 | uint32](value T) types.Datum {

@@ -10,15 +10,15 @@ import (
 
 // relations has the subset of each system relation's columns that clients read.
 var relations = map[string]*Relation{
-	"pg_namespace": newConstantRelation("oid oid, nspname text, nspowner oid 10, nspacl text[]",
-		row{"oid": newInt(systemSchemaOID), "nspname": types.NewText(SchemaName)},
-		row{"oid": newInt(publicSchemaOID), "nspname": types.NewText(catalog.PublicSchemaName)}),
+	"pg_namespace": newObjectRelation("oid oid $oid, nspname text $name, nspowner oid $owner_oid, nspacl text[] $acl", catalog.KindSchema, describeByProperties,
+		row{"oid": newInt(systemSchemaOID), "nspname": types.NewText(SchemaName), "nspowner": newInt(administratorOID)}),
 	"pg_database": newConstantRelation(`oid oid 1, datname text ordex, datdba oid 10, encoding int4 6, datlocprovider text c, datcollate text C,
 		datctype text C, datlocale text, daticulocale text, daticurules text, datallowconn bool t, datistemplate bool f, datacl text[]`, row{}),
-	"pg_roles": newConstantRelation(`oid oid 10, rolname text ordex, rolsuper bool t, rolcanlogin bool t, rolinherit bool t, rolcreaterole bool f,
-		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool f, rolbypassrls bool f`, row{}),
-	"pg_tablespace": newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
-	"pg_am":         newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
+	"pg_roles":        rolesRelation,
+	"pg_user":         usersRelation,
+	"pg_auth_members": membersRelation,
+	"pg_tablespace":   newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
+	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
 	// Every index column has the default operator class of its type.
 	"pg_opclass": newConstantRelation("oid oid 0, opcmethod oid 403, opcname text default_ops, opcnamespace oid 11, opcdefault bool t", row{}),
 	"pg_type": newSessionRelation(`oid oid, typname text, typnamespace oid 11, typlen int2, typtype text b, typdelim char, typelem oid 0,
@@ -37,44 +37,47 @@ var relations = map[string]*Relation{
 		objid oid, objsubid int2, virtualtransaction text, pid int4, mode text ExclusiveLock, granted bool, fastpath bool f, waitstart timestamptz`,
 		listLocks, describeLock),
 
-	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid 2200, reltype oid 0, reloftype oid 0,
-		relowner oid 10, relam oid 0, reltablespace oid 0,
+	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid $schema_oid, reltype oid 0, reloftype oid 0,
+		relowner oid $owner_oid, relam oid 0, reltablespace oid 0,
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,
 		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text d, relispartition bool f,
-		relacl text[], reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),
+		relacl text[] $acl, reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),
 	"pg_attribute": newTableRelation(`*attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool f,
 		atthasdef bool f, attidentity text '', attgenerated text '', attisdropped bool f, attcollation oid 0, attstorage text p,
 		attcompression text '', attstattarget int2, attacl text[], attndims int2 0`, listAllAttributes, describeAttribute),
-	"pg_attrdef": newTableRelation("*adrelid oid, adnum int2, adbin text", listDefaults, func(a attribute) row {
-		return row{"adrelid": newInt(a.getOID()), "adnum": newInt(a.number), "adbin": types.NewText(a.column.Default)}
+	"pg_attrdef": newDependentTableRelation("*adrelid oid $oid, adnum int2, adbin text", listDefaults, func(o *Objects, a attribute) row {
+		return row{"adnum": newInt(a.number), "adbin": types.NewText(o.catalog.FormatDefault(a.column))}
 	}),
 	"pg_index": newTableRelation(`*indexrelid oid, *indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool f,
 		indisprimary bool, indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indisready bool t,
 		indisexclusion bool f, indkey int2vector, indoption int2vector, indclass oidvector, indcollation oidvector, indexprs text, indpred text`,
 		listIndexes, describeIndex),
-	"pg_constraint": newTableRelation(`oid oid, conname text, connamespace oid 2200, contype text, condeferrable bool f, condeferred bool f,
+	"pg_constraint": newTableRelation(`oid oid, conname text, connamespace oid $schema_oid, contype text, condeferrable bool f, condeferred bool f,
 		convalidated bool t, *conrelid oid, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[], connoinherit bool f, conislocal bool t,
 		coninhcount int2 0, confupdtype text ' ', confdeltype text ' ', confmatchtype text ' ', confkey int2[]`, listConstraints, describeConstraint),
-	"pg_sequence": newTableRelation("seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8 1, seqcache int8 1, seqcycle bool f",
-		listIdentities, describeSequence),
-	"pg_tables": newTableRelation("schemaname text public, *tablename text, tableowner text ordex", listTable, func(o object) row {
-		return row{"tablename": types.NewText(o.getName())}
+	"pg_sequence":    sequenceRelation,
+	"pg_sequences":   sequencesRelation,
+	"pg_depend":      dependenciesRelation,
+	"pg_description": newTableRelation("*objoid oid, classoid oid, objsubid int4 0, description text", listComments, keepRow),
+	"pg_tables":      newTableRelation("schemaname text $schema, *tablename text $name, tableowner text $owner", selectKinds(catalog.KindTable), describeByProperties),
+	"pg_views": newDependentTableRelation("schemaname text $schema, *viewname text $name, viewowner text $owner, definition text",
+		selectKinds(catalog.KindView), func(o *Objects, view object) row {
+			return row{"definition": formatView(o, []types.Datum{newInt(view.getOID())})}
+		}),
+	"pg_statio_all_tables": newTableRelation("*relid oid $oid, schemaname text $schema, *relname text $name", selectKinds(catalog.KindTable), describeByProperties),
+	"pg_indexes": newTableRelation("schemaname text $schema, *tablename text $name, *indexname text, indexdef text", listIndexes, func(o object) row {
+		return row{"indexname": types.NewText(o.getName()), "indexdef": types.NewText(o.table.FormatIndex(o.index))}
 	}),
-	"pg_statio_all_tables": newTableRelation("*relid oid, schemaname text public, *relname text", listTable, func(o object) row {
-		return row{"relid": newInt(o.getOID()), "relname": types.NewText(o.getName())}
+	"ordex_dump_statements": newCatalogRelation("is_after_tables bool, statement text", listScriptStatements, func(_ *Objects, statement catalog.ScriptStatement) row {
+		return row{"is_after_tables": types.NewBool(statement.Phase == catalog.AfterTables), "statement": types.NewText(statement.Text)}
 	}),
-	"pg_indexes": newTableRelation("schemaname text public, *tablename text, *indexname text, indexdef text", listIndexes, func(o object) row {
-		return row{"tablename": types.NewText(o.table.Name), "indexname": types.NewText(o.getName()), "indexdef": types.NewText(o.table.FormatIndex(o.index))}
-	}),
-	"ordex_tables": newTableRelation("*name text, definition text, building_index_count int4", listTable, func(o object) row {
+	"ordex_tables": newTableRelation("name text, definition text, building_index_count int4, *oid oid $oid", selectKinds(catalog.KindTable), func(o object) row {
 		building := slices.DeleteFunc(slices.Clone(o.table.Indexes), func(index *catalog.Index) bool { return index.State == catalog.IndexPublic })
-		return row{"name": types.NewText(o.getName()), "definition": types.NewText(o.table.FormatDefinition()), "building_index_count": newInt(len(building))}
+		return row{"name": types.NewText(o.table.GetKey()), "definition": types.NewText(o.table.FormatDefinition()), "building_index_count": newInt(len(building))}
 	}),
 
 	// Ordex has no objects of these kinds.
 	"pg_collation":     newConstantRelation("oid oid, collname text, collnamespace oid, collisdeterministic bool"),
-	"pg_depend":        newConstantRelation("classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype text"),
-	"pg_description":   newConstantRelation("objoid oid, classoid oid, objsubid int4, description text"),
 	"pg_enum":          newConstantRelation("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
 	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
 	"pg_foreign_table": newConstantRelation("ftrelid oid, ftserver oid, ftoptions text[]"),
@@ -89,11 +92,16 @@ var relations = map[string]*Relation{
 	"pg_publication_rel":       newConstantRelation("oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]"),
 	"pg_range":                 newConstantRelation("rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid"),
 	"pg_rewrite":               newConstantRelation("oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text, is_instead bool"),
-	"pg_sequences": newConstantRelation(`schemaname text, sequencename text, sequenceowner text, data_type text, start_value int8, min_value int8,
-		max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8`),
 	"pg_statistic_ext": newConstantRelation(
 		"oid oid, stxrelid oid, stxname text, stxnamespace oid, stxowner oid, stxkeys int2[], stxstattarget int2, stxkind text[]"),
 	"pg_trigger": newConstantRelation(`oid oid, tgrelid oid, tgparentid oid, tgname text, tgfoid oid, tgtype int2, tgenabled text, tgisinternal bool,
 		tgconstrrelid oid, tgconstraint oid, tgdeferrable bool, tginitdeferred bool`),
-	"pg_views": newConstantRelation("schemaname text, viewname text, viewowner text, definition text"),
+}
+
+func listScriptStatements(objects *Objects, ctx *expr.Context) ([]catalog.ScriptStatement, error) {
+	statements, err := objects.catalog.ListScriptStatements(ctx.Session.(Source).GetPrincipal().IsSuperuser)
+	for i := 0; i < len(statements) && err == nil; i++ {
+		err = ctx.Reserve(len(statements[i].Text))
+	}
+	return statements, err
 }

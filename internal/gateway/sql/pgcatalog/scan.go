@@ -34,13 +34,13 @@ func (s *Scan) Start(ctx *expr.Context, input []types.Datum) (func([]types.Datum
 
 func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, error) {
 	if s.Relation.listTableRows == nil {
-		return s.Relation.startScan(ctx)
+		return s.Relation.startScan(s.Objects, ctx)
 	}
 	tables, err := s.listTables(ctx, input)
 	var rows []row
 	return func() (next row) {
 		for len(rows) == 0 && len(tables) > 0 {
-			rows, tables = s.Relation.listTableRows(tables[0]), tables[1:]
+			rows, tables = s.Relation.listTableRows(s.Objects, tables[0]), tables[1:]
 		}
 		if len(rows) > 0 {
 			next, rows = rows[0], rows[1:]
@@ -54,10 +54,10 @@ func (s *Scan) listTables(ctx *expr.Context, input []types.Datum) ([]*numberedTa
 		return s.Objects.tables, nil
 	}
 	key, err := s.key.Eval(ctx, input)
-	found := s.Objects.byOID[key.Int()]
 	if key.IsBytes() {
-		found = s.Objects.byName[key.Text()]
+		return s.Objects.byName[key.Text()], err
 	}
+	found := s.Objects.byOID[key.Int()]
 	if found.table == nil {
 		return nil, err
 	}

@@ -53,6 +53,9 @@ type binder struct {
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
+	// stored is set while the text of a view or a default is bound.
+	stored *storedText
+
 	// systemObjects is nil unless the statement uses the system catalogs.
 	systemObjects *pgcatalog.Objects
 
@@ -140,7 +143,7 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 }
 
 func (b *binder) bindParameter(node *pg.ParamRef) (expr.Expr, error) {
-	if b.catalog == nil || node.Number < 1 || node.Number > parser.MaxParameterCount {
+	if b.catalog == nil || b.stored != nil || node.Number < 1 || node.Number > parser.MaxParameterCount {
 		return nil, newError(node.Location, pgerrcode.UndefinedParameter, "there is no parameter $%d", node.Number)
 	}
 	return b.parameters.NewParameter(int(node.Number) - 1), nil

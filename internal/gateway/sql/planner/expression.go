@@ -223,6 +223,9 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, err
 }
 
 func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
+	if isSequenceFunction(name, len(nodes)) {
+		return b.bindSequenceCall(s, name, nodes)
+	}
 	if pgcatalog.IsFunction(name) {
 		return b.bindSystemCall(s, nodes, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
 			return objects.NewCall(name, arguments)

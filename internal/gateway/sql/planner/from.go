@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
@@ -95,23 +96,25 @@ func (b *binder) bindRelationName(s *scope, node *pg.RangeVar) (*source, error) 
 	if item, err := b.bindSystemRelation(s, node); item != nil || err != nil {
 		return item, err
 	}
-	table, err := b.bindTable(node)
+	return b.bindUserRelation(s, node)
+}
+
+// bindTable allocates the slots of the table that a statement modifies.
+func (b *binder) bindTable(node *pg.RangeVar) (*logical.Table, error) {
+	entry, _, err := b.resolveRelation(node)
 	if err != nil {
 		return nil, err
 	}
-	s.block.Relations = append(s.block.Relations, &logical.Relation{Table: table})
-	return newTableSource(table), nil
+	switch entry.GetKind() {
+	case catalog.KindView:
+		return nil, newUnsupportedError(node.Location, "a write to a view")
+	case catalog.KindSequence:
+		return nil, catalog.KindTable.NewWrongKindError(node.Relname)
+	}
+	return b.addNamedTable(entry.(*catalog.Table), node)
 }
 
-// bindTable allocates the slots of the table that node names.
-func (b *binder) bindTable(node *pg.RangeVar) (*logical.Table, error) {
-	if node.Catalogname != "" {
-		return nil, newUnsupportedError(node.Location, "a reference with a database name")
-	}
-	descriptor, err := b.catalog.ResolveTable(node.Schemaname, node.Relname)
-	if err != nil {
-		return nil, addPosition(err, node.Location)
-	}
+func (b *binder) addNamedTable(descriptor *catalog.Table, node *pg.RangeVar) (*logical.Table, error) {
 	alias := node.Relname
 	if node.Alias != nil {
 		alias = node.Alias.Aliasname

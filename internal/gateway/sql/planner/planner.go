@@ -85,7 +85,10 @@ func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Qu
 
 // BindDefault binds the DEFAULT expression of a column, and casts it to the column's type.
 func BindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
-	b := newBinder(nil, Options{})
+	return newBinder(nil, Options{}).bindDefault(node, columnName, columnType)
+}
+
+func (b *binder) bindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
 	value, err := b.bindExpression(newScope(nil).withClause(defaultClause), node)
 	if err != nil {
 		return nil, err
@@ -103,11 +106,7 @@ func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
 	case column.Default == "":
 		return expr.NewConstant(types.Null, column.Type), nil
 	}
-	node, err := parser.ParseExpression(column.Default)
-	if err != nil {
-		return nil, err
-	}
-	return BindDefault(node, column.Name, column.Type)
+	return BindStoredDefault(column)
 }
 
 // BindCheck binds a CHECK expression of table. Slot i is the table's column i.

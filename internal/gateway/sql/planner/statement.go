@@ -127,11 +127,3 @@ const (
 	SkipLocked
 	NoWait
 )
-
-// SequenceSource generates the values of identity, serial and hidden key columns. The Session of the
-// expr.Context implements it when a plan that inserts or updates such a column runs.
-type SequenceSource interface {
-	// GetNextValue returns the next value of the column at position in table, or an error if it does
-	// not fit the column's type.
-	GetNextValue(table *catalog.Table, position int) (int64, error)
-}

@@ -14,6 +14,8 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
+var errCatalogFunctionOutsideQuery = sqlerror.NewUnsupported("a catalog function outside a query")
+
 // bindSystemRelation adds a virtual table to s.block. It returns nil if node names no system relation.
 func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error) {
 	relation := pgcatalog.FindRelation(node.Schemaname, node.Relname)
@@ -25,6 +27,10 @@ func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error
 	case relation == nil:
 		return nil, nil
 	}
+	return b.addVirtualTable(s, node, relation)
+}
+
+func (b *binder) addVirtualTable(s *scope, node *pg.RangeVar, relation *pgcatalog.Relation) (*source, error) {
 	scan := &pgcatalog.Scan{Name: node.Relname, Relation: relation, Objects: pgcatalog.GetObjects(b.catalog)}
 	item := &source{name: node.Relname}
 	if node.Alias == nil {
@@ -43,7 +49,7 @@ func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error
 // bindSystemCall binds a catalog function, or a cast to an identifier type, with newCall.
 func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcatalog.Objects, []expr.Expr) (expr.Expr, error)) (expr.Expr, error) {
 	if b.catalog == nil {
-		return nil, sqlerror.NewUnsupported("a catalog function outside a query")
+		return nil, errCatalogFunctionOutsideQuery
 	}
 	arguments, err := b.bindExpressions(s, nodes)
 	if err != nil {

@@ -1,15 +1,12 @@
-// Package sequence hands out the values of identity columns.
+// Package sequence hands out the values of sequences and identity columns.
 package sequence
 
 import (
 	"context"
-	"math"
+	"errors"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -20,6 +17,7 @@ const (
 	// gets consecutive values across gateways, and a bulk load seldom calls meta.
 	blockGrowthInterval = 100 * time.Millisecond
 	maxBlockSize        = 1 << 16
+	minBlockCount       = 1 << 12
 )
 
 // Cache holds the reserved values of every sequence that the gateway has used.
@@ -37,9 +35,12 @@ type sequenceBlock struct {
 	lock            chan struct{}
 	next, end, size uint64
 	reserveTime     time.Time
+	// assigned is the result of the last setval, which also applies to transactions with an older catalog.
+	assigned catalog.Sequence
 }
 
-func (c *Cache) takeCounterValue(ctx context.Context, sequence catalog.Sequence) (uint64, error) {
+// withBlock calls use with the locked block of sequence, after it has applied a later setval to sequence.
+func (c *Cache) withBlock(ctx context.Context, sequence *catalog.Sequence, use func(*sequenceBlock) error) error {
 	entry, found := c.blocks.Load(sequence.CounterID)
 	if !found {
 		entry, _ = c.blocks.LoadOrStore(sequence.CounterID, &sequenceBlock{lock: make(chan struct{}, 1)})
@@ -49,53 +50,93 @@ func (c *Cache) takeCounterValue(ctx context.Context, sequence catalog.Sequence)
 	case block.lock <- struct{}{}:
 		defer func() { <-block.lock }()
 	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	if block.next == block.end {
-		size := uint64(1)
-		if time.Since(block.reserveTime) < blockGrowthInterval {
-			size = min(2*block.size, maxBlockSize)
-		}
-		first, err := c.client.ReserveCounter(ctx, sequence.GetCounterName(), size)
-		if err != nil {
-			return 0, err
-		}
-		block.next = first
-		block.end = first + size
-		block.size = size
-		block.reserveTime = time.Now()
+	if assigned := &block.assigned; assigned.Origin > sequence.Origin {
+		sequence.Origin = assigned.Origin
+		sequence.First, sequence.SkipsFirst = assigned.First, assigned.SkipsFirst
 	}
-	block.next++
-	return block.next - 1, nil
+	return use(block)
 }
 
-// GetNextValue returns the next value of the identity column at position.
-func (c *Cache) GetNextValue(ctx context.Context, table *catalog.Table, position int) (int64, error) {
-	column := &table.Columns[position]
-	counterValue, err := c.takeCounterValue(ctx, column.Sequence)
+func (c *Cache) refill(ctx context.Context, block *sequenceBlock, sequence *catalog.Sequence) error {
+	size := uint64(1)
+	if time.Since(block.reserveTime) < blockGrowthInterval {
+		// A discarded block must not use up a short sequence.
+		low, high := sequence.GetBounds()
+		valueCount := uint64(high-low) / uint64(max(sequence.Increment, -sequence.Increment))
+		size = min(2*block.size, maxBlockSize, 1+valueCount/minBlockCount)
+	}
+	first, err := c.client.ReserveCounter(ctx, sequence.GetCounterName(), size)
+	if err != nil {
+		return err
+	}
+	block.next, block.end = first, first+size
+	block.size, block.reserveTime = size, time.Now()
+	return nil
+}
+
+// ErrExhausted says that the next value would pass MINVALUE or MAXVALUE.
+var ErrExhausted = errors.New("the sequence has no next value")
+
+// GetNextValue hands out a value.
+func (c *Cache) GetNextValue(ctx context.Context, sequence catalog.Sequence) (int64, error) {
+	var counterValue uint64
+	err := c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
+		if block.next == block.end || block.next <= sequence.Origin {
+			if err := c.refill(ctx, block, &sequence); err != nil {
+				return err
+			}
+		}
+		counterValue = block.next
+		block.next++
+		return nil
+	})
 	if err != nil {
 		return 0, err
 	}
-	start, increment, stepCount := column.Sequence.First, column.Sequence.Increment, int64(counterValue-1)
-	maxValue := int64(math.MaxInt64) >> (64 - 8*column.Type.Size())
-	if start > maxValue || stepCount > (maxValue-start)/increment {
-		return 0, sqlerror.Newf(pgerrcode.SequenceGeneratorLimitExceeded,
-			`nextval: reached maximum value of sequence "%s_%s_seq" (%d)`, table.Name, column.Name, maxValue)
+	value, exists := getValue(&sequence, counterValue)
+	if !exists {
+		return 0, ErrExhausted
 	}
-	return start + stepCount*increment, nil
+	return value, nil
 }
 
-// GetFirstUnreservedValue returns the value of sequence that follows all that any gateway has reserved.
-func GetFirstUnreservedValue(ctx context.Context, client *kv.Client, sequence catalog.Sequence) (int64, error) {
-	counterValue, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
-	return Advance(sequence.First, sequence.Increment, counterValue-1), err
+// RecordAssignment follows the commit of a setval.
+func (c *Cache) RecordAssignment(ctx context.Context, sequence catalog.Sequence) error {
+	return c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
+		block.assigned = sequence
+		return nil
+	})
 }
 
-// Advance returns the value stepCount increments after first, or the highest bigint if that is less.
-// first and increment are positive.
-func Advance(first, increment int64, stepCount uint64) int64 {
-	if stepCount > uint64((math.MaxInt64-first)/increment) {
-		return math.MaxInt64
-	}
-	return first + int64(stepCount)*increment
+// GetLastValue returns the last value that a gateway has handed out or, if that is another gateway, reserved.
+// If isCalled is false, it is the next value instead.
+func (c *Cache) GetLastValue(ctx context.Context, sequence catalog.Sequence) (value int64, isCalled bool, err error) {
+	err = c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
+		unused, err := c.client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+		if unused == block.end {
+			unused = block.next
+		}
+		moveOrigin(&sequence, unused)
+		return err
+	})
+	return sequence.First, sequence.SkipsFirst, err
+}
+
+// Rebase makes sequence describe only the values that no gateway has reserved yet, and gateways discard the others.
+func Rebase(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+	// Taking a counter value orders this change after any other.
+	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 1)
+	moveOrigin(sequence, unused)
+	sequence.Origin = unused
+	return err
+}
+
+// Detach makes sequence continue, on a new counter, after the values that gateways have reserved.
+func Detach(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+	moveOrigin(sequence, unused)
+	sequence.Origin = 0
+	return err
 }

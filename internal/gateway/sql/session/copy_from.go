@@ -68,7 +68,7 @@ func newCopyTarget(table *catalog.Table, columnNames []*pg.Node) (*copyTarget, e
 		case column.Identity != catalog.IdentityNone:
 			target.identityPositions = append(target.identityPositions, position)
 		case column.Default != "":
-			expression, err := mutation.BindDefault(column)
+			expression, err := planner.BindStoredDefault(column)
 			if err != nil {
 				return nil, err
 			}

@@ -28,6 +28,10 @@ func (h functionHost) GetSearchPath() []string {
 	return schema.SearchPath
 }
 
+func (h functionHost) GetPrincipal() *catalog.Principal {
+	return catalog.New(0, nil).NewPrincipal(catalog.AdministratorID)
+}
+
 func (h functionHost) SetSetting(name, value string, isLocal bool) error {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return err
@@ -43,10 +47,6 @@ func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, err
 		return false, err
 	}
 	return h.engine.registry.Signal(h.getContext(), &metapb.SessionSignal{ProcessId: processID, Terminates: terminates})
-}
-
-func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, error) {
-	return h.engine.sequences.GetNextValue(h.getContext(), table, position)
 }
 
 func (h functionHost) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -12,7 +11,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
-	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
@@ -27,10 +25,6 @@ type procedure struct {
 }
 
 var procedures = map[string]procedure{
-	"ordex_list_next_identity_values": {
-		parameterTypes: []types.Type{types.Text}, columnNames: []string{"column_name", "next_value", "increment"}, isReadOnly: true,
-		run: (*portal).listNextIdentityValues,
-	},
 	"ordex_join_import": {
 		parameterTypes: []types.Type{types.Text, types.Int4, types.Int4, types.Int4, types.Text}, columnNames: []string{"job_id"},
 		run: (*portal).joinImport,
@@ -122,22 +116,8 @@ func (p *portal) resolveTableArgument(name types.Datum) (*catalog.Table, error) 
 	if err != nil {
 		return nil, err
 	}
+	if table, isFullName := schema.GetTable(name.Text()); isFullName {
+		return table, nil
+	}
 	return schema.ResolveTable("", string(name.Bytes()))
-}
-
-func (p *portal) listNextIdentityValues(arguments []types.Datum) (rows [][]string, err error) {
-	table, err := p.resolveTableArgument(arguments[0])
-	if err != nil {
-		return nil, err
-	}
-	for _, column := range table.Columns {
-		if column.Identity != catalog.IdentityNone && !column.Hidden {
-			value, err := sequence.GetFirstUnreservedValue(p.getContext(), p.engine.services.Client, column.Sequence)
-			if err != nil {
-				return nil, err
-			}
-			rows = append(rows, []string{column.Name, strconv.FormatInt(value, 10), strconv.FormatInt(column.Sequence.Increment, 10)})
-		}
-	}
-	return rows, nil
 }

@@ -20,13 +20,14 @@ import (
 
 // components has the objects that make up a session, each with one concern.
 type components struct {
-	engine      *Engine
-	client      Client
-	backend     *activity.Backend
-	settings    *settings.State
-	transaction *transaction.Transaction
-	statements  statementSet
-	portals     portalSet
+	engine         *Engine
+	client         Client
+	backend        *activity.Backend
+	settings       *settings.State
+	transaction    *transaction.Transaction
+	statements     statementSet
+	portals        portalSet
+	sequenceValues sequenceValues
 	// execution is reused by every statement that writes.
 	execution   mutation.Execution
 	stateMemory exec.Reservation

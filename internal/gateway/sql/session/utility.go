@@ -212,9 +212,12 @@ func (p *portal) runDeallocate(node *pg.DeallocateStmt) error {
 	return err
 }
 
-// runDiscard has work only for DISCARD ALL: sessions own no plans, sequence state or temporary tables.
+// runDiscard has no work for PLANS or TEMP: sessions own no plans or temporary tables.
 func (p *portal) runDiscard(node *pg.DiscardStmt) error {
 	p.command = strings.ReplaceAll(node.Target.String(), "_", " ")
+	if node.Target == pg.DiscardMode_DISCARD_ALL || node.Target == pg.DiscardMode_DISCARD_SEQUENCES {
+		p.sequenceValues = sequenceValues{}
+	}
 	if node.Target != pg.DiscardMode_DISCARD_ALL {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 // SendNotice implements ddl.Host.
@@ -47,4 +48,15 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	t.schema = t.schemaChanges.GetCatalog()
 	// A retry would scan the table again, only to meet the same writers.
 	return !t.schemaChanges.RequiresNoWrites(), err
+}
+
+// AssignSequence runs setval. It takes effect at once, and then returns the sequence, unless the transaction has itself
+// changed the sequence or its table.
+func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (committed *catalog.Sequence, err error) {
+	if t.schemaChanges == nil || !t.schemaChanges.HasChangedSequence(target.ID) {
+		return t.services.Schemas.AssignSequence(ctx, t, target, value, isCalled)
+	}
+	_, err = t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
+	t.schema = t.schemaChanges.GetCatalog()
+	return nil, err
 }

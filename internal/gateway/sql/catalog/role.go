@@ -1,0 +1,44 @@
+package catalog
+
+import "slices"
+
+// AdministratorName is the built-in superuser. Each gateway has its password in a file, so the catalog has none.
+const AdministratorName = "ordex"
+
+// Role is a user or a group.
+type Role struct {
+	CanLogIn    bool `json:"login,omitempty"`
+	IsSuperuser bool `json:"superuser,omitempty"`
+	// CanCreateSchemas is the privilege CREATE on the database.
+	CanCreateSchemas bool `json:"create_schemas,omitempty"`
+	// Verifier is the password in PostgreSQL's SCRAM-SHA-256 format, or empty.
+	Verifier string   `json:"verifier,omitempty"`
+	MemberOf []uint32 `json:"member_of,omitempty"`
+	// Settings are the defaults of the role's sessions, by lower-case name.
+	Settings      map[string]string `json:"settings,omitempty"`
+	DefaultGrants []DefaultGrants   `json:"default_grants,omitempty"`
+}
+
+// DefaultGrants are given to each entry of a kind that a role creates.
+type DefaultGrants struct {
+	Kind Kind `json:"kind"`
+	// SchemaID is 0 for all schemas.
+	SchemaID uint32  `json:"schema,omitempty"`
+	Grants   []Grant `json:"grants"`
+}
+
+func (r *Role) visitReferences(visit func(id *uint32)) {
+	for i := range r.MemberOf {
+		visit(&r.MemberOf[i])
+	}
+	for i := range r.DefaultGrants {
+		visit(&r.DefaultGrants[i].SchemaID)
+		visitGrants(r.DefaultGrants[i].Grants, visit)
+	}
+}
+
+func (r *Role) clone() *Role {
+	clone := *r
+	clone.MemberOf, clone.DefaultGrants = slices.Clone(r.MemberOf), slices.Clone(r.DefaultGrants)
+	return &clone
+}

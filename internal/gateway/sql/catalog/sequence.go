@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// Sequence maps the values Origin+1, Origin+2, ... of a durable counter to First, First+Increment, ...
+type Sequence struct {
+	CounterID uint32 `json:"counter_id"`
+	Origin    uint64 `json:"origin,omitempty"`
+	// Start is the declared START WITH. First differs from it after RESTART WITH or setval.
+	Start int64 `json:"start"`
+	First int64 `json:"first"`
+	// SkipsFirst reports that First counts as handed out.
+	SkipsFirst bool  `json:"skips_first,omitempty"`
+	Increment  int64 `json:"increment"`
+	// Min and Max are nil for the default of the type and the direction.
+	Min    *int64 `json:"min,omitempty"`
+	Max    *int64 `json:"max,omitempty"`
+	Cycles bool   `json:"cycles,omitempty"`
+	// SizeBytes is that of the integer type. BuildLayouts derives it for the sequence of a column.
+	SizeBytes int `json:"size,omitempty"`
+}
+
+// ColumnSequence has what makes the Sequence of a column an Object. Its zero values stand for the defaults.
+type ColumnSequence struct {
+	ID   uint32 `json:"id,omitempty"`
+	Name string `json:"name,omitempty"`
+	// IsSerial makes the column appear to have a default of nextval, and not an identity.
+	IsSerial bool `json:"serial,omitempty"`
+	Properties
+}
+
+// GetCounterName returns the name of the sequence's counter in meta.
+func (s *Sequence) GetCounterName() string {
+	return "sequence/" + strconv.FormatUint(uint64(s.CounterID), 10)
+}
+
+// GetType returns the type of the values.
+func (s *Sequence) GetType() types.Type {
+	return [...]types.Type{2: types.Int2, 4: types.Int4, 8: types.Int8}[s.SizeBytes]
+}
+
+// GetTypeMaximum returns the highest value of the type.
+func (s *Sequence) GetTypeMaximum() int64 { return math.MaxInt64 >> (64 - 8*s.SizeBytes) }
+
+// GetBounds returns MINVALUE and MAXVALUE.
+func (s *Sequence) GetBounds() (low, high int64) {
+	low, high = 1, s.GetTypeMaximum()
+	if s.Increment < 0 {
+		low, high = -high-1, -1
+	}
+	return *cmp.Or(s.Min, &low), *cmp.Or(s.Max, &high)
+}
+
+// FormatOptions returns the options of CREATE SEQUENCE other than the type.
+func (s *Sequence) FormatOptions() string {
+	text := fmt.Sprintf("START WITH %d INCREMENT BY %d", s.Start, s.Increment)
+	if s.Min != nil {
+		text += fmt.Sprintf(" MINVALUE %d", *s.Min)
+	}
+	if s.Max != nil {
+		text += fmt.Sprintf(" MAXVALUE %d", *s.Max)
+	}
+	if s.Cycles {
+		text += " CYCLE"
+	}
+	return text
+}
+
+// GetSequenceID returns the ID of the column's sequence as an Object.
+func (c *Column) GetSequenceID() uint32 { return cmp.Or(c.SequenceObject.ID, c.Sequence.CounterID) }
+
+// HasVisibleSequence reports whether SQL can name the column's sequence.
+func (c *Column) HasVisibleSequence() bool { return c.Identity != IdentityNone && !c.Hidden }
+
+// GetSequenceName returns the name of the sequence of the column at position.
+func (t *Table) GetSequenceName(position int) string {
+	return cmp.Or(t.Columns[position].SequenceObject.Name, t.Name+"_"+t.Columns[position].Name+"_seq")
+}
+
+// ListSequenceObjects returns the sequences of the identity and serial columns. They are stored as part of t.
+func (t *Table) ListSequenceObjects() (objects []*Object) {
+	for position := range t.Columns {
+		if column := &t.Columns[position]; column.HasVisibleSequence() {
+			object := &Object{
+				ID: column.GetSequenceID(), Kind: KindSequence, Name: t.GetSequenceName(position), Properties: column.SequenceObject.Properties,
+				Dependencies: []Dependency{{ID: t.ID, Columns: []int{position}, IsAutomatic: true}}, Sequence: new(column.Sequence), IsInTable: true,
+			}
+			object.Schema, object.OwnerID = t.Schema, t.OwnerID
+			objects = append(objects, object)
+		}
+	}
+	return objects
+}
+
+// FindOwningColumn returns the column that a sequence is OWNED BY, or a nil table.
+func (c *Catalog) FindOwningColumn(sequence *Object) (table *Table, position int) {
+	if len(sequence.Dependencies) == 0 {
+		return nil, 0
+	}
+	table, _ = c.GetEntry(sequence.Dependencies[0].ID).(*Table)
+	return table, sequence.Dependencies[0].Columns[0]
+}
+
+// ListSequences returns all sequences, with those inside tables.
+func (c *Catalog) ListSequences() []*Object {
+	sequences := append(c.ListObjects(KindSequence), filterEntries[*Object](slices.Collect(maps.Values(c.columnSequences)))...)
+	slices.SortFunc(sequences, func(a, b *Object) int { return cmp.Compare(a.ID, b.ID) })
+	return sequences
+}
+
+// hasSequenceOptions reports whether the sequence of column needs objectReferenceFormatVersion.
+func hasSequenceOptions(column Column) bool {
+	s := column.Sequence
+	return column.SequenceObject.IsSerial || s.Origin > 0 || s.SkipsFirst || s.Increment < 0 || s.Min != nil || s.Max != nil || s.Cycles
+}

@@ -1,0 +1,79 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// maxCommentBytes bounds a comment, since every gateway holds the whole catalog.
+const maxCommentBytes = 16 << 10
+
+func (s *statement) setComment(node *pg.CommentStmt) error {
+	if len(node.Comment) > maxCommentBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the comment has %d bytes, but can have at most %d", len(node.Comment), maxCommentBytes)
+	}
+	entry, partName, err := s.resolveCommentedEntry(node)
+	if err != nil {
+		return err
+	}
+	next := catalog.CloneEntry(entry)
+	comment := &next.GetProperties().Comment
+	switch table, _ := next.(*catalog.Table); node.Objtype {
+	case pg.ObjectType_OBJECT_COLUMN:
+		comment, err = findColumnComment(next, partName)
+	case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
+		comment, err = findConstraintComment(table, partName)
+	}
+	if err != nil {
+		return err
+	}
+	*comment = node.Comment
+	s.replaceEntry(entry, next)
+	return nil
+}
+
+// resolveCommentedEntry also returns the name of the column, index or constraint, if the comment is on one.
+func (s *statement) resolveCommentedEntry(node *pg.CommentStmt) (entry catalog.Entry, partName string, err error) {
+	if kind, isEntry := entryKinds[node.Objtype]; isEntry {
+		entry, err = s.resolveEntry(kind, node.Object)
+		return entry, "", err
+	}
+	switch names := node.Object.GetList().GetItems(); node.Objtype {
+	case pg.ObjectType_OBJECT_INDEX:
+		entry, _, err = s.requireIndex(node.Object)
+	case pg.ObjectType_OBJECT_COLUMN:
+		entry, err = s.resolveAlteredEntry(pg.ObjectType_OBJECT_TABLE, pg.MakeListNode(names[:len(names)-1]))
+	case pg.ObjectType_OBJECT_TABCONSTRAINT:
+		entry, err = s.resolveEntry(catalog.KindTable, pg.MakeListNode(names[:len(names)-1]))
+	default:
+		return nil, "", sqlerror.NewUnsupported("COMMENT ON " + formatEnumName(node.Objtype.String(), "OBJECT_"))
+	}
+	names := listNames(node.Object.GetList().Items)
+	return entry, names[len(names)-1], err
+}
+
+func findColumnComment(entry catalog.Entry, name string) (*string, error) {
+	position := slices.Index(catalog.ListColumnNames(entry), name)
+	if position < 0 {
+		return nil, sqlerror.Newf(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, entry.GetName())
+	}
+	return &catalog.GetColumns(entry)[position].Comment, nil
+}
+
+// findConstraintComment treats a key and its index as one.
+func findConstraintComment(table *catalog.Table, name string) (*string, error) {
+	switch index, check, key := table.FindIndex(name), table.FindCheck(name), table.FindForeignKey(name); {
+	case index != nil:
+		return &index.Comment, nil
+	case check != nil:
+		return &check.Comment, nil
+	case key != nil:
+		return &key.Comment, nil
+	}
+	return nil, newUndefinedConstraintError(table, name)
+}

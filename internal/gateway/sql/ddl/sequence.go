@@ -1,0 +1,244 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+)
+
+const ownedByOption = "owned_by"
+
+func (s *statement) createSequence(node *pg.CreateSeqStmt) error {
+	if node.Sequence.Relpersistence != permanent {
+		return sqlerror.NewUnsupported("a temporary or unlogged sequence")
+	}
+	created, err := s.newObject(catalog.KindSequence, node.Sequence)
+	if err != nil {
+		return s.skipIfDuplicate(err, node.IfNotExists)
+	}
+	definition, err := s.newSequence(types.Int8, node.Options)
+	if err != nil {
+		return err
+	}
+	created.Sequence = &definition
+	s.replaceObject(nil, created)
+	return s.applyOwnedBy(created.ID, node.Options)
+}
+
+func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
+	entry, err := s.resolveEntry(catalog.KindSequence, wrapName(node.Sequence, nil))
+	if err != nil {
+		return s.skipIfUndefined(err, node.MissingOk)
+	}
+	next := entry.(*catalog.Object).Clone()
+	if err := s.changeSequence(next.Sequence, node.Options); err != nil {
+		return err
+	}
+	s.replaceEntry(entry, next)
+	return s.applyOwnedBy(next.ID, node.Options)
+}
+
+func findOption(options []*pg.Node, name string) *pg.DefElem {
+	for _, option := range options {
+		if option.GetDefElem().Defname == name {
+			return option.GetDefElem()
+		}
+	}
+	return nil
+}
+
+func (s *statement) newSequence(valueType types.Type, options []*pg.Node) (created catalog.Sequence, err error) {
+	created = catalog.Sequence{Increment: 1, SizeBytes: int(valueType.Size())}
+	if err := applySequenceOptions(&created, options); err != nil {
+		return created, err
+	}
+	if low, high := created.GetBounds(); findOption(options, "start") == nil {
+		created.Start = low
+		if created.Increment < 0 {
+			created.Start = high
+		}
+	}
+	created.First = created.Start
+	created.CounterID, err = s.manager.reserveID(s.ctx)
+	return created, cmp.Or(err, checkSequence(&created, created.Start))
+}
+
+// changeSequence keeps the counter, so that sessions with an older catalog go on without repeating a value.
+func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node) (err error) {
+	validated := *changed
+	if err := cmp.Or(applySequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
+		return err
+	}
+	restart := findOption(options, "restart")
+	if restart != nil || validated.FormatOptions() != changed.FormatOptions() {
+		err = sequence.Rebase(s.ctx, s.manager.client, changed)
+	}
+	if err := cmp.Or(err, applySequenceOptions(changed, options)); err != nil {
+		return err
+	}
+	if restart != nil {
+		changed.First, changed.SkipsFirst = changed.Start, false
+	}
+	if restart.GetArg() != nil {
+		changed.First, err = parseIntegerOption(restart)
+	}
+	return cmp.Or(err, checkSequence(changed, changed.First))
+}
+
+func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err error) {
+	for _, element := range options {
+		switch option := element.GetDefElem(); option.Defname {
+		case "start":
+			target.Start, err = parseIntegerOption(option)
+		case "increment":
+			target.Increment, err = parseIntegerOption(option)
+		case "minvalue":
+			target.Min, err = parseSequenceBound(option)
+		case "maxvalue":
+			target.Max, err = parseSequenceBound(option)
+		case "cycle":
+			target.Cycles = option.Arg.GetBoolean().GetBoolval()
+		case "as":
+			names := listNames(option.Arg.GetTypeName().Names)
+			valueType, _ := types.LookupName(names[len(names)-1], nil)
+			if !valueType.IsInteger() {
+				return sqlerror.New(pgerrcode.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
+			}
+			target.SizeBytes = int(valueType.Size())
+		case "cache", "restart", ownedByOption:
+			// Gateways size their reservations themselves, and the callers apply the other two.
+		default:
+			err = sqlerror.NewUnsupported("the sequence option " + option.Defname)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parseSequenceBound returns nil for NO MINVALUE and NO MAXVALUE.
+func parseSequenceBound(option *pg.DefElem) (bound *int64, err error) {
+	if option.Arg != nil {
+		bound = new(int64)
+		*bound, err = parseIntegerOption(option)
+	}
+	return bound, err
+}
+
+func checkSequence(checked *catalog.Sequence, value int64) error {
+	problem := ""
+	switch low, high := checked.GetBounds(); {
+	case checked.Increment == 0:
+		problem = "INCREMENT must not be zero"
+	case high > checked.GetTypeMaximum() || low < -checked.GetTypeMaximum()-1:
+		problem = fmt.Sprintf("MINVALUE (%d) or MAXVALUE (%d) is out of range for sequence data type %s", low, high, checked.GetType())
+	case low >= high:
+		problem = fmt.Sprintf("MINVALUE (%d) must be less than MAXVALUE (%d)", low, high)
+	case value < low || value > high:
+		problem = fmt.Sprintf("START or RESTART value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)", value, low, high)
+	default:
+		return nil
+	}
+	return sqlerror.New(pgerrcode.InvalidParameterValue, problem)
+}
+
+// applyOwnedBy applies the option OWNED BY, if it is among options, to the sequence with the ID.
+func (s *statement) applyOwnedBy(id uint32, options []*pg.Node) error {
+	option := findOption(options, ownedByOption)
+	if option == nil {
+		return nil
+	}
+	owned := s.schema.GetObject(id)
+	owner, err := s.resolveSequenceOwner(owned, listNames(option.Arg.GetList().Items))
+	isSame := func(a, b catalog.Dependency) bool { return a.ID == b.ID && slices.Equal(a.Columns, b.Columns) }
+	if err != nil || slices.EqualFunc(owner, owned.Dependencies, isSame) {
+		return err
+	}
+	if owned.IsInTable {
+		if err := s.detachSequence(owned, pgerrcode.FeatureNotSupported); err != nil {
+			return err
+		}
+		owned = s.schema.GetObject(id)
+	}
+	next := owned.Clone()
+	next.Dependencies = owner
+	s.replaceObject(owned, next)
+	return nil
+}
+
+func (s *statement) resolveSequenceOwner(owned *catalog.Object, names []string) ([]catalog.Dependency, error) {
+	if len(names) == 1 && names[0] == "none" {
+		return nil, nil
+	} else if len(names) == 1 {
+		return nil, sqlerror.New(pgerrcode.SyntaxError, "invalid OWNED BY option").WithHint("Specify OWNED BY table.column or OWNED BY NONE.")
+	}
+	relation, err := convertQualifiedName(names[:len(names)-1])
+	if err != nil {
+		return nil, err
+	}
+	table, err := s.resolveTable(relation)
+	if err != nil {
+		return nil, err
+	}
+	if table.Schema != owned.Schema {
+		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
+	}
+	positions, err := findColumns(table, names[len(names)-1:])
+	return []catalog.Dependency{{ID: table.ID, Columns: positions, IsAutomatic: true}}, err
+}
+
+// HasChangedSequence reports whether the commit stores the sequence with the ID.
+func (t *Transaction) HasChangedSequence(id uint32) bool {
+	if changed := t.schema.GetObject(id); changed != nil && changed.IsInTable {
+		return t.changes[changed.Dependencies[0].ID] != nil
+	}
+	_, isChanged := t.objectChanges[id]
+	return isChanged
+}
+
+// AssignSequence is setval as a change of the transaction.
+func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (*catalog.Sequence, error) {
+	current := t.schema.GetObject(target.ID)
+	if current == nil {
+		return nil, newConcurrentChangeError(target)
+	}
+	if low, high := current.Sequence.GetBounds(); value < low || value > high {
+		return nil, sqlerror.Newf(pgerrcode.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, value, current.Name, low, high)
+	}
+	next := current.Clone()
+	if err := sequence.Rebase(ctx, t.manager.client, next.Sequence); err != nil {
+		return nil, err
+	}
+	next.Sequence.First, next.Sequence.SkipsFirst = value, isCalled
+	t.replaceObject(current, next)
+	return next.Sequence, nil
+}
+
+// AssignSequence is setval, committed at once.
+func (m *Manager) AssignSequence(ctx context.Context, host Host, target *catalog.Object, value int64, isCalled bool) (assigned *catalog.Sequence, err error) {
+	err = m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		schema, err := m.LoadCatalog(snapshot)
+		if err != nil {
+			return nil, err
+		}
+		changes := m.Begin(host, schema)
+		assigned, err = changes.AssignSequence(ctx, target, value, isCalled)
+		if err != nil {
+			return nil, err
+		}
+		return changes.buildChange()
+	})
+	return assigned, err
+}

@@ -1,0 +1,85 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+func (s *statement) createView(node *pg.ViewStmt) error {
+	switch {
+	case node.View.Relpersistence != permanent:
+		return sqlerror.NewUnsupported("a temporary view")
+	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
+		return sqlerror.NewUnsupported("a view with options")
+	}
+	view, dependencies, err := planner.DefineView(s.schema, node.Query, listNames(node.Aliases))
+	if err != nil {
+		return err
+	}
+	created, err := s.newObject(catalog.KindView, node.View)
+	if node.Replace && sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
+		return s.replaceView(node.View, view, dependencies)
+	} else if err != nil {
+		return err
+	}
+	created.View, created.Dependencies = view, dependencies
+	s.replaceObject(nil, created)
+	return nil
+}
+
+func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependencies []catalog.Dependency) error {
+	entry, err := s.resolveEntry(catalog.KindView, wrapName(name, nil))
+	if err != nil {
+		return err
+	}
+	previous := entry.(*catalog.Object)
+	for position, column := range previous.View.Columns {
+		if position >= len(view.Columns) || view.Columns[position].Name != column.Name || view.Columns[position].Type.String() != column.Type.String() {
+			return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `cannot drop view column "%s", or change its name or data type`, column.Name)
+		}
+		view.Columns[position].Comment = column.Comment
+	}
+	if s.reachesEntry(dependencies, previous.ID, map[uint32]bool{}) {
+		return sqlerror.Newf(pgerrcode.InvalidObjectDefinition, `view "%s" would depend on itself`, previous.Name)
+	}
+	// In two steps, every dependency counts as new, since the view may now read other columns.
+	emptied := previous.Clone()
+	emptied.Dependencies = nil
+	s.replaceObject(previous, emptied)
+	next := previous.Clone()
+	next.View, next.Dependencies = view, dependencies
+	s.replaceObject(emptied, next)
+	return nil
+}
+
+// reachesEntry reports whether dependencies include the entry with the ID, directly or not.
+func (s *statement) reachesEntry(dependencies []catalog.Dependency, id uint32, isVisited map[uint32]bool) bool {
+	return slices.ContainsFunc(dependencies, func(dependency catalog.Dependency) bool {
+		object := s.schema.GetObject(dependency.ID)
+		if object == nil || isVisited[object.ID] {
+			return false
+		}
+		isVisited[object.ID] = true
+		return object.ID == id || s.reachesEntry(object.Dependencies, id, isVisited)
+	})
+}
+
+// checkNoViewReads precedes a change of the type of a column.
+func (s *statement) checkNoViewReads(table *catalog.Table, position int) error {
+	for _, view := range s.schema.ListObjects(catalog.KindView) {
+		for _, dependency := range view.Dependencies {
+			if dependency.ID == table.ID && slices.Contains(dependency.Columns, position) {
+				return sqlerror.New(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a view or rule").
+					WithDetail(fmt.Sprintf(`view %s depends on column "%s"`, view.GetKey(), table.Columns[position].Name))
+			}
+		}
+	}
+	return nil
+}

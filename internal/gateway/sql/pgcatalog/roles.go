@@ -1,0 +1,122 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+var (
+	rolesRelation = newObjectRelation(`oid oid $oid, rolname text $name, rolsuper bool, rolcanlogin bool, rolinherit bool t, rolcreaterole bool f,
+		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool f, rolbypassrls bool f, rolpassword text ********`,
+		catalog.KindRole, func(role *catalog.Object) row {
+			return row{"rolsuper": types.NewBool(role.Role.IsSuperuser), "rolcanlogin": types.NewBool(role.Role.CanLogIn)}
+		})
+	usersRelation = newCatalogRelation("usename text, usesysid oid, usecreatedb bool f, usesuper bool, userepl bool f, usebypassrls bool f, passwd text ********",
+		func(objects *Objects, _ *expr.Context) ([]*catalog.Object, error) {
+			return slices.DeleteFunc(objects.catalog.ListObjects(catalog.KindRole), func(role *catalog.Object) bool { return !role.Role.CanLogIn }), nil
+		}, func(_ *Objects, role *catalog.Object) row {
+			return row{"usename": types.NewText(role.Name), "usesysid": newOID(role.ID), "usesuper": types.NewBool(role.Role.IsSuperuser)}
+		})
+	membersRelation = newCatalogRelation("roleid oid, member oid, grantor oid 10, admin_option bool f, inherit_option bool t, set_option bool t",
+		listMemberships, func(_ *Objects, ids [2]uint32) row { return row{"roleid": newOID(ids[0]), "member": newOID(ids[1])} })
+	tablePrivilegesRelation = newDependentTableRelation("grantor text $owner, grantee text, "+standardTableColumns+"privilege_type text, is_grantable text",
+		listPrivileges, func(objects *Objects, p privilege) row {
+			grantee := cmp.Or(getRoleName(objects.catalog, p.roleID), "PUBLIC")
+			return row{"grantee": types.NewText(grantee), "privilege_type": types.NewText(p.name), "is_grantable": newYesOrNo(p.isOwner)}
+		})
+)
+
+// getRoleName returns "" for PUBLIC or a dropped role.
+func getRoleName(schema *catalog.Catalog, roleID uint32) string {
+	if role := schema.GetObject(roleID); role != nil && role.Role != nil {
+		return role.Name
+	}
+	return ""
+}
+
+func listMemberships(objects *Objects, _ *expr.Context) (memberships [][2]uint32, err error) {
+	for _, member := range objects.catalog.ListObjects(catalog.KindRole) {
+		for _, groupID := range member.Role.MemberOf {
+			memberships = append(memberships, [2]uint32{groupID, member.ID})
+		}
+	}
+	return memberships, nil
+}
+
+// listGrants returns the privileges of the owner, and then those of the others.
+func listGrants(entry catalog.Entry) []catalog.Grant {
+	owner := catalog.Grant{RoleID: entry.GetProperties().GetOwnerID(), Privileges: entry.GetKind().GetAllPrivileges()}
+	return append([]catalog.Grant{owner}, catalog.ChangeGrants(entry.GetProperties().Grants, owner, true)...)
+}
+
+type privilege struct {
+	roleID  uint32
+	name    string
+	isOwner bool
+}
+
+func listPrivileges(table *numberedTable) (privileges []privilege) {
+	if table.entry.GetKind() == catalog.KindSequence {
+		return nil
+	}
+	for i, grant := range listGrants(table.entry) {
+		for _, name := range grant.Privileges.ListNames() {
+			if name != "MAINTAIN" { // It is not in the SQL standard.
+				privileges = append(privileges, privilege{grant.RoleID, name, i == 0})
+			}
+		}
+	}
+	return privileges
+}
+
+func formatAccessList(schema *catalog.Catalog, entry catalog.Entry) types.Datum {
+	if len(entry.GetProperties().Grants) == 0 {
+		return types.Null
+	}
+	var items []string
+	for _, grant := range listGrants(entry) {
+		items = append(items, getRoleName(schema, grant.RoleID)+"="+grant.Privileges.FormatLetters()+"/"+getRoleName(schema, entry.GetProperties().GetOwnerID()))
+	}
+	return newTextArray(items)
+}
+
+// privilegeFunctions has the identifier type of the object of each function that tests a privilege.
+var privilegeFunctions = map[string]string{"has_table_privilege": "regclass", "has_sequence_privilege": "regclass", "has_schema_privilege": "regnamespace"}
+
+// newPrivilegeCall takes the arguments [role,] object, privileges.
+func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
+	if len(arguments) == 2 {
+		user, _ := expr.NewFunction("current_user", nil)
+		arguments = append([]expr.Expr{user}, arguments...)
+	}
+	for i, typeName := range []string{"regrole", privilegeFunctions[name]}[:min(len(arguments), 2)] {
+		arguments[i], err = o.NewOIDCast(typeName, arguments[i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return expr.NewStableCall(name, types.Bool, []types.Type{types.OID, types.OID, types.Text}, arguments, func(values []types.Datum) (types.Datum, error) {
+		var privileges catalog.Privileges
+		for privilegeName := range strings.SplitSeq(values[2].Text(), ",") {
+			privileges |= catalog.ParsePrivilege(privilegeName)
+		}
+		switch entry := o.catalog.GetEntry(ConvertOIDToID(values[1].Int())); {
+		case values[1].Int() == systemSchemaOID:
+			return types.NewBool(privileges&catalog.Usage != 0), nil
+		case entry == nil || slices.ContainsFunc(values, types.Datum.IsNull):
+			return types.Null, nil
+		case privileges == 0:
+			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized privilege type: "%s"`, values[2].Text())
+		default:
+			return types.NewBool(o.catalog.NewPrincipal(ConvertOIDToID(values[0].Int())).HasAny(entry, privileges)), nil
+		}
+	})
+}

@@ -1,0 +1,210 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// maxStoredTextBytes bounds a view's query, since every gateway holds the whole catalog.
+const maxStoredTextBytes = 256 << 10
+
+// storedText says what the names in a view or a default stand for. They are resolved once, when it is defined.
+type storedText struct {
+	dependencies []catalog.Dependency
+	// isBeingDefined makes the binder add to dependencies, and qualify the names in the syntax tree.
+	isBeingDefined bool
+}
+
+// resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
+func (b *binder) resolveRelation(node *pg.RangeVar) (catalog.Entry, *catalog.Dependency, error) {
+	if node.Catalogname != "" {
+		return nil, nil, newUnsupportedError(node.Location, "a reference with a database name")
+	}
+	if b.stored != nil && !b.stored.isBeingDefined {
+		dependency := catalog.FindDependency(b.stored.dependencies, catalog.FormatQualifiedName(node.Schemaname, node.Relname))
+		if dependency == nil || b.catalog.GetEntry(dependency.ID) == nil {
+			return nil, nil, sqlerror.Newf(pgerrcode.InternalError, `a view has lost its relation "%s"`, node.Relname)
+		}
+		return b.catalog.GetEntry(dependency.ID), dependency, nil
+	}
+	entry, err := b.catalog.ResolveRelation(node.Schemaname, node.Relname)
+	if err != nil {
+		return nil, nil, addPosition(err, node.Location)
+	}
+	if b.stored != nil {
+		node.Schemaname = entry.GetProperties().GetSchemaName()
+		b.stored.addDependency(entry)
+	}
+	return entry, nil, nil
+}
+
+func (t *storedText) addDependency(entry catalog.Entry) {
+	if name := catalog.FormatName(entry); catalog.FindDependency(t.dependencies, name) == nil {
+		t.dependencies = append(t.dependencies, catalog.Dependency{ID: entry.GetID(), Name: name, ColumnNames: catalog.ListColumnNames(entry)})
+	}
+}
+
+// bindUserRelation adds a table, a view or a sequence to s.block.
+func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, err error) {
+	entry, dependency, err := b.resolveRelation(node)
+	if err != nil {
+		return nil, err
+	}
+	switch entry.GetKind() {
+	case catalog.KindSequence:
+		return b.addVirtualTable(s, node, pgcatalog.NewSequenceRelation(entry.GetID()))
+	case catalog.KindView:
+		item, err = b.bindView(s, entry.(*catalog.Object))
+	default:
+		var table *logical.Table
+		table, err = b.addNamedTable(entry.(*catalog.Table), node)
+		s.block.Relations = append(s.block.Relations, &logical.Relation{Table: table})
+		item = newTableSource(table)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if node.Alias == nil {
+		item.name, item.schemaName = node.Relname, cmp.Or(node.Schemaname, entry.GetProperties().GetSchemaName())
+	}
+	if dependency != nil {
+		item.columns = selectRecordedColumns(item.columns, entry, dependency.ColumnNames)
+	}
+	return item, nil
+}
+
+// selectRecordedColumns returns those of the visible columns of entry that a view knows, under the names that it knows.
+func selectRecordedColumns(visible []target, entry catalog.Entry, names []string) (recorded []target) {
+	for position, name := range names {
+		if !catalog.GetColumns(entry)[position].Hidden {
+			recorded = append(recorded, target{name: name, value: visible[len(recorded)].value})
+		}
+	}
+	return recorded
+}
+
+// bindView adds the query of view to s.block as a subquery, which the optimizer merges like any other.
+func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
+	const textBytesPerExpression = 16
+	b.expressionCount += len(view.View.Query) / textBytesPerExpression
+	if err := b.checkComplexity(); err != nil {
+		return nil, err
+	}
+	query, err := parser.ParseQuery(view.View.Query)
+	if err != nil {
+		return nil, err
+	}
+	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal) {
+		b.catalog, b.stored = schema, stored
+		b.options.Literals = literals
+	}(b.catalog, b.stored, b.options.Literals)
+	b.catalog = new(*b.catalog)
+	b.catalog.SearchPath = view.View.SearchPath
+	// The locations in the view's tree are not those of the statement's literals.
+	b.stored, b.options.Literals = &storedText{dependencies: view.Dependencies}, nil
+	item, err := b.bindDerivedTable(s, newScope(nil), query.GetSelectStmt())
+	if err != nil {
+		cause := *sqlerror.Convert(err)
+		cause.Position = 0
+		return nil, &cause
+	}
+	for position, column := range view.View.Columns {
+		item.columns[position].name = column.Name
+	}
+	return item, nil
+}
+
+// DefineView binds the query of a new view, whose first columns get columnNames.
+func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string) (*catalog.View, []catalog.Dependency, error) {
+	b := newBinder(schema, Options{})
+	b.stored, query = &storedText{isBeingDefined: true}, proto.CloneOf(query)
+	bound, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+	if err != nil {
+		return nil, nil, err
+	}
+	view := &catalog.View{SearchPath: schema.SearchPath}
+	view.Columns, err = describeViewColumns(bound.targets, columnNames)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.recordReadColumns(bound)
+	view.Query, err = parser.FormatQuery(query)
+	if len(view.Query) > maxStoredTextBytes {
+		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the view's query has %d bytes, but can have at most %d", len(view.Query), maxStoredTextBytes)
+	}
+	if err == nil {
+		// A view that cannot be read from its stored form must not be created.
+		_, err = newBinder(schema, Options{}).bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
+	}
+	return view, b.stored.dependencies, err
+}
+
+func describeViewColumns(targets []target, names []string) (columns []catalog.Column, err error) {
+	if len(names) > len(targets) {
+		return nil, sqlerror.New(pgerrcode.SyntaxError, "CREATE VIEW specifies more column names than columns")
+	}
+	for position, item := range targets {
+		if position == len(names) {
+			names = append(names, item.name)
+		}
+		if slices.Contains(names[:position], names[position]) {
+			return nil, sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, names[position])
+		}
+		columns = append(columns, catalog.Column{Name: names[position], Type: item.value.Type()})
+	}
+	return columns, nil
+}
+
+// recordReadColumns completes the dependencies on tables.
+func (b *binder) recordReadColumns(bound *boundSelect) {
+	var read, written logical.SlotSet
+	read.Add(listTargetSlots(bound.targets)...)
+	bound.query.CollectSlots(&read, &written)
+	for column := range b.locations {
+		read.Add(column.Slot)
+	}
+	for slot := range read.All() {
+		source, isColumn := b.origins[slot]
+		for i := 0; isColumn && i < len(b.stored.dependencies); i++ {
+			if dependency := &b.stored.dependencies[i]; dependency.ID == source.table.ID && !slices.Contains(dependency.Columns, source.position) {
+				dependency.Columns = append(dependency.Columns, source.position)
+			}
+		}
+	}
+}
+
+// DefineDefault binds a new DEFAULT expression of column, and returns its stored form.
+func DefineDefault(schema *catalog.Catalog, node *pg.Node, column *catalog.Column) (text string, dependencies []catalog.Dependency, err error) {
+	b := newBinder(schema, Options{})
+	b.stored, node = &storedText{isBeingDefined: true}, proto.CloneOf(node)
+	if _, err := b.bindDefault(node, column.Name, column.Type); err != nil {
+		return "", nil, err
+	}
+	if b.systemObjects != nil {
+		return "", nil, errCatalogFunctionOutsideQuery
+	}
+	text, err = parser.FormatExpression(node)
+	return text, b.stored.dependencies, err
+}
+
+// BindStoredDefault binds the DEFAULT expression of a column that has one.
+func BindStoredDefault(column *catalog.Column) (expr.Expr, error) {
+	node, err := parser.ParseExpression(column.Default)
+	if err != nil {
+		return nil, err
+	}
+	b := newBinder(nil, Options{})
+	b.stored = &storedText{dependencies: column.DefaultDependencies}
+	return b.bindDefault(node, column.Name, column.Type)
+}
