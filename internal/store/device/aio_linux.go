@@ -1,8 +1,11 @@
 package device
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,38 +41,56 @@ type submission struct {
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
+const (
+	// Reads that the last notifying read has overtaken are polled after minPollDelay, plus pollDelayPerRead
+	// for each. The delay doubles while none of them completes.
+	minPollDelay     = 60 * time.Microsecond
+	pollDelayPerRead = 12 * time.Microsecond
+	maxPollDelay     = 2 * time.Millisecond
+)
+
 // aioQueue is a kernelQueue on a Linux AIO context.
 type aioQueue struct {
 	aioContext
-	complete  func([]*Read)
-	collector sync.WaitGroup
+	complete   func([]*Read)
+	pollTimer  *kernelTimer
+	collectors sync.WaitGroup
 
-	// mutex guards slots, which keeps the buffers of the reads in flight reachable, and freeSlots.
+	// mutex guards slots, which keeps the buffers of the reads in flight reachable, and the fields after it.
 	mutex     sync.Mutex
 	slots     [maxDepth]*Read
 	freeSlots []uint64
+	// notifyingCount of the reads in flight will signal the eventfd.
+	notifyingCount int
+	pollDelay      time.Duration
 
-	// These belong to the collector.
-	events    [maxDepth]completionEvent
-	completed []*Read
+	// collectorMutex guards the fields after it.
+	collectorMutex sync.Mutex
+	events         [maxDepth]completionEvent
+	completed      []*Read
 }
 
 func openKernelQueue(complete func([]*Read)) (kernelQueue, error) {
-	context, err := openContext(maxDepth)
+	pollTimer, err := openKernelTimer()
 	if err != nil {
 		return nil, err
 	}
-	q := &aioQueue{aioContext: context, complete: complete}
+	context, err := openContext(maxDepth)
+	if err != nil {
+		return nil, errors.Join(err, pollTimer.file.Close())
+	}
+	q := &aioQueue{aioContext: context, complete: complete, pollTimer: pollTimer}
 	for slot := range uint64(maxDepth) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
-	q.collector.Go(q.collectUntilClosed)
+	q.collectors.Go(func() { q.collectUntilClosed(q.poller) })
+	q.collectors.Go(func() { q.collectUntilClosed(pollTimer.poller) })
 	return q, nil
 }
 
 func (q *aioQueue) close() error {
-	err := q.eventFile.Close()
-	q.collector.Wait()
+	err := errors.Join(q.eventFile.Close(), q.pollTimer.file.Close())
+	q.collectors.Wait()
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0); errno != 0 {
 		return fmt.Errorf("io_destroy: %w", errno)
 	}
@@ -97,6 +118,7 @@ func (q *aioQueue) submitReads(reads []*Read, mayWait bool) (refused []*Read) {
 		// An error belongs to the first block.
 		q.mutex.Lock()
 		read := q.releaseSlotLocked(s.blocks[index].slot)
+		q.schedulePollLocked(true)
 		q.mutex.Unlock()
 		if errno == unix.EOPNOTSUPP {
 			read.File.mode.Store(modeBlocking)
@@ -122,10 +144,14 @@ func (q *aioQueue) fillSubmission(s *submission, reads []*Read, mayWait bool) (r
 		q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
 		q.slots[slot] = read
 		s.blocks[s.count] = controlBlock{
-			slot: slot, descriptor: read.File.descriptor, flags: flagEventDescriptor, eventDescriptor: q.eventDescriptor,
+			slot: slot, descriptor: read.File.descriptor, eventDescriptor: q.eventDescriptor,
 			address: uint64(getAddress(read.Buffer)), length: uint64(len(read.Buffer)), offset: uint64(read.Offset),
 		}
 		s.pointers[s.count] = &s.blocks[s.count]
+		if read.isNotifying {
+			s.blocks[s.count].flags = flagEventDescriptor
+			q.notifyingCount++
+		}
 		read.mayWait = mayWait || mode == modeMayWait
 		if read.mayWait {
 			s.mayWait = true
@@ -141,13 +167,30 @@ func (q *aioQueue) releaseSlotLocked(slot uint64) *Read {
 	read := q.slots[slot]
 	q.slots[slot] = nil
 	q.freeSlots = append(q.freeSlots, slot)
+	if read.isNotifying {
+		q.notifyingCount--
+	}
 	return read
 }
 
-// collectUntilClosed never reads the eventfd: the poller is edge-triggered, and each completion is an edge.
-func (q *aioQueue) collectUntilClosed() {
+// schedulePollLocked sets the timer if no notification would follow the reads in flight.
+func (q *aioQueue) schedulePollLocked(hasProgress bool) {
+	readCount := maxDepth - len(q.freeSlots)
+	switch {
+	case readCount == 0 || q.notifyingCount > 0:
+		return
+	case hasProgress:
+		q.pollDelay = minPollDelay + time.Duration(readCount)*pollDelayPerRead
+	default:
+		q.pollDelay = min(max(2*q.pollDelay, minPollDelay), maxPollDelay)
+	}
+	q.pollTimer.expireAfter(q.pollDelay)
+}
+
+// collectUntilClosed never reads the descriptor: the poller is edge-triggered, and each notification is an edge.
+func (q *aioQueue) collectUntilClosed(poller syscall.RawConn) {
 	// The only error is that of the closed file.
-	_ = q.poller.Read(func(uintptr) bool {
+	_ = poller.Read(func(uintptr) bool {
 		q.collectEvents()
 		return false
 	})
@@ -155,10 +198,9 @@ func (q *aioQueue) collectUntilClosed() {
 
 // collectEvents takes all completions, because there are at most as many as q.events holds.
 func (q *aioQueue) collectEvents() {
+	q.collectorMutex.Lock()
+	defer q.collectorMutex.Unlock()
 	count := q.takeEvents(q.events[:])
-	if count == 0 {
-		return
-	}
 	wakeUps.Inc()
 	readCount, byteCount := 0, 0
 	q.mutex.Lock()
@@ -176,6 +218,7 @@ func (q *aioQueue) collectEvents() {
 		}
 		q.completed = append(q.completed, read)
 	}
+	q.schedulePollLocked(count > 0)
 	q.mutex.Unlock()
 	batchedReads.Add(float64(readCount))
 	readBytes.Add(float64(byteCount))

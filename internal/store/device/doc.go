@@ -4,6 +4,7 @@
 // many others, because each submission and each wake-up exits to the hypervisor. A Queue therefore takes
 // the reads of many requests, submits them with one system call, and reports whole batches as complete.
 // On Linux it uses AIO with O_DIRECT, and waits on an eventfd in Go's poller, so that no thread blocks.
+// Only the last of many reads signals it; if that one overtakes others, a timer polls for them.
 // Reads that the kernel cannot start without blocking are submitted again by another goroutine. On other
 // systems, each read blocks a goroutine.
 //

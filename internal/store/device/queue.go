@@ -13,6 +13,8 @@ const (
 	maxBackgroundDepth = 64
 	// A read counts toward the depth once, and again for every depthUnitSize bytes.
 	depthUnitSize = 32 << 10
+	// A wake-up costs as much as several reads, so only about one of notificationInterval reads causes one.
+	notificationInterval = 32
 )
 
 // Read fills Buffer from File at Offset. It is asynchronous only if both are aligned.
@@ -25,6 +27,8 @@ type Read struct {
 
 	batch   *Batch
 	mayWait bool
+	// isNotifying makes the completion wake the collector, which then takes the earlier ones too.
+	isNotifying bool
 }
 
 // ReadBlocking performs the read without a queue.
@@ -169,6 +173,7 @@ func (q *Queue) startReads(reads []*Read, mayWait bool) {
 }
 
 func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) []*Read {
+	firstIndex := len(reads)
 	for list.head != nil {
 		batch := list.head
 		read := &batch.Reads[batch.startedCount]
@@ -183,7 +188,20 @@ func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) 
 			list.head = batch.next
 		}
 	}
+	markNotifyingReads(reads[firstIndex:], list.head != nil)
 	return reads
+}
+
+// markNotifyingReads marks the last read, and earlier ones that let a batch be reported or the backlog start.
+func markNotifyingReads(reads []*Read, hasBacklog bool) {
+	count := 0
+	for index, read := range reads {
+		count++
+		read.isNotifying = index == len(reads)-1 || count >= notificationInterval && (hasBacklog || reads[index+1].batch != read.batch)
+		if read.isNotifying {
+			count = 0
+		}
+	}
 }
 
 func (q *Queue) readBlocking(read *Read) {
@@ -205,6 +223,7 @@ func (q *Queue) completeKernelReads(reads []*Read) {
 		}
 	}
 	if len(delayed) > 0 {
+		delayed[len(delayed)-1].isNotifying = true
 		go q.startReads(delayed, true)
 	}
 	q.completeReads(succeeded)
