@@ -3,8 +3,9 @@ package segment
 import (
 	"bytes"
 	"sort"
-	"sync/atomic"
 	"unsafe"
+
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 )
 
 // Index is the resident part of a file. It is immutable and performs no I/O. In its methods, an empty
@@ -73,11 +74,10 @@ func (x *Index) LocateKey(key []byte) (page int, found bool) {
 
 // Prefetch loads what a search for key is likely to read into the CPU's cache.
 func (x *Index) Prefetch(key []byte) {
+	prefetch.Slice(x.models)
 	s := &x.separators
 	if guess, found := s.guessPosition(loadHead(key[min(len(s.prefix), len(key)):])); found {
-		// The compiler keeps atomic loads.
-		atomic.LoadUint64(&s.heads[max(guess-searchRadius, 0)])
-		atomic.LoadUint64(&s.heads[min(guess+searchRadius, len(s.heads)-1)])
+		prefetch.Slice(s.heads[max(guess-searchRadius, 0):min(guess+searchRadius+1, len(s.heads))])
 	}
 }
 

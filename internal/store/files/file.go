@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -40,6 +41,13 @@ func (f *File) Size() int64 { return f.size }
 
 // Err returns the reason for which the file could not be opened, or nil.
 func (f *File) Err() error { return f.openError }
+
+// Prefetch loads what a read of the file needs into the CPU's cache.
+func (f *File) Prefetch() {
+	prefetch.Value(f.Index)
+	prefetch.Value(f.Device)
+	prefetch.Value(f.name)
+}
 
 // Retain adds a reference. The caller must hold one.
 func (f *File) Retain() { f.name.referenceCount.Add(1) }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -106,6 +107,24 @@ func (s *Summary) MayContain(keyOrPrefix []byte) bool {
 	}
 	level := s.filter.Load()
 	return level != nil && level.mayContain(maphash.Bytes(hashSeed, keyOrPrefix))
+}
+
+// PrefetchFilter loads the header of the filter into the CPU's cache.
+func (s *Summary) PrefetchFilter() {
+	if level := s.filter.Load(); level != nil {
+		prefetch.Value(level)
+	}
+}
+
+// PrefetchKey loads what MayContain reads into the CPU's cache.
+func (s *Summary) PrefetchKey(keyOrPrefix []byte) {
+	level := s.filter.Load()
+	if level == nil {
+		return
+	}
+	for hash := maphash.Bytes(hashSeed, keyOrPrefix); level != nil; level = level.previous {
+		prefetch.Value(level.getWord(hash))
+	}
 }
 
 // Add records a version. It must precede the publication of that version to readers.

@@ -5,24 +5,29 @@
 // scattered CPU cache misses that decoding in place would incur.
 //
 // The cache is set-associative, and each set evicts by re-reference interval prediction (RRIP): a new
-// unit is older than one that has been read again, and a unit of a scan is the oldest of all.
+// unit is older than one that has been read again, and a unit of a scan is the oldest of all. A full set
+// admits the unit of a lookup only at its second recent miss, since most are never read again.
 package pagecache
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
 
 const (
-	wayCount = 32
+	wayCount   = 32
+	ghostCount = 25
 	// A tag is the file ID, and the unit's index in its low unitIndexBits.
 	unitIndexBits = 26
 
@@ -39,16 +44,22 @@ const (
 
 // set is the part of the cache in which a unit can be. Its first usedCount ways have a frame.
 type set struct {
+	setHeader
+	ways [wayCount]way
+}
+
+// setHeader is all that a miss touches, in two CPU cache lines.
+type setHeader struct {
 	mutex        sync.Mutex
 	usedCount    uint8
 	hand         uint8
 	scannedCount uint16
-	// prefetched is only ever loaded.
-	prefetched atomic.Uint32
 	// hashes has one byte of each tag's hash, so that a search reads one CPU cache line.
 	hashes [wayCount]uint8
 	ages   [wayCount]uint8
-	ways   [wayCount]way
+	// ghosts has the hashes of recent units that were not admitted.
+	ghosts    [ghostCount]uint16
+	ghostSeed uint16
 }
 
 type way struct {
@@ -98,25 +109,30 @@ func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segme
 
 // key locates one unit.
 type key struct {
-	set  *set
-	tag  uint64
-	hash uint8
+	set       *set
+	tag       uint64
+	hash      uint8
+	ghostHash uint16
 }
 
 func (c *Cache) getKey(fileID uint64, offset int64) key {
 	tag := fileID<<unitIndexBits | uint64(offset/segment.UnitSize)
 	// Fibonacci hashing spreads the consecutive units of a file evenly over the sets.
 	index, fraction := bits.Mul64(tag*0x9e3779b97f4a7c15, uint64(len(c.sets)))
-	return key{set: &c.sets[index], tag: tag, hash: uint8(fraction >> 56)}
+	return key{set: &c.sets[index], tag: tag, hash: uint8(fraction >> 56), ghostHash: uint16(fraction >> 40)}
 }
 
 func (k key) findWayLocked() int {
-	for index, hash := range k.set.hashes[:k.set.usedCount] {
-		if hash == k.hash && k.set.ways[index].tag == k.tag {
+	for index := 0; ; index++ {
+		skippedCount := bytes.IndexByte(k.set.hashes[index:k.set.usedCount], k.hash)
+		if skippedCount < 0 {
+			return -1
+		}
+		index += skippedCount
+		if k.set.ways[index].tag == k.tag {
 			return index
 		}
 	}
-	return -1
 }
 
 func (c *Cache) getFrame(w *way) []byte {
@@ -124,7 +140,10 @@ func (c *Cache) getFrame(w *way) []byte {
 }
 
 // Prefetch loads the set of the unit at offset into the CPU's cache.
-func (c *Cache) Prefetch(fileID uint64, offset int64) { c.getKey(fileID, offset).set.prefetched.Load() }
+func (c *Cache) Prefetch(fileID uint64, offset int64) {
+	// Selecting the field would load it, to check for nil.
+	prefetch.Value((*setHeader)(unsafe.Pointer(c.getKey(fileID, offset).set)))
+}
 
 // Contains reports whether the unit at offset is cached. It does not count as a use.
 func (c *Cache) Contains(fileID uint64, offset int64) bool {
@@ -156,15 +175,27 @@ func (c *Cache) getUnit(k key, buffer []byte) bool {
 	return true
 }
 
+// Access says why units were read.
+type Access uint8
+
+const (
+	// Lookup units are admitted if they have been offered recently.
+	Lookup Access = iota
+	// Retry units are always admitted, because their reader may start over.
+	Retry
+	// Scan units displace only others of their kind.
+	Scan
+)
+
 // Put offers the whole units of data, which are at offset.
-func (c *Cache) Put(fileID uint64, offset int64, data []byte, isScan bool) {
+func (c *Cache) Put(fileID uint64, offset int64, data []byte, access Access) {
 	for start := 0; start < len(data); start += segment.UnitSize {
-		c.putUnit(c.getKey(fileID, offset+int64(start)), data[start:], isScan)
+		c.putUnit(c.getKey(fileID, offset+int64(start)), data[start:], access)
 	}
 }
 
-func (c *Cache) putUnit(k key, data []byte, isScan bool) {
-	s := k.set
+func (c *Cache) putUnit(k key, data []byte, access Access) {
+	s, isScan := k.set, access == Scan
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if k.findWayLocked() >= 0 {
@@ -172,6 +203,10 @@ func (c *Cache) putUnit(k key, data []byte, isScan bool) {
 	}
 	if s.usedCount < wayCount {
 		c.addWayLocked(k, data, isScan)
+		return
+	}
+	if access == Lookup && !slices.Contains(s.ghosts[:], k.ghostHash) {
+		s.addGhost(k.ghostHash)
 		return
 	}
 	victim := s.chooseVictim(isScan)
@@ -226,6 +261,12 @@ func (s *set) chooseVictim(isScan bool) int {
 	}
 	s.hand = victim
 	return int(victim)
+}
+
+// addGhost replaces a pseudorandom ghost. In FIFO order, no unit of a loop longer than the ghosts would be admitted.
+func (s *set) addGhost(hash uint16) {
+	s.ghostSeed = s.ghostSeed*25173 + 13849
+	s.ghosts[int(s.ghostSeed)*ghostCount>>16] = hash
 }
 
 func (s *set) addAge(increment uint8) {

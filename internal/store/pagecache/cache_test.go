@@ -32,14 +32,14 @@ func generateUnits(fileID uint64, first, count int) []byte {
 }
 
 // readUnits reads the first count units of a file through cache, and returns the fraction of hits.
-func readUnits(cache *Cache, fileID uint64, count int, isScan bool) float64 {
+func readUnits(cache *Cache, fileID uint64, count int, access Access) float64 {
 	buffer := make([]byte, segment.UnitSize)
 	hitCount := 0
 	for unit := range int64(count) {
 		if cache.Get(fileID, unit*segment.UnitSize, buffer) {
 			hitCount++
 		} else {
-			cache.Put(fileID, unit*segment.UnitSize, buffer, isScan)
+			cache.Put(fileID, unit*segment.UnitSize, buffer, access)
 		}
 	}
 	return float64(hitCount) / float64(count)
@@ -56,7 +56,7 @@ func TestConcurrentReadsReturnTheirUnits(t *testing.T) {
 				expected := generateUnits(fileID, first, 1+random.IntN(3))
 				actual := make([]byte, len(expected))
 				if !cache.Get(fileID, int64(first)*segment.UnitSize, actual) {
-					cache.Put(fileID, int64(first)*segment.UnitSize, expected, random.IntN(4) == 0)
+					cache.Put(fileID, int64(first)*segment.UnitSize, expected, Access(random.IntN(3)))
 				} else if !bytes.Equal(actual, expected) {
 					t.Errorf("unit %d of file %d has foreign contents", first, fileID)
 				}
@@ -69,36 +69,44 @@ func TestConcurrentReadsReturnTheirUnits(t *testing.T) {
 
 func TestScanFillsUnusedMemory(t *testing.T) {
 	cache := newTestCache(t)
-	require.Zero(t, readUnits(cache, 1, unitCapacity*3/4, true))
-	require.Equal(t, 1.0, readUnits(cache, 1, unitCapacity*3/4, true))
+	require.Zero(t, readUnits(cache, 1, unitCapacity*3/4, Scan))
+	require.Equal(t, 1.0, readUnits(cache, 1, unitCapacity*3/4, Scan))
 	require.True(t, cache.Contains(1, 0))
 	require.False(t, cache.Contains(2, 0))
 }
 
 func TestScanDoesNotDisplaceLookups(t *testing.T) {
 	cache := newTestCache(t)
-	readUnits(cache, 1, unitCapacity, false)
-	readUnits(cache, 2, 20*unitCapacity, true)
-	require.Greater(t, readUnits(cache, 1, unitCapacity, true), 0.95)
+	readUnits(cache, 1, unitCapacity, Retry)
+	readUnits(cache, 2, 20*unitCapacity, Scan)
+	require.Greater(t, readUnits(cache, 1, unitCapacity, Scan), 0.95)
 }
 
 func TestReusedUnitsOutliveUnitsThatAreReadOnce(t *testing.T) {
 	cache := newTestCache(t)
-	readUnits(cache, 1, unitCapacity/4, false)
+	readUnits(cache, 1, unitCapacity/4, Retry)
 	for fileID := range uint64(10) {
-		require.Greater(t, readUnits(cache, 1, unitCapacity/4, false), 0.95)
-		readUnits(cache, 2+fileID, unitCapacity, false)
+		require.Greater(t, readUnits(cache, 1, unitCapacity/4, Retry), 0.95)
+		readUnits(cache, 2+fileID, unitCapacity, Retry)
 	}
 }
 
+func TestFullCacheAdmitsLookupAtItsSecondMiss(t *testing.T) {
+	cache := newTestCache(t)
+	readUnits(cache, 1, 2*unitCapacity, Lookup)
+	require.Zero(t, readUnits(cache, 2, unitCapacity/8, Lookup))
+	require.Less(t, readUnits(cache, 2, unitCapacity/8, Lookup), 0.05)
+	require.Greater(t, readUnits(cache, 2, unitCapacity/8, Lookup), 0.9)
+}
+
 func TestUnitsOfDeletedFilesAreReclaimed(t *testing.T) {
-	for isScan, passCount := range map[bool]int{false: 1, true: 200} {
+	for access, passCount := range map[Access]int{Retry: 1, Lookup: 4, Scan: 200} {
 		cache := newTestCache(t)
-		readUnits(cache, 1, 2*unitCapacity, false)
+		readUnits(cache, 1, 2*unitCapacity, Retry)
 		for range passCount {
-			readUnits(cache, 2, unitCapacity/2, isScan)
+			readUnits(cache, 2, unitCapacity/2, access)
 		}
-		require.Greater(t, readUnits(cache, 2, unitCapacity/2, isScan), 0.9)
+		require.Greater(t, readUnits(cache, 2, unitCapacity/2, access), 0.9)
 	}
 }
 

@@ -29,7 +29,7 @@ type cachedRow struct {
 	scratch     []byte
 	// hashes belong to the current item and those after it, and are part of hashBuffer.
 	hashes     []uint64
-	hashBuffer [rowcache.MaxPrefetchCount]uint64
+	hashBuffer [lookaheadCount]uint64
 }
 
 // computeRecordHash leaves the file out, so that it needs no view.
@@ -73,7 +73,7 @@ func (e *executor) advanceHashes() {
 	}
 	c.hashes = append(c.hashBuffer[:0], e.computeRecordHash(&e.item))
 	var item readwire.Item
-	for items := e.request.items; len(c.hashes) < rowcache.MaxPrefetchCount && items.Next(&item); {
+	for items := e.request.items; len(c.hashes) < lookaheadCount && items.Next(&item); {
 		c.hashes = append(c.hashes, e.computeRecordHash(&item))
 	}
 	if len(c.hashes) > 1 {

@@ -13,7 +13,10 @@ import (
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
-var largeStoreRowCount = flag.Int("rows", 1_000_000, "rows of about 105 bytes in BenchmarkLargeStore")
+var (
+	largeStoreRowCount  = flag.Int("rows", 1_000_000, "rows of about 105 bytes in BenchmarkLargeStore")
+	largeStoreFileCount = flag.Int("files", 3000, "files in BenchmarkLargeStore")
+)
 
 // BenchmarkLargeStore offers uniformly random keys at fixed rates, before and after 5% of the rows have changed.
 func BenchmarkLargeStore(b *testing.B) {
@@ -21,7 +24,7 @@ func BenchmarkLargeStore(b *testing.B) {
 	noise := rand.NewChaCha8([32]byte{})
 	text := make([]byte, 100)
 	f := newFixture(b, fixtureOptions{
-		rowCount: rowCount, rowsPerFile: 40_000, pageCacheBytes: 14 * int64(rowCount), rowCacheBytes: 2 * int64(rowCount), coreCount: runtime.GOMAXPROCS(0),
+		rowCount: rowCount, rowsPerFile: rowCount / *largeStoreFileCount, pageCacheBytes: 14 * int64(rowCount), rowCacheBytes: 2 * int64(rowCount), coreCount: runtime.GOMAXPROCS(0),
 		getText: func(int) string {
 			_, _ = noise.Read(text)
 			return string(text)

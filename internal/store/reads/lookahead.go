@@ -2,12 +2,19 @@ package reads
 
 import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/layout"
+	"ordex.invalid/ordex.git/internal/store/pagecache"
 )
 
-// lookaheadCount is the number of items that are located together.
-const lookaheadCount = 32
+const (
+	// lookaheadCount is the number of items that are located together.
+	lookaheadCount = 32
+	// Of at least minPrefetchedRequestCount requests, the first prefetchedItemCount items are located together.
+	minPrefetchedRequestCount = 4
+	prefetchedItemCount       = 3
+)
 
 // locatedItem is an item with the first page that it reads, and the last that it may read in the same file.
 type locatedItem struct {
@@ -29,9 +36,15 @@ type lookahead struct {
 // loadItems takes the next items of reader, and reports whether there are any.
 func (l *lookahead) loadItems(source Source, reader *readwire.RequestReader) bool {
 	l.releaseItems()
+	l.addItems(source, reader, lookaheadCount)
+	return len(l.items) > 0
+}
+
+// addItems takes up to maxCount more items of reader.
+func (l *lookahead) addItems(source Source, reader *readwire.RequestReader, maxCount int) {
 	var next locatedItem
 	var groupID uint32
-	for len(l.items) < lookaheadCount && reader.Next(&next.Item) {
+	for limit := len(l.items) + maxCount; len(l.items) < limit && reader.Next(&next.Item); {
 		if next.view == nil || groupID != reader.Group.ID {
 			groupID = reader.Group.ID
 			next.view = source.AcquireReadView(groupID)
@@ -41,7 +54,6 @@ func (l *lookahead) loadItems(source Source, reader *readwire.RequestReader) boo
 			l.items = append(l.items, next)
 		}
 	}
-	return len(l.items) > 0
 }
 
 func (l *lookahead) releaseItems() {
@@ -54,30 +66,41 @@ func (l *lookahead) releaseItems() {
 }
 
 // locateItems follows a chain of pointers from each key to its page, and nearly every step misses the
-// CPU's caches. So it takes each step for all items in one short loop, in which those misses overlap.
-func (l *lookahead) locateItems(isReverse bool) {
+// CPU's caches. So it takes each step for all items in one loop, which prefetches for the next step.
+func (l *lookahead) locateItems(cache *pagecache.Cache, isReverse bool) {
 	items := l.items
 	for i := range items {
 		items[i].findExtent(isReverse)
+		prefetch.Value(items[i].extent)
 	}
 	for i := range items {
 		items[i].file = items[i].extent.File
+		prefetch.Value(items[i].file)
+		prefetch.Value(items[i].extent.Delta)
 	}
 	for i := range items {
 		item := &items[i]
 		item.hasDelta = !item.extent.Delta.IsEmpty()
-		if item.file != nil && (item.file.Err() != nil || item.file.Index.PageCount() == 0) {
+		item.extent.Delta.PrefetchFilter()
+		if item.file == nil || item.file.Err() != nil {
 			item.file = nil
+			continue
 		}
+		item.file.Prefetch()
 	}
 	for i := range items {
+		items[i].extent.Delta.PrefetchKey(items[i].Start)
 		if items[i].file != nil {
 			items[i].file.Index.Prefetch(items[i].Start)
 		}
 	}
 	for i := range items {
-		if items[i].file != nil {
-			items[i].findPages(isReverse)
+		item := &items[i]
+		if item.file != nil {
+			item.findPages(isReverse)
+		}
+		if item.file != nil {
+			cache.Prefetch(item.file.ID, item.file.Index.PageOffset(item.number))
 		}
 	}
 }
@@ -112,4 +135,29 @@ func (item *locatedItem) findPages(isReverse bool) {
 	default:
 		item.number, item.last = first, limit-1
 	}
+}
+
+// prefetchRequests locates the first items of requests only to load the CPU's caches. In a large cluster
+// a request has one or two keys, so its own misses cannot overlap.
+func (e *executor) prefetchRequests(requests []*request) {
+	if len(requests) < minPrefetchedRequestCount {
+		return
+	}
+	l := &e.lookahead
+	for _, r := range requests {
+		if len(r.pages.runs) > 0 {
+			continue
+		}
+		reader, firstIndex := r.items, len(l.items)
+		l.addItems(e.Source, &reader, prefetchedItemCount)
+		e.request = r
+		if e.RowCache == nil || e.evaluator.Load(r.header.Program) != nil {
+			continue
+		}
+		for i := firstIndex; i < len(l.items); i++ {
+			e.RowCache.PrefetchBucket(e.computeRecordHash(&l.items[i].Item))
+		}
+	}
+	l.locateItems(e.PageCache, false)
+	l.releaseItems()
 }

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/pagecache"
@@ -21,6 +22,8 @@ type pageRun struct {
 	// key is the first byte, in the message, of the point for which the run was added, or nil.
 	key                    *byte
 	isFromCache, isDamaged bool
+	// mayBeRetried is set if the item may need further pages, and would then start over.
+	mayBeRetried bool
 }
 
 func (r *pageRun) getSize() int {
@@ -54,6 +57,7 @@ func (s *pageSet) addRun(run pageRun) {
 		last := &s.runs[len(s.runs)-1]
 		if last.file == run.file && last.limit == run.first && !last.isFromCache && last.getSize() < maxMergedSize {
 			last.limit = run.limit
+			last.mayBeRetried = last.mayBeRetried || run.mayBeRetried
 			return
 		}
 	}
@@ -123,6 +127,8 @@ func (s *pageSet) verifyPages(cache *pagecache.Cache) {
 		}
 		read := &reads[0]
 		reads = reads[1:]
+		prefetchRead(reads)
+		cache.Prefetch(run.file.ID, read.Offset)
 		for number := run.first; number < run.limit && read.Err == nil; number++ {
 			read.Err = run.file.Index.VerifyPage(number, run.getPage(number))
 		}
@@ -131,8 +137,25 @@ func (s *pageSet) verifyPages(cache *pagecache.Cache) {
 			run.file.ReportDamage(read.Err)
 			continue
 		}
-		cache.Put(run.file.ID, read.Offset, read.Buffer, s.batch.IsBackground || run.limit-run.first > maxLookupPageCount)
+		cache.Put(run.file.ID, read.Offset, read.Buffer, s.getAccess(run))
 	}
+}
+
+// prefetchRead loads the start of the first read's data, which the device has left outside the CPU's caches.
+func prefetchRead(reads []device.Read) {
+	if len(reads) > 0 {
+		prefetch.Slice(reads[0].Buffer[:device.Alignment])
+	}
+}
+
+func (s *pageSet) getAccess(run *pageRun) pagecache.Access {
+	switch {
+	case s.batch.IsBackground || run.limit-run.first > maxLookupPageCount:
+		return pagecache.Scan
+	case run.mayBeRetried:
+		return pagecache.Retry
+	}
+	return pagecache.Lookup
 }
 
 func (s *pageSet) clearPages() {

@@ -56,13 +56,8 @@ func (p *readPlanner) hasCapacity() bool {
 }
 
 func (p *readPlanner) planLookahead() (isCovered bool) {
-	p.lookahead.locateItems(p.request.header.Reverse)
+	p.lookahead.locateItems(p.PageCache, p.request.header.Reverse)
 	items := p.lookahead.items
-	for i := range items {
-		if file := items[i].file; file != nil {
-			p.PageCache.Prefetch(file.ID, file.Index.PageOffset(items[i].number))
-		}
-	}
 	isCovered = true
 	for i := 0; i < len(items) && isCovered && p.hasCapacity(); i++ {
 		isCovered = p.planItem(&items[i])
@@ -130,7 +125,10 @@ func (p *readPlanner) addRun(item *readwire.Item, file *files.File, number, last
 			farthest += step
 		}
 	}
-	p.request.pages.addRun(pageRun{file: file, first: min(number, farthest), limit: max(number, farthest) + 1, key: getPointKey(item)})
+	p.request.pages.addRun(pageRun{
+		file: file, first: min(number, farthest), limit: max(number, farthest) + 1, key: getPointKey(item),
+		mayBeRetried: farthest != last || p.request.suspensionCount > 0,
+	})
 	p.keyCount--
 	return isCovered
 }

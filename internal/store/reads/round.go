@@ -58,14 +58,22 @@ func (d *round) run(mayBlock bool) {
 }
 
 func (d *round) advanceRequests(e *executor) {
-	work := 0
-	for remaining := d.requests; len(remaining) > 0; remaining = remaining[1:] {
+	work, remaining := 0, d.requests
+	isDeviceActive := monotonic.Instant(d.service.deferralDeadline.Load()) > monotonic.Now()
+	for index := 0; len(remaining) > 0; index++ {
 		if work >= flushWork {
 			work = 0
 			d.flush()
 			remaining = d.shareRequests(remaining)
 		}
+		if isDeviceActive && index%lookaheadCount == 0 {
+			e.prefetchRequests(remaining[:min(len(remaining), lookaheadCount)])
+		}
+		if len(remaining) > 1 {
+			prefetchRead(remaining[1].pages.batch.Reads)
+		}
 		work += d.advanceRequest(e, remaining[0])
+		remaining = remaining[1:]
 	}
 	d.flush()
 }

@@ -12,16 +12,15 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 )
 
 const (
 	// MaxRecordBytes limits the sum of the lengths of a key and its value.
-	MaxRecordBytes = 8 << 10
-	// MaxPrefetchCount limits the hashes of one Prefetch.
-	MaxPrefetchCount = 32
+	MaxRecordBytes  = 8 << 10
+	prefetchedBytes = 128
 	// A record starts with its hash and the lengths of its key and value.
 	headerBytes     = 4 + 2 + 2
 	recordAlignment = 4
@@ -109,30 +108,23 @@ func (c *Cache) findShard(keyHash uint64) (s *shard, hash uint32) {
 	return &c.shards[keyHash>>32*uint64(len(c.shards))>>32], uint32(keyHash) | 1
 }
 
-// Prefetch loads the records of up to MaxPrefetchCount hashes into the CPU's cache.
+// PrefetchBucket loads what a miss of keyHash reads into the CPU's cache.
+func (c *Cache) PrefetchBucket(keyHash uint64) {
+	s, hash := c.findShard(keyHash)
+	prefetch.Value(s.offsets.Load().getBucket(hash))
+}
+
+// Prefetch loads the records of keyHashes into the CPU's cache.
 func (c *Cache) Prefetch(keyHashes []uint64) {
-	var buffer [3 * MaxPrefetchCount]unsafe.Pointer
-	addresses := buffer[:0]
 	for _, keyHash := range keyHashes {
-		s, hash := c.findShard(keyHash)
-		addresses = append(addresses, unsafe.Pointer(s.offsets.Load().getBucket(hash)))
+		c.PrefetchBucket(keyHash)
 	}
-	loadCacheLines(addresses)
-	addresses = buffer[:0]
 	for _, keyHash := range keyHashes {
 		s, hash := c.findShard(keyHash)
 		if entry := s.offsets.Load().findEntry(hash); entry != nil {
 			record := s.getRest(uint32(entry.Load()))
-			addresses = append(addresses, unsafe.Pointer(&record[0]), unsafe.Pointer(&record[64]), unsafe.Pointer(&record[minRecordBytes-recordAlignment]))
+			prefetch.Slice(record[:min(len(record), prefetchedBytes)])
 		}
-	}
-	loadCacheLines(addresses)
-}
-
-// loadCacheLines has nothing between its loads, so that their latencies overlap. The compiler keeps atomic ones.
-func loadCacheLines(addresses []unsafe.Pointer) {
-	for _, address := range addresses {
-		atomic.LoadUint32((*uint32)(address))
 	}
 }
 
