@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ func (h *Host) runLoop() {
 		case <-h.inbox.wakeUp:
 		case <-h.ctx.Done():
 		}
+		// Other runnable goroutines may be about to propose, and would otherwise need a second round.
+		runtime.Gosched()
 		h.turn <- struct{}{}
 		for h.runIteration() {
 		}

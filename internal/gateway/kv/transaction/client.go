@@ -25,7 +25,7 @@ type Client struct {
 // NewClient starts a client, which runs until cluster is closed. pacingInterval is dispatch.PacingPolicy.FixedInterval.
 func NewClient(cluster *route.Cluster, pacingInterval time.Duration) *Client {
 	c := &Client{Cluster: cluster}
-	c.writeRequests = newWriteDispatcher(c, pacingInterval)
+	c.writeRequests = newWriteDispatcher(pacingInterval)
 	c.resolver = &resolver{client: c, queues: map[*transport.Peer]*resolutionQueue{}}
 	return c
 }

@@ -60,10 +60,16 @@ func (t *Transaction) sendCommit(commit *metapb.Commit) (*metapb.CommitResult, e
 	if t.waiter.hasWaited {
 		return t.client.Meta.Commit(ctx, commit)
 	}
-	dispatcher := t.client.writeRequests
-	dispatcher.pacer.BeginWait()
-	defer dispatcher.pacer.EndWait()
-	return t.client.Meta.CommitPaced(ctx, commit, func() { dispatcher.submit() })
+	client := t.client
+	isQueued := false
+	result, err := client.Meta.CommitPaced(ctx, commit, func() {
+		isQueued = true
+		client.writeRequests.beginWrite(phaseCommit, client.Meta.SendCommits)
+	})
+	if isQueued {
+		client.writeRequests.endWrite(phaseCommit)
+	}
+	return result, err
 }
 
 func convertRefusal(result *metapb.CommitResult) error {

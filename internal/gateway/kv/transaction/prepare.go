@@ -49,9 +49,8 @@ func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) erro
 		}
 	}
 	if isPaced {
-		client.writeRequests.submit(conns...)
-		client.writeRequests.pacer.BeginWait()
-		defer client.writeRequests.pacer.EndWait()
+		client.writeRequests.beginWrite(phasePrepare, func() { flushConns(conns) })
+		defer client.writeRequests.endWrite(phasePrepare)
 	} else {
 		flushCalls(calls)
 		t.waiter.resolutions = nil
@@ -62,6 +61,15 @@ func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) erro
 		}
 	}
 	return nil
+}
+
+// flushConns skips nil. Flushing a connection whose buffer is empty costs no write.
+func flushConns(conns []*transport.Conn) {
+	for _, conn := range conns {
+		if conn != nil {
+			conn.Flush()
+		}
+	}
 }
 
 // flushCalls lets the calls for one store share a write, and then a round of its log.
