@@ -1,0 +1,148 @@
+package fleetmodel
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+const (
+	sessionCount = 800
+	// Write transactions and snapshot witnesses cost a gateway's link otherExchangeRate exchanges a second, and
+	// replication costs a store otherFrameRate frames.
+	otherExchangeRate = 1500
+	otherFrameRate    = 230
+	// The machines' speeds are log-normal.
+	storeSpeedSpread, gatewaySpeedSpread = 0.18, 0.12
+)
+
+// settings describes a fleet and its load.
+type settings struct {
+	seed                                       uint64
+	storeCount, gatewayCount, copysetsPerStore int
+	// queryRate is per gateway and second.
+	queryRate float64
+	// These costs are those of the median store.
+	keyCost, frameCost, wakeCost time.Duration
+}
+
+var fullSize = settings{
+	seed: 1, storeCount: 300, gatewayCount: 15, copysetsPerStore: 2, queryRate: 4000,
+	keyCost: 38 * time.Microsecond, frameCost: 250 * time.Microsecond, wakeCost: 200 * time.Microsecond,
+}
+
+type fleet struct {
+	*clock
+	settings
+	servers  map[string]*host
+	stores   []*store
+	gateways []*gateway
+}
+
+const metaAddress = "127.0.0.1:1"
+
+func (f *fleet) newHost(speedSpread, stallRate float64) *host {
+	return &host{
+		machine: machine{clock: f.clock, costFactor: math.Exp(speedSpread * f.random.NormFloat64()), stallRate: stallRate},
+		servers: f.servers, backlog: make(chan *pipe, 1024), sentFrameCounts: map[*host]int{},
+	}
+}
+
+func (f *fleet) startNode(t *testing.T, owner *host, zone int) *transport.Node {
+	node, err := transport.NewNode(transport.Config{
+		Network: owner, ListenAddress: owner.address, MetaAddresses: []string{metaAddress}, Zone: fmt.Sprint(zone),
+	})
+	require.NoError(t, err)
+	t.Cleanup(node.Close)
+	return node
+}
+
+func (f *fleet) startServer(t *testing.T, owner *host) *transport.Node {
+	owner.address = fmt.Sprint("127.0.0.1:", 1+len(f.servers))
+	f.servers[owner.address] = owner
+	node := f.startNode(t, owner, 0)
+	require.NoError(t, node.Listen())
+	node.Serve()
+	return node
+}
+
+func (f *fleet) addStore(t *testing.T) {
+	added := &store{host: f.newHost(storeSpeedSpread, 2), keyCost: f.keyCost, serviceTimes: newHistogram()}
+	added.frameCost, added.wakeCost = f.frameCost, f.wakeCost
+	node := f.startServer(t, added.host)
+	node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler { return &readHandler{store: added, conn: conn} })
+	node.HandleMessages(readwire.MethodCancel, func(*transport.Conn) transport.MessageHandler { return cancelHandler{} })
+	f.stores = append(f.stores, added)
+}
+
+// startFleet returns a fleet under load. It must be called in a synctest bubble.
+func startFleet(t *testing.T, chosen settings) *fleet {
+	f := &fleet{
+		clock:    &clock{events: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(chosen.seed, 0))},
+		settings: chosen, servers: map[string]*host{},
+	}
+	metaNode := f.startServer(t, f.newHost(0, 0))
+	for range f.storeCount {
+		f.addStore(t)
+	}
+	view, err := buildView(f.stores, f.copysetsPerStore)
+	require.NoError(t, err)
+	f.serveMeta(metaNode, &view)
+	for range f.gatewayCount {
+		added := &gateway{host: f.newHost(gatewaySpeedSpread, 1), queries: make(chan query, int(f.queryRate))}
+		for range queryShapes {
+			added.latencies = append(added.latencies, newHistogram())
+		}
+		f.gateways = append(f.gateways, added)
+	}
+	clockContext, stopClock := context.WithCancel(context.Background())
+	t.Cleanup(stopClock)
+	go f.run(clockContext)
+	for index, current := range f.gateways {
+		current.client, err = kv.Open(t.Context(), f.startNode(t, current.host, index%zoneCount), kv.Config{DisableHotCache: true})
+		require.NoError(t, err)
+		t.Cleanup(current.client.Close)
+	}
+	f.startLoad(t, len(view.Topology.ListGroups()))
+	return f
+}
+
+func (f *fleet) startLoad(t *testing.T, groupCount int) {
+	var sessions sync.WaitGroup
+	t.Cleanup(sessions.Wait)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, current := range f.stores {
+		f.schedulePoisson(otherFrameRate, current.receiveFrame)
+	}
+	for _, current := range f.gateways {
+		f.schedulePoisson(f.queryRate, current.offerQuery)
+		f.schedulePoisson(otherExchangeRate, func() { current.addWork(2 * linkCostPerFrame) })
+		for range sessionCount {
+			random := rand.New(rand.NewPCG(f.random.Uint64(), 0))
+			sessions.Go(func() { assert.NoError(t, current.runSession(t.Context(), random, groupCount)) })
+		}
+	}
+}
+
+// isolateStores cuts off every store whose index satisfies isAffected.
+func (f *fleet) isolateStores(duration time.Duration, isAffected func(index int) bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, current := range f.stores {
+		if isAffected(index) {
+			current.isolatedUntil = f.now + duration
+		}
+	}
+}
