@@ -38,8 +38,8 @@ type settings struct {
 }
 
 var fullSize = settings{
-	seed: 1, storeCount: 300, gatewayCount: 15, copysetsPerStore: 2, queryRate: 4000,
-	keyCost: 38 * time.Microsecond, frameCost: 250 * time.Microsecond, wakeCost: 200 * time.Microsecond,
+	seed: 1, storeCount: 300, gatewayCount: 15, copysetsPerStore: 4, queryRate: 4000,
+	keyCost: 41 * time.Microsecond, frameCost: 220 * time.Microsecond, wakeCost: 250 * time.Microsecond,
 }
 
 type fleet struct {
@@ -52,9 +52,9 @@ type fleet struct {
 
 const metaAddress = "127.0.0.1:1"
 
-func (f *fleet) newHost(speedSpread, stallRate float64) *host {
+func (f *fleet) newHost(speedSpread float64, stalls stallProfile) *host {
 	return &host{
-		machine: machine{clock: f.clock, costFactor: math.Exp(speedSpread * f.random.NormFloat64()), stallRate: stallRate},
+		machine: machine{clock: f.clock, costFactor: math.Exp(speedSpread * f.random.NormFloat64()), stalls: stalls},
 		servers: f.servers, backlog: make(chan *pipe, 1024), sentFrameCounts: map[*host]int{},
 	}
 }
@@ -78,7 +78,7 @@ func (f *fleet) startServer(t *testing.T, owner *host) *transport.Node {
 }
 
 func (f *fleet) addStore(t *testing.T) {
-	added := &store{host: f.newHost(storeSpeedSpread, 2), keyCost: f.keyCost, serviceTimes: newHistogram()}
+	added := &store{host: f.newHost(storeSpeedSpread, storeStalls), keyCost: f.keyCost, serviceTimes: newHistogram()}
 	added.frameCost, added.wakeCost = f.frameCost, f.wakeCost
 	node := f.startServer(t, added.host)
 	node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler { return &readHandler{store: added, conn: conn} })
@@ -92,7 +92,7 @@ func startFleet(t *testing.T, chosen settings) *fleet {
 		clock:    &clock{events: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(chosen.seed, 0))},
 		settings: chosen, servers: map[string]*host{},
 	}
-	metaNode := f.startServer(t, f.newHost(0, 0))
+	metaNode := f.startServer(t, f.newHost(0, stallProfile{}))
 	for range f.storeCount {
 		f.addStore(t)
 	}
@@ -100,7 +100,7 @@ func startFleet(t *testing.T, chosen settings) *fleet {
 	require.NoError(t, err)
 	f.serveMeta(metaNode, &view)
 	for range f.gatewayCount {
-		added := &gateway{host: f.newHost(gatewaySpeedSpread, 1), queries: make(chan query, int(f.queryRate))}
+		added := &gateway{host: f.newHost(gatewaySpeedSpread, gatewayStalls), queries: make(chan query, int(f.queryRate))}
 		for range queryShapes {
 			added.latencies = append(added.latencies, newHistogram())
 		}

@@ -55,18 +55,26 @@ const (
 	// A machine's speed changes by a log-normal factor with speedNoise every speedInterval.
 	speedInterval = 100 * time.Millisecond
 	speedNoise    = 0.12
-	minStallTime  = 2 * time.Millisecond
-	// meanStallExcess is the mean of the exponential part of a stall.
-	meanStallExcess = 4 * time.Millisecond
+	// A stall takes minStallTime and an exponential time with mean meanStallExcess.
+	minStallTime, meanStallExcess = time.Millisecond, 2 * time.Millisecond
+	longStallFactor               = 4
 )
+
+type stallProfile struct {
+	// rate is per second of work.
+	rate float64
+	// longFraction of the stalls take longStallFactor times as long.
+	longFraction float64
+}
+
+var storeStalls, gatewayStalls = stallProfile{rate: 9, longFraction: 0.125}, stallProfile{rate: 35}
 
 // machine is one core that works in order of arrival.
 type machine struct {
 	*clock
 	// costFactor is 1 on the median machine.
 	costFactor float64
-	// stallRate is per second of work.
-	stallRate float64
+	stalls     stallProfile
 
 	currentFactor        float64
 	nextSpeedChangeTime  time.Duration
@@ -82,8 +90,12 @@ func (m *machine) addWork(cost time.Duration) time.Duration {
 		m.nextSpeedChangeTime = m.now + speedInterval
 	}
 	work := time.Duration(float64(cost) * m.currentFactor)
-	if m.random.Float64() < m.stallRate*work.Seconds() {
-		work += minStallTime + time.Duration(m.random.ExpFloat64()*float64(meanStallExcess))
+	if m.random.Float64() < m.stalls.rate*work.Seconds() {
+		stallTime := minStallTime + time.Duration(m.random.ExpFloat64()*float64(meanStallExcess))
+		if m.random.Float64() < m.stalls.longFraction {
+			stallTime *= longStallFactor
+		}
+		work += stallTime
 	}
 	m.totalWork += work
 	m.busyUntil = max(m.busyUntil, m.now) + work

@@ -13,7 +13,7 @@ import (
 const (
 	oneWayDelay = 850 * time.Microsecond
 	// A gateway's machine passes all frames, of both directions, through one queue.
-	linkCostPerFrame = 19 * time.Microsecond
+	linkCostPerFrame = 24 * time.Microsecond
 	linkCostPerByte  = 4 * time.Nanosecond
 	maxQueuedFrames  = 1 << 11
 )

@@ -5,9 +5,9 @@ import "sync/atomic"
 const (
 	// A first attempt earns one token, and a repetition costs tokensPerRepetition.
 	tokensPerRepetition = 20
-	// tokensPerTick lets a nearly idle gateway repeat 100 requests a second.
-	tokensPerTick = 6
-	maxTokenCount = 1000 * tokensPerRepetition
+	// tokensPerReview lets a nearly idle gateway repeat 100 requests a second.
+	tokensPerReview = 10 * tokensPerRepetition
+	maxTokenCount   = 1000 * tokensPerRepetition
 )
 
 // repetitionBudget bounds the hedges and immediate retries to 5% of the first attempts, so that they cannot
@@ -20,12 +20,13 @@ func (b *repetitionBudget) addTokens(count int) {
 	}
 }
 
-// tryCharge reports whether the budget covers one more repetition.
-func (b *repetitionBudget) tryCharge() bool {
-	if b.tokenCount.Load() < tokensPerRepetition {
+// tryCharge reports whether the budget covers count more repetitions.
+func (b *repetitionBudget) tryCharge(count int) bool {
+	cost := int64(count * tokensPerRepetition)
+	if b.tokenCount.Load() < cost {
 		return false
 	}
-	b.tokenCount.Add(-tokensPerRepetition)
+	b.tokenCount.Add(-cost)
 	return true
 }
 
@@ -35,4 +36,4 @@ func (d *Dispatcher) RecordFirstAttempts(requestCount int, isBulk bool) {
 }
 
 // TryChargeRetry reports whether a request that a store has refused may be repeated without a backoff.
-func (d *Dispatcher) TryChargeRetry(isBulk bool) bool { return d.getQueue(isBulk).budget.tryCharge() }
+func (d *Dispatcher) TryChargeRetry(isBulk bool) bool { return d.getQueue(isBulk).budget.tryCharge(1) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
@@ -27,6 +28,11 @@ type StoreConnection struct {
 	isBulk     bool
 	// staged belongs to the flush.
 	staged stagedRequests
+	window sendWindow
+	// hasPending lets the monitor skip an idle connection.
+	hasPending atomic.Bool
+	// needsRerouting tells the flush that the staged requests were routed before the store was avoided.
+	needsRerouting atomic.Bool
 
 	mutex   sync.Mutex
 	conn    *transport.Conn
@@ -39,17 +45,16 @@ type StoreConnection struct {
 	lastReplyTime, activationTime monotonic.Instant
 	// latency is a moving average of the time to a reply.
 	latency time.Duration
-	// minNetworkTime is the minimum of that time without the store's part, or 0. It lasts as long as conn, because
-	// a minimum that expired would come to include a standing queue.
-	minNetworkTime time.Duration
-	// replyCount and tailCount are the replies since the monitor's last tick, and the late ones among them.
-	replyCount, tailCount int
-	recovery              recoveryState
+	// minRoundTrip is the minimum of that time, or 0. It lasts as long as conn, because a minimum that
+	// expired would come to include a standing queue.
+	minRoundTrip time.Duration
+	// replyCount replies have arrived in burstCount bursts since the monitor's last review.
+	replyCount, burstCount int
+	health                 healthState
 }
 
-// send writes requests with one system call, after setting their IDs, and returns the first ID and the
-// duration of that call. handles is parallel to requests.
-func (s *StoreConnection) send(requests [][]byte, handles []ReplyHandle) (sentWrite, time.Duration) {
+// send writes requests with one system call, after setting their IDs. handles is parallel to requests.
+func (s *StoreConnection) send(requests [][]byte, handles []ReplyHandle) {
 	conn, err := s.peer.GetConn()
 	sentCount := 0
 	s.mutex.Lock()
@@ -63,7 +68,7 @@ func (s *StoreConnection) send(requests [][]byte, handles []ReplyHandle) (sentWr
 		}
 		sentCount = conn.AppendAll(readwire.MethodRequest, requests)
 	}
-	now, write := monotonic.Now(), sentWrite{s, s.pending.nextID}
+	now := monotonic.Now()
 	if s.pending.getLength() == 0 {
 		s.activationTime = now
 	}
@@ -74,11 +79,11 @@ func (s *StoreConnection) send(requests [][]byte, handles []ReplyHandle) (sentWr
 		s.avoidStoreLocked(route.Unreachable, now)
 		failed.Deliver(EventFailure, nil)
 	}
+	s.updateWindowLocked()
 	s.mutex.Unlock()
 	if sentCount > 0 {
 		conn.Flush()
 	}
-	return write, monotonic.Now() - now
 }
 
 func (s *StoreConnection) failPendingLocked() {
@@ -86,12 +91,13 @@ func (s *StoreConnection) failPendingLocked() {
 		s.avoidStoreLocked(route.Unreachable, monotonic.Now())
 		s.pending.take(s.pending.firstID).handle.Deliver(EventFailure, nil)
 	}
+	s.updateWindowLocked()
 }
 
 func (s *StoreConnection) adoptLocked(conn *transport.Conn) {
 	s.failPendingLocked()
 	s.conn = conn
-	s.minNetworkTime = 0
+	s.minRoundTrip = 0
 	s.dispatcher.connectionsByConn.Store(conn, s)
 	context.AfterFunc(conn.Context(), func() {
 		s.dispatcher.connectionsByConn.Delete(conn)
@@ -112,17 +118,14 @@ func (s *StoreConnection) cancelAbandonedLocked(maxSendTime monotonic.Instant) {
 			break
 		}
 		if current.handle.isAbandoned() {
-			// Without these samples, a store would look the faster the more of its requests are hedged.
-			s.replyCount++
-			s.tailCount++
-			if len(ids) == 0 {
-				s.latency += (monotonic.Now() - current.sendTime - s.latency) / latencySmoothing
-			}
 			s.pending.take(id)
 			ids = binary.LittleEndian.AppendUint64(ids, id)
 		}
 	}
 	if len(ids) > 0 {
+		// Without this sample, a store would look the faster the more of its requests are hedged.
+		s.recordLatencyLocked(s.dispatcher.monitor.getHedgeDelay())
+		s.updateWindowLocked()
 		readCancellations.Add(float64(len(ids) / requestIDBytes))
 		_ = s.conn.Send(readwire.MethodCancel, ids) // A broken connection cancels them too.
 	}

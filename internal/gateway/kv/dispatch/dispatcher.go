@@ -1,7 +1,7 @@
 // Package dispatch carries the read requests of all queries to the stores, and their replies back.
 //
 //	Submit ─► readQueue ─► connectionSchedule ─► StoreConnection ─► store
-//	              ▲ Pacer ◄─ writeLimiter ◄────────────┤ reply
+//	              ▲ Pacer ◄─ sendWindow ◄──────────────┤ reply
 //	Inbox ◄────────────────────────────────────────────┴─ monitor: overdue, failed
 //
 // Pages and bulk reads have separate queues and connections. Only pages are paced, and hedged while their

@@ -14,106 +14,106 @@ const (
 	probeInterval = 25 * time.Millisecond
 	// requiredProbeCount consecutive probes must be answered within the hedge delay to restore a store.
 	requiredProbeCount = 3
-	// maxStallTime is the longest silence that needs no recovery. Such stalls are common on shared machines, and each
-	// store in recovery adds several in other zones to the rotation.
+	// maxStallTime is the longest silence that needs no recovery. Such stalls are common on shared machines.
 	maxStallTime = 100 * time.Millisecond
-	// slowStartInterval separates two changes of a store's share of its reads.
-	slowStartInterval = 100 * time.Millisecond
-	// A fast store regains one share per intervalsPerShare intervals on average. The draw is random, so
-	// that the gateways do not all return at once and saturate it again.
-	intervalsPerShare = 12
+	// After minSlowReviewCount slow reviews in a row, each suspends the store with a chance of 1 in suspensionOdds.
+	// So one gateway leaves it at a time, and the others see whether that was enough.
+	minSlowReviewCount = 3
+	suspensionOdds     = 3
+	// meanSuspensionTime is randomized, so that the gateways do not all return at once.
+	meanSuspensionTime = 3 * time.Second
 )
 
-// recoveryState tracks the return of an avoided store:
+// healthState belongs to the page connection of a store, which is in one of these states:
 //
-//	healthy ─ silent or broken ─► avoided ─ timely probes ─► slow start ─ all shares restored ─► healthy
+//	State       Reads           Entered when                            Left when
+//	healthy     all             slow start has restored all shares
+//	stalled     none            it is silent for the hedge delay        it answers: to its previous state
+//	avoided     probes          a stall lasts, or a connection breaks   probes are timely: to suspended
+//	suspended   none            it stays slower than the other stores   a random time has passed
+//	slow start  1, 2, 4 shares  its suspension ends
 //
-// A probe is cheaper than a real read, and does not show a cold cache or a busy disk. So in slow start a
-// store regains the shares of its groups one by one while it is fast, and loses half in any slow interval.
-// A healthy store that becomes slow sheds its groups in the same way. It keeps one share, which measures it.
-type recoveryState struct {
-	nextStepTime monotonic.Instant
-	// probeLatency is that of a reply that the monitor has not evaluated yet, or 0.
-	probeLatency time.Duration
-	successCount int
-	// minLatency is the lowest mean latency since the last step.
-	minLatency time.Duration
-	// stallTime, unless 0, is when a healthy store was found silent.
-	stallTime monotonic.Instant
+// A slow store loses all reads of some gateways instead of some reads of all. That spares it their exchanges
+// too, and only those gateways add its substitutes to their rotations. A probe is cheaper than a real read,
+// and does not show a cold cache or a busy disk, hence the slow start.
+type healthState struct {
+	// stallTime, unless 0, is when the current stall was found.
+	stallTime                 monotonic.Instant
+	nextProbeTime, resumeTime monotonic.Instant
+	// timelyProbeCount and slowReviewCount count consecutive events.
+	timelyProbeCount, slowReviewCount int
 }
 
 // avoidStoreLocked lowers the health of the connection's store.
 func (s *StoreConnection) avoidStoreLocked(health route.Health, now monotonic.Instant) {
 	previous := s.store.Health.Load()
+	s.store.Health.Store(max(previous, health))
 	if previous == route.Healthy {
 		storeAvoidances.Inc()
+		s.needsRerouting.Store(true)
+		s.health.stallTime = now
 	}
-	s.store.Health.Store(max(previous, health))
-	s.recovery = recoveryState{nextStepTime: now + probeInterval}
+	if health == route.Unreachable {
+		s.health.stallTime = 0
+	}
+	s.health.timelyProbeCount = 0
+	s.health.nextProbeTime = now + probeInterval
 }
 
-// recordSilenceLocked avoids the store. If it was fast until now, and soon answers again, that has no further effect.
-func (s *StoreConnection) recordSilenceLocked(now monotonic.Instant, hedgeDelay time.Duration) {
-	stallTime := s.recovery.stallTime
-	if s.store.Health.Load() == route.Healthy && s.latency < hedgeDelay {
-		stallTime = now
+// endStallLocked follows every reply.
+func (s *StoreConnection) endStallLocked(now monotonic.Instant) {
+	if s.health.stallTime != 0 && now-s.health.stallTime < maxStallTime {
+		s.store.Health.CompareAndSwap(route.Slow, route.Healthy)
 	}
-	s.avoidStoreLocked(route.Slow, now)
-	s.recovery.stallTime = stallTime
+	s.health.stallTime = 0
 }
 
-// updateHealthLocked advances the recovery of the store of a page connection, and reports whether a probe is due.
-func (s *StoreConnection) updateHealthLocked(now monotonic.Instant, hedgeDelay time.Duration) (needsProbe bool) {
-	if s.store.Health.Load() == route.Healthy {
-		s.adjustShareLocked(now, hedgeDelay)
-		return false
+func (s *StoreConnection) recordProbeReplyLocked(now monotonic.Instant, isTimely bool) {
+	s.store.Health.CompareAndSwap(route.Unreachable, route.Slow)
+	s.health.timelyProbeCount++
+	if !isTimely {
+		s.health.timelyProbeCount = 0
 	}
-	if stallTime := s.recovery.stallTime; stallTime != 0 && s.lastReplyTime > stallTime && s.lastReplyTime < stallTime+maxStallTime {
+	if s.health.timelyProbeCount >= requiredProbeCount {
+		s.suspendLocked(now)
 		s.store.Health.Store(route.Healthy)
-		s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
-		return false
 	}
-	if latency := s.recovery.probeLatency; latency != 0 {
-		s.store.Health.Store(route.Slow)
-		s.latency, s.recovery.probeLatency = latency, 0
-		s.recovery.successCount++
-		if latency > hedgeDelay {
-			s.recovery.successCount = 0
+}
+
+func (s *StoreConnection) suspendLocked(now monotonic.Instant) {
+	s.store.SetShareCount(0)
+	s.health = healthState{resumeTime: now + meanSuspensionTime/2 + rand.N(meanSuspensionTime)}
+	s.latency = 0
+}
+
+// reviewSharesLocked runs once per reviewInterval.
+func (s *StoreConnection) reviewSharesLocked(now monotonic.Instant, isSlow bool) {
+	switch {
+	case now < s.health.resumeTime:
+	case isSlow:
+		s.health.slowReviewCount++
+		if s.health.slowReviewCount >= minSlowReviewCount && rand.IntN(suspensionOdds) == 0 {
+			storeSuspensions.Inc()
+			s.suspendLocked(now)
 		}
+	default:
+		s.health.slowReviewCount = 0
+		s.store.SetShareCount(min(max(2*s.store.GetShareCount(), 1), route.MaxShareCount))
 	}
-	if s.recovery.successCount >= requiredProbeCount {
-		s.store.SetShareCount(1)
-		s.store.Health.Store(route.Healthy)
-		s.recovery = recoveryState{nextStepTime: now + slowStartInterval}
-	}
-	if now < s.recovery.nextStepTime || s.pending.getLength() > 0 {
-		return false
-	}
-	s.recovery.nextStepTime = now + probeInterval
-	return true
 }
 
-// adjustShareLocked judges an interval by its lowest latency, so that one stall changes nothing.
-func (s *StoreConnection) adjustShareLocked(now monotonic.Instant, hedgeDelay time.Duration) {
-	s.recovery.minLatency = min(s.recovery.minLatency, s.latency)
-	if now < s.recovery.nextStepTime {
+// probeIfDue reads an absent key from one of an avoided store's groups at its required position, so
+// that a store whose replicas lag fails the probe as it would fail a read.
+func (s *StoreConnection) probeIfDue(routes *route.Table, now monotonic.Instant) {
+	s.mutex.Lock()
+	isDue := now >= s.health.nextProbeTime && s.pending.getLength() == 0
+	if isDue {
+		s.health.nextProbeTime = now + probeInterval
+	}
+	s.mutex.Unlock()
+	if !isDue {
 		return
 	}
-	shareCount, latency := s.store.GetShareCount(), s.recovery.minLatency
-	if shareCount < route.MaxShareCount {
-		latency = s.latency
-	}
-	s.recovery = recoveryState{nextStepTime: now + slowStartInterval, minLatency: s.latency}
-	if latency > hedgeDelay*2/3 {
-		s.store.SetShareCount(max(shareCount/2, 1))
-	} else if rand.IntN(intervalsPerShare) == 0 {
-		s.store.SetShareCount(min(shareCount+1, route.MaxShareCount))
-	}
-}
-
-// sendProbe reads an absent key from one of the store's groups at its required position, so that a
-// store whose replicas lag fails the probe as it would fail a read.
-func (s *StoreConnection) sendProbe(routes *route.Table) {
 	groups := routes.GroupsByStore[s.store.Index]
 	if len(groups) == 0 {
 		// The store was removed or has lost its replicas, so no read chooses it.

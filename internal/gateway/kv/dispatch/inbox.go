@@ -148,8 +148,16 @@ func (x *Inbox) TakeEvents(runs [][]byte) [][]byte {
 	runs = append(append(runs, x.fullRuns...), x.tail)
 	clear(x.fullRuns)
 	x.fullRuns, x.tail = x.fullRuns[:0], x.tail[len(x.tail):]
+	x.awaitedCount = 0
 	x.isReady.Store(false)
 	return runs
+}
+
+// ExpectMore follows TakeEvents. Of the replies since then, only those from number replyCount on signal wake.
+func (x *Inbox) ExpectMore(replyCount int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.awaitedCount += int32(replyCount)
 }
 
 // Close drops all later events.

@@ -6,11 +6,10 @@ import (
 )
 
 var (
-	pacingDelaySeconds = newHistogram("pacing_delay_seconds", "Time for which the last connection of a flush has held page requests.", 0.0005)
+	pacingDelaySeconds = newHistogram("pacing_delay_seconds", "Time for which the oldest page request of a flush was held.", 0.0005)
 	roundTripSeconds   = newHistogram("round_trip_seconds", "Time from a write of page requests to a burst of replies.", 0.0005)
-	writeTimeSeconds   = newHistogram("write_time_seconds", "The pacer's estimate, at each flush, of the duration of a socket write.", 0.000004)
 	congestedFlushes   = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ordex_kv_congested_flushes_total", Help: "Flushes of read requests whose size was limited by queueing in the network.",
+		Name: "ordex_kv_congested_flushes_total", Help: "Flushes of read requests whose size was limited by late replies.",
 	})
 	readCancellations = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_read_cancellations_total", Help: "Read requests that were cancelled at a store because their query no longer needed them.",
@@ -23,6 +22,12 @@ var (
 	})
 	storeAvoidances = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_store_avoidances_total", Help: "Times that a store was found slow or unreachable.",
+	})
+	storeSuspensions = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_store_suspensions_total", Help: "Times that a store lost this gateway's reads for being slower than the others.",
+	})
+	reroutedRequests = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_read_reroutes_total", Help: "Read requests that went to another replica before they were sent. They also count as retries.",
 	})
 	avoidedStores = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ordex_kv_avoided_stores", Help: "Stores that reads currently avoid.",

@@ -10,21 +10,16 @@ import (
 )
 
 const (
-	monitorInterval = 3 * time.Millisecond
+	// The monitor sleeps until a store can next turn out to be silent, within these bounds.
+	minMonitorInterval, maxMonitorInterval = time.Millisecond, probeInterval
+	// A sleep that ends maxTimerDelay late means that this process was stalled.
+	maxTimerDelay = 3 * time.Millisecond
 	// monitorIdleTime without a read puts the monitor to sleep.
 	monitorIdleTime = 30 * time.Millisecond
-
-	// The hedge delay is hedgeLatencyFactor times the latency that tailFraction of the replies exceed.
-	// The fraction must be above the share of slow stores, or they define what is normal (journal/full-size.md).
-	hedgeLatencyFactor = 3
-	tailFraction       = 0.25
-	// tailAdaptationRate is the largest relative change of that estimate in one tick, so the late
-	// replies of one stalled store barely move it, and general overload doubles it in 25 ms.
-	tailAdaptationRate = 0.1
+	// A request at a store that answers others is hedged, and an abandoned one cancelled, after overdueFactor hedge delays.
+	overdueFactor = 4
 	// bulkSilence is long, because a bulk request takes much work and nobody waits for it interactively.
 	bulkSilence = 500 * time.Millisecond
-	// repliesPerDial replies justify a connection to one more store that no read has chosen yet.
-	repliesPerDial = 256
 )
 
 // monitor watches all connections while reads are flowing, so that no request needs a timer. It hedges
@@ -32,14 +27,18 @@ const (
 type monitor struct {
 	dispatcher *Dispatcher
 	wake       chan struct{}
-	// hasActivity is set by every flush and cleared by every tick.
-	hasActivity atomic.Bool
-	// tailLatency is the threshold by which connections count late replies, in nanoseconds.
-	tailLatency atomic.Int64
+	// hasActivity is set by every flush and cleared by every check.
+	hasActivity           atomic.Bool
+	hedgeDelayNanoseconds atomic.Int64
+	// serviceTimeNanoseconds is the median store's latency beyond its minimum, so it includes queueing in the link.
+	serviceTimeNanoseconds atomic.Int64
+	// answeredSendTime is about the latest instant at which a request was sent that has had its reply.
+	answeredSendTime atomic.Int64
 
-	hedgeDelay time.Duration
-	// The first dialedCount stores were dialed in advance, for totalReplyCount replies.
-	dialedCount, totalReplyCount int
+	nextCheckTime monotonic.Instant
+	// lastSuspicionTime is when a store was last taken for silent although no other had answered.
+	lastSuspicionTime monotonic.Instant
+	reviewState
 }
 
 func newMonitor(dispatcher *Dispatcher) *monitor {
@@ -48,10 +47,12 @@ func newMonitor(dispatcher *Dispatcher) *monitor {
 	return m
 }
 
+func (m *monitor) getHedgeDelay() time.Duration { return time.Duration(m.hedgeDelayNanoseconds.Load()) }
+
 func (m *monitor) setHedgeDelay(delay time.Duration) {
-	m.hedgeDelay = max(delay, m.dispatcher.minHedgeDelay)
-	m.tailLatency.Store(int64(m.hedgeDelay / hedgeLatencyFactor))
-	hedgeDelayMetric.Set(m.hedgeDelay.Seconds())
+	delay = max(delay, m.dispatcher.minHedgeDelay)
+	m.hedgeDelayNanoseconds.Store(int64(delay))
+	hedgeDelayMetric.Set(delay.Seconds())
 }
 
 func (m *monitor) activate() {
@@ -73,97 +74,100 @@ func (m *monitor) run() {
 }
 
 func (m *monitor) runUntilIdle() {
-	lastTickTime := monotonic.Now()
-	for lastActiveTime := lastTickTime; lastTickTime-lastActiveTime < monitorIdleTime && m.dispatcher.Context().Err() == nil; {
-		// A ticker would follow a late tick with an early one.
-		time.Sleep(monitorInterval)
-		now := monotonic.Now()
-		// After a late tick this process was stalled, and replies may be waiting unread. Judging
-		// the stores as of the previous tick gives those replies one interval to be handled.
-		hasPending := m.checkStores(min(now, lastTickTime+2*monitorInterval))
+	now := monotonic.Now()
+	for lastActiveTime := now; now-lastActiveTime < monitorIdleTime && m.dispatcher.Context().Err() == nil; {
+		hasPending := m.checkStores(now)
 		hasActivity := m.hasActivity.Swap(false)
 		if hasActivity || hasPending {
 			lastActiveTime = now
 		}
-		lastTickTime = now
+		wakeTime := max(m.nextCheckTime, monotonic.Now()+minMonitorInterval)
+		time.Sleep(wakeTime - monotonic.Now())
+		now = monotonic.Now()
+		if now > wakeTime+maxTimerDelay {
+			// Replies may be waiting unread.
+			time.Sleep(minMonitorInterval)
+		}
 	}
 }
 
-// checkStores performs one tick, and reports whether a query's request is pending.
+// checkStores sets nextCheckTime, and reports whether a query's request is pending.
 func (m *monitor) checkStores(now monotonic.Instant) (hasPending bool) {
 	routes := m.dispatcher.GetLatestTable()
-	m.dispatcher.pageRequests.budget.addTokens(tokensPerTick)
-	var avoidedCount, replyCount, tailCount int
+	if now >= m.nextReviewTime {
+		m.dispatcher.pageRequests.budget.addTokens(tokensPerReview)
+		m.reviewStores(routes, now)
+	}
+	m.nextCheckTime = now + min(m.getHedgeDelay(), maxMonitorInterval)
 	for _, store := range routes.Stores {
 		page, bulk := m.dispatcher.GetConnection(store, false), m.dispatcher.GetConnection(store, true)
-		bulk.mutex.Lock()
-		hasPending = m.checkPendingLocked(bulk, now) || hasPending
-		bulk.mutex.Unlock()
-
-		page.mutex.Lock()
-		replyCount += page.replyCount
-		tailCount += page.tailCount
-		page.replyCount, page.tailCount = 0, 0
-		hasPending = m.checkPendingLocked(page, now) || hasPending
-		needsProbe := page.updateHealthLocked(now, m.hedgeDelay)
-		page.mutex.Unlock()
-
+		hasPending = m.checkPending(bulk, now) || hasPending
+		hasPending = m.checkPending(page, now) || hasPending
 		if store.Health.Load() != route.Healthy {
-			avoidedCount++
-		}
-		if needsProbe {
-			page.sendProbe(routes)
+			page.probeIfDue(routes, now)
 		}
 	}
-	if replyCount > 0 {
-		excess := float64(tailCount)/float64(replyCount) - tailFraction
-		m.setHedgeDelay(time.Duration(float64(m.hedgeDelay) * (1 + tailAdaptationRate*excess)))
-		m.dialAhead(routes, replyCount)
-	}
-	avoidedStores.Set(float64(avoidedCount))
 	return hasPending
 }
 
-// dialAhead connects a busy gateway to all stores, so that its first hedge to each needs no handshake.
-func (m *monitor) dialAhead(routes *route.Table, replyCount int) {
-	m.totalReplyCount += replyCount
-	if m.dialedCount < min(len(routes.Stores), m.totalReplyCount/repliesPerDial) {
-		_, _ = routes.Stores[m.dialedCount].ReadPeer.GetConn()
-		m.dialedCount++
-	}
-}
-
-// checkPendingLocked handles the pending requests of s, and reports whether a query's is among them.
+// checkPending handles the pending requests of s, and reports whether a query's is among them.
 //
 // Only the silence of a whole connection is a failure. While a store answers, an old request is merely
 // queued, and its repetition would add to the load that delays it (I17).
-func (m *monitor) checkPendingLocked(s *StoreConnection, now monotonic.Instant) bool {
+func (m *monitor) checkPending(s *StoreConnection, now monotonic.Instant) bool {
+	if !s.hasPending.Load() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.pending.getLength() == 0 {
 		return false
 	}
 	hasQueries := s.pending.getLength() > 1 || !s.pending.get(s.pending.firstID).isProbe()
-	// A page request that is not overdue is answered before its cancellation would arrive.
-	maxSilence, maxCancelledSendTime := m.hedgeDelay, now-m.hedgeDelay
+	maxSilence := m.getHedgeDelay()
+	overdueSendTime := now - overdueFactor*maxSilence
 	if s.isBulk {
-		maxSilence, maxCancelledSendTime = max(bulkSilence, m.hedgeDelay), now
+		maxSilence, overdueSendTime = max(bulkSilence, maxSilence), now
 	}
-	switch silence := now - max(s.lastReplyTime, s.activationTime); {
+	silenceStart := max(s.lastReplyTime, s.activationTime)
+	switch silence := now - silenceStart; {
 	case silence > m.dispatcher.UnavailableTimeout/3:
 		// A store that answers pings but no read must not hang a query.
 		s.failPendingLocked()
 		s.conn.Close()
-	case silence > maxSilence:
-		// These hedges would empty any budget at once. The store gets no new requests, so their number is bounded.
-		s.recordSilenceLocked(now, m.hedgeDelay)
-		s.hedgeLocked(now-maxSilence, nil)
+	case silence >= maxSilence && m.tryBlameStore(s, silenceStart, now):
+		s.avoidStoreLocked(route.Slow, now)
+		s.hedgeLocked(max(s.health.stallTime, now-maxSilence), nil)
 	case !s.isBulk:
-		s.hedgeLocked(now-m.hedgeDelay, &m.dispatcher.pageRequests.budget)
+		s.hedgeLocked(overdueSendTime, &m.dispatcher.pageRequests.budget)
+		m.nextCheckTime = min(m.nextCheckTime, silenceStart+maxSilence)
 	}
-	s.cancelAbandonedLocked(maxCancelledSendTime)
+	s.cancelAbandonedLocked(overdueSendTime)
 	return hasQueries
 }
 
-// hedgeLocked reports the requests sent before maxSendTime as overdue, as far as budget allows. A nil budget allows all.
+// tryBlameStore reports whether the silence of s counts as its store's. A stall of the gateway's own link silences
+// all stores, so another must have answered a later request. Failing that, one store per hedge delay is blamed,
+// and the replies to its hedges are the evidence against the others.
+func (m *monitor) tryBlameStore(s *StoreConnection, silenceStart, now monotonic.Instant) bool {
+	if s.isBulk || s.store.Health.Load() != route.Healthy {
+		return true
+	}
+	if monotonic.Instant(m.answeredSendTime.Load()) < silenceStart+m.getHedgeDelay()/2 {
+		if now-m.lastSuspicionTime < m.getHedgeDelay() {
+			return false
+		}
+		m.lastSuspicionTime = now
+	}
+	// A long silence is exempt from the budget. The store gets no new requests, so its hedges are bounded.
+	if !m.dispatcher.pageRequests.budget.tryCharge(s.pending.getLength()) && now-silenceStart < overdueFactor*m.getHedgeDelay() {
+		return false
+	}
+	m.hedgedCount += s.pending.getLength()
+	return true
+}
+
+// hedgeLocked reports the requests sent up to maxSendTime as overdue, as far as budget allows. A nil budget allows all.
 func (s *StoreConnection) hedgeLocked(maxSendTime monotonic.Instant, budget *repetitionBudget) {
 	s.firstUnhedgedID = max(s.firstUnhedgedID, s.pending.firstID)
 	for ; s.firstUnhedgedID < s.pending.nextID; s.firstUnhedgedID++ {
@@ -171,7 +175,7 @@ func (s *StoreConnection) hedgeLocked(maxSendTime monotonic.Instant, budget *rep
 		if !current.isPending || current.isProbe() || current.handle.isAbandoned() {
 			continue
 		}
-		if current.sendTime >= maxSendTime || budget != nil && !budget.tryCharge() {
+		if current.sendTime > maxSendTime || budget != nil && !budget.tryCharge(1) {
 			return
 		}
 		current.handle.Deliver(EventOverdue, nil)

@@ -6,71 +6,90 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 const testHedgeDelay = 8 * time.Millisecond
 
-func TestOnlyASilentStoreIsExemptFromTheBudget(t *testing.T) {
+func newTestDispatcher() *Dispatcher {
+	d := &Dispatcher{Cluster: &route.Cluster{UnavailableTimeout: 15 * time.Second}, minHedgeDelay: testHedgeDelay, pageRequests: &readQueue{}}
+	d.monitor = newMonitor(d)
+	return d
+}
+
+// addTestConnection returns a connection with requestCount pending requests, and the inbox of their events.
+func addTestConnection(d *Dispatcher, requestCount int, sendTime monotonic.Instant) (*StoreConnection, *Inbox) {
+	s, inbox := &StoreConnection{dispatcher: d, store: &route.Store{}, activationTime: sendTime}, &Inbox{}
+	for index := range requestCount {
+		s.pending.add(pendingRequest{handle: inbox.NewHandle(index), sendTime: sendTime, isPending: true})
+	}
+	s.updateWindowLocked()
+	return s, inbox
+}
+
+func countEvents(inbox *Inbox) int { return len(inbox.tail) / eventHeaderBytes }
+
+func TestOnlyALongSilenceIsExemptFromTheBudget(t *testing.T) {
 	const now, requestCount = time.Hour, 100
 	for name, test := range map[string]struct {
-		isBulk      bool
-		silence     time.Duration
-		hedgedCount int
+		isBulk                   bool
+		silence                  time.Duration
+		budgetCount, hedgedCount int
 	}{
-		"pages of a slow store":   {false, 0, 3},
-		"pages of a silent store": {false, time.Second, requestCount},
-		"scans of a busy store":   {true, 100 * time.Millisecond, 0},
-		"scans of a silent store": {true, time.Second, requestCount},
+		"pages of a slow store":                   {false, 0, 3, 3},
+		"pages of a stalled store":                {false, testHedgeDelay, requestCount, requestCount},
+		"pages of a stalled store, out of budget": {false, testHedgeDelay, 3, 3},
+		"pages of a silent store":                 {false, time.Second, 3, requestCount},
+		"scans of a busy store":                   {true, 100 * time.Millisecond, 3, 0},
+		"scans of a silent store":                 {true, time.Second, 3, requestCount},
 	} {
-		d := &Dispatcher{Cluster: &route.Cluster{UnavailableTimeout: 15 * time.Second}, minHedgeDelay: testHedgeDelay, pageRequests: &readQueue{}}
-		d.RecordFirstAttempts(3*tokensPerRepetition, false)
-		s, inbox := &StoreConnection{store: &route.Store{}, isBulk: test.isBulk, lastReplyTime: now - test.silence}, &Inbox{}
-		s.store.Health.Store(route.Slow)
-		for index := range requestCount {
-			s.pending.add(pendingRequest{handle: inbox.NewHandle(index), sendTime: now - time.Minute, isPending: true})
-		}
+		d := newTestDispatcher()
+		d.RecordFirstAttempts(test.budgetCount*tokensPerRepetition, false)
+		s, inbox := addTestConnection(d, requestCount, now-time.Minute)
+		s.isBulk, s.lastReplyTime = test.isBulk, now-test.silence
 		for range 2 {
-			require.True(t, newMonitor(d).checkPendingLocked(s, now))
+			require.True(t, d.monitor.checkPending(s, now))
 		}
-		require.Len(t, inbox.tail, test.hedgedCount*eventHeaderBytes, name)
+		require.Equal(t, test.hedgedCount, countEvents(inbox), name)
+		require.Equal(t, test.hedgedCount < requestCount, s.store.Health.Load() == route.Healthy, name)
 		require.Equal(t, requestCount, s.pending.getLength(), "age alone fails no request")
 	}
 }
 
-func TestReturningStoreGetsOnlyTheSharesThatItCanServe(t *testing.T) {
-	s, now := &StoreConnection{store: &route.Store{}}, time.Duration(0)
-	// simulateStore simulates a store that answers probes at once, and reads too while it has at most capacity shares.
-	simulateStore := func(capacity int32) (maxShareCount int32) {
-		for end := now + 2*time.Minute; now < end; now += monitorInterval {
-			if s.updateHealthLocked(now, testHedgeDelay) {
-				s.recovery.probeLatency = time.Millisecond
-			}
-			if shareCount := s.store.GetShareCount(); s.store.Health.Load() == route.Healthy {
-				maxShareCount = max(maxShareCount, shareCount)
-				s.latency = time.Millisecond + 5*time.Millisecond*time.Duration(max(shareCount-capacity, 0))
+func TestStalledLinkIsNotBlamedOnAllStores(t *testing.T) {
+	const storeCount, now = 10, time.Hour
+	d := newTestDispatcher()
+	d.RecordFirstAttempts(maxTokenCount, false)
+	connections := make([]*StoreConnection, storeCount)
+	for index := range connections {
+		connections[index], _ = addTestConnection(d, 1, now-testHedgeDelay)
+	}
+	countAvoidedStores := func() (count int) {
+		for _, s := range connections {
+			d.monitor.checkPending(s, now)
+			if s.store.Health.Load() != route.Healthy {
+				count++
 			}
 		}
-		return maxShareCount
+		return count
 	}
-	s.avoidStoreLocked(route.Unreachable, now)
-	require.EqualValues(t, 1, simulateStore(0))
-	require.EqualValues(t, 4, simulateStore(3))
-	simulateStore(route.MaxShareCount)
-	require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
+	require.Equal(t, 1, countAvoidedStores())
+	substitute, _ := addTestConnection(d, 0, now)
+	substitute.recordRoundTripLocked(now-time.Millisecond, now)
+	require.Equal(t, storeCount, countAvoidedStores(), "the link works, so the zone is lost")
 }
 
-func TestOnlyALongSilenceNeedsRecovery(t *testing.T) {
-	for silence, expected := range map[time.Duration]route.Health{maxStallTime / 2: route.Healthy, 2 * maxStallTime: route.Slow} {
-		s, now := &StoreConnection{store: &route.Store{}}, time.Hour
-		for end := now + silence; now < end; now += monitorInterval {
-			s.recordSilenceLocked(now, testHedgeDelay)
-			s.updateHealthLocked(now, testHedgeDelay)
-			require.Equal(t, route.Slow, s.store.Health.Load())
-		}
-		s.lastReplyTime = now
-		s.updateHealthLocked(now, testHedgeDelay)
-		require.Equal(t, expected, s.store.Health.Load())
-		require.EqualValues(t, route.MaxShareCount, s.store.GetShareCount())
+func TestHedgeDelayFindsTheTailOfTheLatencies(t *testing.T) {
+	const burstCount, requestsPerBurst, medianLatency = 1000, 20, 5 * time.Millisecond
+	m := newTestDispatcher().monitor
+	for range 100 {
+		// Hedges fall linearly from 10% of the requests at a delay of 0 to none at 25 ms.
+		m.hedgedCount = max(int(burstCount*requestsPerBurst*(25*time.Millisecond-m.getHedgeDelay())/(250*time.Millisecond)), 0)
+		m.adaptHedgeDelay(burstCount, burstCount*requestsPerBurst, medianLatency)
 	}
+	require.InEpsilon(t, 22*time.Millisecond, m.getHedgeDelay(), 0.02)
+	m.hedgedCount = burstCount * requestsPerBurst
+	m.adaptHedgeDelay(burstCount, burstCount*requestsPerBurst, medianLatency)
+	require.Less(t, m.getHedgeDelay(), 28*time.Millisecond, "one mass failure has a bounded effect")
 }

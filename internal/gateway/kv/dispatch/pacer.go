@@ -45,8 +45,8 @@ type FlushOutcome struct {
 	Cost, Spacing time.Duration
 	// hasRemainder asks for another flush.
 	hasRemainder bool
-	// maxInterval replaces that of the policy until the next flush, if it is longer.
-	maxInterval time.Duration
+	// isRotating asks for small flushes at half the interval, which queue less in the link.
+	isRotating bool
 }
 
 // Pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
@@ -56,7 +56,7 @@ type FlushOutcome struct {
 // The interval is what their separate flushes would cost, and ends early once nearly all of them are queued.
 // A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load raises
 // the interval to its maximum. A flush that has waited gets the time since the last one as its budget, which
-// holds the rate of writes to what the queue has measured to be sustainable. See journal/pacing.md.
+// holds the rate of writes below a ceiling. See journal/pacing.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
 type Pacer struct {
@@ -69,13 +69,13 @@ type Pacer struct {
 	// mutex guards the remaining fields, and the queue.
 	mutex sync.Mutex
 	// round numbers the flushes, and sessionCount counts the sessions that wait for the next.
-	round                    uint64
-	sessionCount             int
-	isFlushing, hasRemainder bool
+	round        uint64
+	sessionCount int
+	isFlushing   bool
+	lastOutcome  FlushOutcome
 	// timerTime is when the timer fires, or 0.
 	timerTime     monotonic.Instant
 	lastFlushTime monotonic.Instant
-	maxInterval   time.Duration
 	// cost and spacing are moving averages over the flushes.
 	cost, spacing time.Duration
 	previousPeak  int32
@@ -85,7 +85,7 @@ type Pacer struct {
 // NewPacer returns a pacer of queue.
 func NewPacer(policy PacingPolicy, queue PacedQueue) *Pacer {
 	p := &Pacer{
-		policy: policy, queue: queue, round: 1, maxInterval: policy.MaxInterval,
+		policy: policy, queue: queue, round: 1,
 		windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour,
 	}
 	p.timer = time.AfterFunc(time.Hour, func() {
@@ -126,7 +126,9 @@ func (p *Pacer) scheduleLocked(lastRound *uint64) {
 }
 
 // isWaiting reports whether a flush is needed and none is running.
-func (p *Pacer) isWaiting() bool { return !p.isFlushing && (p.sessionCount > 0 || p.hasRemainder) }
+func (p *Pacer) isWaiting() bool {
+	return !p.isFlushing && (p.sessionCount > 0 || p.lastOutcome.hasRemainder)
+}
 
 func (p *Pacer) flushIfDueLocked() {
 	if !p.isWaiting() {
@@ -162,8 +164,7 @@ func (p *Pacer) flushLocked(now monotonic.Instant) {
 	outcome := p.queue.Flush(budget)
 	p.mutex.Lock()
 	p.isFlushing = false
-	p.hasRemainder = outcome.hasRemainder
-	p.maxInterval = max(p.policy.MaxInterval, outcome.maxInterval)
+	p.lastOutcome = outcome
 	p.cost += (outcome.Cost - p.cost) / outcomeSmoothing
 	p.spacing += (outcome.Spacing - p.spacing) / outcomeSmoothing
 }
@@ -180,12 +181,14 @@ func (p *Pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 // getInterval returns the time between two flushes, given the sessions that are queued.
 func (p *Pacer) getInterval() time.Duration {
 	concurrency := int(max(p.previousPeak, p.peakBlockedCount.Load()))
-	interval := min(time.Duration(concurrency)*p.cost, p.maxInterval)
+	interval := min(time.Duration(concurrency)*p.cost, p.policy.MaxInterval)
 	switch {
 	case p.policy.FixedInterval != 0:
 		return max(p.policy.FixedInterval, 0)
 	case p.sessionCount >= concurrency || interval < minPacingInterval:
 		return 0
+	case p.lastOutcome.isRotating:
+		return interval / 2
 	case 100*p.sessionCount >= quorumPercent*concurrency:
 		return min(interval, p.spacing)
 	default:

@@ -40,7 +40,7 @@ func (q *simulatedQueue) Flush(time.Duration) FlushOutcome {
 		time.AfterFunc(simulatedRoundTrip, func() { close(done) })
 	}
 	cost := time.Duration(q.connectionCount) * simulatedWriteTime
-	return FlushOutcome{Cost: cost, Spacing: cost * writeTimeDivisor / minCoreCount}
+	return FlushOutcome{Cost: cost, Spacing: 4 * cost}
 }
 
 // performRequest returns the time that one request spent in the queue.

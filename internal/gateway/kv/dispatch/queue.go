@@ -1,9 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
-	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
@@ -57,7 +58,11 @@ func (q *RequestQueue) Reset() {
 const (
 	// snapshotWriteCount is what a snapshot call costs the cluster, in writes: to the leader and a quorum.
 	snapshotWriteCount = 3
-	maxReadInterval    = 2 * time.Millisecond
+	// writeCost is the CPU time of a write that wakes its receiver, without the receiver's.
+	writeCost       = 30 * time.Microsecond
+	maxReadInterval = 2 * time.Millisecond
+	// rotationSnapshotInterval separates the snapshot calls during a rotation. They still return before a wide batch does.
+	rotationSnapshotInterval = 4 * time.Millisecond
 )
 
 // readQueue merges the read requests of concurrent queries into one write per connection, and their
@@ -67,17 +72,14 @@ type readQueue struct {
 	dispatcher       *Dispatcher
 	pacer            *Pacer
 	queued, flushing RequestQueue
-	limiter          writeLimiter
 	budget           repetitionBudget
 	// The remaining fields belong to the flush.
-	schedule           connectionSchedule
-	due                []*StoreConnection
-	hasSkippedSnapshot bool
+	schedule         connectionSchedule
+	lastSnapshotTime monotonic.Instant
 }
 
 func newReadQueue(dispatcher *Dispatcher, fixedInterval time.Duration) *readQueue {
 	q := &readQueue{dispatcher: dispatcher}
-	q.limiter.coreCount = machine.GetCoreCount()
 	q.pacer = NewPacer(PacingPolicy{MaxInterval: maxReadInterval, FixedInterval: fixedInterval}, q)
 	return q
 }
@@ -98,31 +100,29 @@ func (q *readQueue) Flush(budget time.Duration) FlushOutcome {
 	q.schedule.stage(&q.flushing)
 	readRequests.Add(float64(len(q.flushing.entries)))
 	q.flushing.Reset()
-	q.due = q.schedule.takeDueConnections(q.due[:0], q.limiter.getWriteLimit(budget))
-	hasRemainder := len(q.schedule.connections) > 0
+	now, spacing := monotonic.Now(), getWriteSpacing(time.Duration(q.dispatcher.monitor.serviceTimeNanoseconds.Load()))
+	due, outcome := q.schedule.takeDueConnections(*q.dispatcher.connections.Load(), now, budget, spacing)
 	if q == q.dispatcher.pageRequests {
-		// During a rotation, a call with every second flush still returns before a wide batch does.
-		q.hasSkippedSnapshot = hasRemainder && !q.hasSkippedSnapshot
-		if !q.hasSkippedSnapshot {
+		if !outcome.isRotating || now-q.lastSnapshotTime >= rotationSnapshotInterval {
+			q.lastSnapshotTime = now
 			q.dispatcher.Mirror.SendDeferred()
 		}
-		q.publishMetrics()
+		recordPacingDelay(due, now)
 	}
-	for _, connection := range q.due {
-		q.limiter.recordWrite(connection.send(connection.staged.requests, connection.staged.handles))
+	for _, connection := range due {
+		connection.send(connection.staged.requests, connection.staged.handles)
 		connection.staged.reset()
 	}
-	if len(q.due) > 0 {
-		readWrites.Add(float64(len(q.due)))
+	if len(due) > 0 {
+		readWrites.Add(float64(len(due)))
 		q.dispatcher.monitor.activate()
 	}
-	return q.limiter.describeFlush(len(q.due)+snapshotWriteCount, hasRemainder)
+	return outcome
 }
 
-func (q *readQueue) publishMetrics() {
-	if len(q.due) > 0 {
-		// During a rotation, the last connection has waited longest.
-		pacingDelaySeconds.Observe((monotonic.Now() - q.due[len(q.due)-1].staged.queueTime).Seconds())
-		writeTimeSeconds.Observe(q.limiter.writeTime.get().Seconds())
+func recordPacingDelay(due []*StoreConnection, now monotonic.Instant) {
+	if len(due) > 0 {
+		oldest := slices.MinFunc(due, func(a, b *StoreConnection) int { return cmp.Compare(a.staged.queueTime, b.staged.queueTime) })
+		pacingDelaySeconds.Observe((now - oldest.staged.queueTime).Seconds())
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // latencySmoothing is the inverse of the weight of a new latency sample.
-const latencySmoothing = 8
+const latencySmoothing = 16
 
 // replyHandler receives the replies of one connection. It takes the connection's lock once per burst.
 type replyHandler struct {
@@ -55,47 +55,47 @@ func (h *replyHandler) EndBurst() {
 // takeHandles finds the handle of each reply, and records the latencies.
 func (h *replyHandler) takeHandles() {
 	s, now := h.connection, monotonic.Now()
-	tailLatency := time.Duration(s.dispatcher.monitor.tailLatency.Load())
-	var totalLatency, lastLatency, sampleCount time.Duration
-	var lastReply []byte
+	firstSendTime, lastSendTime := now, monotonic.Instant(0)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastReplyTime = now
+	s.replyCount += len(h.replies)
+	s.endStallLocked(now)
 	for _, reply := range h.replies {
 		id := binary.LittleEndian.Uint64(reply)
-		s.answeredIDLimit = max(s.answeredIDLimit, id+1)
 		answered := s.pending.take(id)
 		h.handles = append(h.handles, answered.handle)
-		latency := now - answered.sendTime
-		if !answered.isPending || s.isBulk {
+		if !answered.isPending {
 			continue
 		}
+		s.answeredIDLimit = max(s.answeredIDLimit, id+1)
 		if answered.isProbe() {
-			s.recovery.probeLatency = max(latency, 1)
+			s.recordProbeReplyLocked(now, now-answered.sendTime <= s.dispatcher.monitor.getHedgeDelay())
 			continue
 		}
-		lastLatency, lastReply = latency, reply
-		totalLatency += latency
-		sampleCount++
-		if latency > tailLatency {
-			s.tailCount++
-		}
+		firstSendTime, lastSendTime = min(firstSendTime, answered.sendTime), max(lastSendTime, answered.sendTime)
 	}
-	if sampleCount > 0 {
-		// The service time of an earlier reply omits its wait for the store's write.
-		serviceTime := readwire.GetServiceTime(lastReply)
-		s.dispatcher.pageRequests.limiter.serviceTime.addSample(serviceTime)
-		s.recordNetworkTimeLocked(lastLatency - serviceTime)
-		roundTripSeconds.Observe(lastLatency.Seconds())
-		s.replyCount += int(sampleCount)
-		s.latency += (totalLatency/sampleCount - s.latency) / latencySmoothing
+	s.updateWindowLocked()
+	if lastSendTime != 0 && !s.isBulk {
+		s.recordRoundTripLocked(lastSendTime, now)
+		s.recordLatencyLocked(now - firstSendTime)
 	}
 }
 
-func (s *StoreConnection) recordNetworkTimeLocked(networkTime time.Duration) {
-	if s.minNetworkTime <= 0 || networkTime < s.minNetworkTime {
-		s.minNetworkTime = networkTime
+func (s *StoreConnection) recordRoundTripLocked(sendTime, now monotonic.Instant) {
+	roundTripSeconds.Observe((now - sendTime).Seconds())
+	if s.minRoundTrip == 0 || now-sendTime < s.minRoundTrip {
+		s.minRoundTrip = now - sendTime
 	}
+	if latest := &s.dispatcher.monitor.answeredSendTime; latest.Load() < int64(sendTime) {
+		latest.Store(int64(sendTime))
+	}
+}
+
+// recordLatencyLocked caps latency at the hedge delay, so that one stall does not make a store look slow.
+func (s *StoreConnection) recordLatencyLocked(latency time.Duration) {
+	s.latency += (min(latency, s.dispatcher.monitor.getHedgeDelay()) - s.latency) / latencySmoothing
+	s.burstCount++
 }
 
 func (h *replyHandler) Close() {}

@@ -3,15 +3,17 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 const (
 	// maxNarrowRequestCount is the most requests that a batch may have to go ahead of wider ones.
 	maxNarrowRequestCount = 3
-	// priorityFlushCount is how many flushes it goes ahead, which bounds the wait of the others.
-	priorityFlushCount = 6
+	// narrowPriority is how far it goes ahead, which bounds the wait of the others.
+	narrowPriority = 12 * time.Millisecond
 	// maxRetainedStagingBytes keeps the buffer of an unusual burst from staying allocated.
 	maxRetainedStagingBytes = 64 << 10
 )
@@ -22,10 +24,8 @@ type stagedRequests struct {
 	data     []byte
 	requests [][]byte
 	handles  []ReplyHandle
-	// deadline is the earliest of the requests' deadlines, as a flush number.
-	deadline uint64
-	// queueTime is when the oldest request was submitted.
-	queueTime monotonic.Instant
+	// queueTime and deadline are the earliest of the requests'.
+	queueTime, deadline monotonic.Instant
 }
 
 func (s *stagedRequests) reset() {
@@ -45,15 +45,15 @@ func (s *stagedRequests) reset() {
 type connectionSchedule struct {
 	// connections are those with staged requests.
 	connections []*StoreConnection
-	flushNumber uint64
+	due         []*StoreConnection
 }
 
 // stage copies the requests of queue to their connections.
 func (s *connectionSchedule) stage(queue *RequestQueue) {
 	for _, entry := range queue.entries {
-		staged, deadline := &entry.connection.staged, s.flushNumber+priorityFlushCount
+		staged, deadline := &entry.connection.staged, entry.queueTime+narrowPriority
 		if entry.isNarrow {
-			deadline = s.flushNumber
+			deadline = entry.queueTime
 		}
 		if len(staged.handles) == 0 {
 			s.connections = append(s.connections, entry.connection)
@@ -66,15 +66,48 @@ func (s *connectionSchedule) stage(queue *RequestQueue) {
 	}
 }
 
-// takeDueConnections appends the connections of one flush to due. The caller resets their staged requests.
-func (s *connectionSchedule) takeDueConnections(due []*StoreConnection, limit int) []*StoreConnection {
-	count := len(s.connections)
-	if count > limit {
-		slices.SortStableFunc(s.connections, func(a, b *StoreConnection) int { return cmp.Compare(a.staged.deadline, b.staged.deadline) })
-		count = limit
+// rerouteStaged returns the requests that wait for a newly avoided store to their batches. No work is repeated.
+func (s *connectionSchedule) rerouteStaged() {
+	s.connections = slices.DeleteFunc(s.connections, func(connection *StoreConnection) bool {
+		if !connection.needsRerouting.Load() {
+			return false
+		}
+		connection.needsRerouting.Store(false)
+		if connection.store.Health.Load() == route.Healthy {
+			return false
+		}
+		reroutedRequests.Add(float64(len(connection.staged.handles)))
+		for _, handle := range connection.staged.handles {
+			handle.Deliver(EventFailure, nil)
+		}
+		connection.staged.reset()
+		return true
+	})
+}
+
+// takeDueConnections returns the connections of a flush with budget, the argument of PacedQueue.Flush.
+// The caller resets their staged requests.
+func (s *connectionSchedule) takeDueConnections(all []connectionPair, now monotonic.Instant, budget, spacing time.Duration) ([]*StoreConnection, FlushOutcome) {
+	s.rerouteStaged()
+	stagedCount, isPaced := len(s.connections), budget != unlimitedBudget
+	limit := stagedCount
+	if isPaced && stagedCount > minWriteLimit {
+		limit = getWriteLimit(all, now, int(budget/spacing))
 	}
-	due = append(due, s.connections[:count]...)
-	s.connections = slices.Delete(s.connections, 0, count)
-	s.flushNumber++
-	return due
+	if stagedCount > limit {
+		slices.SortStableFunc(s.connections, func(a, b *StoreConnection) int { return cmp.Compare(a.staged.deadline, b.staged.deadline) })
+	}
+	s.due = s.due[:0]
+	s.connections = slices.DeleteFunc(s.connections, func(connection *StoreConnection) bool {
+		if len(s.due) == limit || isPaced && connection.window.isLate(storeWindow, now) {
+			return false
+		}
+		s.due = append(s.due, connection)
+		return true
+	})
+	writeCount, hasRemainder := time.Duration(len(s.due)+snapshotWriteCount), len(s.connections) > 0
+	return s.due, FlushOutcome{
+		Cost: writeCount * writeCost, Spacing: writeCount * spacing, hasRemainder: hasRemainder,
+		isRotating: hasRemainder && time.Duration(stagedCount)*spacing > maxReadInterval,
+	}
 }

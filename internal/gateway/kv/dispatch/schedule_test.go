@@ -19,21 +19,25 @@ import (
 // a time, and a reply follows one round trip later.
 type simulatedLink struct {
 	pacer                   *Pacer
-	connections             []*StoreConnection
+	connections             []connectionPair
 	queued, flushing        RequestQueue
 	schedule                connectionSchedule
-	limiter                 writeLimiter
 	timePerWrite, roundTrip time.Duration
-	idleTime                monotonic.Instant
-	writeCount              int
+	// serviceTime is added to the round trips once each connection has seen an empty path.
+	serviceTime     time.Duration
+	meanServiceTime time.Duration
+	idleTime        monotonic.Instant
+	writeCount      int
 	// batches is indexed by the number that each request holds.
 	batches []*sync.WaitGroup
 }
 
 func newSimulatedLink(connectionCount int, timePerWrite time.Duration) *simulatedLink {
 	link := &simulatedLink{timePerWrite: timePerWrite, roundTrip: simulatedRoundTrip, idleTime: monotonic.Now(), batches: make([]*sync.WaitGroup, 1<<16)}
+	d := newTestDispatcher()
 	for range connectionCount {
-		link.connections = append(link.connections, &StoreConnection{store: &route.Store{}})
+		connection, _ := addTestConnection(d, 0, 0)
+		link.connections = append(link.connections, connectionPair{page: connection})
 	}
 	link.pacer = NewPacer(readPacing, link)
 	return link
@@ -44,7 +48,7 @@ func (s *simulatedLink) TakeQueued() { s.queued, s.flushing = s.flushing, s.queu
 func (s *simulatedLink) Flush(budget time.Duration) FlushOutcome {
 	s.schedule.stage(&s.flushing)
 	s.flushing.Reset()
-	due := s.schedule.takeDueConnections(nil, s.limiter.getWriteLimit(budget))
+	due, outcome := s.schedule.takeDueConnections(s.connections, monotonic.Now(), budget, getWriteSpacing(s.meanServiceTime))
 	for _, connection := range due {
 		var answered []*sync.WaitGroup
 		for _, request := range connection.staged.requests {
@@ -52,23 +56,34 @@ func (s *simulatedLink) Flush(budget time.Duration) FlushOutcome {
 		}
 		connection.staged.reset()
 		s.idleTime, s.writeCount = max(s.idleTime, monotonic.Now())+s.timePerWrite, s.writeCount+1
-		connection.mutex.Lock()
-		id := connection.pending.nextID
-		connection.pending.add(pendingRequest{sendTime: monotonic.Now(), isPending: true})
-		connection.mutex.Unlock()
-		s.limiter.recordWrite(sentWrite{connection, id}, simulatedWriteTime)
-		networkTime := s.idleTime - monotonic.Now() + s.roundTrip
-		time.AfterFunc(networkTime, func() {
-			connection.mutex.Lock()
-			defer connection.mutex.Unlock()
-			connection.pending.take(id)
-			connection.recordNetworkTimeLocked(networkTime)
-			for _, batch := range answered {
-				batch.Done()
-			}
-		})
+		s.simulateExchange(connection, answered)
 	}
-	return s.limiter.describeFlush(len(due), len(s.schedule.connections) > 0)
+	return outcome
+}
+
+func (s *simulatedLink) simulateExchange(connection *StoreConnection, answered []*sync.WaitGroup) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	firstID, sendTime := connection.pending.nextID, monotonic.Now()
+	for range answered {
+		connection.pending.add(pendingRequest{sendTime: sendTime, isPending: true})
+	}
+	connection.updateWindowLocked()
+	delay := s.idleTime - sendTime + s.roundTrip
+	if firstID > 0 {
+		delay += s.serviceTime
+	}
+	s.meanServiceTime += (delay - s.roundTrip - s.meanServiceTime) / time.Duration(latencySmoothing*len(s.connections))
+	time.AfterFunc(delay, func() {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		for index, batch := range answered {
+			connection.pending.take(firstID + uint64(index))
+			batch.Done()
+		}
+		connection.recordRoundTripLocked(sendTime, monotonic.Now())
+		connection.updateWindowLocked()
+	})
 }
 
 // performBatch sends one request to each of connectionIndexes, and returns the time until the last reply.
@@ -78,7 +93,7 @@ func (s *simulatedLink) performBatch(batchNumber uint16, connectionIndexes []int
 	s.batches[batchNumber] = &replies
 	for _, index := range connectionIndexes {
 		replies.Add(1)
-		requests.Add(binary.LittleEndian.AppendUint16(requests.data, batchNumber), s.connections[index], ReplyHandle{})
+		requests.Add(binary.LittleEndian.AppendUint16(requests.data, batchNumber), s.connections[index].page, ReplyHandle{})
 	}
 	startTime := time.Now()
 	s.pacer.mutex.Lock()
@@ -119,14 +134,14 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 7 * millisecond},
 		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 27 * millisecond},
 		"16,000 writes a second":        {60 * microsecond, millisecond, 7 * millisecond, 16 * millisecond},
-		"6,700 writes a second":         {150 * microsecond, millisecond, 30 * millisecond, 40 * millisecond},
+		"6,700 writes a second":         {150 * microsecond, millisecond, 35 * millisecond, 40 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				link := newSimulatedLink(100, test.timePerWrite)
 				link.roundTrip = test.roundTrip
 				link.runPages(t, test.maxNarrowLatency, test.maxWideLatency)
-				require.Less(t, time.Duration(link.writeCount)*simulatedWriteTime, 1100*millisecond*minCoreCount/writeTimeDivisor)
+				require.Less(t, time.Duration(link.writeCount)*minWriteSpacing, 1100*millisecond)
 			})
 		})
 	}
@@ -136,9 +151,9 @@ func TestBusyStoresGetFewerWrites(t *testing.T) {
 	for _, connectionCount := range []int{41, 100} {
 		synctest.Test(t, func(t *testing.T) {
 			link := newSimulatedLink(connectionCount, time.Microsecond)
-			link.limiter.serviceTime.nanoseconds.Store(int64(2 * time.Millisecond))
-			link.runPages(t, simulatedRoundTrip+8*time.Millisecond, simulatedRoundTrip+18*time.Millisecond)
-			require.Less(t, link.writeCount, 10_500)
+			link.serviceTime = 8 * time.Millisecond
+			link.runPages(t, 22*time.Millisecond, 30*time.Millisecond)
+			require.Less(t, link.writeCount, 150*connectionCount)
 		})
 	}
 }
@@ -153,18 +168,38 @@ func TestLoneWideBatchLeavesAtOnce(t *testing.T) {
 }
 
 func TestNarrowRequestsCannotStarveAConnection(t *testing.T) {
-	const flushConnectionCount = 32
+	flushConnectionCount := int(time.Millisecond / minWriteSpacing)
 	var schedule connectionSchedule
 	waiting := &StoreConnection{}
 	schedule.stage(&RequestQueue{entries: []queuedRequest{{connection: waiting}}})
-	for flushNumber := range priorityFlushCount + 1 {
+	for now := time.Duration(0); now <= narrowPriority; now += time.Millisecond {
 		var narrow RequestQueue
 		for range flushConnectionCount {
-			narrow.entries = append(narrow.entries, queuedRequest{connection: &StoreConnection{}, isNarrow: true})
+			narrow.entries = append(narrow.entries, queuedRequest{connection: &StoreConnection{}, queueTime: now, isNarrow: true})
 		}
 		schedule.stage(&narrow)
-		due := schedule.takeDueConnections(nil, flushConnectionCount)
+		due, _ := schedule.takeDueConnections(nil, now, time.Millisecond, minWriteSpacing)
 		require.Len(t, due, flushConnectionCount)
-		require.Equal(t, flushNumber == priorityFlushCount, due[0] == waiting)
+		require.Equal(t, now == narrowPriority, due[0] == waiting)
 	}
+}
+
+func TestBacklogWaitsForAReplyAndThenLeavesASilentStore(t *testing.T) {
+	const now = time.Hour
+	var schedule connectionSchedule
+	// flushRequest reports whether a new request for connection is sent.
+	flushRequest := func(connection *StoreConnection, inbox *Inbox) bool {
+		schedule.stage(&RequestQueue{entries: []queuedRequest{{connection: connection, handle: inbox.NewHandle(0)}}})
+		due, _ := schedule.takeDueConnections(nil, now, time.Millisecond, minWriteSpacing)
+		return len(due) == 1
+	}
+	require.True(t, flushRequest(addTestConnection(nil, 1, now-time.Second)), "one long request blocks no other")
+	busy, inbox := addTestConnection(nil, storeWindow, now-time.Second)
+	require.False(t, flushRequest(busy, inbox))
+	require.Zero(t, countEvents(inbox))
+	busy.avoidStoreLocked(route.Slow, now)
+	require.False(t, flushRequest(busy, inbox))
+	require.Equal(t, 2, countEvents(inbox))
+	require.False(t, flushRequest(busy, inbox))
+	require.Equal(t, 2, countEvents(inbox), "a request that was routed to an avoided store has no better replica")
 }

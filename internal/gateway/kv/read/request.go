@@ -19,6 +19,8 @@ type request struct {
 	store                   *route.Store
 	timestamp               uint64
 	isAnswered, isRefused   bool
+	// hasDuplicate reports that the request is a hedge or was hedged.
+	hasDuplicate bool
 }
 
 // member is one item within one request.
@@ -73,6 +75,7 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 	builder.collectCommits(b.members[firstMember:])
 	for index := firstRequest; index < len(b.requests); index++ {
 		builder.requestNumbers[b.requests[index].store.Index] = 0
+		b.requests[index].hasDuplicate = kind == attemptHedge
 		builder.encodeRequest(index)
 	}
 	if requestCount := len(b.requests) - firstRequest; b.state == batchReading {

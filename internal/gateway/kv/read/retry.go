@@ -78,6 +78,23 @@ func (b *Batch) retryItem(itemIndex int32) {
 	}
 }
 
+// handleFailure retries the items of a request that will get no reply. If a hedge has failed, its items
+// would be left to a store that is overdue, so they are hedged again.
+func (b *Batch) handleFailure(current *request) {
+	current.isAnswered = true
+	var overdueIndexes []int32
+	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
+		itemIndex := b.members[memberIndex].itemIndex
+		b.retryItem(itemIndex)
+		if b.items[itemIndex].inFlightCount > 0 {
+			overdueIndexes = append(overdueIndexes, itemIndex)
+		}
+	}
+	if len(overdueIndexes) > 0 && b.state == batchReading {
+		b.send(overdueIndexes, attemptHedge)
+	}
+}
+
 // hedge repeats the unsettled items of a request at replicas that they have not tried. While its store still
 // answers, only a fast replica is worth a hedge: if all are busy, a hedge would add to the queues that delay it (I18).
 func (b *Batch) hedge(requestIndex int32) {
@@ -85,6 +102,7 @@ func (b *Batch) hedge(requestIndex int32) {
 	if current.isAnswered {
 		return
 	}
+	current.hasDuplicate = true
 	isSilent := current.store.Health.Load() != route.Healthy
 	routes := b.reader.client.GetLatestTable()
 	itemIndexes := make([]int32, 0, current.memberCount)

@@ -21,13 +21,27 @@ const (
 
 // advance handles the events that have arrived and sends the retries that are due.
 func (b *Batch) advance() {
-	if b.inbox.IsReady() {
+	hasEvents := b.inbox.IsReady()
+	if hasEvents {
 		b.handleEvents()
 	}
 	if len(b.unsent) > 0 && b.state == batchReading && (b.retryTime == 0 || monotonic.Now() >= b.retryTime) {
 		b.retryUnsent()
 	}
 	b.finishIfSettled()
+	if hasEvents && b.state == batchReading {
+		b.inbox.ExpectMore(b.countRequiredReplies())
+	}
+}
+
+// countRequiredReplies returns a lower bound of the replies that must still arrive.
+func (b *Batch) countRequiredReplies() (count int) {
+	for index := range b.requests {
+		if current := &b.requests[index]; !current.isAnswered && !current.hasDuplicate {
+			count++
+		}
+	}
+	return count
 }
 
 func (b *Batch) handleEvents() {
@@ -88,11 +102,7 @@ func (b *Batch) handleEvent(e *dispatch.Event) {
 	case dispatch.EventValidated:
 		b.finish(b.ownWrites.Fail(*b.validationError))
 	case dispatch.EventFailure:
-		current := &b.requests[e.RequestIndex]
-		current.isAnswered = true
-		for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
-			b.retryItem(b.members[memberIndex].itemIndex)
-		}
+		b.handleFailure(&b.requests[e.RequestIndex])
 	case dispatch.EventReply:
 		if err := b.handleReply(&b.requests[e.RequestIndex], e.Reply); err != nil {
 			b.finish(err)

@@ -1,0 +1,96 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+)
+
+const (
+	reviewInterval = 100 * time.Millisecond
+	// Each burst of hedges more or less than hedgeFraction allows changes the hedge delay by hedgeDelayStep, up to
+	// maxStepCount times in a review, so that the loss of a zone barely moves it.
+	hedgeDelayStep = 0.02
+	maxStepCount   = 10
+	// The hedge delay stays within these multiples of the median store's latency.
+	minHedgeFactor, maxHedgeFactor = 2, 8
+	// burstsPerDial bursts of replies justify a connection to one more store that no read has chosen yet.
+	burstsPerDial = 32
+	// hedgeFraction is the share of the requests that should be hedged.
+	hedgeFraction = 0.012
+	// A store is slow if its latency exceeds that of the median store by slowFactor, and half of the least hedge delay.
+	slowFactor = 1.6
+)
+
+// reviewState belongs to the monitor.
+type reviewState struct {
+	nextReviewTime monotonic.Instant
+	// hedgedCount is the number of requests that stalls have caught since the last review.
+	hedgedCount int
+	latencies   []time.Duration
+	// The first dialedCount stores were dialed in advance, for totalBurstCount bursts.
+	dialedCount, totalBurstCount int
+}
+
+// reviewStores compares the stores that have answered since the last review, and adapts the hedge delay.
+func (m *monitor) reviewStores(routes *route.Table, now monotonic.Instant) {
+	m.nextReviewTime = now + reviewInterval
+	medianLatency := m.findMedian(routes, func(s *StoreConnection) time.Duration { return s.latency })
+	m.serviceTimeNanoseconds.Store(int64(m.findMedian(routes, func(s *StoreConnection) time.Duration { return s.latency - s.minRoundTrip })))
+	maxLatency := max(time.Duration(slowFactor*float64(medianLatency)), m.dispatcher.minHedgeDelay/2)
+	var burstCount, replyCount, avoidedCount int
+	for _, store := range routes.Stores {
+		s := m.dispatcher.GetConnection(store, false)
+		s.mutex.Lock()
+		s.reviewSharesLocked(now, s.burstCount > 0 && s.latency > maxLatency)
+		burstCount += s.burstCount
+		replyCount += s.replyCount
+		s.burstCount, s.replyCount = 0, 0
+		s.mutex.Unlock()
+		if store.Health.Load() != route.Healthy || store.GetShareCount() == 0 {
+			avoidedCount++
+		}
+	}
+	avoidedStores.Set(float64(avoidedCount))
+	if burstCount > 0 {
+		m.adaptHedgeDelay(burstCount, replyCount, medianLatency)
+		m.dialAhead(routes, burstCount)
+	}
+}
+
+// findMedian returns the lower median, so that of two stores the slower is compared with the faster.
+func (m *monitor) findMedian(routes *route.Table, getLatency func(*StoreConnection) time.Duration) time.Duration {
+	m.latencies = m.latencies[:0]
+	for _, store := range routes.Stores {
+		s := m.dispatcher.GetConnection(store, false)
+		s.mutex.Lock()
+		if s.burstCount > 0 && s.latency > 0 {
+			m.latencies = append(m.latencies, getLatency(s))
+		}
+		s.mutex.Unlock()
+	}
+	if len(m.latencies) == 0 {
+		return 0
+	}
+	slices.Sort(m.latencies)
+	return m.latencies[(len(m.latencies)-1)/2]
+}
+
+func (m *monitor) adaptHedgeDelay(burstCount, replyCount int, medianLatency time.Duration) {
+	excess := float64(m.hedgedCount)/float64(max(replyCount, 1)) - hedgeFraction
+	stepCount := min(max(excess*float64(burstCount), -maxStepCount), maxStepCount)
+	m.hedgedCount = 0
+	delay := time.Duration(float64(m.getHedgeDelay()) * math.Exp(hedgeDelayStep*stepCount))
+	m.setHedgeDelay(min(max(delay, minHedgeFactor*medianLatency), maxHedgeFactor*medianLatency))
+}
+
+// dialAhead connects a busy gateway to all stores, so that its first hedge to each needs no handshake.
+func (m *monitor) dialAhead(routes *route.Table, burstCount int) {
+	m.totalBurstCount += burstCount
+	for ; m.dialedCount < min(len(routes.Stores), m.totalBurstCount/burstsPerDial); m.dialedCount++ {
+		_, _ = routes.Stores[m.dialedCount].ReadPeer.GetConn()
+	}
+}
