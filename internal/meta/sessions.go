@@ -42,6 +42,7 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 			defer mutex.Unlock()
 			merged.Sessions = append(merged.Sessions, reply.Sessions...)
 			merged.IsSignaled = merged.IsSignaled || reply.IsSignaled
+			merged.IsDenied = merged.IsDenied || reply.IsDenied
 			merged.SilentGatewayCount += reply.SilentGatewayCount
 			merged.OmittedSessionCount += reply.OmittedSessionCount
 		})

@@ -82,7 +82,9 @@ type SessionSignal struct {
 	// terminates also ends the connection.
 	Terminates bool `protobuf:"varint,2,opt,name=terminates,proto3" json:"terminates,omitempty"`
 	// cancel_key, if present, must be that of the session. It is absent if the sender is authenticated.
-	CancelKey     []byte `protobuf:"bytes,3,opt,name=cancel_key,json=cancelKey,proto3,oneof" json:"cancel_key,omitempty"`
+	CancelKey []byte `protobuf:"bytes,3,opt,name=cancel_key,json=cancelKey,proto3,oneof" json:"cancel_key,omitempty"`
+	// Unless role_ids is empty, the session must be that of one of these roles, and not of a superuser.
+	RoleIds       []uint32 `protobuf:"varint,4,rep,packed,name=role_ids,json=roleIds,proto3" json:"role_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *SessionSignal) GetCancelKey() []byte {
 	return nil
 }
 
+func (x *SessionSignal) GetRoleIds() []uint32 {
+	if x != nil {
+		return x.RoleIds
+	}
+	return nil
+}
+
 type SessionsReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Sessions   []*Session             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -146,8 +155,10 @@ type SessionsReply struct {
 	SilentGatewayCount uint32 `protobuf:"varint,3,opt,name=silent_gateway_count,json=silentGatewayCount,proto3" json:"silent_gateway_count,omitempty"`
 	// omitted_session_count sessions are not listed.
 	OmittedSessionCount uint32 `protobuf:"varint,4,opt,name=omitted_session_count,json=omittedSessionCount,proto3" json:"omitted_session_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// is_denied reports that the session exists, but that role_ids exclude it.
+	IsDenied      bool `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionsReply) Reset() {
@@ -208,6 +219,13 @@ func (x *SessionsReply) GetOmittedSessionCount() uint32 {
 	return 0
 }
 
+func (x *SessionsReply) GetIsDenied() bool {
+	if x != nil {
+		return x.IsDenied
+	}
+	return false
+}
+
 // Session is a row of pg_stat_activity.
 type Session struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -223,6 +241,8 @@ type Session struct {
 	TransactionId uint64 `protobuf:"fixed64,8,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// wait_event is the type of the lock that the session waits for. The gateway that lists the sessions sets it.
 	WaitEvent     string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
+	RoleId        uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
+	RoleName      string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +340,20 @@ func (x *Session) GetWaitEvent() string {
 	return ""
 }
 
+func (x *Session) GetRoleId() uint32 {
+	if x != nil {
+		return x.RoleId
+	}
+	return 0
+}
+
+func (x *Session) GetRoleName() string {
+	if x != nil {
+		return x.RoleName
+	}
+	return ""
+}
+
 var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
@@ -328,7 +362,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"ordex.meta\"p\n" +
 	"\x0fSessionsRequest\x12*\n" +
 	"\x11sender_gateway_id\x18\x01 \x01(\x04R\x0fsenderGatewayId\x121\n" +
-	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\"\x81\x01\n" +
+	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\"\x9c\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12\x1e\n" +
@@ -336,14 +370,16 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"terminates\x18\x02 \x01(\bR\n" +
 	"terminates\x12\"\n" +
 	"\n" +
-	"cancel_key\x18\x03 \x01(\fH\x00R\tcancelKey\x88\x01\x01B\r\n" +
-	"\v_cancel_key\"\xc7\x01\n" +
+	"cancel_key\x18\x03 \x01(\fH\x00R\tcancelKey\x88\x01\x01\x12\x19\n" +
+	"\brole_ids\x18\x04 \x03(\rR\aroleIdsB\r\n" +
+	"\v_cancel_key\"\xe4\x01\n" +
 	"\rSessionsReply\x12/\n" +
 	"\bsessions\x18\x01 \x03(\v2\x13.ordex.meta.SessionR\bsessions\x12\x1f\n" +
 	"\vis_signaled\x18\x02 \x01(\bR\n" +
 	"isSignaled\x120\n" +
 	"\x14silent_gateway_count\x18\x03 \x01(\rR\x12silentGatewayCount\x122\n" +
-	"\x15omitted_session_count\x18\x04 \x01(\rR\x13omittedSessionCount\"\xa8\x02\n" +
+	"\x15omitted_session_count\x18\x04 \x01(\rR\x13omittedSessionCount\x12\x1b\n" +
+	"\tis_denied\x18\x05 \x01(\bR\bisDenied\"\xde\x02\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -356,7 +392,10 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"query_time\x18\a \x01(\x03R\tqueryTime\x12%\n" +
 	"\x0etransaction_id\x18\b \x01(\x06R\rtransactionId\x12\x1d\n" +
 	"\n" +
-	"wait_event\x18\t \x01(\tR\twaitEventB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"wait_event\x18\t \x01(\tR\twaitEvent\x12\x17\n" +
+	"\arole_id\x18\n" +
+	" \x01(\rR\x06roleId\x12\x1b\n" +
+	"\trole_name\x18\v \x01(\tR\broleNameB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_sessions_proto_rawDescOnce sync.Once

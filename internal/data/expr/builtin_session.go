@@ -18,7 +18,10 @@ func (r registry) addSessionFunctions() {
 	addGetter := func(names string, result types.Type, get func(Session) types.Datum) {
 		r.addStable(names, result, func(ctx *Context, _ arguments) (types.Datum, error) { return get(ctx.Session), nil })
 	}
-	addGetter("current_user session_user current_role user", types.Name, func(session Session) types.Datum { return types.NewText(session.GetUser()) })
+	addGetter("current_user current_role user", types.Name, func(session Session) types.Datum { return types.NewText(session.GetUser()) })
+	r.addStable("session_user", types.Name, func(ctx *Context, _ arguments) (types.Datum, error) {
+		return getSetting(ctx, arguments{types.NewText("session_authorization")})
+	})
 	addGetter("current_database current_catalog", types.Name, func(session Session) types.Datum { return types.NewText(session.GetDatabase()) })
 	addGetter("pg_backend_pid", types.Int4, func(session Session) types.Datum { return types.NewInt(int64(session.GetBackendPID())) })
 	addGetter("current_schema", types.Name, func(session Session) types.Datum {

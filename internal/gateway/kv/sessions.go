@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -28,15 +29,15 @@ func (c *Client) CallOtherGateways(ctx context.Context, request *metapb.Sessions
 	return reply, route.ConvertMetaError(ctx, err)
 }
 
-// settingsTimeout bounds how long a login waits for meta.
-const settingsTimeout = time.Second
+// loginTimeout bounds how long a login waits for meta.
+const loginTimeout = time.Second
 
-// FetchDatabaseSettings returns the current defaults of a new session or, if meta is unavailable, the last known ones.
-func (c *Client) FetchDatabaseSettings() map[string]string {
-	ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
+// FetchLoginView returns the view with the current roles and settings or, if meta is unavailable, the last known one.
+func (c *Client) FetchLoginView() *metaclient.View {
+	ctx, cancel := context.WithTimeout(c.Context(), loginTimeout)
 	defer cancel()
 	_, _ = c.RefreshView(ctx)
-	return c.Mirror.GetLatestView().Catalog.GetSettings().Values
+	return c.Mirror.GetLatestView()
 }
 
 // NewAdvisoryLocks is transaction.Client.NewAdvisoryLocks.

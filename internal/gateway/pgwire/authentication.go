@@ -2,9 +2,9 @@ package pgwire
 
 import (
 	"crypto/rand"
-	"errors"
-	"fmt"
+	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/jackc/pgerrcode"
@@ -12,56 +12,49 @@ import (
 	"github.com/xdg-go/scram"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/password"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
-const (
-	scramMechanism      = "SCRAM-SHA-256"
-	scramIterationCount = 4096
-)
-
-// authenticator caches the SCRAM-SHA-256 keys of the current password, which are slow to derive.
+// authenticator caches the SCRAM-SHA-256 keys of the administrator's current password, which are slow to derive.
 type authenticator struct {
-	mutex    sync.Mutex
-	password string
-	server   *scram.Server
+	mutex       sync.Mutex
+	plaintext   string
+	credentials scram.StoredCredentials
 }
 
-func (a *authenticator) beginConversation(password string) (*scram.ServerConversation, error) {
+// getCredentials returns the keys that user must prove to know. Those of a user without a password match no proof,
+// and have a salt that does not give this away by changing between attempts.
+func (a *authenticator) getCredentials(user, verifier, administratorPassword string) (_ scram.StoredCredentials, err error) {
+	if credentials, isValid := password.ParseVerifier(verifier); isValid {
+		return credentials, nil
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.server == nil || password != a.password {
-		server, err := newSCRAMServer(password)
-		if err != nil {
-			return nil, err
-		}
-		a.password, a.server = password, server
+	if a.credentials.Iters == 0 || administratorPassword != a.plaintext {
+		a.plaintext = administratorPassword
+		a.credentials, err = password.NewCredentials(administratorPassword)
 	}
-	return a.server.NewConversation(), nil
+	if user == catalog.AdministratorName {
+		return a.credentials, err
+	}
+	salt := sha256.Sum256(slices.Concat(a.credentials.ServerKey, []byte(user)))
+	return scram.StoredCredentials{
+		KeyFactors: scram.KeyFactors{Salt: string(salt[:password.SaltBytes]), Iters: password.IterationCount}, StoredKey: []byte(rand.Text()),
+	}, err
 }
 
-func newSCRAMServer(password string) (*scram.Server, error) {
-	client, err := scram.SHA256.NewClient(session.UserName, password, "")
-	if err != nil {
-		// PostgreSQL clients use a password as it is if SASLprep refuses it.
-		if client, err = scram.SHA256.NewClientUnprepped(session.UserName, password, ""); err != nil {
-			return nil, errors.New("the password is not valid for SCRAM")
-		}
-	}
-	credentials, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: scramIterationCount})
-	if err != nil {
-		return nil, fmt.Errorf("derive SCRAM credentials: %w", err)
-	}
-	// The user name in a SCRAM message is unused: the startup message has the real one.
-	return scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
-}
-
-// authenticate returns nil if the client proves to be user. A wrong user name and a wrong password
-// cannot be told apart.
-func (c *connection) authenticate(user string) error {
-	isValid := user == session.UserName
+// authenticate returns nil if the client proves to be user. A wrong user name, a role that cannot log in and a wrong
+// password cannot be told apart.
+func (c *connection) authenticate(user string, login session.Login) error {
+	isValid := login.IsAllowed()
 	if c.server.config.GetPassword != nil {
-		hasPassword, err := c.exchangeProofs(isValid)
+		credentials, err := c.server.authenticator.getCredentials(user, login.GetVerifier(), c.server.config.GetPassword())
+		if err != nil {
+			return err
+		}
+		hasPassword, err := c.exchangeProofs(credentials)
 		if err != nil {
 			return err
 		}
@@ -75,17 +68,19 @@ func (c *connection) authenticate(user string) error {
 	return sqlerror.Newf(pgerrcode.InvalidPassword, `password authentication failed for user "%s"`, user)
 }
 
-func (c *connection) exchangeProofs(isUserValid bool) (hasPassword bool, err error) {
+func (c *connection) exchangeProofs(credentials scram.StoredCredentials) (hasPassword bool, err error) {
 	var initial pgproto3.SASLInitialResponse
-	if err := c.exchangeMessages(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}, &initial); err != nil {
+	if err := c.exchangeMessages(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{password.Mechanism}}, &initial); err != nil {
 		return false, err
 	}
-	conversation, err := c.server.authenticator.beginConversation(c.server.config.GetPassword())
+	// The user name in a SCRAM message is unused: the startup message has the real one.
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
 	if err != nil {
 		return false, err
 	}
+	conversation := server.NewConversation()
 	challenge, err := conversation.Step(string(initial.Data))
-	if err != nil || initial.AuthMechanism != scramMechanism {
+	if err != nil || initial.AuthMechanism != password.Mechanism {
 		return false, sqlerror.New(pgerrcode.ProtocolViolation, "malformed SCRAM message")
 	}
 	var proof pgproto3.SASLResponse
@@ -94,7 +89,7 @@ func (c *connection) exchangeProofs(isUserValid bool) (hasPassword bool, err err
 	}
 	signature, err := conversation.Step(string(proof.Data))
 	hasPassword = err == nil && conversation.Valid()
-	if hasPassword && isUserValid {
+	if hasPassword {
 		c.output.writeEncoded(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
 	}
 	return hasPassword, nil

@@ -42,7 +42,7 @@ var errShutdown = sqlerror.New(pgerrcode.AdminShutdown, "terminating connection 
 
 // Config holds the settings of a Server.
 type Config struct {
-	// GetPassword returns the current password of session.UserName. If it is nil, clients are not authenticated.
+	// GetPassword returns the current password of the built-in administrator. If it is nil, clients are not authenticated.
 	GetPassword func() string
 	// TLS, if set, is offered to clients.
 	TLS *tls.Config

@@ -42,7 +42,11 @@ func (c *connection) startUp() error {
 		return sqlerror.New(pgerrcode.InvalidAuthorizationSpecification, "the gateway requires TLS").
 			WithHint("Connect with sslmode=verify-full.")
 	}
-	if err := c.authenticate(parameters["user"]); err != nil {
+	login, err := c.server.engine.FindLogin(parameters["user"])
+	if err != nil {
+		return err
+	}
+	if err := c.authenticate(parameters["user"], login); err != nil {
 		return err
 	}
 	c.output.writeEncoded(&pgproto3.AuthenticationOk{})
@@ -54,7 +58,7 @@ func (c *connection) startUp() error {
 	if err != nil {
 		return err
 	}
-	c.session, err = c.server.engine.OpenSession(c, c.socket.RemoteAddr().String(), settings)
+	c.session, err = c.server.engine.OpenSession(c, login, c.socket.RemoteAddr().String(), settings)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,8 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/password"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -41,7 +43,9 @@ type Backend struct {
 	CancelKey     [CancelKeyBytes]byte
 	ClientAddress string
 	connection    Connection
-	openTime      time.Time
+	// role is the session user, as it was at the login.
+	role     *catalog.Object
+	openTime time.Time
 	// transaction is used only for its status and ID, which are atomic.
 	transaction *transaction.Transaction
 	// lockWaits caches the waits of all sessions, by process ID, for the running statement.
@@ -66,8 +70,8 @@ func (b *Backend) GetContext() context.Context { return b.ctx }
 // GetStartTime returns the time at which the latest statement began.
 func (b *Backend) GetStartTime() time.Time { return b.startTime }
 
-// GetText returns the start of the latest statement's text.
-func (b *Backend) GetText() string { return truncateText(b.text) }
+// GetText returns the start of the latest statement's text, without a password.
+func (b *Backend) GetText() string { return password.Redact(truncateText(b.text)) }
 
 // BeginStatement makes the session cancelable until EndStatement.
 func (b *Backend) BeginStatement(text string, values *settings.Values) {
@@ -147,7 +151,7 @@ func (b *Backend) describe() *metapb.Session {
 	defer b.mutex.Unlock()
 	description := &metapb.Session{
 		ProcessId: b.ProcessID, ApplicationName: strings.ToValidUTF8(b.settings.GetApplicationName(), ""), ClientAddress: b.ClientAddress,
-		State: stateIdle, Query: truncateText(b.text), OpenTime: b.openTime.UnixMicro(), TransactionId: b.transaction.GetID(),
+		State: stateIdle, RoleId: b.role.ID, RoleName: b.role.Name, Query: b.GetText(), OpenTime: b.openTime.UnixMicro(), TransactionId: b.transaction.GetID(),
 	}
 	if !b.startTime.IsZero() {
 		description.QueryTime = b.startTime.UnixMicro()

@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -45,8 +46,8 @@ func NewRegistry(client *kv.Client) *Registry {
 }
 
 // Add registers a session under a process ID that is unique in the cluster. The caller must remove it.
-func (r *Registry) Add(connection Connection, clientAddress string, values *settings.Values, state *transaction.Transaction) *Backend {
-	b := &Backend{ClientAddress: clientAddress, connection: connection, openTime: time.Now(), settings: values, transaction: state}
+func (r *Registry) Add(connection Connection, role *catalog.Object, clientAddress string, values *settings.Values, state *transaction.Transaction) *Backend {
+	b := &Backend{ClientAddress: clientAddress, connection: connection, role: role, openTime: time.Now(), settings: values, transaction: state}
 	b.ctx, b.cancel = context.WithCancelCause(context.Background())
 	rand.Read(b.CancelKey[:])
 	r.mutex.Lock()
@@ -104,7 +105,7 @@ func (r *Registry) CancelAll(cause error) {
 // serveSessions answers another gateway. If it has too many sessions, it omits idle ones first.
 func (r *Registry) serveSessions(request *metapb.SessionsRequest) *metapb.SessionsReply {
 	if request.Signal != nil {
-		return &metapb.SessionsReply{IsSignaled: r.signalLocalSession(request.Signal)}
+		return r.signalLocalSession(request.Signal)
 	}
 	sessions := r.describeLocalSessions()
 	omittedCount := max(len(sessions)-maxRelayedSessionCount, 0)
@@ -132,30 +133,36 @@ func (r *Registry) CancelWithKey(ctx context.Context, processID int32, key [Canc
 }
 
 // Signal reports whether the session exists, on any gateway.
-func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (bool, error) {
-	request := &metapb.SessionsRequest{Signal: signal}
-	if request.IsFor(r.client.GetGatewayID()) {
-		return r.signalLocalSession(signal), nil
+func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (exists bool, err error) {
+	var reply *metapb.SessionsReply
+	if request := (&metapb.SessionsRequest{Signal: signal}); request.IsFor(r.client.GetGatewayID()) {
+		reply = r.signalLocalSession(signal)
+	} else {
+		reply, err = r.client.CallOtherGateways(ctx, request)
 	}
-	reply, err := r.client.CallOtherGateways(ctx, request)
+	if reply.GetIsDenied() {
+		return false, sqlerror.Newf(pgerrcode.InsufficientPrivilege, "permission denied to cancel or terminate process %d", signal.ProcessId)
+	}
 	if err == nil && reply.SilentGatewayCount > 0 {
 		err = sqlerror.Newf(pgerrcode.SystemError, "the gateway of process %d did not answer", signal.ProcessId)
 	}
 	return reply.GetIsSignaled(), err
 }
 
-func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) bool {
+func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) *metapb.SessionsReply {
 	r.mutex.Lock()
 	target := r.sessions[signal.ProcessId]
 	r.mutex.Unlock()
 	switch {
 	case target == nil || signal.CancelKey != nil && subtle.ConstantTimeCompare(signal.CancelKey, target.CancelKey[:]) != 1:
-		return false
+		return &metapb.SessionsReply{}
+	case len(signal.RoleIds) > 0 && (target.role.Role.IsSuperuser || !slices.Contains(signal.RoleIds, target.role.ID)):
+		return &metapb.SessionsReply{IsDenied: true}
 	case signal.Terminates:
 		target.connection.Disconnect()
 		target.Cancel(errTerminated)
 	default:
 		target.Cancel(errCanceledByUser)
 	}
-	return true
+	return &metapb.SessionsReply{IsSignaled: true}
 }

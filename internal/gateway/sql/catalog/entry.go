@@ -34,6 +34,14 @@ type Properties struct {
 // GetOwnerID returns the role that owns the entry.
 func (p *Properties) GetOwnerID() uint32 { return cmp.Or(p.OwnerID, AdministratorID) }
 
+// SetOwnerID makes the role the owner.
+func (p *Properties) SetOwnerID(roleID uint32) {
+	p.OwnerID = roleID
+	if roleID == AdministratorID {
+		p.OwnerID = 0
+	}
+}
+
 func (p *Properties) visitRoles(visit func(id *uint32)) {
 	visit(&p.OwnerID)
 	visitGrants(p.Grants, visit)

@@ -128,6 +128,9 @@ func (c *Catalog) NewPrincipal(roleID uint32) *Principal {
 // IsMemberOf reports whether p is the role, or was granted it, directly or not.
 func (p *Principal) IsMemberOf(roleID uint32) bool { return slices.Contains(p.roleIDs, roleID) }
 
+// ListRoleIDs returns Everyone and the roles of which p is a member.
+func (p *Principal) ListRoleIDs() []uint32 { return append([]uint32{Everyone}, p.roleIDs...) }
+
 // CanActAs reports whether p has the privileges of the role.
 func (p *Principal) CanActAs(roleID uint32) bool { return p.IsSuperuser || p.IsMemberOf(roleID) }
 

@@ -42,3 +42,12 @@ func (r *Role) clone() *Role {
 	clone.MemberOf, clone.DefaultGrants = slices.Clone(r.MemberOf), slices.Clone(r.DefaultGrants)
 	return &clone
 }
+
+// RemoveReferences removes from a cloned role the memberships and default privileges that concern the selected roles or schemas.
+func (r *Role) RemoveReferences(isSelected func(id uint32) bool) {
+	r.MemberOf = slices.DeleteFunc(r.MemberOf, isSelected)
+	r.DefaultGrants = slices.DeleteFunc(r.DefaultGrants, func(defaults DefaultGrants) bool { return isSelected(defaults.SchemaID) })
+	for i, defaults := range r.DefaultGrants {
+		r.DefaultGrants[i].Grants = slices.DeleteFunc(slices.Clone(defaults.Grants), func(grant Grant) bool { return isSelected(grant.RoleID) })
+	}
+}

@@ -17,6 +17,9 @@ import (
 )
 
 func (s *statement) alterTable(node *pg.AlterTableStmt) error {
+	if command := node.Cmds[0].GetAlterTableCmd(); command.Subtype == pg.AlterTableType_AT_ChangeOwner && len(node.Cmds) == 1 {
+		return s.changeOwner(node.Objtype, wrapName(node.Relation, nil), command.Newowner, node.MissingOk)
+	}
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
 	}
@@ -25,7 +28,7 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	for _, command := range node.Cmds {
 		table, err := s.resolveTable(node.Relation)
 		if err != nil {
-			return s.skipOrFail(err, node.MissingOk)
+			return s.skipIfUndefined(err, node.MissingOk)
 		}
 		if err := s.runAlterCommand(table, command.GetAlterTableCmd()); err != nil {
 			return err

@@ -11,12 +11,12 @@ import (
 
 // analyzeTables runs ANALYZE, or VACUUM, which has only its ANALYZE option to do: stores collect garbage themselves.
 func (s *statement) analyzeTables(node *pg.VacuumStmt) error {
-	tables := s.schema.ListTables()
+	tables := slices.DeleteFunc(s.schema.ListTables(), func(table *catalog.Table) bool { return !s.host.GetPrincipal().HasAny(table, catalog.Maintain) })
 	if len(node.Rels) > 0 {
 		tables = nil
 	}
 	for _, relation := range node.Rels {
-		table, err := s.resolveTable(relation.GetVacuumRelation().Relation)
+		table, err := s.findTable(relation.GetVacuumRelation().Relation, catalog.Maintain)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -9,6 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
+
+const maxReportedCascadeCount = 100
 
 // checkCascade precedes the drop of the described dependent of a dropped or changed entry.
 func (s *statement) checkCascade(required catalog.Entry, dependent string, behavior pg.DropBehavior) error {
@@ -20,7 +23,7 @@ func (s *statement) checkCascade(required catalog.Entry, dependent string, behav
 		return sqlerror.Newf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because other objects depend on it", description).
 			WithDetail(dependent + " depends on " + description).WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
 	}
-	s.host.SendNotice(sqlerror.New(pgerrcode.SuccessfulCompletion, "drop cascades to "+dependent))
+	s.cascades = append(s.cascades, dependent)
 	return nil
 }
 
@@ -42,10 +45,23 @@ func (s *statement) dropDependents(before *catalog.Catalog, behavior pg.DropBeha
 			}
 		}
 	}
-	return s.dropDanglingForeignKeys(behavior)
+	if err := s.dropDanglingForeignKeys(behavior); err != nil {
+		return err
+	}
+	if len(s.cascades) == 1 {
+		s.host.SendNotice(sqlerror.New(pgerrcode.SuccessfulCompletion, "drop cascades to "+s.cascades[0]))
+	} else if len(s.cascades) > 1 {
+		s.host.SendNotice(sqlerror.Newf(pgerrcode.SuccessfulCompletion, "drop cascades to %d other objects", len(s.cascades)).
+			WithDetail(strings.Join(s.cascades[:min(len(s.cascades), maxReportedCascadeCount)], "\n")))
+	}
+	s.cascades = nil
+	return nil
 }
 
 func (s *statement) dropIfDependent(before *catalog.Catalog, object *catalog.Object, behavior pg.DropBehavior) error {
+	if object.Role != nil {
+		s.removeDanglingRoleParts(object)
+	}
 	missing := s.schema.FindMissing(object.Dependencies)
 	if missing == nil {
 		return nil

@@ -14,8 +14,8 @@ import (
 
 // alterDatabase runs ALTER DATABASE ... SET or RESET, which applies to the sessions that begin after the commit.
 func (s *statement) alterDatabase(node *pg.AlterDatabaseSetStmt) error {
-	if node.Dbname != catalog.DatabaseName {
-		return sqlerror.Newf(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, node.Dbname)
+	if err := s.checkDatabaseChange(node.Dbname); err != nil {
+		return err
 	}
 	committed := s.host.GetReader().Snapshot().Catalog.GetSettings()
 	previous := cmp.Or(s.settings, &metapb.DatabaseSettings{Version: committed.Version + 1, Values: committed.Values})
@@ -24,4 +24,11 @@ func (s *statement) alterDatabase(node *pg.AlterDatabaseSetStmt) error {
 		s.settings = &metapb.DatabaseSettings{Version: previous.Version, Values: values}
 	}
 	return err
+}
+
+func (s *statement) checkDatabaseChange(name string) error {
+	if name != catalog.DatabaseName {
+		return sqlerror.Newf(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, name)
+	}
+	return s.host.GetPrincipal().CheckSuperuser("change the database")
 }

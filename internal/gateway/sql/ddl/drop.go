@@ -42,15 +42,21 @@ func (s *statement) dropNamedEntry(before *Transaction, kind catalog.Kind, name 
 			return err
 		}
 	}
-	if kind == catalog.KindSchema {
-		for _, member := range s.listMembers(entry.GetName()) {
-			if err := s.checkCascade(entry, catalog.DescribeEntry(member), behavior); err != nil {
-				return err
-			}
-			s.dropEntry(member.GetID())
-		}
-	}
 	s.dropEntry(entry.GetID())
+	return s.dropMembers(entry, behavior)
+}
+
+// dropMembers follows the drop of entry, which may be a schema.
+func (s *statement) dropMembers(entry catalog.Entry, behavior pg.DropBehavior) error {
+	if entry.GetKind() != catalog.KindSchema {
+		return nil
+	}
+	for _, member := range s.listMembers(entry.GetName()) {
+		if err := s.checkCascade(entry, catalog.DescribeEntry(member), behavior); err != nil {
+			return err
+		}
+		s.dropEntry(member.GetID())
+	}
 	return nil
 }
 
@@ -132,6 +138,9 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 		return err
 	}
 	for _, table := range tables {
+		if err := s.host.GetPrincipal().CheckOwner(table); err != nil && node.RestartSeqs {
+			return err
+		}
 		next := table.Clone()
 		if err := s.replaceIndexes(next); err != nil {
 			return err

@@ -41,7 +41,7 @@ func listColumnConstraints(node *pg.ColumnDef) (constraints []*pg.Constraint) {
 // addForeignKey adds a constraint to the current version of the named table.
 func (s *statement) addForeignKey(tableName string, constraint tableConstraint) error {
 	child, _ := s.schema.GetTable(tableName)
-	parent, err := s.resolveTable(constraint.Pktable)
+	parent, err := s.findTable(constraint.Pktable, catalog.References)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,6 @@ func newUndefinedConstraintError(table *catalog.Table, name string) error {
 
 // dropDanglingForeignKeys follows the drop of tables or indexes. It refuses that unless it has CASCADE.
 func (s *statement) dropDanglingForeignKeys(behavior pg.DropBehavior) error {
-	droppedCount := 0
 	isDangling := func(key catalog.ForeignKey) bool {
 		parent, isFound := s.schema.GetTable(key.ParentName)
 		return !isFound || parent.FindUniqueIndex(key.ParentColumns) == nil
@@ -182,10 +181,11 @@ func (s *statement) dropDanglingForeignKeys(behavior pg.DropBehavior) error {
 		next := child.Clone()
 		next.ForeignKeys = slices.DeleteFunc(next.ForeignKeys, isDangling)
 		s.replaceTable(child, next, false)
-		droppedCount += len(child.ForeignKeys) - len(next.ForeignKeys)
-	}
-	if droppedCount > 0 {
-		s.host.SendNotice(sqlerror.Newf(pgerrcode.SuccessfulCompletion, "drop cascades to %d foreign key constraints", droppedCount))
+		for _, key := range child.ForeignKeys {
+			if next.FindForeignKey(key.Name) == nil {
+				s.cascades = append(s.cascades, "constraint "+key.Name+" on "+catalog.DescribeEntry(child))
+			}
+		}
 	}
 	return nil
 }
@@ -193,7 +193,7 @@ func (s *statement) dropDanglingForeignKeys(behavior pg.DropBehavior) error {
 // listTruncatedTables returns the tables of node and, with CASCADE, those that refer to them.
 func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalog.Table, err error) {
 	for _, relation := range node.Relations {
-		table, err := s.resolveTable(relation.GetRangeVar())
+		table, err := s.findTable(relation.GetRangeVar(), catalog.Truncate)
 		if err != nil {
 			return nil, err
 		}
@@ -209,6 +209,9 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 			if node.Behavior != pg.DropBehavior_DROP_CASCADE {
 				return nil, sqlerror.New(pgerrcode.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
 					WithHint(`Truncate table "` + reference.Child.Name + `" at the same time, or use TRUNCATE ... CASCADE.`)
+			}
+			if err := s.host.GetPrincipal().CheckAny(reference.Child, catalog.Truncate); err != nil {
+				return nil, err
 			}
 			s.host.SendNotice(sqlerror.Newf(pgerrcode.SuccessfulCompletion, `truncate cascades to table "%s"`, reference.Child.Name))
 			tables = append(tables, reference.Child)

@@ -31,6 +31,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
@@ -66,20 +67,28 @@ func NewManager(client *kv.Client, pool *exec.MemoryPool) *Manager {
 
 // LoadCatalog returns the catalog of snapshot. It decodes only the tables that have changed.
 func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
+	return m.DecodeCatalog(snapshot.Catalog)
+}
+
+// GetLatestCatalog returns the newest catalog that has been loaded.
+func (m *Manager) GetLatestCatalog() *catalog.Catalog { return m.latest.Load() }
+
+// DecodeCatalog is LoadCatalog for the catalog of any view.
+func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) {
 	latest := m.latest.Load()
-	if latest.Version == snapshot.Catalog.Version {
+	if latest.Version == source.Version {
 		return latest, nil
 	}
 	m.decodeMutex.Lock()
 	defer m.decodeMutex.Unlock()
 	latest = m.latest.Load()
 	for _, known := range []*catalog.Catalog{latest, m.previous} {
-		if known != nil && known.Version == snapshot.Catalog.Version {
+		if known != nil && known.Version == source.Version {
 			return known, nil
 		}
 	}
 	var entries []catalog.Entry
-	for _, stored := range snapshot.Catalog.Tables {
+	for _, stored := range source.Tables {
 		if stored.Name == stagingTableName && !stored.IsObject {
 			continue
 		}
@@ -96,7 +105,7 @@ func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
 		}
 		entries = append(entries, entry)
 	}
-	result := catalog.NewFromEntries(snapshot.Catalog.Version, entries)
+	result := catalog.NewFromEntries(source.Version, entries)
 	m.previous = result
 	if result.Version > latest.Version {
 		m.previous = m.latest.Swap(result)

@@ -82,8 +82,23 @@ var entryKinds = map[pg.ObjectType]catalog.Kind{
 	pg.ObjectType_OBJECT_TYPE: catalog.KindType, pg.ObjectType_OBJECT_SCHEMA: catalog.KindSchema,
 }
 
-// resolveEntry returns the entry of the given kind that node names.
+// requireOwned follows the lookup of an entry that a statement changes. Every resolve method calls it, so a schema
+// statement is refused to all but the owner unless it deliberately uses a find method.
+func requireOwned[E catalog.Entry](t *Transaction, entry E, err error) (E, error) {
+	if err == nil {
+		err = t.host.GetPrincipal().CheckOwner(entry)
+	}
+	return entry, err
+}
+
+// resolveEntry is findEntry for an entry that the user must own.
 func (t *Transaction) resolveEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry, error) {
+	entry, err := t.findEntry(kind, node)
+	return requireOwned(t, entry, err)
+}
+
+// findEntry returns the entry of the given kind that node names.
+func (t *Transaction) findEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry, error) {
 	name, err := convertObjectName(node)
 	if err != nil {
 		return nil, err
@@ -113,7 +128,8 @@ func (t *Transaction) resolveAlteredEntry(objectType pg.ObjectType, node *pg.Nod
 	if err != nil || kind != catalog.KindTable {
 		return t.resolveEntry(kind, node)
 	}
-	return t.schema.ResolveRelation(name.Schemaname, name.Relname)
+	entry, err := t.schema.ResolveRelation(name.Schemaname, name.Relname)
+	return requireOwned(t, entry, err)
 }
 
 // skipIfUndefined turns an error about a missing entry into a notice if the statement has IF EXISTS.
@@ -122,17 +138,27 @@ func (t *Transaction) skipIfUndefined(err error, hasIfExists bool) error {
 	return t.skipOrFail(err, hasIfExists && slices.Contains(codes, sqlerror.Convert(err).Code))
 }
 
-// resolveIndex returns the index that name names and its table, or nil twice.
-func (t *Transaction) resolveIndex(name *pg.RangeVar) (*catalog.Table, *catalog.Index) {
+// findIndex returns the index that name names and its table, or nil twice.
+func (t *Transaction) findIndex(name *pg.RangeVar) (*catalog.Table, *catalog.Index) {
 	return t.schema.FindIndex(t.schema.ResolveName(catalog.KindTable, name.GetSchemaname(), name.GetRelname()))
 }
 
-// resolveTable returns the table that relation names.
+// resolveTable returns the table that relation names, which the user must own.
 func (t *Transaction) resolveTable(relation *pg.RangeVar) (*catalog.Table, error) {
+	table, err := t.findTable(relation, catalog.KindTable.GetAllPrivileges())
+	return requireOwned(t, table, err)
+}
+
+// findTable returns the table that relation names, on which the user must have one of privileges.
+func (t *Transaction) findTable(relation *pg.RangeVar, privileges catalog.Privileges) (*catalog.Table, error) {
 	if err := catalog.CheckDatabase(relation.Catalogname); err != nil {
 		return nil, err
 	}
-	return t.schema.ResolveTable(relation.Schemaname, relation.Relname)
+	table, err := t.schema.ResolveTable(relation.Schemaname, relation.Relname)
+	if err != nil {
+		return nil, err
+	}
+	return table, t.schema.CheckAccess(t.host.GetPrincipal(), table, privileges)
 }
 
 // requireIndex returns the index that node names, and its table.
@@ -141,7 +167,7 @@ func (t *Transaction) requireIndex(node *pg.Node) (*catalog.Table, *catalog.Inde
 	if err != nil {
 		return nil, nil, err
 	}
-	table, index := t.resolveIndex(name)
+	table, index := t.findIndex(name)
 	switch {
 	case name.Schemaname != "" && !t.schema.HasSchema(name.Schemaname):
 		err = catalog.NewUndefinedSchemaError(name.Schemaname)
@@ -150,5 +176,6 @@ func (t *Transaction) requireIndex(node *pg.Node) (*catalog.Table, *catalog.Inde
 	case index == nil:
 		err = sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name.Relname)
 	}
+	table, err = requireOwned(t, table, err)
 	return table, index, err
 }

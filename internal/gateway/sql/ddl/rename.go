@@ -24,13 +24,18 @@ func getRenameCommand(node *pg.RenameStmt) string {
 func (s *statement) renameObject(node *pg.RenameStmt) error {
 	objectType := node.RenameType
 	switch objectType {
+	case pg.ObjectType_OBJECT_ROLE:
+		return s.renameRole(node.Subname, node.Newname)
 	case pg.ObjectType_OBJECT_SCHEMA:
 		return s.renameSchema(node.Subname, node.Newname)
 	case pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT:
 		return s.renameTablePart(node)
 	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX:
 		// As in PostgreSQL, either command renames any kind of relation.
-		if table, index := s.resolveIndex(node.Relation); index != nil {
+		if table, index := s.findIndex(node.Relation); index != nil {
+			if err := s.host.GetPrincipal().CheckOwner(table); err != nil {
+				return err
+			}
 			return s.renameIndex(table, index.Name, node.Newname)
 		}
 		objectType = pg.ObjectType_OBJECT_TABLE

@@ -24,16 +24,26 @@ func checkSchemaName(name string) error {
 }
 
 func (s *statement) createSchema(node *pg.CreateSchemaStmt) error {
-	if len(node.SchemaElts) > 0 || node.Authrole != nil {
+	if len(node.SchemaElts) > 0 {
 		return sqlerror.NewUnsupported("CREATE SCHEMA with statements inside it")
 	}
-	if err := checkSchemaName(node.Schemaname); err != nil {
+	owner := s.schema.GetObject(s.host.GetPrincipal().ID)
+	if node.Authrole != nil {
+		var err error
+		owner, err = s.resolveOwner(node.Authrole)
+		if err != nil {
+			return err
+		}
+	}
+	name := cmp.Or(node.Schemaname, owner.Name)
+	if err := checkSchemaName(name); err != nil {
 		return s.skipIfDuplicate(err, node.IfNotExists)
 	}
-	schema, err := s.newObject(catalog.KindSchema, &pg.RangeVar{Relname: node.Schemaname})
+	schema, err := s.newObject(catalog.KindSchema, &pg.RangeVar{Relname: name})
 	if err != nil {
 		return s.skipIfDuplicate(err, node.IfNotExists)
 	}
+	schema.SetOwnerID(owner.ID)
 	s.replaceObject(nil, schema)
 	return nil
 }

@@ -3,8 +3,10 @@ package ddl
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 )
 
@@ -15,7 +17,11 @@ type statement struct {
 	evaluation *expr.Context
 	// isAlone reports that the transaction has no other statement, so a step may commit by itself.
 	isAlone bool
+	// cascades describes what CASCADE has dropped since the last notice.
+	cascades []string
 }
+
+var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}
 
 // GetCommand returns the command tag of node, or "" if it is not a statement of this package.
 func GetCommand(node *pg.Node) string {
@@ -30,6 +36,24 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE VIEW"
 	case *pg.Node_CommentStmt:
 		return "COMMENT"
+	case *pg.Node_CreateRoleStmt:
+		return "CREATE ROLE"
+	case *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt:
+		return "ALTER ROLE"
+	case *pg.Node_DropRoleStmt:
+		return "DROP ROLE"
+	case *pg.Node_DropOwnedStmt:
+		return "DROP OWNED"
+	case *pg.Node_ReassignOwnedStmt:
+		return "REASSIGN OWNED"
+	case *pg.Node_GrantStmt:
+		return grantCommands[node.GrantStmt.IsGrant]
+	case *pg.Node_GrantRoleStmt:
+		return grantCommands[node.GrantRoleStmt.IsGrant] + " ROLE"
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		return "ALTER DEFAULT PRIVILEGES"
+	case *pg.Node_AlterOwnerStmt:
+		return "ALTER " + formatEnumName(node.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA"
 	case *pg.Node_AlterObjectSchemaStmt:
@@ -57,6 +81,9 @@ func GetCommand(node *pg.Node) string {
 
 // Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
 func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
+	if t.host.GetPrincipal().Name == "" {
+		return sqlerror.New(pgerrcode.InsufficientPrivilege, "the current role has been dropped or revoked")
+	}
 	t.schema = t.host.ApplySearchPath(t.schema)
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
 	switch kind := node.Node.(type) {
@@ -70,6 +97,27 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 		return s.createView(kind.ViewStmt)
 	case *pg.Node_CommentStmt:
 		return s.setComment(kind.CommentStmt)
+	case *pg.Node_CreateRoleStmt:
+		return s.createRole(kind.CreateRoleStmt)
+	case *pg.Node_AlterRoleStmt:
+		return s.alterRole(kind.AlterRoleStmt)
+	case *pg.Node_AlterRoleSetStmt:
+		return s.changeRoleSettings(kind.AlterRoleSetStmt)
+	case *pg.Node_DropRoleStmt:
+		return s.dropRoles(kind.DropRoleStmt)
+	case *pg.Node_DropOwnedStmt:
+		return s.dropOwned(kind.DropOwnedStmt)
+	case *pg.Node_ReassignOwnedStmt:
+		return s.reassignOwned(kind.ReassignOwnedStmt)
+	case *pg.Node_GrantStmt:
+		return s.changePrivileges(kind.GrantStmt)
+	case *pg.Node_GrantRoleStmt:
+		return s.changeMemberships(kind.GrantRoleStmt)
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		return s.changeDefaultPrivileges(kind.AlterDefaultPrivilegesStmt)
+	case *pg.Node_AlterOwnerStmt:
+		change := kind.AlterOwnerStmt
+		return s.changeOwner(change.ObjectType, wrapName(change.Relation, change.Object), change.Newowner, false)
 	case *pg.Node_CreateSchemaStmt:
 		return s.createSchema(kind.CreateSchemaStmt)
 	case *pg.Node_AlterObjectSchemaStmt:

@@ -33,6 +33,9 @@ type Host interface {
 	UnpinSnapshot()
 	// ApplySearchPath returns schema with the session's search path.
 	ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog
+	// GetPrincipal returns the current user, and GetLoginPrincipal the session user.
+	GetPrincipal() *catalog.Principal
+	GetLoginPrincipal() *catalog.Principal
 	SendNotice(notice *sqlerror.Error)
 	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
 	HasPendingKeyChecks() bool

@@ -166,9 +166,10 @@ func describeSession(s *metapb.Session) row {
 		waitEventType = types.NewText("Lock")
 	}
 	return row{
-		"pid": newInt(s.ProcessId), "wait_event_type": waitEventType, "wait_event": newOptionalText(s.WaitEvent),
+		"pid": newInt(s.ProcessId), "usesysid": newOID(s.RoleId), "usename": types.NewText(s.RoleName),
+		"wait_event_type": waitEventType, "wait_event": newOptionalText(s.WaitEvent),
 		"application_name": types.NewText(s.ApplicationName), "client_addr": newOptionalText(host), "client_port": portNumber,
-		"backend_start": newTime(s.OpenTime), "query_start": newTime(s.QueryTime), "state": types.NewText(s.State), "query": types.NewText(s.Query),
+		"backend_start": newTime(s.OpenTime), "query_start": newTime(s.QueryTime), "state": newOptionalText(s.State), "query": types.NewText(s.Query),
 	}
 }
 

@@ -15,6 +15,7 @@ type Source interface {
 	ListSessions() ([]*metapb.Session, error)
 	ListLocks() ([]*metapb.LockStatus, error)
 	ListSettings() [][2]string
+	ListCursors() []Cursor
 	// GetLastValue returns the columns last_value and is_called of a sequence.
 	GetLastValue(sequenceID uint32) (value int64, isCalled bool, err error)
 	GetPrincipal() *catalog.Principal

@@ -173,7 +173,7 @@ func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal, tokenCo
 func isWorthCaching(statements []parser.Statement) bool {
 	return !slices.ContainsFunc(statements, func(statement parser.Statement) bool {
 		switch statement.Node.GetNode().(type) {
-		case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_DropStmt, *pg.Node_AlterTableStmt:
+		case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_DropStmt, *pg.Node_AlterTableStmt, *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt:
 			return true
 		}
 		return false

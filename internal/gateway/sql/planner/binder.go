@@ -53,6 +53,8 @@ type binder struct {
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
+	// accesses becomes Statement.Accesses.
+	accesses []Access
 	// stored is set while the text of a view or a default is bound.
 	stored *storedText
 

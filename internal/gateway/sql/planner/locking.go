@@ -94,6 +94,9 @@ func (b *binder) bindLockingClauses(s *scope, query *pg.SelectStmt, isOutermost 
 			}
 		}
 		b.locks = append(b.locks, lock)
+		if err := b.requirePrivilege(lock.Table, catalog.Update); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -41,7 +41,10 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	if err != nil {
 		return nil, err
 	}
-	statement.Locks = b.locks
+	statement.Locks, statement.Accesses = b.locks, b.accesses
+	if statement.Mutation != nil {
+		statement.Accesses = append(statement.Accesses, listWriteAccesses(node, statement)...)
+	}
 	for i, parameterType := range b.parameters.Types {
 		if parameterType == types.Unknown {
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)

@@ -37,6 +37,8 @@ type Statement struct {
 	Mutation *Mutation
 	// Locks lists the tables of all locking clauses.
 	Locks []RowLock
+	// Accesses must be checked before each execution.
+	Accesses []Access
 	// SizeBytes estimates the memory of the statement and its compiled form.
 	SizeBytes int
 	// CatalogBytes is the size of an index of the catalog, which the statement shares only until the catalog changes.

@@ -24,6 +24,8 @@ type storedText struct {
 	dependencies []catalog.Dependency
 	// isBeingDefined makes the binder add to dependencies, and qualify the names in the syntax tree.
 	isBeingDefined bool
+	// owner is set inside a view.
+	owner *catalog.Principal
 }
 
 // resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
@@ -58,6 +60,9 @@ func (t *storedText) addDependency(entry catalog.Entry) {
 // bindUserRelation adds a table, a view or a sequence to s.block.
 func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, err error) {
 	entry, dependency, err := b.resolveRelation(node)
+	if err == nil {
+		err = b.requirePrivilege(entry, catalog.Select)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +117,7 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	// The locations in the view's tree are not those of the statement's literals.
-	b.stored, b.options.Literals = &storedText{dependencies: view.Dependencies}, nil
+	b.stored, b.options.Literals = &storedText{dependencies: view.Dependencies, owner: b.catalog.NewPrincipal(view.GetOwnerID())}, nil
 	item, err := b.bindDerivedTable(s, newScope(nil), query.GetSelectStmt())
 	if err != nil {
 		cause := *sqlerror.Convert(err)

@@ -107,6 +107,9 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 		return err
 	}
 	table, err := schema.ResolveTable(node.Relation.Schemaname, node.Relation.Relname)
+	if err == nil {
+		err = p.authorize(schema, planner.Access{Entry: table, Privileges: catalog.Insert})
+	}
 	if err != nil {
 		return err
 	}

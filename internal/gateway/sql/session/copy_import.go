@@ -61,7 +61,7 @@ func parseImportOptions(nodes []*pg.Node) (importOptions, error) {
 func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 	ctx := p.getContext()
 	options, err := parseImportOptions(node.Options)
-	if err := cmp.Or(err, p.checkOutsideTransaction("COPY into an import")); err != nil {
+	if err := cmp.Or(err, p.checkOutsideTransaction("COPY into an import"), p.transaction.CheckSuperuser(ctx, "import")); err != nil {
 		return err
 	}
 	p.isFinal = true

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 )
 
 // The bits of DeclareCursorStmt.Options.
@@ -17,15 +18,19 @@ const (
 
 // runDeclare starts the query in a portal with the cursor's name.
 func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorStmt, isLast bool) error {
-	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
-		return sqlerror.NewUnsupported("a BINARY, SCROLL or WITH HOLD cursor")
+	if node.Options&(cursorOptionBinary|cursorOptionScroll) != 0 {
+		return sqlerror.NewUnsupported("a BINARY or SCROLL cursor")
 	}
-	if isLast {
+	isHoldable := node.Options&cursorOptionHold != 0
+	if isLast && !isHoldable {
 		return sqlerror.New(pgerrcode.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
 	plan, err := p.getExecutablePlan(prepared)
 	if err != nil {
 		return err
+	}
+	if isHoldable && len(plan.Locks) > 0 {
+		return sqlerror.NewUnsupported("a cursor WITH HOLD that locks rows")
 	}
 	description := &preparedStatement{text: prepared.text, sizeBytes: prepared.sizeBytes, isQuery: true, columns: getResultColumns(plan.Statement)}
 	cursor, err := p.portals.open([]byte(node.Portalname), description)
@@ -35,13 +40,18 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	// The cursor outlives p, whose buffers the next statement reuses.
 	cursor.context = p.context
 	cursor.parameterMemory = p.parameterMemory
-	cursor.isStarted = true
+	cursor.isStarted, cursor.isHoldable = true, isHoldable
 	cursor.context.Memory = &cursor.valueMemory
 	cursor.planMemory, p.planMemory = p.planMemory, cursor.planMemory
 	p.context.Parameters = nil
 	p.parameterData = nil
 	p.parameterMemory = exec.Reservation{}
-	if err = cursor.startQuery(plan, false); err == nil {
+	err = cursor.startQuery(plan, false)
+	if err == nil && isHoldable && p.transaction.HasChanges() {
+		// A held cursor streams from its snapshot, in which the transaction's own writes are missing once it has committed.
+		err = cursor.holdRemainingRows()
+	}
+	if err == nil {
 		err = cursor.admitClientWait()
 	}
 	if err != nil {
@@ -122,4 +132,26 @@ func (p *portal) runClose(name string) error {
 	_, err := p.portals.findCursor(name)
 	p.portals.remove([]byte(name))
 	return err
+}
+
+func (p *portal) holdRemainingRows() error {
+	defer p.closeQuery()
+	for {
+		row, err := p.query.Next(p.getContext())
+		if row == nil {
+			return err
+		}
+		if err := p.holdRow(row[:len(p.columns)]); err != nil {
+			return err
+		}
+	}
+}
+
+func (h functionHost) ListCursors() (cursors []pgcatalog.Cursor) {
+	for name, p := range h.portals.byName {
+		if p.prepared != nil {
+			cursors = append(cursors, pgcatalog.Cursor{Name: name, Statement: p.prepared.text, IsHoldable: p.isHoldable, OpenTime: p.openTime})
+		}
+	}
+	return cursors
 }

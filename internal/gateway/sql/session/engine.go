@@ -29,14 +29,11 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
-	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 const (
-	// UserName is the only user.
-	UserName = settings.UserName
 	// MaxOutputBytes is the most output that a Client buffers before it blocks.
 	MaxOutputBytes = 32 << 10
 	// NoRowCount is the row count of a command whose tag has none.

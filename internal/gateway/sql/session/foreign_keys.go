@@ -22,6 +22,7 @@ func (s *portalSet) RunStatement(statement foreignkey.Statement) (rows [][]types
 		return nil, err
 	}
 	p.prepared.declaredTypes, p.context.Parameters = statement.ParameterTypes, statement.Parameters
+	p.prepared.skipsAuthorization = true
 	p.markStarted()
 	if err := p.startWithRestarts(false); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 // and pgcatalog.Source.
 type functionHost struct{ *components }
 
-func (functionHost) GetUser() string                          { return UserName }
+func (h functionHost) GetUser() string                        { return h.GetPrincipal().Name }
 func (functionHost) GetDatabase() string                      { return catalog.DatabaseName }
 func (h functionHost) GetBackendPID() int32                   { return h.backend.ProcessID }
 func (h functionHost) GetStatementContext() context.Context   { return h.getContext() }
@@ -29,24 +29,25 @@ func (h functionHost) GetSearchPath() []string {
 }
 
 func (h functionHost) GetPrincipal() *catalog.Principal {
-	return catalog.New(0, nil).NewPrincipal(catalog.AdministratorID)
+	return h.transaction.GetPrincipal()
 }
 
 func (h functionHost) SetSetting(name, value string, isLocal bool) error {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return err
 	}
-	if err := h.settings.Set(name, value, isLocal); err != nil {
-		return err
-	}
-	return h.reserveState(0)
+	return h.changeSettings(func() error { return h.settings.Set(name, value, isLocal) })
 }
 
 func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, error) {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return false, err
 	}
-	return h.engine.registry.Signal(h.getContext(), &metapb.SessionSignal{ProcessId: processID, Terminates: terminates})
+	signal := &metapb.SessionSignal{ProcessId: processID, Terminates: terminates}
+	if principal := h.GetPrincipal(); !principal.IsSuperuser {
+		signal.RoleIds = principal.ListRoleIDs()
+	}
+	return h.engine.registry.Signal(h.getContext(), signal)
 }
 
 func (h functionHost) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
@@ -64,5 +65,6 @@ func (h functionHost) ListSessions() ([]*metapb.Session, error) {
 	if warning != "" {
 		h.sendWarning(pgerrcode.Warning, warning)
 	}
+	h.hideForeignSessions(sessions)
 	return sessions, nil
 }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -35,6 +37,10 @@ type portal struct {
 	parameterMemory exec.Reservation
 	resultFormats   []types.Format
 	isStarted       bool
+	// isHoldable marks a cursor WITH HOLD.
+	isHoldable bool
+	// openTime is set for a named portal.
+	openTime time.Time
 	// isInternal marks a statement that enforces a foreign key. Its own changes join those of the client's.
 	isInternal              bool
 	planMemory, valueMemory statementMemory

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -39,7 +41,7 @@ func (s *portalSet) open(name []byte, prepared *preparedStatement) (*portal, err
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d open portals", maxPortalCount)
 	default:
 		// The portal keeps its statement even if that is closed.
-		p = &portal{sizeBytes: portalBytes + len(name) + max(prepared.sizeBytes, len(prepared.text))}
+		p = &portal{openTime: time.Now(), sizeBytes: portalBytes + len(name) + max(prepared.sizeBytes, len(prepared.text))}
 		p.initialize(s.unnamed.components)
 		if err := p.reserveState(p.sizeBytes); err != nil {
 			return nil, err
@@ -88,22 +90,31 @@ func (s *portalSet) remove(name []byte) {
 func (s *portalSet) GetLastNumber() uint64 { return s.lastNumber }
 
 func (s *portalSet) CloseAfter(number uint64) {
-	if s.unnamed.number > number {
+	s.closeSelected(func(p *portal) bool { return p.number > number })
+}
+
+func (s *portalSet) CloseUnheld() { s.closeOthers(nil) }
+
+// closeOthers closes all portals but current and the cursors WITH HOLD.
+func (s *portalSet) closeOthers(current *portal) {
+	s.closeSelected(func(p *portal) bool { return p != current && !p.isHoldable })
+}
+
+func (s *portalSet) closeSelected(isSelected func(*portal) bool) {
+	if isSelected(&s.unnamed) {
 		s.unnamed.close()
 	}
 	if len(s.byName) == 0 {
 		return
 	}
 	for name, p := range s.byName {
-		if p.number > number {
+		if isSelected(p) {
 			p.close()
 			s.sizeBytes -= p.sizeBytes
 			delete(s.byName, name)
 		}
 	}
 }
-
-func (s *portalSet) closeOthers(current *portal) { s.visitOthers(current, (*portal).close) }
 
 // startOthers precedes a write by current, which the portals that are already bound must not see.
 func (s *portalSet) startOthers(current *portal) { s.visitOthers(current, (*portal).startIfBound) }

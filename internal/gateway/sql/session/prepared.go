@@ -27,6 +27,8 @@ type preparedStatement struct {
 	text string
 	// isQuery marks a SELECT, INSERT, UPDATE or DELETE.
 	isQuery bool
+	// skipsAuthorization marks a statement that enforces a foreign key, whoever the user is.
+	skipsAuthorization bool
 	// utility is the tree of any other statement, or nil for an empty one.
 	utility *pg.Node
 	// A query from the client is planned through cached. One inside a utility statement, such as
@@ -166,6 +168,9 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes, memory)
 	} else {
 		plan, err = s.getInnerPlan(prepared, schema, memory)
+	}
+	if err == nil && !prepared.skipsAuthorization {
+		err = s.authorize(schema, plan.Accesses...)
 	}
 	if err != nil || !prepared.isDescribed || plan.Compiled.id == prepared.describedPlanID {
 		return plan, err

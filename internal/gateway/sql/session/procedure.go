@@ -21,7 +21,9 @@ type procedure struct {
 	columnNames []string
 	// isReadOnly is false for a procedure whose effects no rollback undoes.
 	isReadOnly bool
-	run        func(p *portal, arguments []types.Datum) (rows [][]string, err error)
+	// isPublic is false for a procedure that only a superuser may call.
+	isPublic bool
+	run      func(p *portal, arguments []types.Datum) (rows [][]string, err error)
 }
 
 var procedures = map[string]procedure{
@@ -39,7 +41,7 @@ var procedures = map[string]procedure{
 	"ordex_backup":            {parameterTypes: []types.Type{types.Text}, columnNames: backupColumnNames, run: (*portal).backUp},
 	"ordex_restore":           {parameterTypes: slices.Repeat([]types.Type{types.Text}, 4), columnNames: backupColumnNames, run: (*portal).restore},
 	"ordex_list_database_settings": {
-		columnNames: []string{"name", "value"}, isReadOnly: true,
+		columnNames: []string{"name", "value"}, isReadOnly: true, isPublic: true,
 		run: (*portal).listDatabaseSettings,
 	},
 	"ordex_list_jobs": {
@@ -74,6 +76,11 @@ func (p *portal) runCall(node *pg.CallStmt) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !called.isPublic {
+		if err := p.transaction.CheckSuperuser(p.getContext(), "run or inspect bulk jobs"); err != nil {
+			return err
+		}
 	}
 	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes)
 	if err != nil {

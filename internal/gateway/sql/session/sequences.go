@@ -12,6 +12,11 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
+// sequencePrivileges has, for each function, the privileges of which the user needs one.
+var sequencePrivileges = map[string]catalog.Privileges{
+	"nextval": catalog.Usage | catalog.Update, "setval": catalog.Update, "currval": catalog.Usage | catalog.Select, "lastval": catalog.Usage | catalog.Select,
+}
+
 // sequenceValues has what currval and lastval return.
 type sequenceValues struct {
 	byID map[uint32]int64
@@ -52,7 +57,7 @@ func convertExhaustion(err error, name string, exhausted *catalog.Sequence) erro
 }
 
 // findSequence confirms the snapshot, since the caller has side effects or reads state outside the snapshot.
-func (h functionHost) findSequence(id uint32) (*catalog.Object, error) {
+func (h functionHost) findSequence(id uint32, privileges catalog.Privileges) (*catalog.Object, error) {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return nil, err
 	}
@@ -66,7 +71,7 @@ func (h functionHost) findSequence(id uint32) (*catalog.Object, error) {
 	case entry.GetKind() != catalog.KindSequence:
 		return nil, catalog.KindSequence.NewWrongKindError(entry.GetName())
 	}
-	return schema.GetObject(id), nil
+	return schema.GetObject(id), h.GetPrincipal().CheckAny(schema.GetObject(id), privileges)
 }
 
 func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []types.Datum) (value int64, err error) {
@@ -76,7 +81,7 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 			return 0, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 		}
 	}
-	target, err := h.findSequence(id)
+	target, err := h.findSequence(id, sequencePrivileges[name])
 	if err != nil {
 		return 0, err
 	}
@@ -114,7 +119,7 @@ func (h functionHost) assignSequence(target *catalog.Object, value int64, isCall
 }
 
 func (h functionHost) GetLastValue(id uint32) (value int64, isCalled bool, err error) {
-	target, err := h.findSequence(id)
+	target, err := h.findSequence(id, catalog.Select)
 	if err != nil {
 		return 0, false, err
 	}

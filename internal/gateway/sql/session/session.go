@@ -44,9 +44,9 @@ type Session struct {
 	textMemory       statementMemory
 }
 
-// OpenSession returns a session with the settings of the startup message. The caller must close it.
-func (e *Engine) OpenSession(client Client, clientAddress string, startupSettings map[string]string) (*Session, error) {
-	state, err := settings.NewState(e.services.Client.FetchDatabaseSettings(), startupSettings)
+// OpenSession returns a session of an allowed login, with the settings of the startup message. The caller must close it.
+func (e *Engine) OpenSession(client Client, login Login, clientAddress string, startupSettings map[string]string) (*Session, error) {
+	state, err := settings.NewSessionState(login.role, login.databaseSettings, login.role.Role.Settings, startupSettings)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +54,8 @@ func (e *Engine) OpenSession(client Client, clientAddress string, startupSetting
 	s.textMemory = s.newTextMemory()
 	s.statements.initialize(&s.components)
 	s.portals.initialize(&s.components)
-	s.transaction = transaction.New(&e.services, state, &s.portals, s.sendNotice)
-	s.backend = e.registry.Add(client, clientAddress, state.Current, s.transaction)
+	s.transaction = transaction.New(&e.services, login.role.ID, state, &s.portals, s.sendNotice)
+	s.backend = e.registry.Add(client, login.role, clientAddress, state.Current, s.transaction)
 	return s, nil
 }
 
@@ -78,8 +78,8 @@ func (s *Session) PrepareForIdle() {
 // FailTransaction rolls back the transaction after err, unless it can return to a savepoint, and returns
 // err in the form for the client.
 func (s *Session) FailTransaction(err error) *sqlerror.Error {
+	result := s.hideRowValues(sqlerror.Convert(err))
 	s.transaction.Fail()
-	result := sqlerror.Convert(err)
 	errorCounts.WithLabelValues(result.Code).Inc()
 	if result.Code == pgerrcode.InternalError {
 		slog.Error("internal error", "error", err, "pid", s.backend.ProcessID, "statement", s.backend.GetText())

@@ -40,8 +40,18 @@ func (p *portal) runSet(node *pg.VariableSetStmt) error {
 	if node.Kind == pg.VariableSetKind_VAR_RESET || node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 		p.command = "RESET"
 	}
-	if err := p.settings.Apply(node); err != nil {
+	return p.changeSettings(func() error { return p.settings.Apply(node) })
+}
+
+// changeSettings runs change. An error fails the transaction, which undoes the change.
+func (c *components) changeSettings(change func() error) error {
+	previousRoleName := c.settings.Current.RoleName
+	err := change()
+	if err == nil && c.settings.Current.RoleName != previousRoleName {
+		err = c.transaction.CheckRole(c.getContext())
+	}
+	if err != nil {
 		return err
 	}
-	return p.reserveState(0)
+	return c.reserveState(0)
 }

@@ -10,10 +10,14 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// UserName is the only user.
-const UserName = "ordex"
+const (
+	searchPathSetting  = "search_path"
+	sessionUserSetting = "session_authorization"
+	superuserSetting   = "is_superuser"
+)
 
-const searchPathSetting = "search_path"
+// NoRole is the value of the setting role under which a session acts as the role that logged in.
+const NoRole = "none"
 
 // definition describes one setting.
 type definition struct {
@@ -45,7 +49,7 @@ var definitions = []definition{
 	{name: "in_hot_standby", defaultValue: "off", isReported: true},
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
 	{name: "IntervalStyle", defaultValue: "postgres", apply: applyIntervalStyle, isReported: true},
-	{name: "is_superuser", defaultValue: "on", isReported: true},
+	{name: superuserSetting, defaultValue: "on", isReported: true},
 	{name: "jit", defaultValue: "off", apply: applyBoolean},
 	{name: "lock_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.LockTimeout, text, err = parseDuration(value)
@@ -64,12 +68,18 @@ var definitions = []definition{
 		target.MemoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
 		return text, err
 	}},
+	{name: "role", defaultValue: NoRole, apply: func(target *Values, value string) (string, error) {
+		target.RoleName = strings.Clone(value)
+		return value, nil
+	}},
 	{name: "row_security", defaultValue: "on", apply: applyBoolean},
 	{name: searchPathSetting, defaultValue: `"$user", public`, apply: applySearchPath},
 	{name: "server_encoding", defaultValue: "UTF8", isReported: true},
 	{name: "server_version", defaultValue: "17.0 (Ordex)", isReported: true},
 	{name: "server_version_num", defaultValue: "170000"},
-	{name: "session_authorization", defaultValue: UserName, apply: acceptOnly(UserName), isReported: true},
+	{name: sessionUserSetting, isReported: true, apply: func(target *Values, value string) (string, error) {
+		return acceptOnly(target.values[sessionUserSetting])(target, value)
+	}},
 	{name: "standard_conforming_strings", defaultValue: "on", apply: acceptOnly("on"), isReported: true},
 	{name: "statement_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.StatementTimeout, text, err = parseDuration(value)

@@ -1,7 +1,11 @@
 // Package settings holds the run-time settings of a session: their definitions, values and transactional changes.
 package settings
 
-import "slices"
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
 
 // State holds the settings of one session, and makes their changes transactional.
 type State struct {
@@ -17,10 +21,18 @@ type State struct {
 // Savepoint is the part of a State that ROLLBACK TO restores.
 type Savepoint struct{ pending, current *Values }
 
-// NewState returns the defaults, overridden by the database's settings and then by those of the startup message.
-func NewState(databaseSettings, startupSettings map[string]string) (*State, error) {
-	initial := defaultValues
-	for _, overrides := range []map[string]string{databaseSettings, startupSettings} {
+// NewState returns the defaults, overridden by each of layers in turn.
+func NewState(layers ...map[string]string) (*State, error) { return newState(defaultValues, layers) }
+
+// NewSessionState is NewState for a role that has logged in.
+func NewSessionState(role *catalog.Object, layers ...map[string]string) (*State, error) {
+	initial := *defaultValues
+	initial.values = map[string]string{sessionUserSetting: role.Name, superuserSetting: formatBoolean(role.Role.IsSuperuser)}
+	return newState(&initial, layers)
+}
+
+func newState(initial *Values, layers []map[string]string) (*State, error) {
+	for _, overrides := range layers {
 		for name, value := range overrides {
 			var err error
 			if initial, err = initial.withValue(name, value); err != nil {

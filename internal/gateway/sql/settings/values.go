@@ -32,6 +32,7 @@ type Values struct {
 	Location               *time.Location
 	LockTimeout            time.Duration
 	SearchPath             catalog.SearchPathSetting
+	RoleName               string
 	hasISOIntervals        bool
 	TransactionModes
 }

@@ -6,7 +6,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
 // GetReader returns the reader of the snapshot.
@@ -33,7 +32,7 @@ func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, 
 
 // ApplySearchPath returns schema with the session's current search path.
 func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog {
-	return schema.WithSearchPath(t.settings.Current.SearchPath, settings.UserName)
+	return schema.WithSearchPath(t.settings.Current.SearchPath, t.GetPrincipal().Name)
 }
 
 func (t *Transaction) loadCatalog() (err error) {

@@ -44,6 +44,8 @@ type Portals interface {
 	GetLastNumber() uint64
 	// CloseAfter closes the portals with higher numbers.
 	CloseAfter(number uint64)
+	// CloseUnheld closes all portals but the cursors WITH HOLD.
+	CloseUnheld()
 	// RunStatement returns the rows of a statement that enforces a foreign key.
 	RunStatement(statement foreignkey.Statement) ([][]types.Datum, error)
 }
@@ -56,6 +58,7 @@ type Transaction struct {
 	portals    Portals
 	sendNotice func(severity string, notice *sqlerror.Error)
 	reader     *kv.Reader
+	identity   identity
 
 	// status holds a Status. The activity listing reads it from other goroutines.
 	status atomic.Uint32
@@ -83,6 +86,8 @@ type Transaction struct {
 	// keyChanges are those of the running statement, or nil.
 	keyChanges  *foreignkey.Recorder
 	foreignKeys foreignkey.Queue
+	// A portal up to lastCommittedPortalNumber is a cursor WITH HOLD of an earlier transaction.
+	lastCommittedPortalNumber uint64
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.
@@ -90,8 +95,9 @@ type Transaction struct {
 }
 
 // New returns the transaction state of a session that has these settings and portals.
-func New(services *Services, state *settings.State, portals Portals, sendNotice func(severity string, notice *sqlerror.Error)) *Transaction {
+func New(services *Services, loginRoleID uint32, state *settings.State, portals Portals, sendNotice func(severity string, notice *sqlerror.Error)) *Transaction {
 	t := &Transaction{services: services, settings: state, portals: portals, sendNotice: sendNotice, reader: services.Client.NewReader()}
+	t.identity.loginRoleID = loginRoleID
 	t.setStatus(StatusIdle)
 	return t
 }
@@ -137,14 +143,17 @@ func (t *Transaction) GetStartTime() int64 {
 
 // Commit ends the transaction, whether or not the commit succeeds.
 func (t *Transaction) Commit(ctx context.Context) error {
-	t.portals.CloseAfter(0)
+	t.portals.CloseUnheld()
 	err := t.CommitChanges(ctx)
 	t.end(err == nil)
 	return err
 }
 
 func (t *Transaction) end(isCommitted bool) {
-	t.portals.CloseAfter(0)
+	if !isCommitted {
+		t.portals.CloseAfter(t.lastCommittedPortalNumber)
+	}
+	t.lastCommittedPortalNumber = t.portals.GetLastNumber()
 	t.ReleaseSnapshot()
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)

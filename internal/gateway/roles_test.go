@@ -1,0 +1,79 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func TestRolesLogInAndStayApart(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{
+		MetaCount: 1, GatewayCount: 2, TLS: true, Flags: map[cluster.Role][]string{cluster.RoleGateway: {"--slow-query-threshold=1ns"}},
+	})
+	getDSN := func(user, password string) string {
+		location, err := url.Parse(c.DSNs[1])
+		require.NoError(t, err)
+		location.User = url.UserPassword(user, password)
+		return location.String()
+	}
+	requireRefusal := func(user, password string) {
+		_, err := pgconn.Connect(t.Context(), getDSN(user, password))
+		require.Equal(t, "28P01", sqltest.GetCode(err), user)
+	}
+	administrator := sqltest.Connect(t, c.DSNs[0])
+	administrator.MustRun(`CREATE ROLE staff PASSWORD 'hunter1'; CREATE USER passwordless; CREATE USER dashboard PASSWORD 'hunter2';
+		ALTER ROLE dashboard SET statement_timeout = '1min';
+		CREATE TABLE cards (id int NOT NULL, number text); INSERT INTO cards VALUES (1, '4111'); GRANT UPDATE ON cards TO dashboard`)
+	config, err := pgconn.ParseConfig(c.DSNs[0])
+	require.NoError(t, err)
+	for _, login := range [][2]string{{"staff", "hunter1"}, {"dashboard", "hunter1"}, {"ordex", "hunter2"}, {"passwordless", config.Password}, {"nobody", config.Password}} {
+		requireRefusal(login[0], login[1])
+	}
+	administratorQuery := fmt.Sprint("SELECT usename, query FROM pg_stat_activity WHERE pid = ", administrator.PID())
+	sqltest.Connect(t, c.DSNs[1]).Expect(administratorQuery, "ordex|CREATE ROLE staff PASSWORD ...")
+
+	dashboard := sqltest.Connect(t, getDSN("dashboard", "hunter2"))
+	dashboard.Expect("SELECT current_user, session_user, current_setting('statement_timeout'), current_setting('is_superuser')", "dashboard|dashboard|1min|off")
+	dashboard.Expect(administratorQuery, "ordex|<insufficient privilege>")
+	for _, text := range []string{
+		fmt.Sprintf("SELECT pg_terminate_backend(%d)", administrator.PID()), "SET ROLE ordex", "SELECT set_config('role', 'staff', false)",
+		"CALL ordex_backup('" + t.TempDir() + "')", "CALL ordex_cancel_import('cards')", "ALTER DATABASE ordex SET statement_timeout = 1",
+	} {
+		dashboard.Expect(text, "ERROR 42501")
+	}
+	sqltest.Connect(t, getDSN("dashboard", "hunter2")+"&role=ordex").Expect("SELECT * FROM cards", "ERROR 42501")
+	dashboard.Expect(fmt.Sprintf("SELECT pg_cancel_backend(%d)", sqltest.Connect(t, getDSN("dashboard", "hunter2")).PID()), "t")
+	violation, _ := errors.AsType[*pgconn.PgError](dashboard.Exec(t.Context(), "UPDATE cards SET id = NULL").Close())
+	require.Equal(t, "23502", violation.Code)
+	require.Empty(t, violation.Detail)
+	dashboard.Expect("SELECT count(*) FROM ordex_dump_statements WHERE statement LIKE '%SCRAM%'", "0")
+
+	// A change on one gateway applies to the next statement on another.
+	administrator.MustRun("GRANT SELECT ON cards TO dashboard")
+	dashboard.Expect("PREPARE numbers AS SELECT number FROM cards; EXECUTE numbers", "PREPARE\n4111")
+	administrator.MustRun("REVOKE ALL ON cards FROM dashboard")
+	dashboard.Expect("EXECUTE numbers", "ERROR 42501")
+	dashboard.MustRun("ALTER ROLE CURRENT_USER PASSWORD 'hunter3'")
+	requireRefusal("dashboard", "hunter2")
+	dashboard = sqltest.Connect(t, getDSN("dashboard", "hunter3"))
+	administrator.MustRun("DROP ROLE dashboard; CREATE USER dashboard SUPERUSER; GRANT SELECT ON cards TO PUBLIC")
+	dashboard.Expect("SELECT * FROM cards", "ERROR 42501")
+	dashboard.Expect("CREATE SCHEMA mine", "ERROR 42501")
+
+	for _, gateway := range c.Gateways {
+		log, err := os.ReadFile(gateway.LogPath)
+		require.NoError(t, err)
+		require.Contains(t, string(log), "PASSWORD ...")
+		require.NotContains(t, string(log), "hunter")
+	}
+}

@@ -1,0 +1,132 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// assignOwnership checks that the user may create an entry with properties, and sets its owner and default privileges.
+func (s *statement) assignOwnership(kind catalog.Kind, properties *catalog.Properties) error {
+	principal := s.host.GetPrincipal()
+	properties.SetOwnerID(principal.ID)
+	if kind == catalog.KindSchema {
+		for _, role := range s.schema.ListObjects(catalog.KindRole) {
+			if role.Role.CanCreateSchemas && principal.IsMemberOf(role.ID) {
+				return nil
+			}
+		}
+		if !principal.IsSuperuser {
+			return sqlerror.New(pgerrcode.InsufficientPrivilege, "permission denied for database "+catalog.DatabaseName)
+		}
+		return nil
+	}
+	schema := s.schema.FindObject(catalog.KindSchema, properties.GetSchemaName())
+	for _, defaults := range s.schema.GetObject(principal.ID).Role.DefaultGrants {
+		for _, grant := range defaults.Grants {
+			if defaults.Kind == getPrivilegeKind(kind) && (defaults.SchemaID == 0 || defaults.SchemaID == schema.ID) {
+				properties.Grants = catalog.ChangeGrants(properties.Grants, grant, false)
+			}
+		}
+	}
+	return principal.CheckAny(schema, catalog.Create)
+}
+
+// resolveOwner returns a role as which the user must be able to act.
+func (s *statement) resolveOwner(spec *pg.RoleSpec) (*catalog.Object, error) {
+	role, err := s.findRole(spec)
+	if err == nil && !s.host.GetPrincipal().CanActAs(role.ID) {
+		err = sqlerror.Newf(pgerrcode.InsufficientPrivilege, `must be able to SET ROLE "%s"`, role.Name)
+	}
+	return role, err
+}
+
+// changeOwner runs ALTER ... OWNER TO.
+func (s *statement) changeOwner(objectType pg.ObjectType, name *pg.Node, spec *pg.RoleSpec, hasIfExists bool) error {
+	entry, err := s.resolveAlteredEntry(objectType, name)
+	if err != nil {
+		return s.skipIfUndefined(err, hasIfExists)
+	}
+	owner, err := s.resolveOwner(spec)
+	if err != nil || owner.ID == entry.GetProperties().GetOwnerID() {
+		return err
+	}
+	if sequence, isObject := entry.(*catalog.Object); isObject && sequence.Sequence != nil && len(sequence.Dependencies) > 0 {
+		return sqlerror.NewUnsupported("changing the owner of a sequence without that of its table")
+	}
+	s.setOwner(entry.GetID(), owner.ID)
+	return nil
+}
+
+func (s *statement) setOwner(id, ownerID uint32) {
+	entry := s.schema.GetEntry(id)
+	next := catalog.CloneEntry(entry)
+	next.GetProperties().SetOwnerID(ownerID)
+	s.replaceEntry(entry, next)
+	if table, isTable := entry.(*catalog.Table); isTable {
+		for _, sequence := range s.listOwnedSequences(table) {
+			s.setOwner(sequence.ID, ownerID)
+		}
+	}
+}
+
+// resolveFormerOwners returns the roles of REASSIGN OWNED or DROP OWNED.
+func (s *statement) resolveFormerOwners(specs []*pg.Node) (roleIDs []uint32, err error) {
+	for _, spec := range specs {
+		role, err := s.resolveOwner(spec.GetRoleSpec())
+		if err != nil {
+			return nil, err
+		}
+		if role.ID == catalog.AdministratorID {
+			return nil, sqlerror.Newf(pgerrcode.DependentObjectsStillExist, "the objects owned by role %s are required by the database system", role.Name)
+		}
+		roleIDs = append(roleIDs, role.ID)
+	}
+	return roleIDs, nil
+}
+
+func (s *statement) reassignOwned(node *pg.ReassignOwnedStmt) error {
+	formerIDs, formerError := s.resolveFormerOwners(node.Roles)
+	owner, err := s.resolveOwner(node.Newrole)
+	if err := cmp.Or(formerError, err); err != nil {
+		return err
+	}
+	for _, entry := range s.schema.ListEntries() {
+		if slices.Contains(formerIDs, entry.GetProperties().OwnerID) {
+			s.setOwner(entry.GetID(), owner.ID)
+		}
+	}
+	return nil
+}
+
+// dropOwned drops what the roles own, and revokes their privileges.
+func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
+	before := s.schema
+	roleIDs, err := s.resolveFormerOwners(node.Roles)
+	if err != nil {
+		return err
+	}
+	for _, entry := range s.listGrantableEntries() {
+		for _, grant := range entry.GetProperties().Grants {
+			if slices.Contains(roleIDs, grant.RoleID) {
+				s.applyGrants(entry.GetID(), []catalog.Grant{grant}, true)
+			}
+		}
+	}
+	isKept := func(entry catalog.Entry) bool { return !slices.Contains(roleIDs, entry.GetProperties().OwnerID) }
+	owned := slices.DeleteFunc(before.ListEntries(), isKept)
+	for _, entry := range owned {
+		s.dropEntry(entry.GetID())
+	}
+	for _, entry := range owned {
+		if err := s.dropMembers(entry, node.Behavior); err != nil {
+			return err
+		}
+	}
+	return s.dropDependents(before, node.Behavior)
+}

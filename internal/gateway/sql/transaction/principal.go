@@ -1,0 +1,77 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
+)
+
+// identity caches the principals of a session for one catalog version and one value of the setting role.
+type identity struct {
+	loginRoleID    uint32
+	catalogVersion uint64
+	roleName       string
+	// current is login unless SET ROLE has chosen a role of which login is a member. err says why not.
+	login, current *catalog.Principal
+	err            error
+}
+
+func (i *identity) update(schema *catalog.Catalog, roleName string) {
+	if i.current != nil && i.catalogVersion == schema.Version && i.roleName == roleName {
+		return
+	}
+	login := schema.NewPrincipal(i.loginRoleID)
+	*i = identity{loginRoleID: login.ID, catalogVersion: schema.Version, roleName: roleName, login: login, current: login}
+	if roleName == settings.NoRole {
+		return
+	}
+	// A session whose role is dropped or revoked must not regain the privileges that it gave up.
+	i.current = &catalog.Principal{}
+	switch role := schema.FindObject(catalog.KindRole, roleName); {
+	case role == nil:
+		i.err = sqlerror.Newf(pgerrcode.InvalidParameterValue, `role "%s" does not exist`, roleName)
+	case !login.CanActAs(role.ID):
+		i.err = sqlerror.Newf(pgerrcode.InsufficientPrivilege, `permission denied to set role "%s"`, roleName)
+	default:
+		i.current = schema.NewPrincipal(role.ID)
+	}
+}
+
+// getIdentity uses the transaction's catalog or, without a snapshot, the gateway's latest.
+func (t *Transaction) getIdentity() *identity {
+	schema := t.schema
+	if schema == nil {
+		schema = t.services.Schemas.GetLatestCatalog()
+	}
+	t.identity.update(schema, t.settings.Current.RoleName)
+	return &t.identity
+}
+
+// GetPrincipal returns the current user.
+func (t *Transaction) GetPrincipal() *catalog.Principal { return t.getIdentity().current }
+
+// GetLoginPrincipal returns the session user.
+func (t *Transaction) GetLoginPrincipal() *catalog.Principal { return t.getIdentity().login }
+
+// CheckRole follows a change of the setting role.
+func (t *Transaction) CheckRole(ctx context.Context) error {
+	_, err := t.GetCatalog(ctx)
+	return cmp.Or(err, t.getIdentity().err)
+}
+
+// CheckSuperuser precedes an action that only a superuser may take. It pins no snapshot that the transaction lacks.
+func (t *Transaction) CheckSuperuser(ctx context.Context, action string) error {
+	if t.GetPrincipal().ID == catalog.AdministratorID && t.identity.loginRoleID == catalog.AdministratorID {
+		return nil
+	}
+	if !t.HasSnapshot() {
+		defer t.dropSnapshot()
+	}
+	_, err := t.GetCatalog(ctx)
+	return cmp.Or(err, t.GetPrincipal().CheckSuperuser(action))
+}
