@@ -39,7 +39,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "measured time of each run")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "runs of each side of a comparison")
 	flags.BoolVar(&options.TLS, "tls", false, "use TLS for Ordex's clients and between its nodes")
-	flags.StringVar(&options.QueryFilter, "queries", "", "run only the queries of the schemas and shop-queries scenarios whose titles match this regular expression")
+	flags.StringVar(&options.QueryFilter, "queries", "", "run only the queries of the disk, schemas and shop-queries scenarios whose titles match this regular expression")
 	curvePath := flags.String("curve", "", "write the latency of each open-loop rate to this CSV file")
 	getRoleFlags := registerRoleFlags(flags)
 	command.RunE = func(command *cobra.Command, scenarios []string) error {

@@ -3,10 +3,13 @@ package benchmark
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
@@ -37,83 +40,162 @@ const bitmapPageSQL = `SELECT * FROM (SELECT * FROM orders WHERE customer_id = $
 // measureDisk compares the servers on a shop that is five times the memory of a store, each of which holds all
 // of it. PostgreSQL gets the memory of the three stores together, for its caches alone.
 func (s *Suite) measureDisk(ctx context.Context) error {
+	filter, err := regexp.Compile(s.QueryFilter)
+	if err != nil {
+		return fmt.Errorf("query filter: %w", err)
+	}
 	s.stopShopServers()
-	parameters := shop.Parameters{OrderCount: s.DiskOrderCount}
 	storeLimitBytes := max(s.DiskOrderCount*ordexBytesPerOrder/dataToMemoryRatio, minStoreLimitBytes)
-	postgresBytes := diskStoreCount * storeLimitBytes
-	postgres, err := s.startShop(ctx, parameters, func() (*Server, error) {
-		return s.StartPostgres(ctx, postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
-	})
-	if err != nil {
+	c := diskComparison{Suite: s, filter: filter, parameters: shop.Parameters{OrderCount: s.DiskOrderCount}, postgresBytes: diskStoreCount * storeLimitBytes}
+	defer s.stopShopServers()
+	if err := c.startServers(ctx, storeLimitBytes); err != nil {
 		return err
 	}
-	defer postgres.Stop()
-	ordex, err := s.startShop(ctx, parameters, func() (*Server, error) {
-		return s.StartOrdex(ctx, diskStoreCount, map[cluster.Role][]string{
-			cluster.RoleGateway: {fmt.Sprint("--hot-cache-mib=", diskGatewayCacheMebibytes)},
-			cluster.RoleStore:   {fmt.Sprint("--memory-limit=", storeLimitBytes)},
-		})
-	})
-	if err != nil {
-		return err
-	}
-	defer ordex.Stop()
 	if s.IsMachineDedicated {
-		release, err := occupyMemory(postgresBytes*3/4 + backendAllowanceBytes)
+		release, err := occupyMemory(c.postgresBytes*3/4 + backendAllowanceBytes)
 		if err != nil {
 			return err
 		}
 		defer release()
-		if err := s.compareFromDisk(ctx, "from disk", ordex, postgres); err != nil {
+		c.title = "from disk"
+		if err := c.compareAll(ctx); err != nil {
 			return err
 		}
-		if err := s.compareBitmapPage(ctx, parameters, ordex, postgres); err != nil {
-			return err
-		}
 	}
-	if err := postgres.restartWithDirectReads(ctx, postgresBytes); err != nil {
-		return err
+	c.title = "from disk, PostgreSQL with direct I/O"
+	c.postgresSettings = getDirectReadSettings(c.postgresBytes)
+	if !s.IsMachineDedicated {
+		return c.compareAll(ctx)
 	}
-	if err := s.fillCaches(ctx, postgres); err != nil {
-		return err
-	}
-	return s.compareFromDisk(ctx, "from disk, PostgreSQL with direct I/O", ordex, postgres)
+	_, err = c.compareAtSaturation(ctx)
+	return err
 }
 
-func (s *Suite) compareFromDisk(ctx context.Context, title string, ordex, postgres *Server) error {
-	var peakSeries []Series
-	for _, mix := range []string{"newest", "history", "peak"} {
-		mixTitle := fmt.Sprintf("`%s` %s, at saturation", mix, title)
-		series, err := s.Alternate(ctx, mixTitle, s.newSaturatingTrial(ordex.Name, ordex, mix), s.newSaturatingTrial(postgres.Name, postgres, mix))
+// diskComparison uses the servers of its Suite.
+type diskComparison struct {
+	*Suite
+	// filter selects the comparisons that follow those at saturation.
+	filter        *regexp.Regexp
+	parameters    shop.Parameters
+	postgresBytes int64
+	// title and postgresSettings belong to the current series.
+	title            string
+	postgresSettings []string
+}
+
+func (c *diskComparison) startServers(ctx context.Context, storeLimitBytes int64) error {
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		c.postgres, err = c.StartPostgres(ctx, c.postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
+		if err == nil {
+			_, err = c.loadShop(ctx, c.postgres, c.parameters)
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		c.ordex, err = c.startShop(ctx, c.parameters, func() (*Server, error) {
+			return c.StartOrdex(ctx, diskStoreCount, map[cluster.Role][]string{
+				cluster.RoleGateway: {fmt.Sprint("--hot-cache-mib=", diskGatewayCacheMebibytes)},
+				cluster.RoleStore:   {fmt.Sprint("--memory-limit=", storeLimitBytes)},
+			})
+		})
+		return err
+	})
+	return group.Wait()
+}
+
+func (c *diskComparison) compareAll(ctx context.Context) error {
+	saturatingRate, err := c.compareAtSaturation(ctx)
+	if err == nil {
+		err = c.compareAtRates(ctx, saturatingRate)
+	}
+	if title := "One export " + c.title; err == nil && c.filter.MatchString(title) {
+		err = c.Compare(ctx, title, []Metric{RowRate}, newExportTrial(c.ordex), newExportTrial(c.postgres))
+	}
+	if err == nil {
+		err = c.compareBitmapPage(ctx)
+	}
+	return err
+}
+
+// selectIOMethod leaves PostgreSQL running with the io_method with which trial costs the least CPU.
+func (c *diskComparison) selectIOMethod(ctx context.Context, title string, trial Trial) error {
+	restart := func(method string) error {
+		return c.postgres.postgres.Restart(ctx, append([]string{"io_method=" + method}, c.postgresSettings...)...)
+	}
+	var bestMethod string
+	leastCost := math.Inf(1)
+	for _, method := range []string{"worker", "sync", "io_uring"} {
+		if err := restart(method); err != nil {
+			// A build or a kernel may lack io_uring.
+			fmt.Fprintf(c.Progress, "PostgreSQL does not start with io_method=%s: %v\n", method, err)
+			continue
+		}
+		sample, err := trial.Run(ctx)
 		if err != nil {
 			return err
+		}
+		fmt.Fprintf(c.Progress, "%s, io_method=%s: %s\n", title, method, sample)
+		if cost := CPUPerQuery.Get(sample); cost < leastCost {
+			bestMethod, leastCost = method, cost
+		}
+	}
+	if err := restart(bestMethod); err != nil {
+		return err
+	}
+	// This run refills shared_buffers.
+	_, err := trial.Run(ctx)
+	return err
+}
+
+// compareAtSaturation returns PostgreSQL's rate for `peak`.
+func (c *diskComparison) compareAtSaturation(ctx context.Context) (rate float64, err error) {
+	if err := c.selectIOMethod(ctx, "`peak` "+c.title, c.newSaturatingTrial(c.postgres.Name, c.postgres, "peak")); err != nil {
+		return 0, err
+	}
+	for _, mix := range []string{"newest", "history", "peak"} {
+		title := fmt.Sprintf("`%s` %s, at saturation", mix, c.title)
+		series, err := c.Alternate(ctx, title, c.newSaturatingTrial(c.ordex.Name, c.ordex, mix), c.newSaturatingTrial(c.postgres.Name, c.postgres, mix))
+		if err != nil {
+			return 0, err
 		}
 		for _, metric := range []Metric{CPUPerQuery, QueryRate, deviceKibibytes} {
-			s.Report.Add(mixTitle, metric, series...)
+			c.Report.Add(title, metric, series...)
 		}
-		peakSeries = series
+		rate, _ = summarize(series[1], QueryRate)
 	}
-	saturatingRate, _ := summarize(peakSeries[1], QueryRate)
+	return rate, nil
+}
+
+func (c *diskComparison) compareAtRates(ctx context.Context, saturatingRate float64) error {
 	for _, percent := range diskLoadPercents {
-		options := postgres.getOpenLoopOptions("peak", saturatingRate*percent/100)
-		err := s.Compare(ctx, fmt.Sprintf("`peak` %s, %.0f reads/s", title, options.Rate), []Metric{CPUPerQuery, TailLatency},
-			s.newMixTrial(ordex.Name, ordex, options), s.newMixTrial(postgres.Name, postgres, options))
+		options := c.postgres.getOpenLoopOptions("peak", saturatingRate*percent/100)
+		title := fmt.Sprintf("`peak` %s, %.0f reads/s", c.title, options.Rate)
+		if !c.filter.MatchString(title) {
+			continue
+		}
+		err := c.Compare(ctx, title, []Metric{CPUPerQuery, TailLatency},
+			c.newMixTrial(c.ordex.Name, c.ordex, options), c.newMixTrial(c.postgres.Name, c.postgres, options))
 		if err != nil {
 			return err
 		}
 	}
-	return s.Compare(ctx, "One export "+title, []Metric{RowRate}, newExportTrial(ordex), newExportTrial(postgres))
+	return nil
 }
 
-func (s *Suite) compareBitmapPage(ctx context.Context, parameters shop.Parameters, ordex, postgres *Server) error {
-	generator, err := shop.New(parameters)
-	if err != nil {
+func (c *diskComparison) compareBitmapPage(ctx context.Context) error {
+	title := "`newest` " + c.title + ", rewritten for PostgreSQL"
+	generator, err := shop.New(c.parameters)
+	if err != nil || !c.filter.MatchString(title) {
 		return err
 	}
 	query := Query{SQL: bitmapPageSQL, Draw: func(random *rand.Rand) ([][]byte, func(*pgconn.ResultReader) error) {
 		customerID := 1 + random.Int64N(generator.CustomerCount)
 		return [][]byte{strconv.AppendInt(nil, customerID, 10)}, func(rows *pgconn.ResultReader) error { return rows.Read().Err }
 	}}
-	return s.Compare(ctx, "`newest` from disk, rewritten for PostgreSQL", []Metric{CPUPerQuery},
-		s.newSaturatingTrial(ordex.Name, ordex, "newest"), s.NewQueryTrial(postgres.Name, postgres, query))
+	trial := c.NewQueryTrial(c.postgres.Name, c.postgres, query)
+	if err := c.selectIOMethod(ctx, title, trial); err != nil {
+		return err
+	}
+	return c.Compare(ctx, title, []Metric{CPUPerQuery}, c.newSaturatingTrial(c.ordex.Name, c.ordex, "newest"), trial)
 }

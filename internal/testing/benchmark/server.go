@@ -94,9 +94,9 @@ func formatSharedBuffers(cacheBytes int64) string {
 	return fmt.Sprintf("shared_buffers=%dkB", cacheBytes>>10)
 }
 
-// restartWithDirectReads makes PostgreSQL bypass the page cache, so that cacheBytes is all that it caches.
-func (s *Server) restartWithDirectReads(ctx context.Context, cacheBytes int64) error {
-	return s.postgres.Restart(ctx, formatSharedBuffers(cacheBytes), "debug_io_direct=data")
+// getDirectReadSettings makes PostgreSQL bypass the page cache, so that cacheBytes is all that it caches.
+func getDirectReadSettings(cacheBytes int64) []string {
+	return []string{formatSharedBuffers(cacheBytes), "debug_io_direct=data"}
 }
 
 // StartPostgres starts an empty PostgreSQL with the given shared_buffers.

@@ -68,7 +68,7 @@ func (p serverPair) load(ctx context.Context, loadServer func(*Server) error) er
 		err = errors.Join(runScript(ctx, p.postgres, "VACUUM (FREEZE, ANALYZE)"), waitUntilSettled(ctx, p.ordex))
 	}
 	if err == nil && p.diskCacheBytes > 0 {
-		err = p.postgres.restartWithDirectReads(ctx, p.diskCacheBytes)
+		err = p.postgres.postgres.Restart(ctx, getDirectReadSettings(p.diskCacheBytes)...)
 	}
 	return err
 }
