@@ -9,13 +9,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
 	// A background task pauses for pacePause after shortSlice of work while queries read, and otherwise
-	// after longSlice.
+	// yields after longSlice.
 	shortSlice = time.Millisecond
-	longSlice  = 8 * time.Millisecond
+	longSlice  = 4 * time.Millisecond
 	pacePause  = time.Millisecond
 	// Queries count as reading for pacedWindow after every pacedReadCount items. The window outlasts
 	// the time for which gateways avoid a slow store, which unpaced work would keep slow.
@@ -120,8 +121,9 @@ func (t *TaskPacer) PauseIfDue() {
 		t.pauseAfter(servingSlice, servingPause)
 	case t.pacer.hasReadWithin(pacedWindow):
 		t.pauseAfter(shortSlice, pacePause)
-	default:
-		t.pauseAfter(longSlice, pacePause)
+	case time.Since(t.resumedAt) >= longSlice:
+		wait.YieldToNetwork()
+		t.resumedAt = time.Now()
 	}
 }
 
