@@ -197,7 +197,9 @@ type Partition struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// store_index selects one of Plan.store_addresses.
-	StoreIndex    uint32 `protobuf:"varint,2,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"`
+	StoreIndex uint32 `protobuf:"varint,2,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"`
+	// is_finished is set if an earlier round has left nothing to do.
+	IsFinished    bool `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,14 +248,24 @@ func (x *Partition) GetStoreIndex() uint32 {
 	return 0
 }
 
+func (x *Partition) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+// Plan is numbered by its round, as is Seal.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ranges is an encoded range map, with partition numbers in place of group IDs. They start at 1.
 	Ranges         []byte       `protobuf:"bytes,1,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	Partitions     []*Partition `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	StoreAddresses []string     `protobuf:"bytes,3,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// repeated_parts is the input of a round after the first, in ascending order.
+	RepeatedParts []*RepeatedPart `protobuf:"bytes,4,rep,name=repeated_parts,json=repeatedParts,proto3" json:"repeated_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -307,6 +319,66 @@ func (x *Plan) GetStoreAddresses() []string {
 	return nil
 }
 
+func (x *Plan) GetRepeatedParts() []*RepeatedPart {
+	if x != nil {
+		return x.RepeatedParts
+	}
+	return nil
+}
+
+// RepeatedPart has the item number of a part, and the digest that it must have again.
+type RepeatedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatedPart) Reset() {
+	*x = RepeatedPart{}
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatedPart) ProtoMessage() {}
+
+func (x *RepeatedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatedPart.ProtoReflect.Descriptor instead.
+func (*RepeatedPart) Descriptor() ([]byte, []int) {
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepeatedPart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RepeatedPart) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Part is a piece of a job's input whose entries the stores have received.
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -318,13 +390,19 @@ type Part struct {
 	LineOffset int64 `protobuf:"varint,4,opt,name=line_offset,json=lineOffset,proto3" json:"line_offset,omitempty"`
 	// identity_maximums maps the position of an identity column to its highest value.
 	IdentityMaximums map[uint32]int64 `protobuf:"bytes,5,rep,name=identity_maximums,json=identityMaximums,proto3" json:"identity_maximums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Round            uint32           `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	// store_entry_counts is parallel to Plan.store_addresses. It includes what a lost store did not get.
+	StoreEntryCounts []uint64 `protobuf:"varint,7,rep,packed,name=store_entry_counts,json=storeEntryCounts,proto3" json:"store_entry_counts,omitempty"`
+	// is_repeatable is set if the input should give the same rows again, which digest then proves.
+	IsRepeatable  bool   `protobuf:"varint,8,opt,name=is_repeatable,json=isRepeatable,proto3" json:"is_repeatable,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[5]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +414,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[5]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +427,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetUploadId() uint64 {
@@ -387,6 +465,34 @@ func (x *Part) GetIdentityMaximums() map[uint32]int64 {
 	return nil
 }
 
+func (x *Part) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Part) GetStoreEntryCounts() []uint64 {
+	if x != nil {
+		return x.StoreEntryCounts
+	}
+	return nil
+}
+
+func (x *Part) GetIsRepeatable() bool {
+	if x != nil {
+		return x.IsRepeatable
+	}
+	return false
+}
+
+func (x *Part) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Seal fixes the entries of a job.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -394,14 +500,16 @@ type Seal struct {
 	// entry_counts is parallel to Plan.partitions.
 	EntryCounts []uint64 `protobuf:"varint,2,rep,packed,name=entry_counts,json=entryCounts,proto3" json:"entry_counts,omitempty"`
 	// worker_count is the highest of any store.
-	WorkerCount   uint32 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WorkerCount uint32 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The partitions of lost stores were not counted.
+	LostStoreIndexes []uint32 `protobuf:"varint,4,rep,packed,name=lost_store_indexes,json=lostStoreIndexes,proto3" json:"lost_store_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[6]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +521,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[6]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +534,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Seal) GetParts() []*Part {
@@ -450,7 +558,14 @@ func (x *Seal) GetWorkerCount() uint32 {
 	return 0
 }
 
-// Block holds sorted entries of one partition.
+func (x *Seal) GetLostStoreIndexes() []uint32 {
+	if x != nil {
+		return x.LostStoreIndexes
+	}
+	return nil
+}
+
+// Block holds entries of one partition.
 type Block struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PartitionNumber uint32                 `protobuf:"varint,1,opt,name=partition_number,json=partitionNumber,proto3" json:"partition_number,omitempty"`
@@ -464,7 +579,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[7]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +591,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[7]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +604,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Block) GetPartitionNumber() uint32 {
@@ -531,7 +646,7 @@ type AppendRunsRequest struct {
 
 func (x *AppendRunsRequest) Reset() {
 	*x = AppendRunsRequest{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[8]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +658,7 @@ func (x *AppendRunsRequest) String() string {
 func (*AppendRunsRequest) ProtoMessage() {}
 
 func (x *AppendRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[8]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +671,7 @@ func (x *AppendRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRunsRequest.ProtoReflect.Descriptor instead.
 func (*AppendRunsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendRunsRequest) GetJobId() uint64 {
@@ -588,7 +703,7 @@ type AppendRunsReply struct {
 
 func (x *AppendRunsReply) Reset() {
 	*x = AppendRunsReply{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[9]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +715,7 @@ func (x *AppendRunsReply) String() string {
 func (*AppendRunsReply) ProtoMessage() {}
 
 func (x *AppendRunsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[9]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +728,7 @@ func (x *AppendRunsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRunsReply.ProtoReflect.Descriptor instead.
 func (*AppendRunsReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 // CountRunsRequest asks for the entries that are in one of the partitions and in one of the uploads.
@@ -628,7 +743,7 @@ type CountRunsRequest struct {
 
 func (x *CountRunsRequest) Reset() {
 	*x = CountRunsRequest{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[10]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +755,7 @@ func (x *CountRunsRequest) String() string {
 func (*CountRunsRequest) ProtoMessage() {}
 
 func (x *CountRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[10]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +768,7 @@ func (x *CountRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsRequest.ProtoReflect.Descriptor instead.
 func (*CountRunsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CountRunsRequest) GetJobId() uint64 {
@@ -689,7 +804,7 @@ type CountRunsReply struct {
 
 func (x *CountRunsReply) Reset() {
 	*x = CountRunsReply{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[11]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +816,7 @@ func (x *CountRunsReply) String() string {
 func (*CountRunsReply) ProtoMessage() {}
 
 func (x *CountRunsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[11]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +829,7 @@ func (x *CountRunsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsReply.ProtoReflect.Descriptor instead.
 func (*CountRunsReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CountRunsReply) GetPartitionEntryCounts() []uint64 {
@@ -749,13 +864,14 @@ type BuildRequest struct {
 	AllowsDuplicates bool `protobuf:"varint,5,opt,name=allows_duplicates,json=allowsDuplicates,proto3" json:"allows_duplicates,omitempty"`
 	// run_store_address is the partition's store, if another one is asked to build it.
 	RunStoreAddress string `protobuf:"bytes,6,opt,name=run_store_address,json=runStoreAddress,proto3" json:"run_store_address,omitempty"`
+	Round           uint32 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[12]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +883,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[12]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +896,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuildRequest) GetJobId() uint64 {
@@ -825,6 +941,13 @@ func (x *BuildRequest) GetRunStoreAddress() string {
 	return ""
 }
 
+func (x *BuildRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // ReadRunsRequest is answered with the run file of a partition, in chunks.
 type ReadRunsRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -836,7 +959,7 @@ type ReadRunsRequest struct {
 
 func (x *ReadRunsRequest) Reset() {
 	*x = ReadRunsRequest{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +971,7 @@ func (x *ReadRunsRequest) String() string {
 func (*ReadRunsRequest) ProtoMessage() {}
 
 func (x *ReadRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[13]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +984,7 @@ func (x *ReadRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRunsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRunsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRunsRequest) GetJobId() uint64 {
@@ -889,7 +1012,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1024,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[14]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1037,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Origin) GetUploadId() uint64 {
@@ -942,7 +1065,7 @@ type BuildReply struct {
 
 func (x *BuildReply) Reset() {
 	*x = BuildReply{}
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1077,7 @@ func (x *BuildReply) String() string {
 func (*BuildReply) ProtoMessage() {}
 
 func (x *BuildReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[15]
+	mi := &file_internal_api_bulkpb_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1090,7 @@ func (x *BuildReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReply.ProtoReflect.Descriptor instead.
 func (*BuildReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_bulkpb_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BuildReply) GetDuplicateKey() []byte {
@@ -1001,17 +1124,23 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"6\n" +
 	"\x06Sample\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x18\n" +
-	"\aweights\x18\x02 \x03(\x04R\aweights\"G\n" +
+	"\aweights\x18\x02 \x03(\x04R\aweights\"h\n" +
 	"\tPartition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vstore_index\x18\x02 \x01(\rR\n" +
-	"storeIndex\"~\n" +
+	"storeIndex\x12\x1f\n" +
+	"\vis_finished\x18\x03 \x01(\bR\n" +
+	"isFinished\"\xbf\x01\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06ranges\x18\x01 \x01(\fR\x06ranges\x125\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\v2\x15.ordex.bulk.PartitionR\n" +
 	"partitions\x12'\n" +
-	"\x0fstore_addresses\x18\x03 \x03(\tR\x0estoreAddresses\"\x9c\x02\n" +
+	"\x0fstore_addresses\x18\x03 \x03(\tR\x0estoreAddresses\x12?\n" +
+	"\x0erepeated_parts\x18\x04 \x03(\v2\x18.ordex.bulk.RepeatedPartR\rrepeatedParts\">\n" +
+	"\fRepeatedPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9d\x03\n" +
 	"\x04Part\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
@@ -1019,14 +1148,19 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x1f\n" +
 	"\vline_offset\x18\x04 \x01(\x03R\n" +
 	"lineOffset\x12S\n" +
-	"\x11identity_maximums\x18\x05 \x03(\v2&.ordex.bulk.Part.IdentityMaximumsEntryR\x10identityMaximums\x1aC\n" +
+	"\x11identity_maximums\x18\x05 \x03(\v2&.ordex.bulk.Part.IdentityMaximumsEntryR\x10identityMaximums\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\rR\x05round\x12,\n" +
+	"\x12store_entry_counts\x18\a \x03(\x04R\x10storeEntryCounts\x12#\n" +
+	"\ris_repeatable\x18\b \x01(\bR\fisRepeatable\x12\x16\n" +
+	"\x06digest\x18\t \x01(\x06R\x06digest\x1aC\n" +
 	"\x15IdentityMaximumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x01\n" +
 	"\x04Seal\x12&\n" +
 	"\x05parts\x18\x01 \x03(\v2\x10.ordex.bulk.PartR\x05parts\x12!\n" +
 	"\fentry_counts\x18\x02 \x03(\x04R\ventryCounts\x12!\n" +
-	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"\x83\x01\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\x12,\n" +
+	"\x12lost_store_indexes\x18\x04 \x03(\rR\x10lostStoreIndexes\"\x83\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x10partition_number\x18\x01 \x01(\rR\x0fpartitionNumber\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x1f\n" +
@@ -1046,14 +1180,15 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x0eCountRunsReply\x124\n" +
 	"\x16partition_entry_counts\x18\x01 \x03(\x04R\x14partitionEntryCounts\x12.\n" +
 	"\x13upload_entry_counts\x18\x02 \x03(\x04R\x11uploadEntryCounts\x12!\n" +
-	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"\xed\x01\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"\x83\x02\n" +
 	"\fBuildRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12)\n" +
 	"\x10partition_number\x18\x02 \x01(\rR\x0fpartitionNumber\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\x12'\n" +
 	"\x05spans\x18\x04 \x03(\v2\x11.ordex.store.SpanR\x05spans\x12+\n" +
 	"\x11allows_duplicates\x18\x05 \x01(\bR\x10allowsDuplicates\x12*\n" +
-	"\x11run_store_address\x18\x06 \x01(\tR\x0frunStoreAddress\"S\n" +
+	"\x11run_store_address\x18\x06 \x01(\tR\x0frunStoreAddress\x12\x14\n" +
+	"\x05round\x18\a \x01(\rR\x05round\"S\n" +
 	"\x0fReadRunsRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12)\n" +
 	"\x10partition_number\x18\x02 \x01(\rR\x0fpartitionNumber\"9\n" +
@@ -1077,39 +1212,41 @@ func file_internal_api_bulkpb_bulk_proto_rawDescGZIP() []byte {
 	return file_internal_api_bulkpb_bulk_proto_rawDescData
 }
 
-var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*ImportDefinition)(nil),  // 0: ordex.bulk.ImportDefinition
 	(*Shard)(nil),             // 1: ordex.bulk.Shard
 	(*Sample)(nil),            // 2: ordex.bulk.Sample
 	(*Partition)(nil),         // 3: ordex.bulk.Partition
 	(*Plan)(nil),              // 4: ordex.bulk.Plan
-	(*Part)(nil),              // 5: ordex.bulk.Part
-	(*Seal)(nil),              // 6: ordex.bulk.Seal
-	(*Block)(nil),             // 7: ordex.bulk.Block
-	(*AppendRunsRequest)(nil), // 8: ordex.bulk.AppendRunsRequest
-	(*AppendRunsReply)(nil),   // 9: ordex.bulk.AppendRunsReply
-	(*CountRunsRequest)(nil),  // 10: ordex.bulk.CountRunsRequest
-	(*CountRunsReply)(nil),    // 11: ordex.bulk.CountRunsReply
-	(*BuildRequest)(nil),      // 12: ordex.bulk.BuildRequest
-	(*ReadRunsRequest)(nil),   // 13: ordex.bulk.ReadRunsRequest
-	(*Origin)(nil),            // 14: ordex.bulk.Origin
-	(*BuildReply)(nil),        // 15: ordex.bulk.BuildReply
-	nil,                       // 16: ordex.bulk.Part.IdentityMaximumsEntry
-	(*storepb.Span)(nil),      // 17: ordex.store.Span
+	(*RepeatedPart)(nil),      // 5: ordex.bulk.RepeatedPart
+	(*Part)(nil),              // 6: ordex.bulk.Part
+	(*Seal)(nil),              // 7: ordex.bulk.Seal
+	(*Block)(nil),             // 8: ordex.bulk.Block
+	(*AppendRunsRequest)(nil), // 9: ordex.bulk.AppendRunsRequest
+	(*AppendRunsReply)(nil),   // 10: ordex.bulk.AppendRunsReply
+	(*CountRunsRequest)(nil),  // 11: ordex.bulk.CountRunsRequest
+	(*CountRunsReply)(nil),    // 12: ordex.bulk.CountRunsReply
+	(*BuildRequest)(nil),      // 13: ordex.bulk.BuildRequest
+	(*ReadRunsRequest)(nil),   // 14: ordex.bulk.ReadRunsRequest
+	(*Origin)(nil),            // 15: ordex.bulk.Origin
+	(*BuildReply)(nil),        // 16: ordex.bulk.BuildReply
+	nil,                       // 17: ordex.bulk.Part.IdentityMaximumsEntry
+	(*storepb.Span)(nil),      // 18: ordex.store.Span
 }
 var file_internal_api_bulkpb_bulk_proto_depIdxs = []int32{
 	3,  // 0: ordex.bulk.Plan.partitions:type_name -> ordex.bulk.Partition
-	16, // 1: ordex.bulk.Part.identity_maximums:type_name -> ordex.bulk.Part.IdentityMaximumsEntry
-	5,  // 2: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
-	7,  // 3: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
-	17, // 4: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
-	14, // 5: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 1: ordex.bulk.Plan.repeated_parts:type_name -> ordex.bulk.RepeatedPart
+	17, // 2: ordex.bulk.Part.identity_maximums:type_name -> ordex.bulk.Part.IdentityMaximumsEntry
+	6,  // 3: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
+	8,  // 4: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
+	18, // 5: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
+	15, // 6: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_bulkpb_bulk_proto_init() }
@@ -1123,7 +1260,7 @@ func file_internal_api_bulkpb_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_bulkpb_bulk_proto_rawDesc), len(file_internal_api_bulkpb_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,9 @@
 //     group, has meta require that log position, and deletes the runs.
 //  6. Publishing. One meta command changes the catalog and ends the job.
 //
-// Every step can be repeated, also concurrently. If a store is lost with runs that cannot be sent
-// again, the job fails with SQLSTATE 40001, and its client starts another.
+// Every step can be repeated, also concurrently.
+//
+// Steps 3 to 5 are a round, which continues without the stores that it loses. The next round gives their
+// partitions to other replicas, and sends only those entries again. That needs parts that give the same
+// rows twice. Otherwise the job fails with SQLSTATE 40001, and its client starts another.
 package job

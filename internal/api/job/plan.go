@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,13 +26,16 @@ const (
 	PartitionBytes = SortMemoryBytes / 2
 )
 
-// Plan assigns every key of a job's indexes to a partition. It is immutable.
+// Plan assigns every key of a job's indexes to a partition, for one round. It is immutable.
 type Plan struct {
-	JobID uint64
+	Job Record
 	// Ranges has partition numbers, which start at 1, in place of group IDs.
 	Ranges         rangemap.Map
 	Partitions     []*bulkpb.Partition
 	StoreAddresses []string
+	RepeatedParts  []*bulkpb.RepeatedPart
+	// isFinished repeats that field of Partitions, in far fewer cache lines.
+	isFinished []bool
 }
 
 // PlanCache holds the last plan, which spares meta a reply of megabytes for each part. The zero value is empty.
@@ -39,18 +43,24 @@ type PlanCache struct{ last atomic.Pointer[Plan] }
 
 // Get returns the plan of a job that is loading or building.
 func (c *PlanCache) Get(ctx context.Context, record Record) (*Plan, error) {
-	if plan := c.last.Load(); plan != nil && plan.JobID == record.ID {
+	if plan := c.last.Load(); plan != nil && plan.Job == record {
 		return plan, nil
 	}
 	stored := &bulkpb.Plan{}
-	if err := record.ReadItem(ctx, ItemPlan, 0, stored); err != nil {
+	if err := record.ReadItem(ctx, ItemPlan, uint64(record.Round), stored); err != nil {
 		return nil, err
 	}
 	edits, err := rangemap.DecodeEdits(stored.Ranges)
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{record.ID, rangemap.Map{}.Apply(edits), stored.Partitions, stored.StoreAddresses}
+	plan := &Plan{
+		Job: record, Ranges: rangemap.Map{}.Apply(edits), Partitions: stored.Partitions,
+		StoreAddresses: stored.StoreAddresses, RepeatedParts: stored.RepeatedParts,
+	}
+	for _, partition := range plan.Partitions {
+		plan.isFinished = append(plan.isFinished, partition.IsFinished)
+	}
 	c.last.Store(plan)
 	return plan, nil
 }
@@ -71,12 +81,19 @@ func isConnectionError(err error) bool {
 	return errors.Is(err, transport.ErrUnavailable) || errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrBufferFull)
 }
 
+// lostAddresses has the stores that have not answered since a call gave up on them. Other jobs give up sooner.
+var lostAddresses sync.Map
+
 // CallStore repeats a call until the store answers. If it stays unreachable, its runs count as lost,
 // and the error has SQLSTATE 40001.
 func CallStore(ctx context.Context, node *transport.Node, address string, method transport.Method, request, reply proto.Message) error {
 	backoff := wait.NewBackoff(20*time.Millisecond, time.Second)
 	// A call may run for long before its connection breaks, so an attempt counts as a short outage at most.
 	const maxAttemptOutage = 5 * time.Second
+	timeout := UnavailableTimeout
+	if _, wasLost := lostAddresses.Load(address); wasLost {
+		timeout = maxAttemptOutage / 2
+	}
 	for outage := time.Duration(0); ; {
 		start := time.Now()
 		err := node.GetPeer(address, transport.ClassBulk).CallProto(ctx, method, request, reply)
@@ -84,8 +101,10 @@ func CallStore(ctx context.Context, node *transport.Node, address string, method
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case !isConnectionError(err):
+			lostAddresses.Delete(address)
 			return err
-		case outage > UnavailableTimeout:
+		case outage > timeout:
+			lostAddresses.Store(address, nil)
 			return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s, which sorts a part of the job, is unreachable", address).
 				WithDetail(err.Error() + ".")
 		}

@@ -38,18 +38,21 @@ const (
 	ItemPart       = metapb.JobItemKind_JOB_ITEM_KIND_PART
 	ItemSeal       = metapb.JobItemKind_JOB_ITEM_KIND_SEAL
 	ItemStep       = metapb.JobItemKind_JOB_ITEM_KIND_STEP
+	itemLostStore  = metapb.JobItemKind_JOB_ITEM_KIND_LOST_STORE
 )
 
 // Record refers to a job in meta. Once the job has failed, its methods return that failure.
 type Record struct {
 	Meta *metaclient.Client
 	ID   uint64
+	// Round is the round in which an update expects its state.
+	Round uint32
 }
 
 // Begin creates a job, or returns the open one with the same key.
 func Begin(ctx context.Context, meta *metaclient.Client, job *metapb.Job, items ...*metapb.JobItem) (Record, error) {
 	reply, err := callMeta(ctx, meta.BeginJob, &metapb.BeginJobRequest{Job: job, Items: items})
-	return Record{meta, reply.GetJob().GetId()}, err
+	return Record{Meta: meta, ID: reply.GetJob().GetId()}, err
 }
 
 // Get returns the job without items.
@@ -89,7 +92,7 @@ func (r Record) ReadItem(ctx context.Context, kind metapb.JobItemKind, number ui
 
 // Update sends request. The reply says whether meta applied it.
 func (r Record) Update(ctx context.Context, request *metapb.UpdateJobRequest) (*metapb.JobReply, error) {
-	request.JobId = r.ID
+	request.JobId, request.ExpectedRound = r.ID, r.Round
 	return callMeta(ctx, r.Meta.UpdateJob, request)
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,9 +30,7 @@ const (
 // Sender is one upload: it sends entries, in any order, to the stores of their partitions, in the background.
 type Sender struct {
 	partitioner *sortedrun.Partitioner
-	// finders is parallel to indexIDs.
-	indexIDs []uint32
-	finders  []*rangemap.Finder
+	routers     []router
 
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
@@ -39,7 +39,8 @@ type Sender struct {
 	part         *bulkpb.Part
 	lastSequence uint32
 
-	// queues is parallel to the plan's store addresses. A queue is sent once it has requestBytes.
+	// isStoreLost and queues are parallel to the plan's store addresses. A queue is sent once it has requestBytes.
+	isStoreLost  []atomic.Bool
 	queues       []storeQueue
 	requestBytes int
 	// window limits the requests that have left their queues to windowBytes.
@@ -59,7 +60,7 @@ type storeQueue struct {
 // GetBatchBytes returns the buffer size with which a Sender's requests and blocks are large enough to be
 // efficient. It works with any size.
 func (p *Plan) GetBatchBytes() int {
-	const bytesPerPartition, minBytes, maxBytes = 32 << 10, 8 << 20, 192 << 20
+	const bytesPerPartition, minBytes, maxBytes = 32 << 10, 8 << 20, 96 << 20
 	return min(max(len(p.Partitions)*bytesPerPartition, minBytes), maxBytes)
 }
 
@@ -68,30 +69,56 @@ func (p *Plan) GetBatchBytes() int {
 func NewSender(ctx context.Context, node *transport.Node, plan *Plan, buffer *sortedrun.Buffer) *Sender {
 	batchBytes := min(plan.GetBatchBytes(), buffer.GetLimitBytes())
 	s := &Sender{
-		node: node, plan: plan, part: &bulkpb.Part{UploadId: rand.Uint64()}, indexIDs: plan.Ranges.ListIndexIDs(),
+		node: node, plan: plan, isStoreLost: make([]atomic.Bool, len(plan.StoreAddresses)),
+		part:   &bulkpb.Part{UploadId: rand.Uint64(), Round: plan.Job.Round, StoreEntryCounts: make([]uint64, len(plan.StoreAddresses))},
 		queues: make([]storeQueue, len(plan.StoreAddresses)), requestBytes: min(batchBytes/4/len(plan.StoreAddresses), maxRequestBytes),
 		windowBytes: batchBytes / 4, storeSlots: make(chan struct{}, maxConcurrentStoreCount),
 	}
 	s.window = semaphore.NewWeighted(int64(s.windowBytes))
 	s.partitioner = sortedrun.NewPartitioner(buffer, batchBytes, len(plan.Partitions), s.queueBlock)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	for _, indexID := range s.indexIDs {
-		s.finders = append(s.finders, plan.Ranges.GetIndex(indexID).NewFinder())
+	for _, indexID := range plan.Ranges.ListIndexIDs() {
+		finder := plan.Ranges.GetIndex(indexID).NewFinder()
+		s.routers = append(s.routers, router{indexID: indexID, finder: finder, partitioner: s.partitioner, isFinished: plan.isFinished})
 	}
 	return s
 }
 
+// SetRepeatable declares, before the first entry, that the same entries can be sent again. The upload then
+// omits lost stores, whose share a later round sends elsewhere.
+func (s *Sender) SetRepeatable() error {
+	s.part.IsRepeatable = true
+	storeIndexes, err := s.plan.Job.ListLostStores(s.ctx)
+	for _, storeIndex := range storeIndexes {
+		s.isStoreLost[storeIndex].Store(true)
+	}
+	return err
+}
+
+// AddToDigest adds an entry that has all columns of its row to the digest of a repeatable upload.
+func (s *Sender) AddToDigest(key, value []byte) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	s.part.Digest = (s.part.Digest+xxhash.Sum64(key))*oddMultiplier ^ xxhash.Sum64(value)
+}
+
 // Add copies an entry. line is that of sortedrun.Entry.
 func (s *Sender) Add(key, value []byte, line uint32) error {
-	position := slices.Index(s.indexIDs, rangemap.GetIndexID(key))
-	if position < 0 {
-		return fmt.Errorf("index %d is not in job %d", rangemap.GetIndexID(key), s.plan.JobID)
+	indexID := rangemap.GetIndexID(key)
+	for i := range s.routers {
+		if s.routers[i].indexID == indexID {
+			return s.routers[i].addEntry(key, value, line)
+		}
 	}
-	return s.partitioner.Add(int(s.finders[position].FindGroup(key))-1, key, value, line)
+	return fmt.Errorf("index %d is not in job %d", indexID, s.plan.Job.ID)
 }
 
 // Finish returns the upload's ID and entry count, once the stores have all its entries.
 func (s *Sender) Finish() (*bulkpb.Part, error) {
+	for i := range s.routers {
+		if err := s.routers[i].flushEntries(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.partitioner.Flush(); err != nil {
 		return nil, err
 	}
@@ -116,6 +143,7 @@ func (s *Sender) queueBlock(partitionIndex, entryCount int, data []byte) error {
 	queue := &s.queues[storeIndex]
 	s.lastSequence++
 	s.part.EntryCount += uint64(entryCount)
+	s.part.StoreEntryCounts[storeIndex] += uint64(entryCount)
 	queue.blocks = append(queue.blocks, &bulkpb.Block{
 		PartitionNumber: uint32(partitionIndex + 1), Sequence: s.lastSequence, EntryCount: uint32(entryCount), Data: bytes.Clone(data),
 	})
@@ -135,7 +163,7 @@ func (s *Sender) sendQueue(storeIndex int) error {
 	}
 	done := make(chan struct{})
 	s.queues[storeIndex] = storeQueue{lastDone: done}
-	request := &bulkpb.AppendRunsRequest{JobId: s.plan.JobID, UploadId: s.part.UploadId, Blocks: queue.blocks}
+	request := &bulkpb.AppendRunsRequest{JobId: s.plan.Job.ID, UploadId: s.part.UploadId, Blocks: queue.blocks}
 	s.sending.Go(func() {
 		defer close(done)
 		defer s.window.Release(weight)
@@ -143,11 +171,23 @@ func (s *Sender) sendQueue(storeIndex int) error {
 		if queue.lastDone != nil {
 			<-queue.lastDone
 		}
-		s.storeSlots <- struct{}{}
-		defer func() { <-s.storeSlots }()
-		if err := CallStore(s.ctx, s.node, s.plan.StoreAddresses[storeIndex], bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{}); err != nil {
+		if err := s.sendRequest(storeIndex, request); err != nil {
 			s.cancel(err)
 		}
 	})
 	return nil
+}
+
+func (s *Sender) sendRequest(storeIndex int, request *bulkpb.AppendRunsRequest) error {
+	if s.isStoreLost[storeIndex].Load() {
+		return nil
+	}
+	s.storeSlots <- struct{}{}
+	defer func() { <-s.storeSlots }()
+	err := CallStore(s.ctx, s.node, s.plan.StoreAddresses[storeIndex], bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{})
+	if !IsLossOfRuns(err) || !s.part.IsRepeatable {
+		return err
+	}
+	s.isStoreLost[storeIndex].Store(true)
+	return s.plan.Job.addLostStore(s.ctx, uint32(storeIndex))
 }

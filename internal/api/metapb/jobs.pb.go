@@ -76,7 +76,7 @@ func (JobKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_api_metapb_jobs_proto_rawDescGZIP(), []int{0}
 }
 
-// JobState only ascends. A job may skip states.
+// JobState only ascends within a round. A job may skip states.
 type JobState int32
 
 const (
@@ -155,6 +155,8 @@ const (
 	JobItemKind_JOB_ITEM_KIND_SEAL        JobItemKind = 6
 	// A step, such as the build of one partition, has no value.
 	JobItemKind_JOB_ITEM_KIND_STEP JobItemKind = 7
+	// A store that a round has given up has no value either.
+	JobItemKind_JOB_ITEM_KIND_LOST_STORE JobItemKind = 8
 )
 
 // Enum value maps for JobItemKind.
@@ -168,6 +170,7 @@ var (
 		5: "JOB_ITEM_KIND_PART",
 		6: "JOB_ITEM_KIND_SEAL",
 		7: "JOB_ITEM_KIND_STEP",
+		8: "JOB_ITEM_KIND_LOST_STORE",
 	}
 	JobItemKind_value = map[string]int32{
 		"JOB_ITEM_KIND_UNSPECIFIED": 0,
@@ -178,6 +181,7 @@ var (
 		"JOB_ITEM_KIND_PART":        5,
 		"JOB_ITEM_KIND_SEAL":        6,
 		"JOB_ITEM_KIND_STEP":        7,
+		"JOB_ITEM_KIND_LOST_STORE":  8,
 	}
 )
 
@@ -309,7 +313,9 @@ type Job struct {
 	EndTimestamp      uint64      `protobuf:"varint,13,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	Failure           *JobFailure `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
 	// claim_count numbers the claims, with which clients divide parts that any of them can send.
-	ClaimCount    uint64 `protobuf:"varint,15,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	ClaimCount uint64 `protobuf:"varint,15,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	// round counts the returns to JOB_STATE_LOADING, each of which replaces the runs of lost stores.
+	Round         uint32 `protobuf:"varint,16,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +451,13 @@ func (x *Job) GetFailure() *JobFailure {
 func (x *Job) GetClaimCount() uint64 {
 	if x != nil {
 		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *Job) GetRound() uint32 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -599,8 +612,11 @@ type UpdateJobRequest struct {
 	StepCount       uint64      `protobuf:"varint,9,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
 	Failure         *JobFailure `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	AddedClaimCount uint64      `protobuf:"varint,11,opt,name=added_claim_count,json=addedClaimCount,proto3" json:"added_claim_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// expected_round goes with expected_state.
+	ExpectedRound uint32 `protobuf:"varint,12,opt,name=expected_round,json=expectedRound,proto3" json:"expected_round,omitempty"`
+	StartsRound   bool   `protobuf:"varint,13,opt,name=starts_round,json=startsRound,proto3" json:"starts_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
@@ -708,6 +724,20 @@ func (x *UpdateJobRequest) GetAddedClaimCount() uint64 {
 		return x.AddedClaimCount
 	}
 	return 0
+}
+
+func (x *UpdateJobRequest) GetExpectedRound() uint32 {
+	if x != nil {
+		return x.ExpectedRound
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetStartsRound() bool {
+	if x != nil {
+		return x.StartsRound
+	}
+	return false
 }
 
 // GetJobRequest selects a job, and its items of one kind from first_number up to last_number.
@@ -975,7 +1005,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x12\n" +
 	"\x04hint\x18\x04 \x01(\tR\x04hint\x12\x14\n" +
-	"\x05where\x18\x05 \x01(\tR\x05where\"\x83\x04\n" +
+	"\x05where\x18\x05 \x01(\tR\x05where\"\x99\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.ordex.meta.JobKindR\x04kind\x12\x10\n" +
@@ -995,7 +1025,8 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\rend_timestamp\x18\r \x01(\x04R\fendTimestamp\x120\n" +
 	"\afailure\x18\x0e \x01(\v2\x16.ordex.meta.JobFailureR\afailure\x12\x1f\n" +
 	"\vclaim_count\x18\x0f \x01(\x04R\n" +
-	"claimCount\"\xa0\x01\n" +
+	"claimCount\x12\x14\n" +
+	"\x05round\x18\x10 \x01(\rR\x05round\"\xa0\x01\n" +
 	"\aJobItem\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.ordex.meta.JobItemKindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1005,7 +1036,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"_\n" +
 	"\x0fBeginJobRequest\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.ordex.meta.JobR\x03job\x12)\n" +
-	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xfe\x03\n" +
+	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xc8\x04\n" +
 	"\x10UpdateJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12;\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x14.ordex.meta.JobStateR\rexpectedState\x12*\n" +
@@ -1021,7 +1052,9 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"step_count\x18\t \x01(\x04R\tstepCount\x120\n" +
 	"\afailure\x18\n" +
 	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\x12*\n" +
-	"\x11added_claim_count\x18\v \x01(\x04R\x0faddedClaimCount\"\xc3\x01\n" +
+	"\x11added_claim_count\x18\v \x01(\x04R\x0faddedClaimCount\x12%\n" +
+	"\x0eexpected_round\x18\f \x01(\rR\rexpectedRound\x12!\n" +
+	"\fstarts_round\x18\r \x01(\bR\vstartsRound\"\xc3\x01\n" +
 	"\rGetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x124\n" +
 	"\titem_kind\x18\x02 \x01(\x0e2\x17.ordex.meta.JobItemKindR\bitemKind\x12!\n" +
@@ -1053,7 +1086,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\x11JOB_STATE_LOADING\x10\x03\x12\x16\n" +
 	"\x12JOB_STATE_BUILDING\x10\x04\x12\x17\n" +
 	"\x13JOB_STATE_SUCCEEDED\x10\x05\x12\x14\n" +
-	"\x10JOB_STATE_FAILED\x10\x06*\xdd\x01\n" +
+	"\x10JOB_STATE_FAILED\x10\x06*\xfb\x01\n" +
 	"\vJobItemKind\x12\x1d\n" +
 	"\x19JOB_ITEM_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18JOB_ITEM_KIND_DEFINITION\x10\x01\x12\x17\n" +
@@ -1062,7 +1095,8 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"\x12JOB_ITEM_KIND_PLAN\x10\x04\x12\x16\n" +
 	"\x12JOB_ITEM_KIND_PART\x10\x05\x12\x16\n" +
 	"\x12JOB_ITEM_KIND_SEAL\x10\x06\x12\x16\n" +
-	"\x12JOB_ITEM_KIND_STEP\x10\aB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\x12JOB_ITEM_KIND_STEP\x10\a\x12\x1c\n" +
+	"\x18JOB_ITEM_KIND_LOST_STORE\x10\bB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_jobs_proto_rawDescOnce sync.Once

@@ -24,9 +24,19 @@ func TestFinderAgreesWithIndex(t *testing.T) {
 		SortEdits(edits)
 		index := Map{}.Apply(edits).GetIndex(1)
 		finder := index.NewFinder()
-		for range 20_000 {
+		recentCount := 0
+		for range 5000 {
+			keys, groupIDs := [][]byte{drawKey(), drawKey(), drawKey()}, make([]uint32, 3)
+			finder.FindGroups(keys, groupIDs)
+			for i, key := range keys {
+				require.Equal(t, index.FindGroup(key), groupIDs[i], "key %x", key)
+			}
 			key := drawKey()
-			require.Equal(t, index.FindGroup(key), finder.FindGroup(key), "key %x", key)
+			if groupID, found := finder.FindRecentGroup(key); found {
+				require.Equal(t, index.FindGroup(key), groupID, "key %x", key)
+				recentCount++
+			}
 		}
+		require.Positive(t, recentCount)
 	}
 }

@@ -86,13 +86,16 @@ func (l *keyList) findLast(key []byte, abbreviation uint64) int {
 // branch on the data, since a random key would mispredict half of them.
 func findLastValue(values []uint64, limit uint64) int {
 	last := 0
-	for length := len(values); length > 1; {
-		half := length / 2
-		_, isAbove := bits.Sub64(limit, values[last+half], 0)
-		last += half & int(isAbove-1)
-		length -= half
+	for length := len(values); length > 1; length -= length >> 1 {
+		last = advanceSearch(values, limit, last, length>>1)
 	}
 	return last
+}
+
+// advanceSearch returns last+step if the value there is at most limit, and otherwise last.
+func advanceSearch(values []uint64, limit uint64, last, step int) int {
+	_, isAbove := bits.Sub64(limit, values[last+step], 0)
+	return last + step&int(isAbove-1)
 }
 
 func newIndex(indexID uint32, chunks []*chunk) *Index {

@@ -22,6 +22,8 @@ type Partitioner struct {
 	// compressors is keyed by the first four bytes of a key, its index ID.
 	compressors       map[uint32]*blockCompressor
 	entries, finished []byte
+	// prefetched keeps the compiler from dropping the load of Prefetch.
+	prefetched byte
 }
 
 // openBlock is a list of chunks of memory.
@@ -39,6 +41,11 @@ func NewPartitioner(buffer *Buffer, limitBytes, partitionCount int, emit func(pa
 		firstChunkBytes: min(max(limitBytes/4/max(partitionCount, 1), minFirstChunkBytes), maxFirstChunkBytes),
 		compressors:     map[uint32]*blockCompressor{},
 	}
+}
+
+// Prefetch loads the memory that the next entry of a partition will use.
+func (p *Partitioner) Prefetch(partitionIndex int) {
+	p.prefetched += p.memory[p.blocks[partitionIndex].end+copyWordBytes]
 }
 
 // Add copies an entry. line is that of Entry.

@@ -2,83 +2,13 @@ package bulk
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
-	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
-
-// Seal takes a loading job to the building state, unless some parts have lost entries. It returns their indexes.
-func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part) (lostPartIndexes []int, err error) {
-	plan, err := j.GetPlan(ctx)
-	if err != nil {
-		return nil, err
-	}
-	counts, err := j.countRuns(ctx, plan, parts)
-	if err != nil {
-		return nil, err
-	}
-	for i, part := range parts {
-		if counts.UploadEntryCounts[i] != part.EntryCount {
-			lostPartIndexes = append(lostPartIndexes, i)
-		}
-	}
-	if len(lostPartIndexes) > 0 {
-		return lostPartIndexes, nil
-	}
-	update := &metapb.UpdateJobRequest{
-		ExpectedState: job.StateLoading, State: job.StateBuilding,
-		AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSeal, 0, &bulkpb.Seal{Parts: parts, EntryCounts: counts.PartitionEntryCounts, WorkerCount: counts.WorkerCount})},
-	}
-	for _, entryCount := range counts.PartitionEntryCounts {
-		update.StepCount += min(entryCount, 1)
-	}
-	_, err = j.Update(ctx, update)
-	return nil, err
-}
-
-// countRuns returns the counts of all partitions and parts, summed over the stores.
-func (j Job) countRuns(ctx context.Context, plan *job.Plan, parts []*bulkpb.Part) (*bulkpb.CountRunsReply, error) {
-	uploadIDs := make([]uint64, len(parts))
-	for i, part := range parts {
-		uploadIDs[i] = part.UploadId
-	}
-	totals := &bulkpb.CountRunsReply{PartitionEntryCounts: make([]uint64, len(plan.Partitions)), UploadEntryCounts: make([]uint64, len(parts))}
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for address, numbers := range listPartitionsByStore(plan) {
-		group.Go(func() error {
-			request, reply := &bulkpb.CountRunsRequest{JobId: j.ID, PartitionNumbers: numbers, UploadIds: uploadIDs}, &bulkpb.CountRunsReply{}
-			err := job.CallStore(ctx, j.cluster.Node, address, bulkpb.MethodCountRuns, request, reply)
-			mutex.Lock()
-			defer mutex.Unlock()
-			totals.WorkerCount = max(totals.WorkerCount, reply.WorkerCount)
-			for i, entryCount := range reply.PartitionEntryCounts {
-				totals.PartitionEntryCounts[numbers[i]-1] = entryCount
-			}
-			for i, entryCount := range reply.UploadEntryCounts {
-				totals.UploadEntryCounts[i] += entryCount
-			}
-			return err
-		})
-	}
-	return totals, group.Wait()
-}
-
-// listPartitionsByStore maps the address of a store to the numbers of its partitions.
-func listPartitionsByStore(plan *job.Plan) map[string][]uint32 {
-	numbers := map[string][]uint32{}
-	for i, partition := range plan.Partitions {
-		address := plan.StoreAddresses[partition.StoreIndex]
-		numbers[address] = append(numbers[address], uint32(i+1))
-	}
-	return numbers
-}
 
 // DuplicateKeyError reports that several entries of a job have one key.
 type DuplicateKeyError struct {
@@ -109,13 +39,14 @@ func newDuplicateKeyError(reply *bulkpb.BuildReply, parts []*bulkpb.Part) *Dupli
 
 // Build has the remaining partitions of a sealed job built and attached. It stops with a *DuplicateKeyError
 // unless allowsDuplicates is set, in which case it returns one of the keys whose entries were merged.
+// It returns the error of job.NewStateError if some partitions are left to another round.
 func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []byte, err error) {
 	plan, err := j.GetPlan(ctx)
 	if err != nil {
 		return nil, err
 	}
 	seal := &bulkpb.Seal{}
-	if err := j.ReadItem(ctx, job.ItemSeal, 0, seal); err != nil {
+	if err := j.ReadItem(ctx, job.ItemSeal, uint64(j.Round), seal); err != nil {
 		return nil, err
 	}
 	steps, err := j.ListItems(ctx, job.ItemStep)
@@ -137,9 +68,13 @@ func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []b
 	const extraRequestCount = 2
 	err = queue.run(ctx, int(seal.WorkerCount)+extraRequestCount, func(ctx context.Context, task buildTask) error {
 		reply, err := j.buildPartition(ctx, queue, task, &bulkpb.BuildRequest{
-			JobId: j.ID, PartitionNumber: task.number, GroupId: plan.Partitions[task.number-1].GroupId,
+			JobId: j.ID, Round: j.Round, PartitionNumber: task.number, GroupId: plan.Partitions[task.number-1].GroupId,
 			Spans: remainingSpans[task.number], AllowsDuplicates: allowsDuplicates,
 		})
+		if job.IsLossOfRuns(err) && areRepeatable(seal.Parts) {
+			queue.abandonStore(task.owner)
+			return nil
+		}
 		if err != nil || reply.DuplicateKey == nil {
 			return err
 		}
@@ -149,6 +84,9 @@ func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []b
 		duplicate.Store(reply)
 		return nil
 	})
+	if lostStoreIndexes := slices.Concat(seal.LostStoreIndexes, queue.abandonedIndexes); err == nil && len(lostStoreIndexes) > 0 {
+		err = j.finishRound(ctx, seal, lostStoreIndexes)
+	}
 	return duplicate.Load().GetDuplicateKey(), err
 }
 

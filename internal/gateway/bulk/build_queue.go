@@ -13,12 +13,14 @@ import (
 // maxThiefCount bounds the stores that build partitions of one store at once, since it has to send them the runs.
 const maxThiefCount = 6
 
-// buildQueue hands out the partitions of a job. A store that has finished its own steals from the store
-// with the most left, so that the job ends at the stores' mean speed and not at the slowest.
+// buildQueue hands out the partitions of a job. A store steals from one that has clearly more left, so that
+// the job ends at the stores' mean speed. It starts early, since a slow store is also slow to send its runs.
 type buildQueue struct {
 	plan   *job.Plan
 	mutex  sync.Mutex
 	stores []*buildStore
+	// abandonedIndexes lists the stores that have lost runs.
+	abandonedIndexes []uint32
 }
 
 type buildStore struct {
@@ -30,6 +32,15 @@ type buildStore struct {
 	requestCount, thiefCount int
 	// isStealing limits a store to one stolen partition, so that they go to different stores.
 	isStealing, hasFailed bool
+}
+
+func (s *buildStore) sharesGroupWith(other *buildStore) bool {
+	for groupID := range s.groupIDs {
+		if other.groupIDs[groupID] {
+			return true
+		}
+	}
+	return false
 }
 
 type buildTask struct {
@@ -84,26 +95,48 @@ func (q *buildQueue) run(ctx context.Context, requestCount int, build func(conte
 func (q *buildQueue) take(builder *buildStore) (task buildTask, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	owner, index := builder, 0
-	if len(builder.numbers) == 0 && !builder.isStealing && !builder.hasFailed {
-		for _, candidate := range q.stores {
-			if len(candidate.numbers) > len(owner.numbers) && candidate.thiefCount < maxThiefCount {
-				owner = candidate
-			}
-		}
-	}
+	owner, index := q.choosePartition(builder)
 	if len(owner.numbers) == 0 {
 		return task, false
 	}
 	if owner != builder {
 		owner.thiefCount++
 		builder.isStealing = true
-		// Building for one of its own groups saves the thief a copy.
-		index = max(slices.IndexFunc(owner.numbers, func(number uint32) bool { return builder.groupIDs[q.plan.Partitions[number-1].GroupId] }), 0)
 	}
 	task = buildTask{owner.numbers[index], owner, builder}
 	owner.numbers = slices.Delete(owner.numbers, index, index+1)
 	return task, true
+}
+
+// choosePartition returns the position of builder's next partition. Until it has none of its own, it steals only
+// for its own groups, which saves it a copy.
+func (q *buildQueue) choosePartition(builder *buildStore) (owner *buildStore, index int) {
+	owner = builder
+	if builder.isStealing || builder.hasFailed {
+		return owner, 0
+	}
+	ownCount := len(builder.numbers)
+	// The margin keeps stores of equal speed from trading partitions.
+	countToExceed := ownCount + ownCount/8 + min(ownCount, 4)
+	for _, candidate := range q.stores {
+		if len(candidate.numbers) <= countToExceed || candidate.thiefCount == maxThiefCount || ownCount > 0 && !builder.sharesGroupWith(candidate) {
+			continue
+		}
+		sharedIndex := slices.IndexFunc(candidate.numbers, func(number uint32) bool { return builder.groupIDs[q.plan.Partitions[number-1].GroupId] })
+		if sharedIndex >= 0 || ownCount == 0 {
+			owner, index = candidate, max(sharedIndex, 0)
+			countToExceed = len(candidate.numbers)
+		}
+	}
+	return owner, index
+}
+
+// abandonStore drops the remaining partitions of a store.
+func (q *buildQueue) abandonStore(store *buildStore) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	store.numbers, store.hasFailed = nil, true
+	q.abandonedIndexes = append(q.abandonedIndexes, uint32(slices.Index(q.stores, store)))
 }
 
 func (q *buildQueue) finish(task buildTask) {

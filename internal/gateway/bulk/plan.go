@@ -64,16 +64,22 @@ func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) *bulkpb.
 	rangemap.SortEdits(edits)
 	plan.Ranges = rangemap.AppendEdits(nil, edits)
 
-	loads, storeIndexes := storeLoads{}, map[uint32]uint32{}
+	loads := storeLoads{}
 	for i, partition := range plan.Partitions {
 		store := loads.assign(listCandidateStores(view.Topology, partition.GroupId), weights[i])
-		if _, found := storeIndexes[store.Id]; !found {
-			storeIndexes[store.Id] = uint32(len(plan.StoreAddresses))
-			plan.StoreAddresses = append(plan.StoreAddresses, store.Address)
-		}
-		partition.StoreIndex = storeIndexes[store.Id]
+		partition.StoreIndex = addStoreAddress(plan, store.Address)
 	}
 	return plan
+}
+
+// addStoreAddress returns the index of address in plan.
+func addStoreAddress(plan *bulkpb.Plan, address string) uint32 {
+	index := slices.Index(plan.StoreAddresses, address)
+	if index < 0 {
+		index = len(plan.StoreAddresses)
+		plan.StoreAddresses = append(plan.StoreAddresses, address)
+	}
+	return uint32(index)
 }
 
 // storeLoads maps a store ID to the weight of the work that it has been assigned.

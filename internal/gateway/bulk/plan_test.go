@@ -142,3 +142,16 @@ func TestFastStoresBuildPartitionsOfSlowStore(t *testing.T) {
 		require.Less(t, time.Since(startTime), 125*time.Second, "the slow store alone needs 300 simulated seconds")
 	})
 }
+
+func TestStoreStealsEarlyOnlyForItsOwnGroups(t *testing.T) {
+	plan := &job.Plan{StoreAddresses: []string{"fast", "same group", "other group"}}
+	for storeIndex, partitionCount := range []int{40, 60, 80} {
+		partition := &bulkpb.Partition{GroupId: uint32(storeIndex / 2), StoreIndex: uint32(storeIndex)}
+		plan.Partitions = append(plan.Partitions, slices.Repeat([]*bulkpb.Partition{partition}, partitionCount)...)
+	}
+	queue := newBuildQueue(plan, func(uint32) bool { return true })
+	for _, expectedOwner := range []string{"same group", "fast"} {
+		task, _ := queue.take(queue.stores[0])
+		require.Equal(t, expectedOwner, task.owner.address)
+	}
+}

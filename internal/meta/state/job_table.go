@@ -25,6 +25,10 @@ func newJobRecord(job *metapb.Job) *jobRecord {
 	return &jobRecord{Job: job, items: map[metapb.JobItemKind]map[uint64]*metapb.JobItem{}}
 }
 
+func (j *jobRecord) hasExpectedState(request *metapb.UpdateJobRequest) bool {
+	return request.ExpectedState == metapb.JobState_JOB_STATE_UNSPECIFIED || request.ExpectedState == j.State && request.ExpectedRound == j.Round
+}
+
 // insertItem reports whether item is new.
 func (j *jobRecord) insertItem(item *metapb.JobItem) bool {
 	if j.items[item.Kind] == nil {

@@ -51,7 +51,7 @@ func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, err
 
 func (s *state) updateJob(request *metapb.UpdateJobRequest) (*metapb.JobReply, error) {
 	job := s.jobs.findByID(request.JobId)
-	if job == nil || !job.IsOpen() || request.ExpectedState != metapb.JobState_JOB_STATE_UNSPECIFIED && request.ExpectedState != job.State ||
+	if job == nil || !job.IsOpen() || !job.hasExpectedState(request) ||
 		slices.ContainsFunc(request.Positions, func(position *metapb.Position) bool { return !s.isCurrentEpoch(position) }) {
 		return s.newJobReply(job), nil
 	}
@@ -76,6 +76,10 @@ func (s *state) updateJob(request *metapb.UpdateJobRequest) (*metapb.JobReply, e
 	job.Revision++
 	job.ClaimCount += request.AddedClaimCount
 	job.StepCount = max(job.StepCount, request.StepCount)
+	if request.StartsRound {
+		job.Round++
+		job.State, job.ClaimCount = metapb.JobState_JOB_STATE_LOADING, 0
+	}
 	job.State = max(job.State, request.State)
 	if !job.IsOpen() {
 		s.endJob(job, request.Failure)

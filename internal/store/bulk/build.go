@@ -2,8 +2,11 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"math"
 
 	"github.com/jackc/pgerrcode"
 
@@ -17,19 +20,20 @@ var errDuplicateKey = errors.New("duplicate key")
 
 // seal is a decoded bulkpb.Seal.
 type seal struct {
+	round            uint32
 	isFinishedUpload map[uint64]bool
 	entryCounts      []uint64
 }
 
 func (j *jobRuns) getSeal(ctx context.Context, record job.Record) (*seal, error) {
-	if cached := j.seal.Load(); cached != nil {
+	if cached := j.seal.Load(); cached != nil && cached.round == record.Round {
 		return cached, nil
 	}
 	stored := &bulkpb.Seal{}
-	if err := record.ReadItem(ctx, job.ItemSeal, 0, stored); err != nil {
+	if err := record.ReadItem(ctx, job.ItemSeal, uint64(record.Round), stored); err != nil {
 		return nil, err
 	}
-	result := &seal{isFinishedUpload: map[uint64]bool{}, entryCounts: stored.EntryCounts}
+	result := &seal{round: record.Round, isFinishedUpload: map[uint64]bool{}, entryCounts: stored.EntryCounts}
 	for _, part := range stored.Parts {
 		result.isFinishedUpload[part.UploadId] = true
 	}
@@ -52,9 +56,6 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	built.buildMutex.Lock()
 	defer built.buildMutex.Unlock()
 	build := &partitionBuild{Service: s, request: request, reply: &bulkpb.BuildReply{}, visitFrames: built.runs.visitFrames}
-	if request.RunStoreAddress != "" {
-		build.visitFrames = func(visit func(frame) error) error { return s.visitRemoteFrames(ctx, request, visit) }
-	}
 	step := s.newStep(request.JobId, uint64(request.PartitionNumber), request.GroupId)
 	_, isFinished, err := step.getStatus(ctx)
 	if err != nil {
@@ -63,9 +64,19 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	if isFinished {
 		return build.reply, built.runs.remove()
 	}
-	build.seal, err = runs.getSeal(ctx, step.record)
+	build.seal, err = runs.getSeal(ctx, job.Record{Meta: s.Meta, ID: request.JobId, Round: request.Round})
 	if err != nil {
 		return nil, err
+	}
+	if request.RunStoreAddress != "" {
+		copied, err := s.copyRemoteRuns(ctx, request, runs.directory)
+		if err != nil {
+			return nil, err
+		}
+		defer copied.Close()
+		build.visitFrames = func(visit func(frame) error) error {
+			return readFrames(io.NewSectionReader(copied, 0, math.MaxInt64), visit)
+		}
 	}
 	output := s.newExtentWriter(ctx)
 	defer output.close()
@@ -77,6 +88,13 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	})
 	if errors.Is(err, errDuplicateKey) {
 		return build.reply, build.findOrigins()
+	}
+	if job.IsLossOfRuns(err) {
+		// A later round must not append to a damaged file.
+		return nil, cmp.Or(built.runs.remove(), err)
+	}
+	if err == nil {
+		err = output.finish()
 	}
 	if err != nil {
 		return nil, s.convertDiskError(err)
@@ -91,16 +109,12 @@ func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentW
 	if err := b.readBlocks(func(stored frame) (int, error) { return sorter.AddBlock(stored.block) }); err != nil {
 		return err
 	}
-	err := sorter.Finish(func(entry *sortedrun.Entry) error {
+	return sorter.Finish(func(entry *sortedrun.Entry) error {
 		if entry.IsDuplicate {
 			return b.recordDuplicate(entry)
 		}
 		return output.add(entry.Key, entry.Value)
 	})
-	if err != nil {
-		return err
-	}
-	return output.finish()
 }
 
 // readBlocks visits the blocks of the finished uploads, and then fails if any entry is missing.

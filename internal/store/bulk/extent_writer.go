@@ -17,6 +17,7 @@ const (
 	minFileBytes = 1 << 20
 	maxFileBytes = 8 << 20
 
+	maxUnsyncedFileCount   = 8
 	sizeCheckIntervalBytes = 64 << 10
 )
 
@@ -35,8 +36,14 @@ type extentWriter struct {
 	uncheckedBytes int
 	// openExtents belong to file, and have no checksum yet.
 	extents, openExtents []*storepb.Extent
+	unsynced             []unsyncedFile
 	committed            []*files.File
 	sizeBytes            int64
+}
+
+type unsyncedFile struct {
+	*files.Writer
+	checksum segment.Checksum
 }
 
 // newExtentWriter returns a writer whose files exist until it is closed.
@@ -152,17 +159,29 @@ func (w *extentWriter) endFile() error {
 	if err != nil {
 		return err
 	}
-	if err := w.commitFile(w.file, summary.Checksum); err != nil {
-		return err
-	}
+	w.unsynced = append(w.unsynced, unsyncedFile{w.file, summary.Checksum})
 	w.file = nil
 	for _, extent := range w.openExtents {
 		extent.Checksum = summary.Checksum[:]
 	}
-	return nil
+	if len(w.unsynced) < maxUnsyncedFileCount {
+		return nil
+	}
+	return w.syncFiles()
 }
 
-// finish completes extents.
+func (w *extentWriter) syncFiles() (err error) {
+	for _, file := range w.unsynced {
+		if err == nil {
+			err = w.commitFile(file.Writer, file.checksum)
+		}
+		file.Abort()
+	}
+	w.unsynced = nil
+	return err
+}
+
+// finish completes extents. It mostly waits for the disk, so it needs no worker.
 func (w *extentWriter) finish() error {
 	for len(w.spans) > 0 {
 		if err := w.endSpan(); err != nil {
@@ -170,12 +189,15 @@ func (w *extentWriter) finish() error {
 		}
 	}
 	slices.SortFunc(w.extents, func(a, b *storepb.Extent) int { return bytes.Compare(a.Start, b.Start) })
-	return nil
+	return w.syncFiles()
 }
 
 func (w *extentWriter) close() {
 	if w.file != nil {
 		w.file.Abort()
+	}
+	for _, file := range w.unsynced {
+		file.Abort()
 	}
 	for _, file := range w.committed {
 		file.Release()

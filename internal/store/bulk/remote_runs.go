@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -35,29 +37,37 @@ func (s *Service) serveRuns(_ context.Context, stream *transport.Stream) error {
 	return err
 }
 
-func (s *Service) visitRemoteFrames(ctx context.Context, build *bulkpb.BuildRequest, visit func(frame) error) error {
+// copyRemoteRuns returns an unlinked file in directory with the runs of another store, so that no worker waits for that store.
+func (s *Service) copyRemoteRuns(ctx context.Context, build *bulkpb.BuildRequest, directory string) (*os.File, error) {
+	if err := cmp.Or(s.CheckSpace(job.PartitionBytes), os.MkdirAll(directory, 0o700)); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(directory, "copy-*.tmp")
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(os.Remove(file.Name()), s.receiveRuns(ctx, build, file)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (s *Service) receiveRuns(ctx context.Context, build *bulkpb.BuildRequest, output io.Writer) error {
 	stream, err := s.Node.OpenStream(ctx, build.RunStoreAddress, bulkpb.MethodReadRuns)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	request, err := proto.Marshal(&bulkpb.ReadRunsRequest{JobId: build.JobId, PartitionNumber: build.PartitionNumber})
-	if err := errors.Join(err, stream.Send(request)); err != nil {
-		return err
+	for err = errors.Join(err, stream.Send(request)); err == nil; s.Pause() {
+		var chunk []byte
+		chunk, err = stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			_, err = output.Write(chunk)
+		}
 	}
-	return readFrames(&streamReader{stream: stream}, visit)
-}
-
-type streamReader struct {
-	stream *transport.Stream
-	unread []byte
-}
-
-func (r *streamReader) Read(buffer []byte) (byteCount int, err error) {
-	if len(r.unread) == 0 {
-		r.unread, err = r.stream.Receive()
-	}
-	byteCount = copy(buffer, r.unread)
-	r.unread = r.unread[byteCount:]
-	return byteCount, err
+	return err
 }

@@ -52,6 +52,8 @@ type Store struct {
 	SortMemoryBytes int
 	// Pause lets queries run if background work has used its share of the CPU.
 	Pause func()
+	// IsServing reports whether queries read at a sustained rate.
+	IsServing func() bool
 	// CheckSpace fails with syscall.ENOSPC unless byteCount more bytes leave the disk's reserve intact.
 	CheckSpace func(byteCount int64) error
 }
@@ -84,7 +86,7 @@ type partition struct {
 
 // NewService returns a service whose handlers are registered.
 func NewService(store Store) *Service {
-	s := &Service{Store: store, workers: newWorkerPool(store.SortMemoryBytes, store.Pause), jobs: map[uint64]*jobRuns{}}
+	s := &Service{Store: store, workers: newWorkerPool(&store), jobs: map[uint64]*jobRuns{}}
 	transport.HandleProto(s.Node, bulkpb.MethodAppendRuns, s.appendRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodCountRuns, s.countRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodBuild, s.buildPartition)

@@ -15,16 +15,17 @@ const maxWorkerCount = 4
 // coming, because fresh memory costs a page fault for every 50 entries.
 type workerPool struct {
 	bufferBytes int
-	pause       func()
+	store       *Store
 	// idle has the buffer of each idle worker, or nil.
 	idle    chan *sortedrun.Buffer
 	wasUsed atomic.Bool
 }
 
 // newWorkerPool leaves half of the cores to queries.
-func newWorkerPool(memoryBytes int, pause func()) *workerPool {
+func newWorkerPool(store *Store) *workerPool {
+	memoryBytes := store.SortMemoryBytes
 	workerCount := max(min(machine.GetCoreCount()/2, memoryBytes/job.SortMemoryBytes, maxWorkerCount), 1)
-	p := &workerPool{bufferBytes: min(memoryBytes, job.SortMemoryBytes), pause: pause, idle: make(chan *sortedrun.Buffer, workerCount)}
+	p := &workerPool{bufferBytes: min(memoryBytes, job.SortMemoryBytes), store: store, idle: make(chan *sortedrun.Buffer, workerCount)}
 	for range workerCount {
 		p.idle <- nil
 	}
@@ -47,7 +48,10 @@ func (p *workerPool) run(ctx context.Context, task func(*sortedrun.Buffer) error
 		if err != nil {
 			return err
 		}
-		buffer.Pause = p.pause
+		buffer.Pause = p.store.Pause
+		if !p.store.IsServing() {
+			buffer.UseHugePages()
+		}
 	}
 	return task(buffer)
 }

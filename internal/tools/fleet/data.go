@@ -39,7 +39,7 @@ func (h *Host) NewImportJob() Job {
 // getImportCommand returns the words that execute ordex for an import. It yields to the host's stores, for which all shards wait.
 func (h *Host) getImportCommand() []string {
 	if len(h.listProcesses(cluster.RoleStore)) > 0 {
-		return []string{"nice", "-n", "5", h.Binary}
+		return []string{"nice", "-n", "10", h.Binary}
 	}
 	return []string{h.Binary}
 }

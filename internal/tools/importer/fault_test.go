@@ -2,6 +2,7 @@ package importer
 
 import (
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,19 +70,55 @@ func TestImportSurvivesLossOfRuns(t *testing.T) {
 	}
 }
 
-func TestImportRestartsWithoutLostStore(t *testing.T) {
+// All imports have sent their first part when a store stops for good.
+func TestImportFinishesWithoutLostStore(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1})
-	f := newFixture(t, c, notesDefinition)
-	f.options.ConnectionCount = 1
-	input, err := f.scanContents(formatRows(0, 100), formatRows(100, 200))
-	require.NoError(t, err)
-	interceptPart(input, 1, func() error {
+	const definition = notesDefinition + "; ALTER TABLE @ ADD extra "
+	tests := map[string]struct {
+		extraColumn    string
+		changesInput   bool
+		expectsRestart bool
+	}{
+		"repeatable":     {extraColumn: "int DEFAULT 1"},
+		"random_default": {extraColumn: "uuid; ALTER TABLE @ ALTER extra SET DEFAULT gen_random_uuid()", expectsRestart: true},
+		"changed_input":  {extraColumn: "int", changesInput: true, expectsRestart: true},
+	}
+	var started, finished sync.WaitGroup
+	started.Add(len(tests))
+	killStore := sync.OnceFunc(func() {
+		started.Wait()
 		c.Stores[0].Kill()
-		return nil
 	})
-	result, err := Run(t.Context(), f.options, input)
-	require.NoError(t, err)
-	require.Positive(t, result.RetryCount)
-	f.expectRows(200)
+	for name, test := range tests {
+		finished.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				reportStart := sync.OnceFunc(started.Done)
+				defer reportStart()
+				f := newFixture(t, c, definition+test.extraColumn)
+				f.options.ConnectionCount, f.options.Columns = 1, []string{"id", "note", "category"}
+				input, err := f.scanContents(formatRows(0, 100), formatRows(100, 200))
+				require.NoError(t, err)
+				input.GetShard = func(int) Input { return input }
+				finalPart := input.Parts[0]
+				if test.changesInput {
+					other, err := f.scanContents(formatRows(200, 300))
+					require.NoError(t, err)
+					input.Parts[0] = other.Parts[0]
+				}
+				interceptPart(input, 1, func() error {
+					reportStart()
+					killStore()
+					input.Parts[0] = finalPart
+					return nil
+				})
+				result, err := Run(t.Context(), f.options, input)
+				require.NoError(t, err)
+				require.Equal(t, test.expectsRestart, result.RetryCount > 0)
+				require.EqualValues(t, 200, result.RowCount)
+				f.expectRows(200)
+			})
+		})
+	}
+	finished.Wait()
 }

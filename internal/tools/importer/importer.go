@@ -52,8 +52,10 @@ type Options struct {
 	ConnectionCount int
 	// RetryTimeout is how long failing steps are retried, 5 minutes by default.
 	RetryTimeout time.Duration
-	// SendLock, unless nil, is held while parts are sent, so that several imports share ConnectionCount.
-	SendLock sync.Locker
+	// No part is sent until StartSending is closed, unless it is nil. OnSent, unless nil, is called whenever this
+	// client has run out of parts. With them, several imports take turns with ConnectionCount.
+	StartSending <-chan struct{}
+	OnSent       func()
 	// OnProgress may be called concurrently.
 	OnProgress func(phase string, finished, total int64)
 }
@@ -69,6 +71,12 @@ func (o Options) GetConnectionCount() int {
 func (o Options) reportProgress(phase string, finished, total int64) {
 	if o.OnProgress != nil && total > 0 {
 		o.OnProgress(phase, min(finished, total), total)
+	}
+}
+
+func (o Options) reportSent() {
+	if o.OnSent != nil {
+		o.OnSent()
 	}
 }
 
@@ -177,6 +185,11 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 	}
 	if current.progress != i.status.progress {
 		i.progressTime = time.Now()
+	}
+	if current.state == stateBuilding {
+		// Another round may follow.
+		i.claims = partQueue{claimsMore: true}
+		i.reportSent()
 	}
 	i.status = current
 	i.reportBuildProgress(current)

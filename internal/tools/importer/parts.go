@@ -59,9 +59,12 @@ func (i *importer) takePart(ctx context.Context, sender *session, queue *partQue
 }
 
 func (i *importer) sendParts(ctx context.Context, queue *partQueue) error {
-	if i.SendLock != nil {
-		i.SendLock.Lock()
-		defer i.SendLock.Unlock()
+	if i.StartSending != nil {
+		select {
+		case <-i.StartSending:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 	var totalBytes int64
 	for _, part := range queue.parts {
@@ -84,10 +87,12 @@ func (i *importer) sendParts(ctx context.Context, queue *partQueue) error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	groupErr := group.Wait()
+	if err := cmp.Or(groupErr, cmp.Or(transientErrors...)); err != nil {
 		return err
 	}
-	return cmp.Or(transientErrors...)
+	i.reportSent()
+	return nil
 }
 
 func (i *importer) drainQueue(ctx context.Context, sender *session, queue *partQueue, onRead func(byteCount int)) error {

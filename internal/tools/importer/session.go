@@ -20,6 +20,7 @@ import (
 const (
 	connectTimeout = 10 * time.Second
 	stateLoading   = "loading"
+	stateBuilding  = "building"
 	stateSucceeded = "succeeded"
 )
 

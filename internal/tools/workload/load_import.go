@@ -38,12 +38,16 @@ func (l *loader) importTables(ctx context.Context) error {
 	options := importer.Options{
 		DSNs: l.options.DSNs, CopyOptions: []copyformat.Option{{Name: "format", Value: "binary"}},
 		ShardIndex: l.options.Shard.Index, ShardCount: l.options.Shard.Count,
-		ConnectionCount: l.options.ConnectionCount, RetryTimeout: l.options.RetryTimeout, SendLock: new(sync.Mutex),
+		ConnectionCount: l.options.ConnectionCount, RetryTimeout: l.options.RetryTimeout,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, source := range sources {
+		tableOptions, sent := options, make(chan struct{})
+		tableOptions.OnSent = sync.OnceFunc(func() { close(sent) })
+		options.StartSending = sent
 		group.Go(func() error {
-			if err := l.importTable(ctx, options, source, addProgress); err != nil {
+			defer tableOptions.OnSent()
+			if err := l.importTable(ctx, tableOptions, source, addProgress); err != nil {
 				return fmt.Errorf("import %s: %w", source.name, err)
 			}
 			return nil

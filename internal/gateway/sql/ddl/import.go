@@ -126,6 +126,7 @@ func (m *Manager) OpenImport(ctx context.Context, jobID uint64) (*Import, error)
 		return nil, err
 	}
 	i.Status = reply.Job
+	i.job.Round = reply.Job.Round
 	if i.Status.Kind != metapb.JobKind_JOB_KIND_IMPORT {
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "job %d is not an import", jobID)
 	}
@@ -193,7 +194,8 @@ func (i *Import) ListNeededParts(ctx context.Context, shardIndex uint32) (partIn
 	return partIndexes, nil
 }
 
-// Claim returns 0, 1, 2 and so on, each to one caller. Clients that can send any part use it to divide them.
+// Claim returns each part that the job needs to one caller, as its index times the shard count plus its shard's index,
+// and then numbers beyond all parts. Clients that can send any part use it to divide them.
 func (i *Import) Claim(ctx context.Context) (uint64, error) {
 	reply, err := i.job.Update(ctx, &metapb.UpdateJobRequest{ExpectedState: job.StateLoading, AddedClaimCount: 1})
 	if err != nil {
@@ -202,5 +204,14 @@ func (i *Import) Claim(ctx context.Context) (uint64, error) {
 	if !reply.Applied {
 		return 0, job.NewStateError(reply.Job)
 	}
-	return reply.Job.ClaimCount - 1, nil
+	claimIndex := reply.Job.ClaimCount - 1
+	if i.job.Round == 0 {
+		return claimIndex, nil
+	}
+	plan, err := i.job.GetPlan(ctx)
+	if err != nil || claimIndex >= uint64(len(plan.RepeatedParts)) {
+		return MaxImportPartCount * MaxImportShardCount, err
+	}
+	number := plan.RepeatedParts[claimIndex].Number
+	return uint64(uint32(number))*uint64(i.definition.ShardCount) + number>>32, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -33,6 +34,8 @@ type ImportPart struct {
 	LineOffset int64
 	// IdentityPositions lists the identity columns whose values come from the input.
 	IdentityPositions []int
+	// IsRepeatable is set unless the gateway generates some values, which would differ in a second attempt.
+	IsRepeatable bool
 }
 
 // visitRows calls visit for every row of source.
@@ -104,34 +107,48 @@ func (i *Import) AddPart(ctx context.Context, input ImportPart, source RowSource
 		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "part %d is invalid: shard %d has %d parts", input.PartIndex, input.ShardIndex, shard.PartCount)
 	}
 	defer i.job.KeepAlive(ctx, importTimeout)()
-	part, err := i.sendEntries(ctx, input, source)
+	plan, err := i.job.GetPlan(ctx)
+	if err != nil {
+		return 0, err
+	}
+	number := getPartNumber(input.ShardIndex, input.PartIndex)
+	part, rowCount, err := i.sendEntries(ctx, plan, input, source)
+	if err == nil && slices.ContainsFunc(plan.RepeatedParts, func(first *bulkpb.RepeatedPart) bool { return first.Number == number && first.Digest != part.Digest }) {
+		err = sqlerror.Newf(pgerrcode.SerializationFailure, "a store has lost rows of %s, which gave other rows when it was sent again", input.FileName)
+	}
 	if err != nil {
 		return 0, i.job.FailUnlessTransient(ctx, err)
 	}
-	item := job.NewItem(job.ItemPart, getPartNumber(input.ShardIndex, input.PartIndex), part)
-	item.RowCount = part.EntryCount / uint64(len(i.Table.Indexes))
+	item := job.NewItem(job.ItemPart, number, part)
+	item.RowCount = uint64(rowCount)
 	_, err = i.job.Update(ctx, &metapb.UpdateJobRequest{ExpectedState: job.StateLoading, AddedItems: []*metapb.JobItem{item}})
-	return int64(item.RowCount), err
+	return rowCount, err
 }
 
-func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSource) (*bulkpb.Part, error) {
-	plan, err := i.job.GetPlan(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPart, source RowSource) (part *bulkpb.Part, rowCount int64, err error) {
 	buffer, err := i.manager.buffers.acquire(ctx, i.manager.pool, plan.GetBatchBytes())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer i.manager.buffers.release(buffer)
 	sender := job.NewSender(ctx, i.manager.client.Node, plan, buffer.Buffer)
 	defer sender.Close()
+	if input.IsRepeatable {
+		if err := sender.SetRepeatable(); err != nil {
+			return nil, 0, err
+		}
+	}
+	primary := i.Table.GetPrimaryIndex()
 	var entry encoding.Entry
 	maximums := make([]int64, len(input.IdentityPositions))
 	err = visitRows(source, func(row []types.Datum) error {
+		rowCount++
 		for _, index := range i.Table.Indexes {
 			if err := entry.Encode(index.Layout, index.Name, row); err != nil {
 				return source.AddContext(err)
+			}
+			if index == primary {
+				sender.AddToDigest(entry.Key, entry.Value)
 			}
 			// Other keys contain the primary key, whose own index reports their duplicates.
 			var line uint32
@@ -148,16 +165,16 @@ func (i *Import) sendEntries(ctx context.Context, input ImportPart, source RowSo
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	part, err := sender.Finish()
+	part, err = sender.Finish()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	part.FileName, part.LineOffset = input.FileName, input.LineOffset
 	part.IdentityMaximums = map[uint32]int64{}
 	for k, position := range input.IdentityPositions {
 		part.IdentityMaximums[uint32(position)] = maximums[k]
 	}
-	return part, nil
+	return part, rowCount, nil
 }

@@ -13,6 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
@@ -86,7 +87,7 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 	}
 	part := ddl.ImportPart{
 		ShardIndex: uint32(options.shardIndex), PartIndex: uint32(options.partIndex),
-		FileName: cmp.Or(options.fileName, "COPY "+job.Table.Name), LineOffset: options.lineOffset,
+		FileName: cmp.Or(options.fileName, "COPY "+job.Table.Name), LineOffset: options.lineOffset, IsRepeatable: !source.target.generatesValues(),
 	}
 	for _, position := range source.target.positions {
 		if job.Table.Columns[position].Identity != catalog.IdentityNone {
@@ -96,6 +97,14 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 	source.SetFilePosition(part.FileName, part.LineOffset)
 	p.rowCount, err = job.AddPart(ctx, part, source)
 	return err
+}
+
+// generatesValues reports whether a column that the input lacks has no constant value.
+func (t *copyTarget) generatesValues() bool {
+	return len(t.identityPositions) > 0 || slices.ContainsFunc(t.defaults, func(column columnDefault) bool {
+		_, isConstant := column.expression.(*expr.Constant)
+		return !isConstant
+	})
 }
 
 // importSource implements ddl.RowSource.
