@@ -10,6 +10,9 @@ import (
 // MaxAdvisoryLockCount bounds the advisory locks of a cluster. Log entries are applied with it, so it cannot change.
 const MaxAdvisoryLockCount = 100_000
 
+// TableLockPartCount marks the key of a table's lock, whose value is the table's ID.
+const TableLockPartCount = 3
+
 // Logged calls about advisory locks.
 const (
 	MethodAddAdvisoryOwner     transport.Method = 124 // AdvisoryOwner; AdvisoryVersion

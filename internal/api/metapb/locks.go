@@ -46,6 +46,9 @@ func (r *StatusReply) ListResolutions(records []*storepb.Transaction) (resolutio
 
 // GetTypeName returns pg_locks.locktype.
 func (s *LockStatus) GetTypeName() string {
+	if s.AdvisoryLock.GetPartCount() == TableLockPartCount {
+		return "relation"
+	}
 	if s.AdvisoryLock != nil {
 		return "advisory"
 	}

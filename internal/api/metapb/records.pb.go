@@ -421,7 +421,8 @@ type Table struct {
 	// Writers that used a version in [oldest_writable_version, version] may commit. 0 means version.
 	OldestWritableVersion uint64 `protobuf:"varint,6,opt,name=oldest_writable_version,json=oldestWritableVersion,proto3" json:"oldest_writable_version,omitempty"`
 	// is_object marks an entry without rows, such as a view or a role. Meta versions and names it like a table.
-	IsObject      bool `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
+	IsObject      bool        `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
+	WriteFence    *WriteFence `protobuf:"bytes,8,opt,name=write_fence,json=writeFence,proto3" json:"write_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +506,68 @@ func (x *Table) GetIsObject() bool {
 	return false
 }
 
+func (x *Table) GetWriteFence() *WriteFence {
+	if x != nil {
+		return x.WriteFence
+	}
+	return nil
+}
+
+// WriteFence tells the writers of a table to wait for its lock, which a schema change holds. Other transactions that began
+// before it, and so may not have waited, cannot commit a use of the table.
+type WriteFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// Meta sets timestamp.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFence) Reset() {
+	*x = WriteFence{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFence) ProtoMessage() {}
+
+func (x *WriteFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFence.ProtoReflect.Descriptor instead.
+func (*WriteFence) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriteFence) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *WriteFence) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // TableChange creates, replaces or drops a table. Meta creates ranges for index IDs that appear, and
 // deletes the data of index IDs that disappear once the GC watermark has passed. An ID is never reused.
 type TableChange struct {
@@ -516,13 +579,15 @@ type TableChange struct {
 	Table *Table `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// requires_no_writes refuses the change if a commit after the transaction's snapshot used the table.
 	RequiresNoWrites bool `protobuf:"varint,4,opt,name=requires_no_writes,json=requiresNoWrites,proto3" json:"requires_no_writes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// scan_timestamp, if it is later, replaces that snapshot.
+	ScanTimestamp uint64 `protobuf:"varint,5,opt,name=scan_timestamp,json=scanTimestamp,proto3" json:"scan_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +599,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +612,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableChange) GetTableId() uint32 {
@@ -578,6 +643,13 @@ func (x *TableChange) GetRequiresNoWrites() bool {
 	return false
 }
 
+func (x *TableChange) GetScanTimestamp() uint64 {
+	if x != nil {
+		return x.ScanTimestamp
+	}
+	return 0
+}
+
 // CatalogChange is an atomic compare-and-set of tables.
 type CatalogChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -589,14 +661,16 @@ type CatalogChange struct {
 	ExpectedCatalogVersion uint64   `protobuf:"varint,3,opt,name=expected_catalog_version,json=expectedCatalogVersion,proto3" json:"expected_catalog_version,omitempty"`
 	DroppedCounters        []string `protobuf:"bytes,4,rep,name=dropped_counters,json=droppedCounters,proto3" json:"dropped_counters,omitempty"`
 	// settings, if present, replace those of the previous version.
-	Settings      *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	// fences applies to the tables that exist and that tables does not change.
+	Fences        []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +682,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +695,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogChange) GetTables() []*TableChange {
@@ -659,6 +733,75 @@ func (x *CatalogChange) GetSettings() *DatabaseSettings {
 	return nil
 }
 
+func (x *CatalogChange) GetFences() []*FenceChange {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// FenceChange sets or removes a WriteFence, and keeps the table's version.
+type FenceChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// is_removal has no effect on the fence of another transaction.
+	IsRemoval     bool `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceChange) Reset() {
+	*x = FenceChange{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceChange) ProtoMessage() {}
+
+func (x *FenceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
+func (*FenceChange) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FenceChange) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *FenceChange) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *FenceChange) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
 // DatabaseSettings are the defaults of new sessions, by lower-case name.
 type DatabaseSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +813,7 @@ type DatabaseSettings struct {
 
 func (x *DatabaseSettings) Reset() {
 	*x = DatabaseSettings{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +825,7 @@ func (x *DatabaseSettings) String() string {
 func (*DatabaseSettings) ProtoMessage() {}
 
 func (x *DatabaseSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +838,7 @@ func (x *DatabaseSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatabaseSettings.ProtoReflect.Descriptor instead.
 func (*DatabaseSettings) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DatabaseSettings) GetVersion() uint64 {
@@ -724,7 +867,7 @@ type TransactionRef struct {
 
 func (x *TransactionRef) Reset() {
 	*x = TransactionRef{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +879,7 @@ func (x *TransactionRef) String() string {
 func (*TransactionRef) ProtoMessage() {}
 
 func (x *TransactionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +892,7 @@ func (x *TransactionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRef.ProtoReflect.Descriptor instead.
 func (*TransactionRef) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransactionRef) GetId() uint64 {
@@ -783,7 +926,7 @@ type TableVersion struct {
 
 func (x *TableVersion) Reset() {
 	*x = TableVersion{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +938,7 @@ func (x *TableVersion) String() string {
 func (*TableVersion) ProtoMessage() {}
 
 func (x *TableVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +951,7 @@ func (x *TableVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableVersion.ProtoReflect.Descriptor instead.
 func (*TableVersion) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableVersion) GetTableId() uint32 {
@@ -844,7 +987,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +999,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1012,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -932,7 +1075,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1087,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1100,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -991,7 +1134,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1146,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1159,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -1055,7 +1198,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xe7\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xa0\x02\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1065,19 +1208,33 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"definition\x12+\n" +
 	"\aindexes\x18\x05 \x03(\v2\x11.ordex.meta.IndexR\aindexes\x126\n" +
 	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\x12\x1b\n" +
-	"\tis_object\x18\a \x01(\bR\bisObject\"\xaa\x01\n" +
+	"\tis_object\x18\a \x01(\bR\bisObject\x127\n" +
+	"\vwrite_fence\x18\b \x01(\v2\x16.ordex.meta.WriteFenceR\n" +
+	"writeFence\"Q\n" +
+	"\n" +
+	"WriteFence\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd1\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
-	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\"\xfe\x01\n" +
+	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xaf\x02\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x128\n" +
 	"\x18expected_catalog_version\x18\x03 \x01(\x04R\x16expectedCatalogVersion\x12)\n" +
 	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\x128\n" +
-	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"\xa9\x01\n" +
+	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x12/\n" +
+	"\x06fences\x18\n" +
+	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\"n\n" +
+	"\vFenceChange\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\rR\atableId\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\xa9\x01\n" +
 	"\x10DatabaseSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
 	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x1a9\n" +
@@ -1141,7 +1298,7 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_api_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
@@ -1150,36 +1307,40 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*Store)(nil),             // 4: ordex.meta.Store
 	(*Index)(nil),             // 5: ordex.meta.Index
 	(*Table)(nil),             // 6: ordex.meta.Table
-	(*TableChange)(nil),       // 7: ordex.meta.TableChange
-	(*CatalogChange)(nil),     // 8: ordex.meta.CatalogChange
-	(*DatabaseSettings)(nil),  // 9: ordex.meta.DatabaseSettings
-	(*TransactionRef)(nil),    // 10: ordex.meta.TransactionRef
-	(*TableVersion)(nil),      // 11: ordex.meta.TableVersion
-	(*Commit)(nil),            // 12: ordex.meta.Commit
-	(*CommitResult)(nil),      // 13: ordex.meta.CommitResult
-	(*TransactionStatus)(nil), // 14: ordex.meta.TransactionStatus
-	nil,                       // 15: ordex.meta.DatabaseSettings.ValuesEntry
-	(*AdvisoryVersion)(nil),   // 16: ordex.meta.AdvisoryVersion
+	(*WriteFence)(nil),        // 7: ordex.meta.WriteFence
+	(*TableChange)(nil),       // 8: ordex.meta.TableChange
+	(*CatalogChange)(nil),     // 9: ordex.meta.CatalogChange
+	(*FenceChange)(nil),       // 10: ordex.meta.FenceChange
+	(*DatabaseSettings)(nil),  // 11: ordex.meta.DatabaseSettings
+	(*TransactionRef)(nil),    // 12: ordex.meta.TransactionRef
+	(*TableVersion)(nil),      // 13: ordex.meta.TableVersion
+	(*Commit)(nil),            // 14: ordex.meta.Commit
+	(*CommitResult)(nil),      // 15: ordex.meta.CommitResult
+	(*TransactionStatus)(nil), // 16: ordex.meta.TransactionStatus
+	nil,                       // 17: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),   // 18: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
 	5,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
-	6,  // 2: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
-	7,  // 3: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
-	9,  // 4: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
-	15, // 5: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
-	10, // 6: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	11, // 7: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	3,  // 8: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	8,  // 9: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	16, // 10: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
-	1,  // 11: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 12: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 2: ordex.meta.Table.write_fence:type_name -> ordex.meta.WriteFence
+	6,  // 3: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
+	8,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
+	11, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
+	10, // 6: ordex.meta.CatalogChange.fences:type_name -> ordex.meta.FenceChange
+	17, // 7: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	12, // 8: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	13, // 9: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	3,  // 10: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	9,  // 11: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	18, // 12: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	1,  // 13: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 14: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1194,7 +1355,7 @@ func file_internal_api_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 	change := &catalogChange{droppedCounters: request.DroppedCounters, settings: request.Settings}
 	for _, table := range request.Tables {
 		switch current := catalog.GetTable(table.TableId); {
-		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > snapshot:
+		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > max(snapshot, table.ScanTimestamp):
 			return nil, &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, current.GetName()}
 		case table.Table == nil:
 			change.droppedTableIDs = append(change.droppedTableIDs, table.TableId)
@@ -44,6 +44,7 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 			change.tables = append(change.tables, table.Table)
 		}
 	}
+	change.tables = append(change.tables, s.listFencedTables(request)...)
 	next := catalog.Change(0, change.tables, change.droppedTableIDs)
 	if name := findDuplicateName(next); name != "" {
 		return nil, &refusal{metapb.Outcome_OUTCOME_NAME_TAKEN, name}

@@ -79,7 +79,7 @@ func (s *state) checkCommit(commit *metapb.Commit) *refusal {
 	}
 	for _, used := range commit.Tables {
 		table := s.view.Catalog.GetTable(used.TableId)
-		if table == nil || used.Version > table.Version || used.Version < cmp.Or(table.OldestWritableVersion, table.Version) {
+		if table == nil || used.Version > table.Version || used.Version < cmp.Or(table.OldestWritableVersion, table.Version) || isFencedOut(table, commit.Transaction) {
 			return &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, table.GetName()}
 		}
 	}

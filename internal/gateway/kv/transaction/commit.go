@@ -163,15 +163,16 @@ func (t *Transaction) resolve(commitTimestamp uint64) {
 }
 
 // CheckNoWrites fails if a change with RequiresNoWrites of these tables could not commit as of the reader's snapshot.
-func (t *Transaction) CheckNoWrites(ctx context.Context, tableIDs []uint32) error {
+func (t *Transaction) CheckNoWrites(ctx context.Context, tableIDs []uint32, scanTimestamp uint64) error {
+	scanTimestamp = max(scanTimestamp, t.identity.Snapshot)
 	timestamp := t.reader.Snapshot().Timestamp
-	if len(tableIDs) == 0 || timestamp == t.identity.Snapshot {
+	if len(tableIDs) == 0 || timestamp == scanTimestamp {
 		return nil
 	}
 	callContext, cancel := context.WithTimeout(ctx, t.client.UnavailableTimeout)
 	defer cancel()
 	lastWrite, err := t.client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: tableIDs, Timestamp: timestamp})
-	if lastWrite > t.identity.Snapshot {
+	if lastWrite > scanTimestamp {
 		return errTableWritten
 	}
 	return route.ConvertMetaError(ctx, err)

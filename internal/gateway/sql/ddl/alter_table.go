@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -51,6 +52,9 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
 		err = s.alterIdentity(next, command)
 	case pg.AlterTableType_AT_DropConstraint:
+		if primary := table.GetPrimaryIndex(); primary.IsConstraint && primary.Name == command.Name {
+			return cmp.Or(s.dropPrimaryKey(table), s.dropDependents(before, command.Behavior))
+		}
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
 		if check := table.FindCheck(command.Name); check != nil && check.IsNotValid {
@@ -192,7 +196,7 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		}
 		return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
 	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
-		return sqlerror.NewUnsupported("adding a primary key to an existing table").WithHint("Declare it in CREATE TABLE.")
+		return s.addPrimaryKeyToRows(table, constraint)
 	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:
 		return s.addForeignKey(table.GetKey(), constraint)
 	case s.isAlone && !constraint.SkipValidation:
@@ -216,8 +220,6 @@ func (s *statement) dropConstraint(table *catalog.Table, name string, isOptional
 	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Name == name })
 	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
 	switch {
-	case index == table.GetPrimaryIndex():
-		return sqlerror.NewUnsupported("dropping a primary key")
 	case index != nil && index.IsConstraint:
 		removeIndex(table, index.ID)
 	case len(table.Checks)+len(table.ForeignKeys) == previousCount:

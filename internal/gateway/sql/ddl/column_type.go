@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
@@ -46,7 +45,10 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 	if err := s.checkTypeDependents(next, position, keepsRows); err != nil || keepsRows {
 		return err
 	}
-	return s.rewriteRows(table, next, position, conversion)
+	return s.rewriteRows(table, next, next.Clone(), func(row []types.Datum) (err error) {
+		row[position], err = conversion.Eval(s.evaluation, row)
+		return err
+	})
 }
 
 // isPlainConversion reports whether node is column, or a cast of it to its new type.
@@ -81,42 +83,4 @@ func (s *statement) checkTypeDependents(table *catalog.Table, position int, keep
 	}
 	_, err := mutation.Compile(table)
 	return err
-}
-
-// rewriteRows copies the rows of previous into new indexes of current, with the value of conversion at position.
-func (s *statement) rewriteRows(previous, current *catalog.Table, position int, conversion expr.Expr) error {
-	if mayHaveRows, err := s.dependOnRows(current); !mayHaveRows || err != nil {
-		return err
-	}
-	next := current.Clone()
-	if err := s.replaceIndexes(next); err != nil {
-		return err
-	}
-	s.replaceTable(current, next, false)
-	if err := s.StageIndexes(s.ctx); err != nil {
-		return err
-	}
-	compiled, err := compileValidConstraints(next)
-	if err != nil {
-		return err
-	}
-	writes := s.host.GetWrites()
-	writer := mutation.Writer{Sink: writes}
-	err = s.scanRows(s.host.GetReader(), previous, func(row []types.Datum) (err error) {
-		row[position], err = conversion.Eval(s.evaluation, row)
-		if err == nil {
-			err = compiled.CheckRow(s.evaluation, row)
-		}
-		for i := 0; i < len(next.Indexes) && err == nil; i++ {
-			err = writer.InsertEntry(next.Indexes[i], row)
-		}
-		if err != nil {
-			return err
-		}
-		return writes.FlushIfFull(s.ctx)
-	})
-	if err == nil {
-		err = writes.EndStatement(s.ctx)
-	}
-	return convertDuplicateError(next, err)
 }

@@ -120,10 +120,14 @@ func checkConstraintClauses(constraint *pg.Constraint) error {
 	return nil
 }
 
+func newMultiplePrimaryKeysError(table *catalog.Table) error {
+	return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
+}
+
 func (s *statement) addPrimaryKey(table *catalog.Table, constraints []tableConstraint, tableOptions []*pg.Node) error {
 	keys := slices.DeleteFunc(slices.Clone(constraints), func(c tableConstraint) bool { return c.Contype != pg.ConstrType_CONSTR_PRIMARY })
 	if len(keys) > 1 {
-		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
+		return newMultiplePrimaryKeysError(table)
 	}
 	if len(keys) == 0 {
 		return s.addHiddenKey(table, tableOptions)

@@ -160,6 +160,9 @@ func testOlderWriter(_ *testing.T, writer, builder *sqltest.Client) {
 	writer.Expect("SELECT id FROM late WHERE a = 1", "1")
 }
 
+// beginWithFixedSnapshot begins a transaction whose schema changes cannot lock a table.
+const beginWithFixedSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; "
+
 func testChangeRacesWithWriter(_ *testing.T, migrator, writer *sqltest.Client) {
 	migrator.MustRun("CREATE TABLE migrated (id serial PRIMARY KEY, a int)")
 	for _, change := range []string{
@@ -167,11 +170,11 @@ func testChangeRacesWithWriter(_ *testing.T, migrator, writer *sqltest.Client) {
 		"ALTER TABLE migrated ALTER a SET NOT NULL", "ALTER TABLE migrated ADD b int NOT NULL",
 	} {
 		migrator.MustRun("TRUNCATE migrated")
-		migrator.MustRun("BEGIN; " + change)
+		migrator.MustRun(beginWithFixedSnapshot + change)
 		writer.MustRun("INSERT INTO migrated (a) VALUES (0), (NULL)")
 		migrator.Expect("COMMIT", "ERROR 40001")
 	}
-	migrator.MustRun("BEGIN; CREATE INDEX ON migrated (a)")
+	migrator.MustRun(beginWithFixedSnapshot + "CREATE INDEX ON migrated (a)")
 	writer.MustRun("BEGIN; INSERT INTO migrated (a) VALUES (1)")
 	migrator.Expect("COMMIT", "COMMIT")
 	writer.Expect("COMMIT", "ERROR 40001")

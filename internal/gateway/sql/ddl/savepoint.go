@@ -13,6 +13,7 @@ type Savepoint struct {
 	schema              *catalog.Catalog
 	changes             map[uint32]*pendingChange
 	objectChanges       map[uint32]objectChange
+	scanTimestamps      map[uint32]uint64
 	droppedCounterCount int
 	settings            *metapb.DatabaseSettings
 }
@@ -24,7 +25,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	}
 	return &Savepoint{
 		schema: t.schema, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
-		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
+		droppedCounterCount: len(t.droppedCounters), settings: t.settings, scanTimestamps: maps.Clone(t.scanTimestamps),
 	}, nil
 }
 
@@ -32,6 +33,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.settings = savepoint.settings
+	t.scanTimestamps = maps.Clone(savepoint.scanTimestamps)
 	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]

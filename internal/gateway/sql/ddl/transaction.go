@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -36,6 +37,9 @@ type Host interface {
 	// GetPrincipal returns the current user, and GetLoginPrincipal the session user.
 	GetPrincipal() *catalog.Principal
 	GetLoginPrincipal() *catalog.Principal
+	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot. It does nothing if the
+	// isolation level fixes the snapshot.
+	LockTable(ctx context.Context, tableID uint32, setFence func() error) (isLocked bool, err error)
 	SendNotice(notice *sqlerror.Error)
 	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
 	HasPendingKeyChecks() bool
@@ -56,6 +60,10 @@ type Transaction struct {
 	// buildingIndexIDs lists the indexes that this transaction may have added to meta.
 	buildingIndexIDs []uint32
 	droppedCounters  []string
+	// scanTimestamps has, for each locked table, the first snapshot under the lock.
+	scanTimestamps map[uint32]uint64
+	// fenceRemovals undo the write fences that the transaction may have set.
+	fenceRemovals []*metapb.FenceChange
 	// settings is nil unless the transaction has changed those of the database.
 	settings *metapb.DatabaseSettings
 }
@@ -77,6 +85,7 @@ func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 	return &Transaction{
 		manager: m, host: host, schema: schema,
 		changes: map[uint32]*pendingChange{}, objectChanges: map[uint32]objectChange{}, unstagedSplitKeys: map[uint32][][]byte{},
+		scanTimestamps: map[uint32]uint64{},
 	}
 }
 
@@ -121,8 +130,11 @@ func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err er
 		return false, nil
 	}
 	// No other transaction sees the rows of a table that this one created or truncated.
-	if change.committed != nil && change.committed.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID {
+	if !change.requiresNoWrites && change.committed != nil && change.committed.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID {
 		change.requiresNoWrites = true
+		if err := s.lockTable(table.ID); err != nil {
+			return false, err
+		}
 	}
 	return true, s.StageIndexes(s.ctx)
 }
@@ -183,14 +195,14 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit() error {
 	change, err := t.buildChange()
-	if err == nil && (len(change.Tables) > 0 || change.Settings != nil) {
+	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
 	}
 	return err
 }
 
 func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
-	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings}
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings, Fences: t.fenceRemovals}
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
 		changes = append(changes, &pendingChange{committed: table})
@@ -205,6 +217,7 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		if err != nil {
 			return nil, err
 		}
+		tableChange.ScanTimestamp = t.scanTimestamps[tableChange.TableId]
 		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
 		change.Tables = append(change.Tables, tableChange)
 	}
@@ -221,7 +234,7 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown
 // outcome: it leaves public indexes alone, and otherwise makes that commit fail.
 func (t *Transaction) Rollback() {
-	if len(t.buildingIndexIDs) == 0 {
+	if len(t.buildingIndexIDs)+len(t.fenceRemovals) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
@@ -229,8 +242,8 @@ func (t *Transaction) Rollback() {
 	err := t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool {
 		return slices.Contains(t.buildingIndexIDs, index.ID)
 	})
-	if err != nil {
-		slog.Warn("cannot remove the indexes of a failed transaction until the GC watermark passes it", "error", err)
+	if err := errors.Join(err, t.manager.changeFences(ctx, t.fenceRemovals...)); err != nil {
+		slog.Warn("cannot remove the indexes and write fences of a failed transaction until the GC watermark passes it", "error", err)
 	}
 }
 

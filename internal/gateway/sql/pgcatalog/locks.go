@@ -22,6 +22,9 @@ func describeLock(lock *metapb.LockStatus) row {
 		"granted": types.NewBool(lock.WaitTime == 0), "waitstart": newTime(lock.WaitTime),
 	}
 	switch key := lock.AdvisoryLock.Decode(); {
+	case key.PartCount == metapb.TableLockPartCount:
+		result["database"], result["mode"] = newInt(1), types.NewText(key.GetModeName())
+		result["relation"] = newOID(uint32(key.Value))
 	case lock.AdvisoryLock != nil:
 		result["database"], result["mode"] = newInt(1), types.NewText(key.GetModeName())
 		result["classid"], result["objid"], result["objsubid"] = newInt(uint32(key.Value>>32)), newInt(uint32(key.Value)), newInt(key.PartCount)

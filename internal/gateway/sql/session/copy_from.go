@@ -123,7 +123,9 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	}
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
-	p.transaction.UseTable(table)
+	if err := p.transaction.UseTable(p.getContext(), table); err != nil {
+		return err
+	}
 	if err := cmp.Or(p.transaction.UseSnapshot(p.getContext()), p.held.memory.GrowTo(p.getContext(), p.engine.pool, copyInputBytes)); err != nil {
 		return err
 	}

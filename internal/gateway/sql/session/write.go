@@ -29,10 +29,12 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	}
 	p.transaction.BeginWrites(options)
 	for _, lock := range plan.Locks {
-		p.transaction.UseTable(lock.Table)
+		if err := p.transaction.UseTable(p.getContext(), lock.Table); err != nil {
+			return err
+		}
 	}
 	if plan.Mutation != nil {
-		p.transaction.UseTable(plan.Mutation.Table)
+		return p.transaction.UseTable(p.getContext(), plan.Mutation.Table)
 	}
 	return nil
 }

@@ -37,7 +37,6 @@ func TestContention(t *testing.T) {
 		"checkouts share a stock row":       testStockRow,
 		"autocommit updates of a row queue": testHotRow,
 		"locks in key order never deadlock": testOrderedLocks,
-		"an outdated index is not read":     testOutdatedIndex,
 		"each job is claimed once":          testJobQueue,
 		"advisory locks end with a session": testTerminatedHolder,
 	} {
@@ -90,13 +89,6 @@ func testJobQueue(t *testing.T, dsns []string, client *sqltest.Client) {
 		})
 		client.Expect("SELECT sum(claim_count), max(claim_count) FROM jobs", "320|1")
 	}
-}
-
-func testOutdatedIndex(t *testing.T, dsns []string, client *sqltest.Client) {
-	client.MustRun("CREATE TABLE parcels (id int PRIMARY KEY, weight int)")
-	client.MustRun("BEGIN; CREATE INDEX ON parcels (weight)")
-	sqltest.Connect(t, dsns[1]).MustRun("INSERT INTO parcels VALUES (1, 5)")
-	client.Expect("SELECT id FROM parcels WHERE weight = 5", "ERROR 40001")
 }
 
 func testTerminatedHolder(t *testing.T, dsns []string, client *sqltest.Client) {

@@ -22,3 +22,15 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	holder.MustRun("SELECT pg_advisory_unlock_all()")
 	holder.MustRun("CREATE INDEX ON numbers (value)")
 }
+
+func TestOutdatedIndexIsNotReadAfterTheTableLockIsLost(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator := sqltest.Connect(t, c.DSNs[0])
+	migrator.MustRun("CREATE TABLE parcels (id int PRIMARY KEY, weight int)")
+	migrator.MustRun("BEGIN; CREATE INDEX ON parcels (weight)")
+	c.Gateways[0].Pause()
+	sqltest.Connect(t, c.DSNs[1]).MustRun("INSERT INTO parcels VALUES (1, 5)")
+	c.Gateways[0].Resume()
+	migrator.Expect("SELECT id FROM parcels WHERE weight = 5", "ERROR 40001")
+}

@@ -69,7 +69,7 @@ func (t *Transaction) UseSnapshot(ctx context.Context) error {
 	if t.schemaChanges == nil {
 		return nil
 	}
-	if err := t.GetWrites().CheckNoWrites(ctx, t.schemaChanges.ListScannedTableIDs()); err != nil {
+	if err := t.GetWrites().CheckNoWrites(ctx, t.schemaChanges.ListScannedTableIDs(), t.schemaChanges.GetScanTimestamp()); err != nil {
 		return err
 	}
 	return t.schemaChanges.StageIndexes(ctx)

@@ -53,6 +53,8 @@ type Portals interface {
 // Transaction is the state of a session's current transaction, implicit or not. One value serves all
 // transactions of the session in turn.
 type Transaction struct {
+	// ProcessID identifies the session in lists of locks.
+	ProcessID  int32
 	services   *Services
 	settings   *settings.State
 	portals    Portals
@@ -88,6 +90,8 @@ type Transaction struct {
 	foreignKeys foreignkey.Queue
 	// A portal up to lastCommittedPortalNumber is a cursor WITH HOLD of an earlier transaction.
 	lastCommittedPortalNumber uint64
+	// awaitedFences has the timestamps of the write fences for whose locks the transaction has waited.
+	awaitedFences []uint64
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.
@@ -158,6 +162,6 @@ func (t *Transaction) end(isCommitted bool) {
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
-	t.foreignKeys = foreignkey.Queue{}
+	t.foreignKeys, t.awaitedFences = foreignkey.Queue{}, nil
 	t.setStatus(StatusIdle)
 }

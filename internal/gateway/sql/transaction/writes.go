@@ -33,13 +33,17 @@ func (t *Transaction) CheckWritable(command string) error {
 }
 
 // UseTable makes the commit depend on the version of a table that the transaction writes.
-func (t *Transaction) UseTable(table *catalog.Table) {
+func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table) error {
+	if err := t.waitForSchemaChange(ctx, table); err != nil {
+		return err
+	}
 	if !slices.Contains(t.writtenTables, table) {
 		t.writtenTables = append(t.writtenTables, table)
 	}
 	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
 		t.GetWrites().UseTable(table.ID, table.Version)
 	}
+	return nil
 }
 
 // AccountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts
