@@ -141,6 +141,14 @@ func getFieldSize(length int) int {
 
 // NextEntry splits the first entry off the data of a span. key is nil if data is empty or malformed.
 func NextEntry(data []byte) (key, value, rest []byte) {
+	// Most lengths take one byte.
+	if len(data) > 0 && data[0] < 0x80 {
+		keyEnd := 1 + int(data[0])
+		if keyEnd < len(data) && data[keyEnd] < 0x80 && keyEnd+int(data[keyEnd]) < len(data) {
+			valueEnd := keyEnd + 1 + int(data[keyEnd])
+			return data[1:keyEnd:keyEnd], data[keyEnd+1 : valueEnd : valueEnd], data[valueEnd:]
+		}
+	}
 	input := varint.NewReader(data)
 	key = input.ReadBytes()
 	value = input.ReadBytes()

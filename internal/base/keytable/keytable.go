@@ -7,6 +7,7 @@ package keytable
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 )
 
 const (
@@ -20,7 +21,10 @@ const (
 	maxRetainedSlotCount = 128
 )
 
-var seed = maphash.MakeSeed()
+var (
+	seed     = maphash.MakeSeed()
+	wordSeed = maphash.Comparable(seed, 0)
+)
 
 type slot struct {
 	// word is a key of at most inlineBytes, or the hash of a longer one above offsetBits of its offset in longKeys.
@@ -88,7 +92,11 @@ func (t *Table) findSlot(key []byte) (match *slot, word uint64) {
 }
 
 func (t *Table) getHomeIndex(word uint64) int {
-	return int(maphash.Comparable(seed, word)) & (len(t.slots) - 1)
+	// Two folded multiplications by 2^64 over the golden ratio take a third of the time of maphash.
+	const multiplier = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(word^wordSeed, multiplier)
+	high, low = bits.Mul64(high^low, multiplier)
+	return int(high^low) & (len(t.slots) - 1)
 }
 
 func (t *Table) grow() {

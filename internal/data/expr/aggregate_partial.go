@@ -1,9 +1,17 @@
 package expr
 
-import "ordex.invalid/ordex.git/internal/data/types"
+import (
+	"math"
 
-// MaxPartialBytes bounds the aggregate of values that satisfy Aggregate.FitsPartial.
-const MaxPartialBytes = 64
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+const (
+	// MaxPartialValueCount is the most values in one partial result.
+	MaxPartialValueCount = 1 << 17
+	// maxPartialBytes bounds a partial result that is not a scalar.
+	maxPartialBytes = 64
+)
 
 // PartialAccumulator is the Accumulator of an aggregate that can be computed in parts.
 type PartialAccumulator interface {
@@ -12,13 +20,13 @@ type PartialAccumulator interface {
 }
 
 // GetPartialName returns the aggregate that computes a part of a, or "" if a has no exact parts: a
-// sum of floats depends on the order of its additions, and one of intervals can overflow midway.
+// sum of floats depends on the order of its additions.
 func (a *Aggregate) GetPartialName() string {
 	switch a.Name {
 	case "array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg":
 		return ""
 	case "sum", "avg":
-		if argument := a.arguments[0].Type().Base(); argument.IsInteger() || argument == types.Numeric {
+		if argument := a.arguments[0].Type().Base(); argument.IsInteger() || argument == types.Numeric || argument == types.Interval {
 			return "sum"
 		}
 		return ""
@@ -32,15 +40,32 @@ func (a *Aggregate) IgnoresDuplicates() bool {
 	return isExtremum
 }
 
-// FitsPartial reports whether value keeps the result of a within MaxPartialBytes.
+// GetMaxPartialBytes bounds the bytes of a partial result of values that satisfy FitsPartial. A scalar has none.
+func (a *Aggregate) GetMaxPartialBytes() int {
+	if a.result.IsScalar() || a.getStateKind() == stateIntegerSum {
+		return 0
+	}
+	return maxPartialBytes
+}
+
+// FitsPartial reports whether MaxPartialValueCount values like value neither overflow nor exceed GetMaxPartialBytes.
 func (a *Aggregate) FitsPartial(value types.Datum) bool {
 	switch {
-	case !value.IsBytes() || a.result.IsScalar():
-		return true
-	case a.Name == "sum":
+	case a.Name != "sum":
+		return a.result.IsScalar() || len(value.Bytes()) <= maxPartialBytes
+	case !value.IsBytes():
+		return isSummable(value.Int(), math.MaxInt64)
+	case a.result != types.Interval:
 		return value.Numeric().HasHeader() && value.Numeric().IsSmall()
+	case !a.result.CanRepresent(value):
+		return false
 	}
-	return len(value.Bytes()) <= MaxPartialBytes
+	interval := value.Interval()
+	return isSummable(interval.Microseconds, math.MaxInt64) && isSummable(int64(interval.Days), math.MaxInt32) && isSummable(int64(interval.Months), math.MaxInt32)
+}
+
+func isSummable(value, maxTotal int64) bool {
+	return value >= -maxTotal/MaxPartialValueCount && value <= maxTotal/MaxPartialValueCount
 }
 
 func (c *counter) Merge(count int64, _ types.Datum) error {
@@ -51,6 +76,10 @@ func (c *counter) Merge(count int64, _ types.Datum) error {
 func (e *extremum) Merge(_ int64, value types.Datum) error { return e.Add(value) }
 
 func (s *summation) Merge(count int64, value types.Datum) error {
+	if s.argument == types.Interval {
+		s.count += count - 1
+		return s.Add(value)
+	}
 	s.count += count
 	if value.IsBytes() {
 		s.decimalTotal.Add(value.Numeric())

@@ -87,8 +87,8 @@ type compiledAggregation struct {
 	onlyCountsRows bool
 	// maxPartialBytes bounds the length of the partial result of a group.
 	maxPartialBytes int
-	// accumulators holds one for each call of the first groups of a span. Spans reuse them.
-	accumulators []expr.Accumulator
+	// states has the groups of a span that have a partial result.
+	states expr.GroupStates
 }
 
 // maxPackedScalarBytes is a tag and 8 bytes.
@@ -119,10 +119,7 @@ func (p *parser) readAggregation() *compiledAggregation {
 			return nil
 		}
 		a.Calls = append(a.Calls, call)
-		a.maxPartialBytes += 2 * maxPackedScalarBytes
-		if !call.Type().IsScalar() {
-			a.maxPartialBytes += expr.MaxPartialBytes
-		}
+		a.maxPartialBytes += 2*maxPackedScalarBytes + call.GetMaxPartialBytes()
 	}
 	for range p.readCount() {
 		a.Order = append(a.Order, expr.OrderKey{Descending: p.readValue().Bool(), NullsFirst: p.readValue().Bool(), Value: p.readNode(0)})
@@ -130,6 +127,7 @@ func (p *parser) readAggregation() *compiledAggregation {
 	if len(a.Order) > 0 {
 		a.Count = p.readNode(0)
 	}
+	a.states = expr.NewGroupStates(a.Calls)
 	a.values = make([]types.Datum, len(a.Calls))
 	a.onlyCountsRows = len(a.Keys) == 0 && len(a.Calls) == 1 && a.Calls[0].Argument == nil
 	return a

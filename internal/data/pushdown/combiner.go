@@ -15,6 +15,9 @@ const (
 	maxAccumulatorCount = 16 << 10
 	// maxRetainedCount bounds the groups and accumulators that are kept for the next span.
 	maxRetainedCount = 256
+	maxRetainedBytes = 32 << 10
+	// A span stops combining if its first trialGroupCount groups have taken fewer further entries than half their number.
+	trialGroupCount = 2 << 10
 )
 
 // Combiner runs the Aggregation of a program on the entries of one span. Its groups are numbered in
@@ -25,31 +28,39 @@ type Combiner struct {
 	context     *expr.Context
 	top         topKeys
 	groups      []group
-	// keys numbers the keys of the groups, and key is that of the last entry.
+	// firstOpenGroup is the index of the first group that can take entries.
+	firstOpenGroup int
+	// keys numbers the keys of those groups, and key is that of the last entry.
 	keys   keytable.Table
 	key    []byte
 	hasKey bool
 	// counts has the number of values that each accumulator has taken.
 	counts  []int64
 	scratch []byte
+	// combinedCount is the number of entries that were added to groups. Once isStopped is set, no more are.
+	combinedCount int
+	isStopped     bool
 }
 
 type group struct {
 	// offset is the argument of AddGroup.
 	offset int
-	// firstAccumulator is negative until an entry is combined.
-	firstAccumulator int
+	// stateIndex is the number of the group in compiledAggregation.states. It is negative until an entry is combined.
+	stateIndex int
 }
 
 // Reset starts a span under the program that evaluator has loaded.
 func (c *Combiner) Reset(evaluator *Evaluator) {
 	if c.aggregation != nil {
+		c.aggregation.states.Reset(maxRetainedBytes)
 		if len(c.groups) > maxRetainedCount || len(c.counts) > maxRetainedCount {
-			c.aggregation.accumulators, *c = nil, Combiner{}
+			*c = Combiner{}
 		}
 		c.keys.Reset()
 		c.top = topKeys{}
 		c.groups, c.counts = c.groups[:0], c.counts[:0]
+		c.firstOpenGroup = 0
+		c.combinedCount, c.isStopped = 0, false
 		c.aggregation = nil
 	}
 	if evaluator.current != nil {
@@ -68,11 +79,14 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 		c.counts[0]++
 		return true, nil
 	}
+	c.hasKey = false
+	if c.isStopped {
+		return false, nil
+	}
 	c.scratch, c.key = c.scratch[:0], c.key[:0]
 	if err := a.decoder.Decode(key, value, a.row, &c.scratch); err != nil {
 		return false, err
 	}
-	c.hasKey = false
 	if len(a.Order) > 0 {
 		return c.isBeyondTop(), nil
 	}
@@ -88,23 +102,29 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 	if !isFound || !c.evaluateArguments() {
 		return false, nil
 	}
-	current := &c.groups[groupIndex]
-	if current.firstAccumulator < 0 && len(a.Calls) > 0 {
+	current := &c.groups[c.firstOpenGroup+groupIndex]
+	if current.stateIndex < 0 && len(a.Calls) > 0 {
 		if len(c.counts) >= maxAccumulatorCount || !reserve(a.maxPartialBytes) {
 			return false, nil
 		}
-		current.firstAccumulator = c.addAccumulators()
+		current.stateIndex = c.addStates()
 	}
 	for i, call := range a.Calls {
-		index := current.firstAccumulator + i
+		index := current.stateIndex*len(a.Calls) + i
 		if call.Argument == nil {
 			c.counts[index]++
 		} else if argument := a.values[i]; !argument.IsNull() {
 			c.counts[index]++
-			if err := a.accumulators[index].Add(argument); err != nil {
+			if err := a.states.Add(current.stateIndex, i, argument); err != nil {
 				return false, err
 			}
 		}
+	}
+	c.combinedCount++
+	if c.combinedCount%expr.MaxPartialValueCount == 0 {
+		// Later entries start new groups.
+		c.keys.Reset()
+		c.firstOpenGroup = len(c.groups)
 	}
 	return true, nil
 }
@@ -125,18 +145,12 @@ func (c *Combiner) evaluateArguments() bool {
 	return true
 }
 
-// addAccumulators starts the accumulators of a group, and returns the index of the first.
-func (c *Combiner) addAccumulators() int {
-	a, first := c.aggregation, len(c.counts)
-	for i, call := range a.Calls {
-		c.counts = append(c.counts, 0)
-		if first+i < len(a.accumulators) {
-			a.accumulators[first+i].Reset()
-		} else {
-			a.accumulators = append(a.accumulators, call.NewAccumulator())
-		}
-	}
-	return first
+// addStates starts the partial result of a group, and returns its stateIndex.
+func (c *Combiner) addStates() int {
+	a := c.aggregation
+	a.states.AddGroup()
+	c.counts = append(c.counts, make([]int64, len(a.Calls))...)
+	return len(c.counts)/len(a.Calls) - 1
 }
 
 // AddGroup makes the entry that Combine has just refused the first of a group, unless its key has one or there are too many.
@@ -145,7 +159,8 @@ func (c *Combiner) AddGroup(offset int) {
 		return
 	}
 	if _, isAdded := c.keys.Add(c.key); isAdded {
-		c.groups = append(c.groups, group{offset: offset, firstAccumulator: -1})
+		c.groups = append(c.groups, group{offset: offset, stateIndex: -1})
+		c.isStopped = len(c.groups) == trialGroupCount && c.combinedCount < trialGroupCount/2
 	}
 }
 
@@ -153,13 +168,13 @@ func (c *Combiner) AddGroup(offset int) {
 func (c *Combiner) VisitPartials(visit func(offset int, partial []byte)) error {
 	a := c.aggregation
 	for _, current := range c.groups {
-		if current.firstAccumulator < 0 {
+		if current.stateIndex < 0 {
 			continue
 		}
 		c.scratch = slices.Grow(c.scratch[:0], a.maxPartialBytes)
 		for i := range a.Calls {
-			index := current.firstAccumulator + i
-			result, err := a.accumulators[index].GetResult()
+			index := current.stateIndex*len(a.Calls) + i
+			result, err := a.states.GetPartialResult(current.stateIndex, i)
 			if err != nil {
 				return err
 			}

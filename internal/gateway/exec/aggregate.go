@@ -3,7 +3,6 @@ package exec
 import (
 	"encoding/binary"
 
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -19,13 +18,25 @@ type aggregator struct {
 	groups  keyTable
 	// firstRows holds the first row of each group.
 	firstRows rowBuffer
-	// accumulators holds one accumulator per call and group. Those beyond its length are reused.
-	accumulators []expr.Accumulator
-	// distinctValues holds the (accumulator, value) pairs that DISTINCT calls have seen.
+	states    expr.GroupStates
+	// distinctValues holds the (group and call, value) pairs that DISTINCT calls have seen.
 	distinctValues keyTable
 	distinctKey    []byte
 	// parts has an element for each call, for the current row.
-	parts []combinedValues
+	parts  []combinedValues
+	passes hashPasses
+}
+
+func (q *Query) buildAggregator(s *stage, step *plan.Aggregate) *aggregator {
+	var functions []*expr.Aggregate
+	for _, call := range step.Calls {
+		functions = append(functions, call.Function)
+	}
+	return &aggregator{
+		query: q, account: q.newAccount(s, memoryForRows), step: step, states: expr.NewGroupStates(functions),
+		key: rowKey{columns: step.Keys[step.PresortedCount:]}, firstRows: rowBuffer{slots: s.keptSlots},
+		passes: hashPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
+	}
 }
 
 // combinedValues is what the entries that a store combined with a row add to one call.
@@ -36,6 +47,7 @@ type combinedValues struct {
 }
 
 func (a *aggregator) open(output demand) demand {
+	a.passes.reset(&a.query.budget)
 	if a.step.PresortedCount == 0 {
 		return demand{}
 	}
@@ -44,27 +56,37 @@ func (a *aggregator) open(output demand) demand {
 
 func (a *aggregator) add() error {
 	q := a.query
-	groupIndex, byteCount := a.groups.add(a.key.encode(q.row))
-	if byteCount > 0 {
-		byteCount += a.firstRows.appendRow(q.row) + a.addAccumulators()
+	groupIndex, byteCount := 0, 0
+	if len(a.key.columns) > 0 {
+		if a.passes.division == dividedGroups && a.passes.excludes(a.key.encode(q.row)) {
+			return nil
+		}
+		groupIndex, byteCount = a.groups.addRow(&a.key, q.row)
 	}
-	var parts []combinedValues
+	byteCount -= a.states.GetSize()
+	if groupIndex == a.firstRows.rowCount {
+		byteCount += a.firstRows.appendRow(q.row)
+		a.states.AddGroup()
+	}
+	a.parts = a.parts[:0]
 	if p := a.step.Partial; p != nil && !q.row[p.Slot].IsNull() {
 		if err := a.readParts(q.row[p.Slot].Bytes()); err != nil {
 			return err
 		}
-		parts = a.parts
 	}
 	for i := range a.step.Calls {
-		var combined *combinedValues
-		if parts != nil {
-			combined = &parts[i]
-		}
-		addedBytes, err := a.accumulate(&a.step.Calls[i], groupIndex*len(a.step.Calls)+i, combined)
+		addedBytes, err := a.accumulate(groupIndex, i)
 		if err != nil {
 			return err
 		}
 		byteCount += addedBytes
+	}
+	byteCount += a.states.GetSize()
+	if byteCount == 0 {
+		return nil
+	}
+	if a.account.isNearBudget(byteCount) && a.passes.tryNarrow(a.account.usedBytes, a.firstRows.rowCount) {
+		return errPassAbandoned
 	}
 	return a.account.reserve(q.ctx, byteCount)
 }
@@ -74,7 +96,6 @@ func (a *aggregator) readParts(partial []byte) (err error) {
 	if a.step.Partial.HasRowCount {
 		rows, partial, err = pushdown.ReadPart(partial)
 	}
-	a.parts = a.parts[:0]
 	for range a.step.Calls {
 		a.parts = append(a.parts, combinedValues{repeatCount: rows.Count})
 	}
@@ -87,24 +108,12 @@ func (a *aggregator) readParts(partial []byte) (err error) {
 	return err
 }
 
-// addAccumulators appends the accumulators of a new group and returns their size.
-func (a *aggregator) addAccumulators() (byteCount int) {
-	for _, call := range a.step.Calls {
-		index := len(a.accumulators)
-		if index < cap(a.accumulators) && a.accumulators[:index+1][index] != nil {
-			a.accumulators = a.accumulators[:index+1]
-			a.accumulators[index].Reset()
-		} else {
-			a.accumulators = append(a.accumulators, call.Function.NewAccumulator())
-		}
-		byteCount += datumBytes + a.accumulators[index].GetSize()
+// accumulate adds the current row and its parts to one call of a group, and returns the bytes that a new distinct value took.
+func (a *aggregator) accumulate(groupIndex, callIndex int) (byteCount int, err error) {
+	q, call := a.query, &a.step.Calls[callIndex]
+	if !call.Distinct && a.passes.hasSeenRows() {
+		return 0, nil
 	}
-	return byteCount
-}
-
-// accumulate adds the current row, and combined unless it is nil, to an accumulator, and returns the change in memory.
-func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, combined *combinedValues) (byteCount int, err error) {
-	q := a.query
 	if call.Filter != nil {
 		if isTrue, err := q.evaluatePredicate(call.Filter); !isTrue {
 			return 0, err
@@ -112,39 +121,49 @@ func (a *aggregator) accumulate(call *plan.AggregateCall, accumulatorIndex int, 
 	}
 	var value types.Datum
 	if argument := call.Function.Argument; argument != nil {
-		if value, err = argument.Eval(q.context, q.row); err != nil {
+		value, err = argument.Eval(q.context, q.row)
+		if err != nil {
 			return 0, err
 		}
-		if call.Distinct {
-			a.distinctKey = binary.AppendUvarint(a.distinctKey[:0], uint64(accumulatorIndex))
-			a.distinctKey = encoding.KeyColumn{Type: argument.Type()}.Append(a.distinctKey, value)
-			_, byteCount = a.distinctValues.add(a.distinctKey)
-			if byteCount == 0 {
-				return 0, nil
-			}
-		}
 	}
-	accumulator := a.accumulators[accumulatorIndex]
-	byteCount -= accumulator.GetSize()
-	if err = accumulator.Add(value); err == nil && combined != nil && !call.Distinct {
-		err = combined.addTo(accumulator, value)
+	if call.Distinct {
+		return a.addDistinctValue(groupIndex, callIndex, value)
 	}
-	return byteCount + accumulator.GetSize(), err
+	err = a.states.Add(groupIndex, callIndex, value)
+	if err != nil || len(a.parts) == 0 {
+		return 0, err
+	}
+	combined := &a.parts[callIndex]
+	if combined.Count > 0 {
+		return 0, a.states.Merge(groupIndex, callIndex, combined.Count, combined.Value)
+	}
+	for i := int64(0); i < combined.repeatCount && err == nil; i++ {
+		err = a.states.Add(groupIndex, callIndex, value)
+	}
+	return 0, err
 }
 
-func (c *combinedValues) addTo(accumulator expr.Accumulator, value types.Datum) (err error) {
-	if c.Count > 0 {
-		return accumulator.(expr.PartialAccumulator).Merge(c.Count, c.Value)
+func (a *aggregator) addDistinctValue(groupIndex, callIndex int, value types.Datum) (byteCount int, err error) {
+	a.distinctKey = binary.AppendUvarint(a.distinctKey[:0], uint64(groupIndex*len(a.step.Calls)+callIndex))
+	a.distinctKey = appendEqualityKey(a.distinctKey, a.step.Calls[callIndex].Function.Argument.Type(), value)
+	if a.passes.division == dividedValues && a.passes.excludes(a.distinctKey) {
+		return 0, nil
 	}
-	for i := int64(0); i < c.repeatCount && err == nil; i++ {
-		err = accumulator.Add(value)
+	_, byteCount = a.distinctValues.add(a.distinctKey)
+	if byteCount == 0 {
+		return 0, nil
 	}
-	return err
+	a.passes.valueBytes += byteCount
+	return byteCount, a.states.Add(groupIndex, callIndex, value)
 }
 
 func (a *aggregator) finish(isGroupEnd bool) (int, error) {
 	if isGroupEnd && len(a.step.Keys) == 0 && a.firstRows.rowCount == 0 {
-		return 1, a.account.reserve(a.query.ctx, a.addAccumulators())
+		a.states.AddGroup()
+		return 1, a.account.reserve(a.query.ctx, a.states.GetSize())
+	}
+	if a.passes.hasValuesLeft() {
+		return 0, nil
 	}
 	return a.firstRows.rowCount, nil
 }
@@ -154,8 +173,8 @@ func (a *aggregator) emit(index int) (err error) {
 	if index < a.firstRows.rowCount {
 		a.firstRows.restoreRow(index, row)
 	}
-	for i, call := range a.step.Calls {
-		row[call.Slot], err = a.accumulators[index*len(a.step.Calls)+i].GetResult()
+	for i := range a.step.Calls {
+		row[a.step.Calls[i].Slot], err = a.states.GetResult(index, i)
 		if err != nil {
 			return err
 		}
@@ -163,15 +182,26 @@ func (a *aggregator) emit(index int) (err error) {
 	return nil
 }
 
+func (a *aggregator) startNextPass() bool {
+	valueBytes := a.passes.valueBytes
+	if !a.passes.advance() {
+		return false
+	}
+	if a.passes.division == dividedValues {
+		a.distinctValues.Reset()
+		a.account.release(valueBytes)
+	} else {
+		a.reset()
+	}
+	return true
+}
+
 func (a *aggregator) reset() {
 	a.groups.Reset()
 	a.distinctValues.Reset()
 	a.firstRows.close()
-	a.accumulators = a.accumulators[:0]
-	if a.account.usedBytes > a.account.shareBytes {
-		a.accumulators = nil
-	}
+	a.states.Reset(a.account.shareBytes)
 	a.account.releaseAll()
 }
 
-func (a *aggregator) close() { clear(a.parts) }
+func (a *aggregator) close() { clear(a.parts[:cap(a.parts)]) }

@@ -54,12 +54,9 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 			runs: runDetector{key: rowKey{columns: step.Keys[:step.PresortedCount]}}, key: rowKey{columns: step.Keys[step.PresortedCount:]},
 		}
 	case *plan.Sort:
-		return q.buildCollect(input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
+		return q.buildCollect(p, input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
 	case *plan.Aggregate:
-		return q.buildCollect(input, s, step.Keys[:step.PresortedCount], &aggregator{
-			query: q, account: q.newAccount(s, memoryForRows), step: step,
-			key: rowKey{columns: step.Keys[step.PresortedCount:]}, firstRows: rowBuffer{slots: s.keptSlots},
-		})
+		return q.buildCollect(p, input, s, step.Keys[:step.PresortedCount], q.buildAggregator(s, step))
 	}
 	return &expand{input: input, query: q, expansion: q.buildExpansion(s), inputRow: newHeldRow(s.liveSlots)}
 }
@@ -92,9 +89,9 @@ func (q *Query) buildExpansion(s *stage) expansion {
 	panic(fmt.Sprintf("no operator for the plan step %T", s.step))
 }
 
-func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, collector collector) operator {
+func (q *Query) buildCollect(p *pipeline, input operator, s *stage, presorted []plan.Column, collector collector) operator {
 	return &collect{
-		input: input, query: q, depth: s.depth, collector: collector,
+		input: input, query: q, depth: s.depth, collector: collector, inputOperators: slices.Clip(p.operators),
 		runs: runDetector{key: rowKey{columns: presorted}}, heldRow: newHeldRow(s.liveSlots),
 	}
 }
@@ -102,8 +99,8 @@ func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	result := &sorter{
 		query: q, account: q.newAccount(s, memoryForRows), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
-		keepsFirstRow: step.KeepsFirstRow,
-		rows:          rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
+		keepsFirstRow: step.KeepsFirstRow, passes: sortPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
+		rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {
 		result.keys = append(result.keys, sortKey{
@@ -127,7 +124,10 @@ func (q *Query) buildLookup(p *pipeline, input operator, s *stage) operator {
 func (q *Query) buildNested(p *pipeline, input operator, s *stage, depth int, outerSlots []int) operator {
 	begin := &groupBegin{input: input, query: q, depth: depth, outerRow: newHeldRow(outerSlots)}
 	p.operators = append(p.operators, begin)
-	return &groupEnd{input: q.appendOperators(p, begin, s.children), begin: begin, query: q, kind: s.step.(*plan.Nested).Kind, nestedSlots: s.outputSlots}
+	step := s.step.(*plan.Nested)
+	return &groupEnd{
+		input: q.appendOperators(p, begin, s.children), begin: begin, query: q, kind: step.Kind, nestedSlots: s.outputSlots, maxMatchCount: step.MaxMatchCount,
+	}
 }
 
 func (q *Query) buildNestedExpansion(s *stage, step *plan.Nested) expansion {

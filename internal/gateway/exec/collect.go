@@ -1,5 +1,7 @@
 package exec
 
+import "errors"
+
 // collector turns a run of input rows into output rows.
 type collector interface {
 	// open returns the demand for the input.
@@ -11,6 +13,8 @@ type collector interface {
 	finish(isGroupEnd bool) (int, error)
 	// emit puts an output row in the shared row.
 	emit(index int) error
+	// startNextPass follows the last output row. It reports whether the collector needs its whole input again.
+	startNextPass() bool
 	// reset discards the run.
 	reset()
 	close()
@@ -25,6 +29,8 @@ type collect struct {
 	collector collector
 	runs      runDetector
 	hasRows   bool
+	// inputOperators are all that come before the collect in its pipeline.
+	inputOperators []operator
 	// heldEvent ended the run that is being emitted, and is eventPending at other times.
 	heldEvent              event
 	heldRow                heldRow
@@ -51,6 +57,10 @@ func (c *collect) next(isRequired bool) (event, error) {
 		return eventRow, c.collector.emit(c.outputIndex - 1)
 	}
 	e := c.heldEvent
+	if e == eventQueryEnd && c.collector.startNextPass() {
+		c.restartInput()
+		return c.next(isRequired)
+	}
 	c.discardRun()
 	c.heldEvent = eventPending
 	c.heldRow.restore(row)
@@ -79,9 +89,23 @@ func (c *collect) takeInput(isRequired bool) error {
 		}
 		c.hasRows = true
 		if err := c.collector.add(); err != nil {
-			return err
+			if !errors.Is(err, errPassAbandoned) {
+				return err
+			}
+			c.discardRun()
+			c.restartInput()
 		}
 	}
+}
+
+func (c *collect) restartInput() {
+	for _, o := range c.inputOperators {
+		o.close()
+	}
+	c.query.budget.releaseUnusedCapacity()
+	c.heldEvent = eventPending
+	c.outputIndex, c.outputEnd = 0, 0
+	c.input.open(demand{})
 }
 
 func (c *collect) discardRun() {

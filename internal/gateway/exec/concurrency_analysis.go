@@ -16,7 +16,7 @@ func needsTasks(step plan.Step) bool {
 	case *plan.Alternatives:
 		return true
 	case *plan.Nested:
-		return (step.Memoize || hasUnpredictableStop(step)) && !hasVolatileExpression(step.Steps)
+		return (step.Memoize || step.MaxMatchCount == 0 && hasUnpredictableStop(step)) && !hasVolatileExpression(step.Steps)
 	}
 	return false
 }

@@ -27,6 +27,11 @@ type fetcher struct {
 	// hasProgram reports whether program is bound to this execution's parameters.
 	hasProgram bool
 	replyBytes int
+	// examinedKeyCount counts the keys of this execution.
+	examinedKeyCount int
+	// partKeyCount is the expected size of a position with isStridePart, and partReplyBytes its byte cap.
+	partKeyCount, partReplyBytes int
+	coalescing                   coalescing
 	// sharedBatch is collecting the pages of concurrent tasks, or is nil.
 	sharedBatch *batch
 	freePages   freeList[page]
@@ -39,6 +44,7 @@ type fetcher struct {
 
 func (f *fetcher) beginExecution() {
 	f.hasProgram = false
+	f.examinedKeyCount = 0
 	f.replyBytes = int(f.estimates.replyBytes.Load())
 }
 
@@ -53,6 +59,7 @@ func (f *fetcher) endExecution() {
 		p.positions, p.itemIndexes = resetSlice(p.positions), resetSlice(p.itemIndexes)
 	}
 	f.program = resetSlice(f.program)
+	f.coalescing = coalescing{}
 }
 
 func (f *fetcher) bindProgram() (err error) {
@@ -94,7 +101,9 @@ func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, 
 			capBytes = f.getPageBytes(len(p.positions)+1, replyBytes)
 		}
 		pageBytes := p.keyBytes + len(candidate.start) + len(candidate.end) + capBytes
-		isIncluded := f.account.hasCapacity(pageBytes) || isRequired && (len(p.positions) == 0 || f.step.Merge && f.account.tryGrow(pageBytes))
+		// Later chunks can hold more than the read-ahead, which shrinks with the flow. The head must not fall to one position per page.
+		isIncluded := f.account.hasCapacity(pageBytes) ||
+			isRequired && (len(p.positions) == 0 || (f.step.Merge || len(p.positions) < efficientChunkPositions) && f.account.tryGrow(pageBytes))
 		if !isIncluded {
 			break
 		}
@@ -105,7 +114,7 @@ func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, 
 		}
 	}
 	if len(p.positions) == 1 {
-		p.capBytes = f.getSinglePageBytes(p, sizer)
+		p.capBytes = f.getSinglePageBytes(p, sizer, isRequired)
 	}
 	if len(p.positions) == 0 || !isRequired && !f.account.hasCapacity(p.keyBytes+p.capBytes) {
 		f.freePages.put(p)
@@ -116,10 +125,12 @@ func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, 
 
 // getSinglePageBytes returns the byte cap of a page of one position: large for a span that keeps
 // going, and as small as the next entry when memory is short.
-func (f *fetcher) getSinglePageBytes(p *page, sizer *pageSizer) int {
+func (f *fetcher) getSinglePageBytes(p *page, sizer *pageSizer, isRequired bool) int {
 	only, capBytes := p.positions[0], p.capBytes
 	switch {
 	case only.end == nil:
+	case only.isStridePart:
+		capBytes = f.partReplyBytes
 	case f.query.isConcurrent:
 		capBytes = f.getContinuationBytes(only, sizer)
 	default:
@@ -127,6 +138,9 @@ func (f *fetcher) getSinglePageBytes(p *page, sizer *pageSizer) int {
 	}
 	minBytes := max(int(only.neededBytes), 64)
 	for capBytes > minBytes && !f.account.hasCapacity(p.keyBytes+capBytes) {
+		if isRequired && capBytes <= minSpanPageBytes && f.account.tryGrow(p.keyBytes+capBytes) {
+			break
+		}
 		capBytes /= 2
 	}
 	return max(capBytes, minBytes)
@@ -152,6 +166,9 @@ func (f *fetcher) poll(requested *position) (done bool, err error) {
 
 // settlePage applies the results of p, learns their mean size, and returns their total size.
 func (f *fetcher) settlePage(p *page) (dataBytes int, err error) {
+	if p.isCoalesced {
+		return f.settleCoalescedPage(p)
+	}
 	sampleBytes, sampleCount := 0, 0
 	for i, member := range p.positions {
 		result := p.batch.GetResult(int(p.itemIndexes[i]))
@@ -161,8 +178,7 @@ func (f *fetcher) settlePage(p *page) (dataBytes int, err error) {
 			continue
 		}
 		if f.step.MustExist && result.Status == kv.Complete && !result.Found {
-			return 0, sqlerror.Newf(pgerrcode.InternalError,
-				"an index entry refers to key %x, which is missing from table %q", member.start, f.step.TableName)
+			return 0, f.newMissingRowError(member)
 		}
 		if member.pageCount == 0 && (result.Status == kv.Complete || resultBytes+result.NeededBytes > 0) {
 			sampleBytes += max(resultBytes, result.NeededBytes)
@@ -176,6 +192,10 @@ func (f *fetcher) settlePage(p *page) (dataBytes int, err error) {
 	return dataBytes, nil
 }
 
+func (f *fetcher) newMissingRowError(point *position) error {
+	return sqlerror.Newf(pgerrcode.InternalError, "an index entry refers to key %x, which is missing from table %q", point.start, f.step.TableName)
+}
+
 // recordCompletion replaces the keys and bytes that were reserved for p by those that it took.
 func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	q, b := f.query, p.batch
@@ -185,9 +205,11 @@ func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	if stats.Requests > 0 {
 		q.roundTripCount = max(q.roundTripCount, p.roundTripNumber)
 	}
+	// A shared batch does not tell which of its pages examined the keys.
+	keyCount := max(stats.KeysRead, b.itemCount) * min(len(p.positions), b.itemCount) / b.itemCount
+	f.examinedKeyCount += keyCount
+	p.sizer.keyCount += keyCount
 	if p.meter != nil {
-		// A shared batch does not tell which of its pages examined the keys.
-		keyCount := max(stats.KeysRead, b.itemCount) * min(len(p.positions), b.itemCount) / b.itemCount
 		p.meter.seekCount += len(p.positions)
 		p.meter.charge(keyCount-p.chargedKeyCount, len(p.positions)-p.chargedKeyCount)
 	}

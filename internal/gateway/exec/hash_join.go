@@ -1,6 +1,9 @@
 package exec
 
-import "ordex.invalid/ordex.git/internal/gateway/plan"
+import (
+	"ordex.invalid/ordex.git/internal/base/keytable"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
 
 // hashTable keeps the rows of the build pipeline of a plan.HashJoin.
 type hashTable struct {
@@ -11,14 +14,11 @@ type hashTable struct {
 	isBuilt  bool
 	keys     keyTable
 	rows     rowBuffer
-	// chains holds the first and last row of each key, and nextRows links the rows of a key in order.
-	chains   []rowChain
-	nextRows []int32
+	// firstRows and lastRows have those of each key, and nextRows links the rows of a key in order.
+	firstRows, lastRows, nextRows []int32
 	// userCount is the number of open expansions.
-	userCount int
+	userCount, probeCount int
 }
-
-type rowChain struct{ first, last int32 }
 
 const endOfChain = -1
 
@@ -37,15 +37,44 @@ func (h *hashTable) addBuildRow() error {
 		return nil
 	}
 	rowIndex := int32(h.rows.rowCount)
-	index, keyBytes := h.keys.add(h.buildKey.encode(row))
+	index, keyBytes := h.keys.addRow(&h.buildKey, row)
 	if keyBytes > 0 {
-		h.chains = append(h.chains, rowChain{first: rowIndex, last: rowIndex})
+		h.firstRows, h.lastRows = append(h.firstRows, rowIndex), append(h.lastRows, rowIndex)
 	} else {
-		h.nextRows[h.chains[index].last], h.chains[index].last = rowIndex, rowIndex
+		h.nextRows[h.lastRows[index]], h.lastRows[index] = rowIndex, rowIndex
 	}
 	h.nextRows = append(h.nextRows, endOfChain)
 	const linkBytes = 12
 	return h.account.reserve(h.query.ctx, keyBytes+linkBytes+h.rows.appendRow(row))
+}
+
+// maxSharedRowCount is the number of distinct rows that stay in the processor's cache.
+const maxSharedRowCount = 1024
+
+// shareEqualRows points the keys that have one row to the first equal row. A report often joins a
+// large table for a column with few values, such as a product's category.
+func (h *hashTable) shareEqualRows() {
+	var values keytable.Table
+	var sharedRows []int32
+	var packed []byte
+	for index, rowIndex := range h.firstRows {
+		if h.nextRows[rowIndex] != endOfChain || len(sharedRows) == maxSharedRowCount {
+			continue
+		}
+		packed = packed[:0]
+		for _, value := range h.rows.getRow(int(rowIndex)) {
+			packed = value.AppendPacked(packed)
+		}
+		const maxSharedRowBytes = 64
+		if len(packed) > maxSharedRowBytes {
+			return
+		}
+		number, isAdded := values.Add(packed)
+		if isAdded {
+			sharedRows = append(sharedRows, rowIndex)
+		}
+		h.firstRows[index] = sharedRows[number]
+	}
 }
 
 // discardReadAhead drops the whole table of a branch that no longer runs.
@@ -60,7 +89,8 @@ func (h *hashTable) close() {
 	h.build.close()
 	h.keys.Reset()
 	h.rows.close()
-	h.chains, h.nextRows = resetSlice(h.chains), resetSlice(h.nextRows)
+	h.firstRows, h.lastRows = resetSlice(h.firstRows), resetSlice(h.lastRows)
+	h.nextRows, h.probeCount = resetSlice(h.nextRows), 0
 	h.isBuilt = false
 	h.account.releaseAll()
 }
@@ -96,8 +126,12 @@ func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
 	row := t.query.row
 	if !h.isProbed {
 		h.isProbed, h.matchRow = true, endOfChain
-		if index, found := t.keys.Find(h.probeKey.encode(row)); found {
-			h.matchRow = t.chains[index].first
+		t.probeCount++
+		if t.probeCount == t.rows.rowCount && t.probeCount > maxSharedRowCount {
+			t.shareEqualRows()
+		}
+		if index, found := t.keys.findRow(&h.probeKey, row); found {
+			h.matchRow = t.firstRows[index]
 		}
 	}
 	if h.matchRow == endOfChain {

@@ -19,6 +19,8 @@ type lookup struct {
 	// cursorRowIndex is the input row, in the first chunk, that the cursor's entries belong to.
 	cursorRowIndex int
 	scratch        []byte
+	// stride is that of the head's last reply, if the head can be divided by it.
+	stride keyStride
 	// prefetchTargets is emptied by the first rows of an execution, and refilled from allPrefetchTargets.
 	prefetchTargets, allPrefetchTargets []*lookup
 	prefetched                          prefetchedReads
@@ -102,14 +104,15 @@ func (l *lookup) finishHead(head *position) {
 
 // takeHeadReply moves the oldest reply of the head into the cursor.
 func (l *lookup) takeHeadReply(head *position) error {
-	mayReadAhead := head.hasMore && head.backlog == nil && l.sizer.mayReadAhead(head)
+	l.recordStride(head)
+	mayReadAhead := head.hasMore && head.backlog == nil && l.stride.keyCount == 0 && l.sizer.mayReadAhead(head)
 	l.cursorRowIndex = int(head.rowIndex)
 	l.cursor.take(l.fetcher, head)
 	if head.state == positionDone && head.backlog == nil {
 		l.finishHead(head)
 	}
 	if !mayReadAhead {
-		return nil
+		return l.continueParts()
 	}
 	_, err := l.startHeadPage(head, false)
 	return err
@@ -122,12 +125,11 @@ func (l *lookup) requestHead(head *position, isRequired bool) (bool, error) {
 	if l.sizer.isLazy && !isRequired {
 		return false, nil
 	}
-	if isSparseSpan(head) {
-		if isDivided, err := l.window.divideHead(head, l.sizer.isLazy); isDivided {
-			return true, err
-		}
+	l.sizer.endLazinessIfLong()
+	if isDivided, err := l.divideHead(head); isDivided {
+		return true, err
 	}
-	if isRequired && head.stallCount > 0 {
+	if isRequired && (head.stallCount > 0 || l.account.totalBytes > l.account.readAheadBytes) {
 		l.freeMemoryForHead()
 	}
 	isStarted, err := l.startHeadPage(head, isRequired)
@@ -145,6 +147,7 @@ func (l *lookup) freeMemoryForHead() {
 	if len(positions) <= minStarvedCount || positions[minStarvedCount].state != positionUnrequested {
 		return
 	}
+	l.query.budget.releaseUnusedCapacity()
 	for i := len(l.window.chunks) - 1; i > 0 && l.account.totalBytes > l.account.readAheadBytes*3/4; i-- {
 		l.window.discardChunkReplies(l.window.chunks[i])
 	}
@@ -152,7 +155,7 @@ func (l *lookup) freeMemoryForHead() {
 
 func (l *lookup) startHeadPage(head *position, isRequired bool) (bool, error) {
 	isStarted, err := l.request(l.window.getPositionsFromHead(), l.sizer.getPositionLimit(), &l.sizer, isRequired)
-	if isStarted && err == nil && (head.pageCount > 0 || head.stallCount > 0) {
+	if isStarted && err == nil && (head.pageCount > 0 || head.stallCount > 0) && !head.isStridePart {
 		err = cmp.Or(l.continueParts(), l.continueLaterPositions())
 	}
 	return isStarted, err

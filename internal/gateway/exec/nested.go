@@ -55,6 +55,7 @@ type groupEnd struct {
 	kind  plan.NestedKind
 	// nestedSlots lists the slots that the nested steps write.
 	nestedSlots      []int
+	maxMatchCount    int
 	hasMatch         bool
 	needsInputToSkip bool
 }
@@ -69,6 +70,7 @@ func (g *groupEnd) open(demand demand) {
 	switch g.kind {
 	case plan.Semi, plan.Anti, plan.First:
 		demand = demand.applyLimit(g.begin.depth, 1, 0)
+		demand.groupRows = max(demand.groupRows, g.maxMatchCount)
 	case plan.Single:
 		demand.groupRows = 0
 		demand = demand.applyLimit(g.begin.depth, 2, 0)

@@ -15,11 +15,14 @@ const (
 	minSharingPositions = 96
 	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
 	bulkThresholdBytes = 2 << 20
+	// bulkThresholdKeyCount is the same for the keys of one lookup.
+	bulkThresholdKeyCount = 32 << 10
 )
 
 // page is one request of a lookup for some positions, and the memory of their replies.
 type page struct {
 	batch     *batch
+	sizer     *pageSizer
 	positions []*position
 	// itemIndexes has the item of batch for each position. Positions with the same point can share one.
 	itemIndexes []int32
@@ -28,6 +31,10 @@ type page struct {
 	keyBytes, capBytes int
 	spanCount          int
 	isInFlight         bool
+	// isCoalesced reports that one span covers all positions, whose keys have keyLength bytes and numbers from firstKeyNumber on.
+	isCoalesced    bool
+	keyLength      int
+	firstKeyNumber uint64
 	// meter, unless it is nil, is charged with chargedKeyCount keys until the reply tells the real number.
 	meter           *keyMeter
 	chargedKeyCount int
@@ -104,13 +111,20 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 	b.options.MaxBytes += p.capBytes
 	p.batch, p.referenceCount = b, len(p.positions)
 	p.isInFlight = true
+	p.sizer = sizer
 	if q.meter != nil {
 		spanKeyLimit := max(maxKeyCount/len(p.positions), minSpanKeyLimit)
 		b.options.SpanKeyLimit = max(b.options.SpanKeyLimit, spanKeyLimit)
 		p.meter, p.chargedKeyCount = q.meter, len(p.positions)+p.spanCount*(spanKeyLimit-1)
 		p.meter.charge(p.chargedKeyCount, p.chargedKeyCount-len(p.positions))
 	}
-	f.addItems(p, sizer)
+	if len(p.positions) == 1 && !isShared {
+		f.limitLongSpan(p.positions[0], &b.options)
+	}
+	p.roundTripNumber = q.roundTripCount + 1
+	if isShared || !f.tryCoalesce(p, sizer) {
+		f.addItems(p, sizer)
+	}
 	if isShared && b.expectedKeyCount < maxChunkPositions {
 		return nil
 	}
@@ -129,7 +143,7 @@ func (f *fetcher) getBatch(itemCount int, isShared bool) *batch {
 	q, b := f.query, f.freeBatches.take()
 	*b = batch{
 		readBatch: q.storage.newBatch(itemCount), fetcher: f,
-		options: kv.ReadOptions{Reverse: f.step.Reverse, Program: f.program, Bulk: q.receivedBytes > bulkThresholdBytes},
+		options: kv.ReadOptions{Reverse: f.step.Reverse, Program: f.program, Bulk: q.receivedBytes > bulkThresholdBytes || f.examinedKeyCount > bulkThresholdKeyCount},
 	}
 	if isShared {
 		f.sharedBatch, q.hasSharedBatch = b, true
@@ -171,7 +185,6 @@ func (q *Query) startSharedBatches() {
 // most of its points once.
 func (f *fetcher) addItems(p *page, sizer *pageSizer) {
 	b := p.batch
-	p.roundTripNumber = f.query.roundTripCount + 1
 	for index, member := range p.positions {
 		member.state, member.page = positionRequested, p
 		if member.end != nil {

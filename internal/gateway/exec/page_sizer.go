@@ -16,6 +16,8 @@ const (
 	rowReadTime = 2 * time.Microsecond
 	// sharedRoundTripTime is the cost of a round trip to one of many concurrent tasks.
 	sharedRoundTripTime = 10 * time.Microsecond
+	// maxLazyKeyCount is the number of keys after which a lookup reads ahead even under a LIMIT.
+	maxLazyKeyCount = 48 << 10
 	// minConcurrentPageSize is the least first page of a concurrent task that filters its rows.
 	minConcurrentPageSize = 4
 	// The bounds of the share of executions that need a second page, and its value when no read had to wait.
@@ -58,6 +60,8 @@ type pageSizer struct {
 	isLazy bool
 	// isSingleGroup reports that the LIMIT may be met before the later positions.
 	isSingleGroup bool
+	// hasExactDemand reports that no entry of a span beyond the demand can be needed.
+	hasExactDemand bool
 	// isConcurrent reports that other tasks wait for the same round trips, so pages grow faster.
 	isConcurrent bool
 	// demandFactor is the estimate that the first limits were scaled by.
@@ -71,6 +75,8 @@ type pageSizer struct {
 	// requiredPageCount counts the pages that the head had to wait for.
 	requiredPageCount int
 	finishedSpanCount int
+	// keyCount is the number of keys that the pages have examined.
+	keyCount int
 	// isFirstPageFull reports that the size limit, and not the input, ended the first page.
 	isFirstPageFull bool
 	// wasShort reports that more was needed than the first page asked for. A range boundary, a byte
@@ -83,6 +89,7 @@ func (f *fetcher) newPageSizer(demand demand, layout *stageLayout) pageSizer {
 	s := pageSizer{
 		isLazy: demand.isLazy(), isSingleGroup: layout.depth == layout.rootDepth, isConcurrent: q.isConcurrent,
 		demandFactor: factor, firstRowLimit: scaleDemand(demand.groupRows, factor), maxRowLimit: q.options.MaxBatchRows,
+		hasExactDemand:   demand.exactRows > 0 && !hasStoreFilter(f.step),
 		spanByteLimit:    min(maxSpanPageBytes, f.account.readAheadBytes/3),
 		maxPositionLimit: cmp.Or(q.options.MaxBatchRows, maxChunkPositions),
 	}
@@ -171,4 +178,15 @@ func (s *pageSizer) recordRequiredPage(head *position, lastEntryCount, positionC
 		s.wasShort = s.wasShort || s.isFirstPageFull
 	}
 	s.requiredPageCount++
+}
+
+// endLazinessIfLong stops waiting for the LIMIT once so many keys have not met it that read-ahead wastes a small share.
+func (s *pageSizer) endLazinessIfLong() {
+	if !s.isLazy || s.isConcurrent || s.keyCount < maxLazyKeyCount {
+		return
+	}
+	s.isLazy = false
+	if s.isSingleGroup && !s.hasExactDemand {
+		s.firstRowLimit = 0
+	}
 }

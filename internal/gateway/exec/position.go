@@ -61,7 +61,9 @@ type position struct {
 	pageCount, stallCount uint8
 	state                 positionState
 	hasMore               bool
-	groupEnd              event
+	// isStridePart marks a part of a long span that is expected to take one request of its own.
+	isStridePart bool
+	groupEnd     event
 }
 
 // partialReply is a reply that was set aside, so that its span could continue before it is the head (I26).
@@ -75,7 +77,9 @@ type partialReply struct {
 
 // needsOwnPage reports whether the position is a long span, which needs a byte cap of its own, or keeps
 // being left out: only a page of one position is sure to make progress.
-func (p *position) needsOwnPage() bool { return p.pageCount > 0 || p.stallCount == maxStallCount }
+func (p *position) needsOwnPage() bool {
+	return p.pageCount > 0 || p.isStridePart || p.stallCount == maxStallCount
+}
 
 // getResumeBound returns the bound of span that moves as the span is read.
 func (f *fetcher) getResumeBound(span *position) *[]byte {

@@ -72,10 +72,12 @@ type Query struct {
 	keyCount, roundTripCount int
 	planChangeCount          int
 	longestWait              time.Duration
-	receivedBytes            int
-	workCount                uint
-	isEnded                  bool
-	err                      error
+	// spreadPartCount numbers the requests for parts of spans that take turns among the replicas.
+	spreadPartCount int
+	receivedBytes   int
+	workCount       uint
+	isEnded         bool
+	err             error
 	// profiles is nil unless Options.Analyze is set.
 	profiles map[*stage]*stageProfile
 }
@@ -101,6 +103,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	q.context = options.Context
 	q.receivedBytes, q.longestWait = 0, 0
 	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
+	q.spreadPartCount = 0
 	q.isEnded, q.err = false, nil
 	for _, f := range q.fetchers {
 		f.beginExecution()

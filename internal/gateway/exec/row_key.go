@@ -3,7 +3,6 @@ package exec
 import (
 	"bytes"
 
-	"ordex.invalid/ordex.git/internal/base/keytable"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -18,10 +17,19 @@ type rowKey struct {
 // encode returns the key of row, which is valid until the next call.
 func (k *rowKey) encode(row []types.Datum) []byte {
 	k.buffer = k.buffer[:0]
-	for _, column := range k.columns {
-		k.buffer = encoding.KeyColumn{Type: column.Type}.Append(k.buffer, row[column.Slot])
+	for i := range k.columns {
+		column := &k.columns[i]
+		k.buffer = appendEqualityKey(k.buffer, column.Type, row[column.Slot])
 	}
 	return k.buffer
+}
+
+// appendEqualityKey uses the packed form, which is faster to build than an index key, where equal values are identical.
+func appendEqualityKey(key []byte, valueType types.Type, value types.Datum) []byte {
+	if valueType.IsInteger() || valueType.IsText() || valueType.IsDateTime() {
+		return value.AppendPacked(key)
+	}
+	return encoding.KeyColumn{Type: valueType}.Append(key, value)
 }
 
 func (k *rowKey) hasNull(row []types.Datum) bool {
@@ -41,21 +49,9 @@ type runDetector struct {
 
 // startsRun reports whether row differs from the row of the previous call.
 func (d *runDetector) startsRun(row []types.Datum) bool {
-	if bytes.Equal(d.key.encode(row), d.current) {
+	if len(d.key.columns) == 0 || bytes.Equal(d.key.encode(row), d.current) {
 		return false
 	}
 	d.key.buffer, d.current = d.current, d.key.buffer
 	return true
-}
-
-// keyTable numbers distinct keys in order of first appearance.
-type keyTable struct{ keytable.Table }
-
-// add returns the number of key, and the bytes that adding it took: zero if it was present.
-func (t *keyTable) add(key []byte) (index, byteCount int) {
-	index, isAdded := t.Add(key)
-	if isAdded {
-		byteCount = len(key) + keytable.SlotBytes
-	}
-	return index, byteCount
 }

@@ -36,12 +36,17 @@ type sorter struct {
 	// mayTruncate is plan.Sort.MayTruncate. isOverflowed reports that it has set rowLimit for this run.
 	mayTruncate, isOverflowed bool
 	keepsFirstRow             bool
+	passes                    sortPasses
 }
 
 func (s *sorter) open(output demand) demand {
 	s.rowLimit, s.isOverflowed = output.exactRows, false
 	if s.keepsFirstRow {
 		s.rowLimit = 1
+	}
+	s.passes = sortPasses{mayRepeatInput: s.passes.mayRepeatInput}
+	if s.passes.mayRepeatInput && s.query.budget.limitBytes >= minMultiPassBudgetBytes && (s.rowLimit == 0 || s.rowLimit > maxLazyRows) {
+		s.passes.isEnabled = true
 	}
 	if !s.isPresorted || output.groupRows == 0 {
 		return demand{}
@@ -57,8 +62,11 @@ func (s *sorter) add() error {
 	if meter := s.query.meter; meter != nil && !s.isPresorted {
 		meter.sortedRowCount++
 	}
-	if s.isTruncated && !s.isBeforeLastRow(s.query.row) {
+	if s.isTruncated && s.compareWithRow(s.rows.getRow(s.rowLimit-1)) >= 0 {
 		return nil
+	}
+	if isInPass, err := s.isInPass(); !isInPass {
+		return err
 	}
 	if err := s.appendRow(&s.rows); err != nil {
 		return err
@@ -68,7 +76,13 @@ func (s *sorter) add() error {
 		s.rowLimit, s.isOverflowed = len(s.order)/2, true
 	}
 	if s.rowLimit > 0 && len(s.order) >= 2*s.rowLimit {
-		return s.truncate()
+		s.sortRows()
+		s.isTruncated = true
+		return s.keepFirstRows(s.rowLimit)
+	}
+	// The rows that stay are copied, so they need memory twice.
+	if s.passes.isEnabled && !s.isTruncated && s.account.isNearBudget(s.account.usedBytes/2) {
+		return s.narrowPass()
 	}
 	return nil
 }
@@ -78,21 +92,9 @@ func (s *sorter) appendRow(rows *rowBuffer) error {
 	return s.account.reserve(s.query.ctx, rows.appendRow(s.query.row)+orderBytes)
 }
 
-func (s *sorter) isBeforeLastRow(row []types.Datum) bool {
-	last := s.rows.getRow(s.rowLimit - 1)
-	for i := range s.keys {
-		key := &s.keys[i]
-		if comparison := key.compareValues(row[key.Slot], last[key.columnIndex]); comparison != 0 {
-			return comparison < 0
-		}
-	}
-	return false
-}
-
-// truncate keeps only the first rowLimit rows, in order.
-func (s *sorter) truncate() error {
-	s.sortRows()
-	s.order = s.order[:s.rowLimit]
+// keepFirstRows drops all but the first rowCount of the sorted rows.
+func (s *sorter) keepFirstRows(rowCount int) error {
+	s.order = s.order[:rowCount]
 	oldBytes := s.account.usedBytes
 	for i, index := range s.order {
 		s.rows.restoreRow(int(index), s.query.row)
@@ -102,7 +104,6 @@ func (s *sorter) truncate() error {
 		s.order[i] = int32(i)
 	}
 	s.rows, s.spare = s.spare, s.rows
-	s.isTruncated = true
 	s.spare.close()
 	s.account.release(oldBytes)
 	return nil
@@ -153,4 +154,7 @@ func (s *sorter) reset() {
 	s.account.releaseAll()
 }
 
-func (s *sorter) close() { s.spare.close() }
+func (s *sorter) close() {
+	s.spare.close()
+	s.passes.start, s.passes.end = nil, nil
+}

@@ -12,6 +12,7 @@ type storage interface {
 	newBatch(itemCount int) readBatch
 	Wait(ctx context.Context) error
 	FindBoundaries(start, end []byte, reverse bool, maxCount int) [][]byte
+	CountStores() int
 }
 
 // readBatch is the part of kv.Batch that queries use.

@@ -35,7 +35,7 @@ type fakeStorage struct {
 	openCount, openBytes, peakOpenBytes int
 	batchCount, waitCount, keysRead     int
 	roundTripCount, planChangeCount     int
-	peakInFlightCount                   int
+	peakInFlightCount, itemCount        int
 }
 
 var errStalled = errors.New("only the stalled batch is in flight")
@@ -118,6 +118,7 @@ type fakeBatch struct {
 func (b *fakeBatch) AddPoint(key []byte) { b.AddSpan(key, nil, 0) }
 
 func (b *fakeBatch) AddSpan(start, end []byte, rowLimit int) {
+	b.storage.itemCount++
 	b.items = append(b.items, fakeItem{bytes.Clone(start), bytes.Clone(end), rowLimit})
 }
 
@@ -215,3 +216,5 @@ func (b *fakeBatch) Release() {
 	s.addOpenBytes(-b.heldBytes)
 	b.storage = nil
 }
+
+func (s *fakeStorage) CountStores() int { return 4 }

@@ -80,6 +80,8 @@ type Sort struct {
 	MayTruncate bool
 	// KeepsFirstRow lets the sort drop all rows of a run but the first, for DISTINCT ON.
 	KeepsFirstRow bool
+	// MayRepeatInput lets a sort that exceeds the budget run the steps before it several times. They must give the same rows.
+	MayRepeatInput bool
 }
 
 // SortKey is one column of an ordering.
@@ -105,6 +107,8 @@ type Aggregate struct {
 	Calls          []AggregateCall
 	// Partial is set if the stores compute parts of some calls.
 	Partial *Partial
+	// MayRepeatInput is as in Sort. The groups then come in no particular order.
+	MayRepeatInput bool
 }
 
 // Partial links a Lookup whose entries the stores combine with the Aggregate that merges the parts.
@@ -158,6 +162,9 @@ type Nested struct {
 	Steps []Step
 	// Memoize reuses the rows of an earlier input row that agrees in all slots that Steps read.
 	Memoize bool
+	// MaxMatchCount, unless 0, is a small number of entries per input row that is rarely exceeded. They are read at
+	// once, even if the first may be enough.
+	MaxMatchCount int
 }
 
 // ListExpressions returns the expressions that step evaluates itself. Some may be nil.

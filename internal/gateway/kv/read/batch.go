@@ -36,6 +36,8 @@ type Options struct {
 	SpanKeyLimit int
 	// Bulk sends the batch on connections that do not delay page queries.
 	Bulk bool
+	// SpreadNumber, unless 0, picks the replica in any zone, so that batches with consecutive numbers run in parallel.
+	SpreadNumber int
 }
 
 // Status says whether an item has more to read.

@@ -41,3 +41,8 @@ func findFirstRange(index *rangemap.Index, start, end []byte, reverse bool) (gro
 	}
 	return first.GroupID, boundary
 }
+
+// CountStores returns the number of stores in the cluster.
+func (r *Reader) CountStores() int {
+	return len(r.client.GetTable(r.client.Mirror.GetLatestView()).Stores)
+}

@@ -23,7 +23,9 @@ func (r *requestBuilder) routeItems(itemIndexes []int32) (unroutable []int32, fa
 	for _, added := range r.located {
 		it, group := &r.batch.items[added.itemIndex], r.routes.GetGroup(added.groupID)
 		replicaIndex := group.ChooseReplica(it.tried)
-		if b := r.batch; b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
+		if b := r.batch; b.options.SpreadNumber > 0 {
+			replicaIndex = group.ChooseSpreadReplica(uint64(b.options.SpreadNumber), it.tried)
+		} else if b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
 			// Neighbouring keys, which share pages, differ only in their last bytes.
 			start, _ := b.GetItem(int(added.itemIndex))
 			replicaIndex = group.ChooseSpreadReplica(xxhash.Sum64(start[:len(start)-2]), it.tried)

@@ -24,6 +24,8 @@ type accessPath struct {
 	indexConditions, rowConditions []expr.Expr
 	// needsFetch reports that the statement reads a column that the index lacks.
 	needsFetch bool
+	// readsKeysFirst makes a scan of the primary index leave the other columns to a fetch, which follows a large OFFSET.
+	readsKeysFirst bool
 	// isKeyLookup reports that the only conditions are join equalities that the index serves.
 	isKeyLookup bool
 	// entryCount estimates the entries in the spans.
@@ -138,6 +140,7 @@ func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, sca
 			if (isReverse || mergeDepth != noMerge) && !g.mayServeOrder(choice.ordering, isReverse) {
 				continue
 			}
+			path.readsKeysFirst = index == table.GetPrimaryIndex() && len(scan.Residual) == 0 && g.skipsManyRows(choice.ordering)
 			if mergeDepth != noMerge {
 				// A merge reads from every span before it passes on the first entry.
 				mergeCost := float64(scan.SpanCount) * spanCost
@@ -278,4 +281,12 @@ func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 func (f *tableFacts) isNotNull(position int) bool {
 	return f.node.Table.Columns[position].NotNull ||
 		slices.ContainsFunc(f.predicates, func(p span.Predicate) bool { return !p.IsImplied && p.RejectsNull(position) })
+}
+
+// maxFewMatchCount is the number of entries per input row up to which reading all costs about as much as reading one.
+const maxFewMatchCount = 8
+
+// hasFewMatches reports whether statistics expect few entries for each input row of a join.
+func (p *accessPath) hasFewMatches() bool {
+	return isKnownLarge(p.table) && len(p.spans.GetInputSlots()) > 0 && p.entryCount <= maxFewMatchCount
 }

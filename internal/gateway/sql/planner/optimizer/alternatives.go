@@ -229,6 +229,11 @@ func (p *pipeline) newBranch(query *queryPlan) *pipeline {
 
 // emitAlternatives appends a step in which best competes with its alternatives.
 func (p *pipeline) emitAlternatives(best *queryPlan) {
+	// The branch of a union thus gets one input row, and does not run as one of several tasks.
+	_, written := (&logical.Relation{Query: best.graph.query}).GetSlots()
+	p.addFilter(slices.DeleteFunc(best.graph.listInitialConditions(), func(condition expr.Expr) bool {
+		return !expr.HasColumn(condition) || logical.GetInputSlots(condition).Intersects(written)
+	}))
 	step := &plan.Alternatives{ScannedKeyCounts: map[int]int{}}
 	for index, competitor := range append([]*queryPlan{best}, best.alternatives...) {
 		if table := competitor.findBlockingScan(); table != nil && isKnownLarge(table) {

@@ -36,6 +36,8 @@ const (
 	// overflowCost for each further row. Any streaming plan that is not quadratic is then cheaper.
 	maxBufferedRowCount = 50_000
 	overflowCost        = 20
+	// maxHashedGroupCount groups fit the default budget. More take several passes over the input.
+	maxHashedGroupCount = 120_000
 	// avoidedBufferCost outweighs all other costs of a plan that must avoid buffers.
 	avoidedBufferCost = 1e13
 	// fullScanRiskFactor inflates the cost of reading a whole index, unless it is known to be
@@ -125,6 +127,21 @@ func (e estimate) addSort(runLength, demand float64) estimate {
 	}
 	e.total += getOverflowCost(bufferedCount)
 	return e.block(runLength)
+}
+
+// repeat returns the estimate of running the plan passCount times.
+func (e estimate) repeat(passCount float64) estimate {
+	e.once *= passCount
+	e.total *= passCount
+	return e
+}
+
+// estimatePassCount returns how often a hashed grouping reads its input, with the passes that it abandons.
+func estimatePassCount(groupCount float64) float64 {
+	if groupCount <= maxHashedGroupCount {
+		return 1
+	}
+	return 2 * groupCount / maxHashedGroupCount
 }
 
 func getOverflowCost(bufferedCount float64) float64 {

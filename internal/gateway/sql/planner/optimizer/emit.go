@@ -212,7 +212,7 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 	}
 
 	if query.IsGrouped {
-		p.add(&plan.Aggregate{Keys: best.group.keys, PresortedCount: best.group.presortedCount, Calls: query.Aggregates})
+		p.addGrouping(best.group, query.Aggregates)
 		if query.IsScalarAggregate() {
 			// Slots that were written before are invalid after an empty input.
 			p.initialCount = len(p.steps)
@@ -234,7 +234,9 @@ func (p *queryPlan) isTopN() bool {
 
 func (p *pipeline) emitSortAndDistinct(best *queryPlan) {
 	var steps []plan.Step
-	if len(best.distinct.keys) > 0 {
+	if best.distinct.isUnordered {
+		p.addGrouping(best.distinct, nil)
+	} else if len(best.distinct.keys) > 0 {
 		steps = append(steps, &plan.Distinct{Keys: best.distinct.keys, PresortedCount: best.distinct.presortedCount})
 	}
 	if best.sort != nil {

@@ -54,7 +54,14 @@ func (p *pipeline) addOptional(step plan.Step, outputs logical.SlotSet) {
 func (p *pipeline) buildNested(choice *joinChoice) *plan.Nested {
 	inner := &pipeline{emitter: p.emitter, root: p.root, rowCount: p.rowCount}
 	inner.emitQuery(choice.child)
-	return &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice)}
+	nested := &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice)}
+	hasManyMatches := func(c *joinChoice) bool {
+		return !c.ordering.isSingleRow() && (c.path == nil || !c.path.hasFewMatches())
+	}
+	if child := choice.child; child.graph.usage.needsOneRow && !child.graph.usage.isInPage && len(child.alternatives) == 0 && !child.hasChoice(hasManyMatches) {
+		nested.MaxMatchCount = 2 * maxFewMatchCount
+	}
+	return nested
 }
 
 // gainsFromReuse reports whether the subquery of choice may read many rows for each that it returns, and
@@ -142,7 +149,8 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 	}
 	var rowSlots logical.SlotSet
 	for position := range table.Columns {
-		if !path.index.Layout.HasColumn(position) {
+		isKey := slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return key.Slot == table.FirstSlot+position })
+		if !path.index.Layout.HasColumn(position) || path.readsKeysFirst && !isKey {
 			rowSlots.Add(table.FirstSlot + position)
 		}
 	}
@@ -165,7 +173,7 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 			}
 		}
 	}
-	p.addFilter(p.addLookup(lookup, &tableRead{table: table, index: path.index}, path.indexConditions))
+	p.addFilter(p.addLookup(lookup, &tableRead{table: table, index: path.index, hasFewEntries: path.hasFewMatches()}, path.indexConditions))
 	if len(path.rowConditions) > 0 {
 		fetch.emitOnce()
 		p.addFilter(rowFilter)

@@ -49,6 +49,8 @@ type optimizer struct {
 	classes []ValueClass
 	// valuesOfArray has the skip scans, by the slots of their arrays.
 	valuesOfArray map[int]*columnValues
+	// unorderedGroupings has the steps that may emit their groups in any order.
+	unorderedGroupings map[*plan.Aggregate]bool
 	// avoidsBuffers is set while the plan is sought that runs if the cheapest exceeds the memory budget.
 	avoidsBuffers bool
 }
@@ -82,7 +84,10 @@ type planKey struct {
 
 // Optimize returns the plan of query, which it modifies. The plan outputs the slots of output.
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
-	o := &optimizer{options: options, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{}}
+	o := &optimizer{
+		options: options, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
+		unorderedGroupings: map[*plan.Aggregate]bool{},
+	}
 	o.readSlots.Add(output...)
 	o.adoptQuery(query)
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)
@@ -98,6 +103,9 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	hasChoice = hasChoice && emitter.readsManyRows() || o.hasSeries && len(o.tables) > 0
 	if hasChoice && countBuffers(steps) > 0 && len(o.sharedQueries) == 0 && !query.IsVolatile() {
 		steps = addFallback(steps, o.planFallback(query, output, steps))
+	}
+	if !query.IsVolatile() {
+		o.allowPasses(steps, true)
 	}
 	if !hasChoice {
 		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeTruth })

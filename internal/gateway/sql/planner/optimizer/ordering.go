@@ -128,6 +128,8 @@ type grouping struct {
 	presortedCount int
 	// hasRuns reports that the presorted keys are not all constant, so they split the input.
 	hasRuns bool
+	// isUnordered reports that the groups are hashed in one run, and that nothing relies on their order.
+	isUnordered bool
 }
 
 func (g grouping) isStreaming() bool { return g.presortedCount == len(g.keys) }

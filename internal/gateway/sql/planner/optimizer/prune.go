@@ -17,6 +17,8 @@ type tableRead struct {
 	index *catalog.Index
 	// rowSlots is set for a fetch. It has the slots that the index entry before it lacks.
 	rowSlots logical.SlotSet
+	// hasFewEntries reports that statistics expect too few entries for one input row to be worth combining.
+	hasFewEntries bool
 	// filters are the conditions that the store evaluates.
 	filters []expr.Expr
 	// outputColumns has the positions of the columns that are decoded.

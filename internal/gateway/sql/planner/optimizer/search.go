@@ -332,7 +332,7 @@ func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 }
 
 // addGrouping accounts for an Aggregate, which emits a group at the end of its run, or a Distinct.
-// Both keep the order of the first row of each group.
+// Unless the grouping isUnordered, both keep the order of the first row of each group.
 func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	g := p.graph
 	result := g.matchGrouping(p.ordering, keys)
@@ -345,12 +345,22 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	}
 	p.total += p.rowCount * rowCost
 	if !result.isStreaming() {
-		p.total += p.rowCount*rowCost + groupCount*hashInsertCost + getOverflowCost(groupCount/runCount)
+		p.total += p.rowCount*rowCost + groupCount*hashInsertCost
 		if !result.hasRuns {
 			p.once += g.getBufferCost()
+			// A Distinct that may not fit becomes an Aggregate, unless a LIMIT can stop it.
+			result.isUnordered = isBlocking || groupCount > maxBufferedRowCount && !g.query.IsDistinctOn && !g.isPage() && g.usage.orderedDemand == 0
+		}
+		if result.isUnordered && !g.usage.isRepeated {
+			p.estimate = p.repeat(estimatePassCount(groupCount))
+		} else {
+			p.total += getOverflowCost(groupCount / runCount)
 		}
 	}
-	if isBlocking {
+	if result.isUnordered {
+		p.ordering = ordering{constant: p.ordering.constant}
+	}
+	if isBlocking || result.isUnordered {
 		p.estimate = p.block(p.rowCount / runCount)
 	}
 	p.rowCount = groupCount

@@ -121,3 +121,16 @@ func (g *joinGraph) getLimitWithOffset() expr.Expr {
 	}
 	return expr.NewLimitWithOffset(g.query.Limit, g.query.Offset)
 }
+
+// minSkippedRowCount is the OFFSET from which the columns of the skipped rows cost more than a round trip.
+const minSkippedRowCount = 1000
+
+// skipsManyRows reports whether the query's only relation, in the order provided, leads directly to a large OFFSET.
+func (g *joinGraph) skipsManyRows(provided ordering) bool {
+	if g.query.Offset == nil || g.query.Limit == nil || len(g.nodes) > 1 || !g.ordersJoinedRows() {
+		return false
+	}
+	keys, presortedCount := g.matchOrder(provided, g.query.Order)
+	skippedCount := g.classify(probeCount, g.query.Offset).getCount(0)
+	return presortedCount == len(keys) && skippedCount >= max(minSkippedRowCount, 0.9*g.demand)
+}
