@@ -3,10 +3,14 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +21,28 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/admin"
 )
 
-const metaCount, storeCount, clientCount = 5, 6, 2
+const metaCount, clientCount = 5, 2
+
+func runInBubble(t *testing.T, run func(*testing.T)) {
+	if !testing.Verbose() {
+		slog.SetLogLoggerLevel(slog.LevelError)
+	}
+	// Two collections empty every sync.Pool, whose channels and timers belong to the previous bubble.
+	runtime.GC()
+	runtime.GC()
+	synctest.Test(t, run)
+}
+
+func getCounter(t *testing.T, name string) (value float64) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			value = family.Metric[0].GetCounter().GetValue()
+		}
+	}
+	return value
+}
 
 // server is a meta member or a store.
 type server struct {
@@ -46,7 +71,7 @@ type cluster struct {
 	admin   *admin.Client
 }
 
-func formatAddress(hostIndex int) string { return fmt.Sprintf("127.0.0.%d:7000", 1+hostIndex) }
+func formatAddress(hostIndex int) string { return fmt.Sprintf("127.0.0.1:%d", 7000+hostIndex) }
 
 func (c *cluster) addHost() transport.Config {
 	address := formatAddress(len(c.hosts))
@@ -61,7 +86,7 @@ func (c *cluster) addServer(t *testing.T, address string, run func(context.Conte
 	c.servers = append(c.servers, added)
 }
 
-func startCluster(t *testing.T, random *rand.Rand) *cluster {
+func startCluster(t *testing.T, random *rand.Rand, storeCount int) *cluster {
 	// Goroutines that outlive their server end with their next timeout.
 	t.Cleanup(func() { time.Sleep(time.Minute) })
 	c := &cluster{network: NewNetwork(random.Uint64())}

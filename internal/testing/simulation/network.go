@@ -17,6 +17,13 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
+// Delays is the distribution of the time that a write takes to arrive.
+type Delays struct {
+	// A write takes Min and an exponentially distributed jitter, and one in a hundred OutlierFactor times that.
+	Min, MeanJitter time.Duration
+	OutlierFactor   int
+}
+
 // Network connects named hosts. Like TCP, it delays bytes and breaks connections, but loses nothing silently.
 type Network struct {
 	// mutex also guards all connections.
@@ -26,15 +33,35 @@ type Network struct {
 	connections []*connection
 	// heldUntil is, by host, the earliest time at which what it sends or receives can arrive.
 	heldUntil map[string]time.Time
+	// extraDelays is added, by host, to what it sends or receives.
+	extraDelays map[string]time.Duration
+	delays      Delays
 }
 
 // NewNetwork returns a network whose delays follow seed.
 func NewNetwork(seed uint64) *Network {
-	return &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, heldUntil: map[string]time.Time{}}
+	n := &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, heldUntil: map[string]time.Time{}}
+	n.extraDelays = map[string]time.Duration{}
+	n.SetDelays(Delays{Min: 100 * time.Microsecond, MeanJitter: 500 * time.Microsecond, OutlierFactor: 40})
+	return n
+}
+
+// SetDelays applies to all later writes.
+func (n *Network) SetDelays(delays Delays) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.delays = delays
 }
 
 // Attach returns the network as one host sees it.
 func (n *Network) Attach(host string) transport.Network { return endpoint{n, host} }
+
+// SlowDown adds delay to all later traffic of host.
+func (n *Network) SlowDown(host string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.extraDelays[host] = delay
+}
 
 // Isolate holds back all new traffic of host for duration.
 func (n *Network) Isolate(host string, duration time.Duration) {
@@ -56,11 +83,11 @@ func (n *Network) ResetConnections(host string) {
 
 // drawArrivalTimeLocked has a long tail, so that replies overtake each other and requests are hedged.
 func (n *Network) drawArrivalTimeLocked(from, to string) time.Time {
-	delay := 100*time.Microsecond + time.Duration(n.random.ExpFloat64()*float64(500*time.Microsecond))
+	delay := n.delays.Min + time.Duration(n.random.ExpFloat64()*float64(n.delays.MeanJitter))
 	if n.random.IntN(100) == 0 {
-		delay *= 40
+		delay *= time.Duration(n.delays.OutlierFactor)
 	}
-	return slices.MaxFunc([]time.Time{time.Now(), n.heldUntil[from], n.heldUntil[to]}, time.Time.Compare).Add(delay)
+	return slices.MaxFunc([]time.Time{time.Now(), n.heldUntil[from], n.heldUntil[to]}, time.Time.Compare).Add(delay + n.extraDelays[from] + n.extraDelays[to])
 }
 
 type endpoint struct {

@@ -4,17 +4,13 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -96,7 +92,7 @@ func (b *bank) runSession(t *testing.T, client *kv.Client, random *rand.Rand, is
 
 func simulateTransfers(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	c, b := startCluster(t, random), &bank{}
+	c, b := startCluster(t, random, 6), &bank{}
 	index := kvtest.CreateIndex(t, c.clients[0], 4, 8, 12, 16, 20)
 	for number := range accountCount {
 		b.keys = append(b.keys, index.MakeKey(number))
@@ -121,24 +117,12 @@ func simulateTransfers(t *testing.T, seed uint64) {
 }
 
 func TestTransfersStayConsistentAndFresh(t *testing.T) {
-	if !testing.Verbose() {
-		slog.SetLogLoggerLevel(slog.LevelError)
-	}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			// Two collections empty every sync.Pool, whose channels and timers belong to the previous bubble.
-			runtime.GC()
-			runtime.GC()
-			synctest.Test(t, func(t *testing.T) { simulateTransfers(t, seed) })
+			runInBubble(t, func(t *testing.T) { simulateTransfers(t, seed) })
 		})
 	}
-	families, err := prometheus.DefaultGatherer.Gather()
-	require.NoError(t, err)
-	totals := map[string]float64{}
-	for _, family := range families {
-		totals[family.GetName()] = family.Metric[0].GetCounter().GetValue()
-	}
 	for _, name := range []string{"commits", "conflicts", "cache_hits", "tentative_restarts", "read_hedges", "read_retries", "read_cancellations"} {
-		require.Positive(t, totals["ordex_kv_"+name+"_total"], "the simulation has not reached any %s", name)
+		require.Positive(t, getCounter(t, "ordex_kv_"+name+"_total"), "the simulation has not reached any %s", name)
 	}
 }

@@ -34,11 +34,19 @@ func (b *Batch) getCache() *cache.Cache {
 func (b *Batch) hashPrefixes() {
 	for index := range b.items {
 		start, end := b.GetItem(index)
-		prefix := start[:encoding.GetPrefixLength(start)]
-		if len(start) > rangemap.IndexIDLength && (end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, prefix)) {
+		if prefix := findOnlyPrefix(start, end); prefix != nil {
 			b.items[index].prefixHash = xxhash.Sum64(prefix)
 		}
 	}
+}
+
+// findOnlyPrefix returns the key prefix that covers a point or a span, or nil.
+func findOnlyPrefix(start, end []byte) []byte {
+	prefix := start[:encoding.GetPrefixLength(start)]
+	if len(start) > rangemap.IndexIDLength && (end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, prefix)) {
+		return prefix
+	}
+	return nil
 }
 
 // readCache settles the items that the cache holds, and marks the hot ones among the others.

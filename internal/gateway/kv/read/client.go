@@ -36,12 +36,13 @@ type Client struct {
 	config        Config
 	cache         *cache.Cache
 	recentCommits *recentCommits
+	promotions    *promotionLimiter
 	dispatcher    *dispatch.Dispatcher
 }
 
 // Open connects to the cluster of node.
 func Open(ctx context.Context, node *transport.Node, config Config) (*Client, error) {
-	c := &Client{config: config, cache: cache.New(config.CacheSizeBytes), recentCommits: newRecentCommits()}
+	c := &Client{config: config, cache: cache.New(config.CacheSizeBytes), recentCommits: newRecentCommits(), promotions: newPromotionLimiter()}
 	cluster, err := route.Connect(ctx, node, commitObserver{c.cache, c.recentCommits}, config.UnavailableTimeout)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,9 @@ var (
 	readRetries = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_read_retries_total", Help: "Read requests that repeated a failed one.",
 	})
+	promotedRequests = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_promoted_requests_total", Help: "Small read requests of long queries that were sent as page requests.",
+	})
 	cacheHits = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_cache_hits_total", Help: "Points and spans that the hot cache answered.",
 	})

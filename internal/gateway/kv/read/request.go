@@ -19,6 +19,8 @@ type request struct {
 	store                   *route.Store
 	timestamp               uint64
 	isAnswered, isRefused   bool
+	// isPromoted marks bulk work that is sent as a page request.
+	isPromoted bool
 	// hasDuplicate reports that the request is a hedge or was hedged.
 	hasDuplicate bool
 }
@@ -72,11 +74,14 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 
 	firstRequest, firstMember := len(b.requests), len(b.members)
 	unroutable, failedGroupID = builder.routeItems(itemIndexes)
+	if kind == attemptFirst && b.options.Bulk {
+		b.promoteIfScattered()
+	}
 	builder.collectCommits(b.members[firstMember:])
 	for index := firstRequest; index < len(b.requests); index++ {
 		builder.requestNumbers[b.requests[index].store.Index] = 0
 		b.requests[index].hasDuplicate = kind == attemptHedge
-		builder.encodeRequest(index)
+		builder.encodeRequest(index, b.getByteCap(int(b.requests[index].memberCount), len(b.requests)-firstRequest))
 	}
 	if requestCount := len(b.requests) - firstRequest; b.state == batchReading {
 		b.countRequests(firstRequest, kind)
@@ -119,13 +124,23 @@ func (b *Batch) countRequests(firstRequest int, kind attemptKind) {
 	}
 }
 
-// encodeRequest appends a request to the output. Its byte cap is its items' share of what is left.
-func (r *requestBuilder) encodeRequest(requestIndex int) {
+// getByteCap returns the share of the remaining bytes for one of requestCount requests. In a large batch each
+// counts one more item, since the sizes of few items vary the most, and one that is left out costs a round trip.
+func (b *Batch) getByteCap(itemCount, requestCount int) int {
+	remainingBytes := min(b.options.MaxBytes-b.dataBytes, maxReplyDataBytes)
+	if b.unsettledCount < 4*requestCount {
+		return remainingBytes * itemCount / b.unsettledCount
+	}
+	return remainingBytes * (itemCount + 1) / (b.unsettledCount + requestCount)
+}
+
+// encodeRequest appends a request to the output.
+func (r *requestBuilder) encodeRequest(requestIndex, maxBytes int) {
 	b := r.batch
 	current := &b.requests[requestIndex]
 	header := readwire.Header{
 		Timestamp: b.timestamp, RouteVersion: r.view.Timestamp,
-		MaxBytes: min(b.options.MaxBytes-b.dataBytes, maxReplyDataBytes) * int(current.memberCount) / b.unsettledCount,
+		MaxBytes: maxBytes,
 		Reverse:  b.options.Reverse, Bulk: b.options.Bulk, Program: b.options.Program, SpanKeyLimit: b.options.SpanKeyLimit,
 	}
 	if b.ownWrites != nil {

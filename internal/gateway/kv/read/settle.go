@@ -117,6 +117,9 @@ func (b *Batch) handleReply(current *request, reply []byte) error {
 		return err
 	}
 	b.stats.KeysRead += reader.KeysRead
+	if current.isPromoted {
+		b.reader.client.promotions.recordServiceTime(readwire.GetServiceTime(reply))
+	}
 	var received readwire.Result
 	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
 		if err := reader.Next(&received); err != nil {
