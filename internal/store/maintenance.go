@@ -29,6 +29,7 @@ func (s *server) runMaintenance(ctx context.Context, watermarks <-chan *storepb.
 	s.tasks.Go(func() { s.runFileRemoval(ctx) })
 	s.tasks.Go(func() { s.runScrubs(ctx) })
 	s.tasks.Go(func() { s.runRepairs(ctx) })
+	s.tasks.Go(func() { s.populatePageCache(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -2,6 +2,8 @@ package machine
 
 import (
 	"runtime"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,3 +28,13 @@ func MapMemory(size int) ([]byte, error) {
 
 // UnmapMemory releases a mapping.
 func UnmapMemory(memory []byte) error { return unix.Munmap(memory) }
+
+// HugePageBytes is the size of a transparent huge page.
+const HugePageBytes = 2 << 20
+
+// ListHugePages returns the aligned huge pages that lie within a mapping.
+func ListHugePages(memory []byte) [][]byte {
+	padding := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % HugePageBytes)
+	aligned := memory[min(padding, len(memory)):]
+	return slices.Collect(slices.Chunk(aligned[:len(aligned)/HugePageBytes*HugePageBytes], HugePageBytes))
+}

@@ -102,6 +102,8 @@ type Queue struct {
 // NewQueue returns a queue that passes the batches that have completed together to report. Calls of
 // report can be concurrent, and must not retain the slice. Later completions may wait until it returns.
 func NewQueue(report func(completed []*Batch)) *Queue {
+	// The first request must not wait for the page fault.
+	getUnitPool()
 	q := &Queue{report: report}
 	kernel, err := openKernelQueue(q.completeKernelReads)
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {

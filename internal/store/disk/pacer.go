@@ -87,6 +87,9 @@ func (db *DB) PaceCopy(ctx context.Context, byteCount int, isRepair bool) error 
 	return db.pacer.copyLimiter.WaitN(ctx, byteCount)
 }
 
+// HasReadWithin reports whether queries have read more than a few items during the last window.
+func (db *DB) HasReadWithin(window time.Duration) bool { return db.pacer.hasReadWithin(window) }
+
 func (p *pacer) hasReadWithin(window time.Duration) bool {
 	return time.Now().Add(-window).UnixNano() < p.lastReadTime.Load()
 }

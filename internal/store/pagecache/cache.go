@@ -104,6 +104,9 @@ func (c *Cache) Close() error {
 	return errors.Join(machine.UnmapMemory(c.memory), machine.UnmapMemory(c.setMemory))
 }
 
+// GetMapping returns the memory of the units, which the caller must not modify.
+func (c *Cache) GetMapping() []byte { return c.memory }
+
 // GetUsedBytes returns the size of the cached units.
 func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segment.UnitSize }
 
