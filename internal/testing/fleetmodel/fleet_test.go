@@ -33,6 +33,8 @@ type settings struct {
 	storeCount, gatewayCount, copysetsPerStore int
 	// queryRate is per gateway and second.
 	queryRate float64
+	// rampTime is how long the load takes to rise from half of queryRate.
+	rampTime time.Duration
 	// These costs are those of the median store.
 	keyCost, frameCost, wakeCost time.Duration
 }
@@ -127,7 +129,11 @@ func (f *fleet) startLoad(t *testing.T, groupCount int) {
 		f.schedulePoisson(otherFrameRate, current.receiveFrame)
 	}
 	for _, current := range f.gateways {
-		f.schedulePoisson(f.queryRate, current.offerQuery)
+		f.schedulePoisson(f.queryRate, func() {
+			if f.now >= f.rampTime || 2*f.random.Float64() < 1+f.now.Seconds()/f.rampTime.Seconds() {
+				current.offerQuery()
+			}
+		})
 		f.schedulePoisson(otherExchangeRate, func() { current.addWork(2 * linkCostPerFrame) })
 		for range sessionCount {
 			random := rand.New(rand.NewPCG(f.random.Uint64(), 0))

@@ -17,6 +17,7 @@ func init() {
 	flag.IntVar(&fullSize.gatewayCount, "fleet-gateways", fullSize.gatewayCount, "number of gateways")
 	flag.IntVar(&fullSize.copysetsPerStore, "fleet-copysets", fullSize.copysetsPerStore, "copysets per store, 1 to 4")
 	flag.Float64Var(&fullSize.queryRate, "fleet-rate", fullSize.queryRate, "queries per gateway and second")
+	flag.DurationVar(&fullSize.rampTime, "fleet-ramp", 0, "time in which the load rises from half its rate")
 	flag.DurationVar(&fullSize.keyCost, "fleet-key-cost", fullSize.keyCost, "CPU time of a key on the median store")
 }
 

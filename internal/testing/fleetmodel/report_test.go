@@ -22,6 +22,8 @@ type report struct {
 	utilization, maxUtilization  float64
 	serviceTime, serviceTimeTail time.Duration
 	keyCountsByZone              [zoneCount]int
+	// firstStoreShare is the keys of the first store, relative to the median store.
+	firstStoreShare float64
 }
 
 func getMedian[T any, V cmp.Ordered](elements []T, getValue func(T) V) V {
@@ -80,6 +82,7 @@ func (f *fleet) measure(duration time.Duration) (r report) {
 		r.keyCountsByZone[index%zoneCount] += current.keyCount
 		r.maxUtilization = max(r.maxUtilization, current.totalWork.Seconds()/duration.Seconds())
 	}
+	r.firstStoreShare = float64(f.stores[0].keyCount) / float64(getMedian(f.stores, func(s *store) int { return s.keyCount }))
 	r.utilization = getMedian(f.stores, func(s *store) float64 { return s.totalWork.Seconds() / duration.Seconds() })
 	r.serviceTime = getMedian(f.stores, func(s *store) time.Duration { return getPercentile(s.serviceTimes, 50) })
 	r.serviceTimeTail = getMedian(f.stores, func(s *store) time.Duration { return getPercentile(s.serviceTimes, 99) })

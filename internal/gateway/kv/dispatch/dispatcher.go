@@ -1,7 +1,7 @@
 // Package dispatch carries the read requests of all queries to the stores, and their replies back.
 //
 //	Submit ─► readQueue ─► connectionSchedule ─► StoreConnection ─► store
-//	              ▲ Pacer ◄─ sendWindow ◄──────────────┤ reply
+//	              ▲ pacer ◄─ sendWindow ◄──────────────┤ reply
 //	Inbox ◄────────────────────────────────────────────┴─ monitor: overdue, failed
 //
 // Pages and bulk reads have separate queues and connections. Only pages are paced, and hedged while their
@@ -88,7 +88,7 @@ func (d *Dispatcher) SubmitBulkRequests(requests *RequestQueue) {
 }
 
 // BeginWait counts a session that blocks on a page request, until EndWait.
-func (d *Dispatcher) BeginWait() { d.pageRequests.pacer.BeginWait() }
+func (d *Dispatcher) BeginWait() { d.pageRequests.pacer.beginWait() }
 
 // EndWait undoes BeginWait.
-func (d *Dispatcher) EndWait() { d.pageRequests.pacer.EndWait() }
+func (d *Dispatcher) EndWait() { d.pageRequests.pacer.endWait() }

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// maxPacingInterval is the latency that a request may pay for sharing a flush.
+	maxPacingInterval = 2 * time.Millisecond
 	// minPacingInterval is the shortest interval that is worth a timer.
 	minPacingInterval = 500 * time.Microsecond
 	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep the spacing.
@@ -20,36 +22,25 @@ const (
 	unlimitedBudget  = time.Hour
 )
 
-// PacingPolicy holds the settings of one Pacer.
-type PacingPolicy struct {
-	// MaxInterval is the latency that a request may pay for sharing a flush.
-	MaxInterval time.Duration
-	// FixedInterval, unless 0, replaces the controller. A negative one disables pacing.
-	FixedInterval time.Duration
-	// IsAligned puts flushes at MaxInterval on multiples of the wall clock, so that those of all
-	// gateways tend to share a Raft round. Nothing but efficiency depends on the clocks.
-	IsAligned bool
+// pacedQueue is what a pacer flushes.
+type pacedQueue interface {
+	// takeQueued runs under the pacer's mutex, and sets aside what the following flush sends.
+	takeQueued()
+	// flush runs without the mutex, on one goroutine at a time. It may leave a remainder, to keep its spacing within budget.
+	flush(budget time.Duration) flushOutcome
 }
 
-// PacedQueue is what a Pacer flushes.
-type PacedQueue interface {
-	// TakeQueued runs under the pacer's mutex, and sets aside what the following flush sends.
-	TakeQueued()
-	// Flush runs without the mutex, on one goroutine at a time. It may leave a remainder, to keep its Spacing within budget.
-	Flush(budget time.Duration) FlushOutcome
-}
-
-// FlushOutcome describes one flush.
-type FlushOutcome struct {
-	// Cost is the CPU time of the writes, and Spacing the time that the network and the CPU budget need for them.
-	Cost, Spacing time.Duration
+// flushOutcome describes one flush.
+type flushOutcome struct {
+	// cost is the CPU time of the writes, and spacing the time that the network and the CPU budget need for them.
+	cost, spacing time.Duration
 	// hasRemainder asks for another flush.
 	hasRemainder bool
 	// isRotating asks for small flushes at half the interval, which queue less in the link.
 	isRotating bool
 }
 
-// Pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
+// pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
 // as for a hundred, mostly in waking the receiver, so under load requests are held back for an interval.
 //
 // Waiting pays only if other sessions will arrive, so the pacer tracks the recent peak of blocked sessions.
@@ -59,10 +50,11 @@ type FlushOutcome struct {
 // holds the rate of writes below a ceiling. See journal/pacing.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
-type Pacer struct {
-	policy PacingPolicy
-	queue  PacedQueue
-	timer  *time.Timer
+type pacer struct {
+	// fixedInterval, unless 0, replaces the controller. A negative one disables pacing.
+	fixedInterval time.Duration
+	queue         pacedQueue
+	timer         *time.Timer
 
 	blockedCount, peakBlockedCount atomic.Int32
 
@@ -72,7 +64,7 @@ type Pacer struct {
 	round        uint64
 	sessionCount int
 	isFlushing   bool
-	lastOutcome  FlushOutcome
+	lastOutcome  flushOutcome
 	// timerTime is when the timer fires, or 0.
 	timerTime     monotonic.Instant
 	lastFlushTime monotonic.Instant
@@ -82,10 +74,9 @@ type Pacer struct {
 	windowEndTime monotonic.Instant
 }
 
-// NewPacer returns a pacer of queue.
-func NewPacer(policy PacingPolicy, queue PacedQueue) *Pacer {
-	p := &Pacer{
-		policy: policy, queue: queue, round: 1,
+func newPacer(fixedInterval time.Duration, queue pacedQueue) *pacer {
+	p := &pacer{
+		fixedInterval: fixedInterval, queue: queue, round: 1,
 		windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour,
 	}
 	p.timer = time.AfterFunc(time.Hour, func() {
@@ -98,26 +89,18 @@ func NewPacer(policy PacingPolicy, queue PacedQueue) *Pacer {
 	return p
 }
 
-// BeginWait counts a session that blocks on a paced request, until EndWait.
-func (p *Pacer) BeginWait() {
+// beginWait counts a session that blocks on a paced request, until endWait.
+func (p *pacer) beginWait() {
 	if count := p.blockedCount.Add(1); count > p.peakBlockedCount.Load() {
 		p.peakBlockedCount.Store(count)
 	}
 }
 
-func (p *Pacer) EndWait() { p.blockedCount.Add(-1) }
-
-// Submit calls enqueue under the mutex that guards the queue, and schedules a flush. It counts as one session.
-func (p *Pacer) Submit(enqueue func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	enqueue()
-	p.scheduleLocked(new(uint64))
-}
+func (p *pacer) endWait() { p.blockedCount.Add(-1) }
 
 // scheduleLocked makes sure that a flush follows. lastRound belongs to the calling session, so that
 // it counts once per flush. The mutex is released during a flush.
-func (p *Pacer) scheduleLocked(lastRound *uint64) {
+func (p *pacer) scheduleLocked(lastRound *uint64) {
 	if *lastRound != p.round {
 		*lastRound = p.round
 		p.sessionCount++
@@ -126,11 +109,11 @@ func (p *Pacer) scheduleLocked(lastRound *uint64) {
 }
 
 // isWaiting reports whether a flush is needed and none is running.
-func (p *Pacer) isWaiting() bool {
+func (p *pacer) isWaiting() bool {
 	return !p.isFlushing && (p.sessionCount > 0 || p.lastOutcome.hasRemainder)
 }
 
-func (p *Pacer) flushIfDueLocked() {
+func (p *pacer) flushIfDueLocked() {
 	if !p.isWaiting() {
 		return
 	}
@@ -146,12 +129,12 @@ func (p *Pacer) flushIfDueLocked() {
 	}
 }
 
-func (p *Pacer) flushLocked(now monotonic.Instant) {
+func (p *pacer) flushLocked(now monotonic.Instant) {
 	budget := unlimitedBudget
-	if p.getInterval() > 0 && p.policy.FixedInterval == 0 {
-		budget = min(now-p.lastFlushTime, 2*p.policy.MaxInterval)
+	if p.getInterval() > 0 && p.fixedInterval == 0 {
+		budget = min(now-p.lastFlushTime, 2*maxPacingInterval)
 	}
-	p.queue.TakeQueued()
+	p.queue.takeQueued()
 	p.round++
 	p.sessionCount = 0
 	p.lastFlushTime = now
@@ -161,17 +144,17 @@ func (p *Pacer) flushLocked(now monotonic.Instant) {
 	}
 	p.isFlushing = true
 	p.mutex.Unlock()
-	outcome := p.queue.Flush(budget)
+	outcome := p.queue.flush(budget)
 	p.mutex.Lock()
 	p.isFlushing = false
 	p.lastOutcome = outcome
-	p.cost += (outcome.Cost - p.cost) / outcomeSmoothing
-	p.spacing += (outcome.Spacing - p.spacing) / outcomeSmoothing
+	p.cost += (outcome.cost - p.cost) / outcomeSmoothing
+	p.spacing += (outcome.spacing - p.spacing) / outcomeSmoothing
 }
 
 // setTimer makes the timer fire within delay. It rarely moves a timer that is set, since that may
 // wake a thread.
-func (p *Pacer) setTimer(now monotonic.Instant, delay time.Duration) {
+func (p *pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 	if p.timerTime == 0 || now+delay < p.timerTime-minPacingInterval {
 		p.timerTime = now + delay
 		p.timer.Reset(delay)
@@ -179,12 +162,12 @@ func (p *Pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 }
 
 // getInterval returns the time between two flushes, given the sessions that are queued.
-func (p *Pacer) getInterval() time.Duration {
+func (p *pacer) getInterval() time.Duration {
 	concurrency := int(max(p.previousPeak, p.peakBlockedCount.Load()))
-	interval := min(time.Duration(concurrency)*p.cost, p.policy.MaxInterval)
+	interval := min(time.Duration(concurrency)*p.cost, maxPacingInterval)
 	switch {
-	case p.policy.FixedInterval != 0:
-		return max(p.policy.FixedInterval, 0)
+	case p.fixedInterval != 0:
+		return max(p.fixedInterval, 0)
 	case p.sessionCount >= concurrency || interval < minPacingInterval:
 		return 0
 	case p.lastOutcome.isRotating:
@@ -197,16 +180,11 @@ func (p *Pacer) getInterval() time.Duration {
 }
 
 // getDelay returns how much longer the queue should wait.
-func (p *Pacer) getDelay(now monotonic.Instant) time.Duration {
-	interval := p.getInterval()
-	dueTime := p.lastFlushTime + interval
-	if p.policy.IsAligned && interval == p.policy.MaxInterval {
-		dueTime -= time.Duration(monotonic.ToWallTime(dueTime).UnixNano()) % interval
-	}
-	return max(dueTime-now, 0)
+func (p *pacer) getDelay(now monotonic.Instant) time.Duration {
+	return max(p.lastFlushTime+p.getInterval()-now, 0)
 }
 
-func (p *Pacer) forgetOldPeak(now monotonic.Instant) {
+func (p *pacer) forgetOldPeak(now monotonic.Instant) {
 	if now < p.windowEndTime {
 		return
 	}

@@ -16,31 +16,29 @@ const (
 	simulatedWriteTime = 10 * time.Microsecond
 )
 
-var readPacing = PacingPolicy{MaxInterval: maxReadInterval}
-
 // simulatedQueue answers each request one round trip after its flush, in synctest's virtual time.
 type simulatedQueue struct {
-	pacer            *Pacer
+	pacer            *pacer
 	connectionCount  int
 	queued, flushing []chan struct{}
 	flushCount       int
 }
 
-func newSimulatedQueue(policy PacingPolicy, connectionCount int) *simulatedQueue {
+func newSimulatedQueue(fixedInterval time.Duration, connectionCount int) *simulatedQueue {
 	q := &simulatedQueue{connectionCount: connectionCount}
-	q.pacer = NewPacer(policy, q)
+	q.pacer = newPacer(fixedInterval, q)
 	return q
 }
 
-func (q *simulatedQueue) TakeQueued() { q.queued, q.flushing = nil, q.queued }
+func (q *simulatedQueue) takeQueued() { q.queued, q.flushing = nil, q.queued }
 
-func (q *simulatedQueue) Flush(time.Duration) FlushOutcome {
+func (q *simulatedQueue) flush(time.Duration) flushOutcome {
 	q.flushCount++
 	for _, done := range q.flushing {
 		time.AfterFunc(simulatedRoundTrip, func() { close(done) })
 	}
 	cost := time.Duration(q.connectionCount) * simulatedWriteTime
-	return FlushOutcome{Cost: cost, Spacing: 4 * cost}
+	return flushOutcome{cost: cost, spacing: 4 * cost}
 }
 
 // performRequest returns the time that one request spent in the queue.
@@ -50,8 +48,8 @@ func (q *simulatedQueue) performRequest() time.Duration {
 	q.queued = append(q.queued, done)
 	q.pacer.scheduleLocked(new(uint64))
 	q.pacer.mutex.Unlock()
-	q.pacer.BeginWait()
-	defer q.pacer.EndWait()
+	q.pacer.beginWait()
+	defer q.pacer.endWait()
 	<-done
 	return time.Since(startTime) - simulatedRoundTrip
 }
@@ -69,11 +67,11 @@ func (q *simulatedQueue) runOpenLoop(t *testing.T, maxDelay time.Duration) {
 
 func TestLoneClientNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := newSimulatedQueue(readPacing, 100)
+		q := newSimulatedQueue(0, 100)
 		for range 100 {
 			require.Zero(t, q.performRequest())
 		}
-		q.runOpenLoop(t, maxReadInterval)
+		q.runOpenLoop(t, maxPacingInterval)
 		time.Sleep(3 * concurrencyWindow)
 		for range 100 {
 			require.Zero(t, q.performRequest(), "the load is forgotten")
@@ -84,7 +82,7 @@ func TestLoneClientNeverWaits(t *testing.T) {
 func TestClosedLoopMovesInStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, requestCount = 64, 200
-		q, startTime := newSimulatedQueue(readPacing, 10), time.Now()
+		q, startTime := newSimulatedQueue(0, 10), time.Now()
 		var clients sync.WaitGroup
 		for client := range clientCount {
 			clients.Go(func() {
@@ -102,9 +100,9 @@ func TestClosedLoopMovesInStep(t *testing.T) {
 
 func TestFixedIntervalOverridesController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		paced := newSimulatedQueue(PacingPolicy{FixedInterval: 2 * time.Millisecond}, 1)
+		paced := newSimulatedQueue(2*time.Millisecond, 1)
 		paced.runOpenLoop(t, 2*time.Millisecond)
 		require.InDelta(t, 500, paced.flushCount, 25)
-		newSimulatedQueue(PacingPolicy{FixedInterval: -1}, 100).runOpenLoop(t, 0)
+		newSimulatedQueue(-1, 100).runOpenLoop(t, 0)
 	})
 }

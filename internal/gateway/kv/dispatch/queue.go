@@ -59,8 +59,7 @@ const (
 	// snapshotWriteCount is what a snapshot call costs the cluster, in writes: to the leader and a quorum.
 	snapshotWriteCount = 3
 	// writeCost is the CPU time of a write that wakes its receiver, without the receiver's.
-	writeCost       = 30 * time.Microsecond
-	maxReadInterval = 2 * time.Millisecond
+	writeCost = 30 * time.Microsecond
 	// rotationSnapshotInterval separates the snapshot calls during a rotation. They still return before a wide batch does.
 	rotationSnapshotInterval = 4 * time.Millisecond
 )
@@ -70,7 +69,7 @@ const (
 // holds only what arrives within a few flushes, which the queries' memory budgets bound.
 type readQueue struct {
 	dispatcher       *Dispatcher
-	pacer            *Pacer
+	pacer            *pacer
 	queued, flushing RequestQueue
 	budget           repetitionBudget
 	// The remaining fields belong to the flush.
@@ -80,7 +79,7 @@ type readQueue struct {
 
 func newReadQueue(dispatcher *Dispatcher, fixedInterval time.Duration) *readQueue {
 	q := &readQueue{dispatcher: dispatcher}
-	q.pacer = NewPacer(PacingPolicy{MaxInterval: maxReadInterval, FixedInterval: fixedInterval}, q)
+	q.pacer = newPacer(fixedInterval, q)
 	return q
 }
 
@@ -94,9 +93,9 @@ func (q *readQueue) submit(lastRound *uint64, requests *RequestQueue) {
 	q.pacer.scheduleLocked(lastRound)
 }
 
-func (q *readQueue) TakeQueued() { q.queued, q.flushing = q.flushing, q.queued }
+func (q *readQueue) takeQueued() { q.queued, q.flushing = q.flushing, q.queued }
 
-func (q *readQueue) Flush(budget time.Duration) FlushOutcome {
+func (q *readQueue) flush(budget time.Duration) flushOutcome {
 	q.schedule.stage(&q.flushing)
 	readRequests.Add(float64(len(q.flushing.entries)))
 	q.flushing.Reset()

@@ -85,9 +85,9 @@ func (s *connectionSchedule) rerouteStaged() {
 	})
 }
 
-// takeDueConnections returns the connections of a flush with budget, the argument of PacedQueue.Flush.
+// takeDueConnections returns the connections of a flush with budget, the argument of pacedQueue.flush.
 // The caller resets their staged requests.
-func (s *connectionSchedule) takeDueConnections(all []connectionPair, now monotonic.Instant, budget, spacing time.Duration) ([]*StoreConnection, FlushOutcome) {
+func (s *connectionSchedule) takeDueConnections(all []connectionPair, now monotonic.Instant, budget, spacing time.Duration) ([]*StoreConnection, flushOutcome) {
 	s.rerouteStaged()
 	stagedCount, isPaced := len(s.connections), budget != unlimitedBudget
 	limit := stagedCount
@@ -106,8 +106,8 @@ func (s *connectionSchedule) takeDueConnections(all []connectionPair, now monoto
 		return true
 	})
 	writeCount, hasRemainder := time.Duration(len(s.due)+snapshotWriteCount), len(s.connections) > 0
-	return s.due, FlushOutcome{
-		Cost: writeCount * writeCost, Spacing: writeCount * spacing, hasRemainder: hasRemainder,
-		isRotating: hasRemainder && time.Duration(stagedCount)*spacing > maxReadInterval,
+	return s.due, flushOutcome{
+		cost: writeCount * writeCost, spacing: writeCount * spacing, hasRemainder: hasRemainder,
+		isRotating: hasRemainder && time.Duration(stagedCount)*spacing > maxPacingInterval,
 	}
 }

@@ -18,7 +18,7 @@ import (
 // simulatedLink is a gateway's link to many stores in synctest's virtual time. It carries one write at
 // a time, and a reply follows one round trip later.
 type simulatedLink struct {
-	pacer                   *Pacer
+	pacer                   *pacer
 	connections             []connectionPair
 	queued, flushing        RequestQueue
 	schedule                connectionSchedule
@@ -39,13 +39,13 @@ func newSimulatedLink(connectionCount int, timePerWrite time.Duration) *simulate
 		connection, _ := addTestConnection(d, 0, 0)
 		link.connections = append(link.connections, connectionPair{page: connection})
 	}
-	link.pacer = NewPacer(readPacing, link)
+	link.pacer = newPacer(0, link)
 	return link
 }
 
-func (s *simulatedLink) TakeQueued() { s.queued, s.flushing = s.flushing, s.queued }
+func (s *simulatedLink) takeQueued() { s.queued, s.flushing = s.flushing, s.queued }
 
-func (s *simulatedLink) Flush(budget time.Duration) FlushOutcome {
+func (s *simulatedLink) flush(budget time.Duration) flushOutcome {
 	s.schedule.stage(&s.flushing)
 	s.flushing.Reset()
 	due, outcome := s.schedule.takeDueConnections(s.connections, monotonic.Now(), budget, getWriteSpacing(s.meanServiceTime))
@@ -100,8 +100,8 @@ func (s *simulatedLink) performBatch(batchNumber uint16, connectionIndexes []int
 	s.queued.appendBatch(&requests)
 	s.pacer.scheduleLocked(new(uint64))
 	s.pacer.mutex.Unlock()
-	s.pacer.BeginWait()
-	defer s.pacer.EndWait()
+	s.pacer.beginWait()
+	defer s.pacer.endWait()
 	replies.Wait()
 	return time.Since(startTime)
 }
