@@ -78,6 +78,7 @@ func buildKeyHeader(tag byte) cellHeader {
 	case tag^mask == tagFixed:
 		header.kind += cellKeyFixedHigh
 		header.length += fixedLength / 2
+		header.nextState = atFixedLow
 	default:
 		header.kind += cellKeyInteger
 		header.length = columnLengths[tag]
@@ -110,7 +111,7 @@ func ReadCells(data []byte, cursors []Cursor, kinds []CellKind, payloads []int64
 			continue
 		}
 		tag := data[cursor.offset]
-		header := &cellHeaders[cursor.state][tag]
+		header := cellHeaders[cursor.state][tag]
 		kind, payload := header.kind, int64(header.immediate)
 		end := cursor.offset + uint32(header.length)
 		switch {
@@ -120,8 +121,8 @@ func ReadCells(data []byte, cursors []Cursor, kinds []CellKind, payloads []int64
 		case header.length > 1:
 			// word ends with the cell's last byte, in its highest bits.
 			var word uint64
-			if end >= 8 {
-				word = binary.LittleEndian.Uint64(data[end-8 : end])
+			if start := int(end) - 8; start >= 0 {
+				word = binary.LittleEndian.Uint64(data[start : start+8 : start+8])
 			} else {
 				word = loadShortWord(data[:end])
 			}
@@ -200,12 +201,15 @@ func packTextPosition(start, end uint32) int64 { return int64(start)<<32 | int64
 // GetCellText returns the text of a cell that ReadCells has read from data.
 func GetCellText(data []byte, payload int64) []byte { return data[payload>>32 : uint32(payload)] }
 
-// SplitKey appends the first cells of key, which may be any byte string, up to maxCellCount of them.
+// SplitKey appends the cells of key, which may be any byte string. Those after the first maxCellCount become one.
 func SplitKey(cells []Cell, key []byte, maxCellCount int) []Cell {
 	cursor := [...]Cursor{NewKeyCursor(0, uint32(len(key)))}
 	var kind [1]CellKind
 	var payload [1]int64
-	for len(cells) < maxCellCount && cursor[0].offset < cursor[0].end {
+	for cursor[0].offset < cursor[0].end {
+		if len(cells) == maxCellCount {
+			cursor[0].StopSplitting()
+		}
 		ReadCells(key, cursor[:], kind[:], payload[:])
 		cells = append(cells, Cell{kind[0], payload[0]})
 	}

@@ -72,40 +72,43 @@ type symbol struct {
 // symbolEncoder finds the longest symbol that a text starts with, by three independent lookups and no
 // branch. A symbol whose slot is taken is left out of the table.
 type symbolEncoder struct {
-	symbolTable
 	// longSlots has the symbols from longSymbolLength, and mediumSlots the others from mediumSymbolLength,
 	// each by a hash of that many bytes.
-	longSlots, mediumSlots [1 << slotBits]symbolSlot
+	longSlots, mediumSlots symbolSlots
 	// pairMatches has the longest symbol of at most two bytes.
 	pairMatches [1 << 16]symbolMatch
 	byteMatches [256]symbolMatch
+	symbolTable
 }
 
-// symbolMatch is a code, and in its high byte the length of the text that the code stands for.
+// symbolMatch has a code in its high byte, and in its low byte the length of the text that the code stands for.
 type symbolMatch uint16
 
-// symbolSlot matches the words w for which w&mask == word.
-type symbolSlot struct {
-	word, mask uint64
-	match      symbolMatch
+// symbolSlots is a hash table. Slot i matches the words w for which w&masks[i] == words[i].
+type symbolSlots struct {
+	words, masks [1 << slotBits]uint64
+	matches      [1 << slotBits]symbolMatch
 }
 
-func hashSymbol(word uint64, length int) uint64 {
-	return word << (64 - 8*length) >> 8 * goldenRatio >> (64 - slotBits)
-}
+// The multipliers of the hashes, whose zero bits drop all but the first bytes of a word.
+const (
+	mediumMultiplier = goldenRatio << (64 - 8*mediumSymbolLength) % (1 << 64)
+	longMultiplier   = goldenRatio << (64 - 8*longSymbolLength) % (1 << 64)
+)
 
 // setSymbols takes the first symbols that fit.
 func (e *symbolEncoder) setSymbols(symbols []symbol) {
 	e.symbolTable = symbolTable{}
-	emptySlot := symbolSlot{word: 1}
-	for index := range e.longSlots {
-		e.longSlots[index], e.mediumSlots[index] = emptySlot, emptySlot
-		e.byteMatches[uint8(index)] = 1<<8 | escapeCode
+	e.longSlots = symbolSlots{}
+	for index := range e.longSlots.words {
+		e.longSlots.words[index] = 1
+		e.byteMatches[uint8(index)] = escapeCode<<8 | 1
 	}
+	e.mediumSlots = e.longSlots
 	clear(e.pairMatches[:])
 	for code := 0; code < escapeCode && len(symbols) > 0; symbols = symbols[1:] {
 		s := symbols[0]
-		if e.addMatch(s, symbolMatch(s.length<<8|code)) {
+		if e.addMatch(s, symbolMatch(code<<8|s.length)) {
 			e.words[code], e.lengths[code] = s.word, uint8(s.length)
 			code++
 		}
@@ -118,22 +121,36 @@ func (e *symbolEncoder) setSymbols(symbols []symbol) {
 }
 
 func (e *symbolEncoder) addMatch(s symbol, match symbolMatch) (isAdded bool) {
-	slot := &e.longSlots[hashSymbol(s.word, longSymbolLength)]
 	switch {
-	case s.length == 1:
-		e.byteMatches[s.word] = match
-		return true
+	case s.length >= longSymbolLength:
+		return e.longSlots.addMatch(s, longMultiplier, match)
+	case s.length >= mediumSymbolLength:
+		return e.mediumSlots.addMatch(s, mediumMultiplier, match)
 	case s.length == 2:
 		e.pairMatches[s.word] = match
-		return true
-	case s.length < longSymbolLength:
-		slot = &e.mediumSlots[hashSymbol(s.word, mediumSymbolLength)]
+	default:
+		e.byteMatches[s.word] = match
 	}
-	if slot.mask != 0 {
+	return true
+}
+
+func (t *symbolSlots) addMatch(s symbol, multiplier uint64, match symbolMatch) (isAdded bool) {
+	slot := s.word * multiplier >> (64 - slotBits)
+	if t.masks[slot] != 0 {
 		return false
 	}
-	*slot = symbolSlot{s.word, getMask(8 * uint(s.length)), match}
+	t.words[slot], t.masks[slot] = s.word, getMask(8*uint(s.length))
+	t.matches[slot] = match
 	return true
+}
+
+// extendMatch returns the match of a symbol that word starts with, and otherwise shorter. The compiler would turn
+// a condition into a branch here.
+func (t *symbolSlots) extendMatch(shorter, word, multiplier uint64) uint64 {
+	slot := word * multiplier >> (64 - slotBits)
+	_, isMismatch := bits.Sub64(0, word&t.masks[slot]^t.words[slot], 0)
+	longer := uint64(t.matches[slot])
+	return longer ^ (longer^shorter)&-isMismatch
 }
 
 // appendEncoded requires 8 bytes of capacity after the end of text.
@@ -141,27 +158,26 @@ func (e *symbolEncoder) appendEncoded(buffer, text []byte) []byte {
 	length := len(buffer)
 	buffer = slices.Grow(buffer, 2*len(text))
 	for offset := 0; offset < len(text); {
-		word := binary.LittleEndian.Uint64(text[offset : offset+8])
-		// A match above maxMatch is longer than the rest of the text.
-		maxMatch := uint64(len(text)-offset)<<8 | 0xff
-		match, byteMatch := uint64(e.pairMatches[uint16(word)]), uint64(e.byteMatches[uint8(word)])
-		match ^= (match ^ byteMatch) & getSignMask(maxMatch-match)
-		match = e.mediumSlots[hashSymbol(word, mediumSymbolLength)].extendMatch(match, word, maxMatch)
-		match = e.longSlots[hashSymbol(word, longSymbolLength)].extendMatch(match, word, maxMatch)
-		binary.LittleEndian.PutUint16(buffer[length:length+2], uint16(word<<8|match&0xff))
-		length += int(match&0xff+1)>>8 + 1 // The literal counts only after escapeCode.
-		offset += int(match >> 8)
+		word := binary.LittleEndian.Uint64(text[offset : offset+8 : offset+8])
+		mediumMatch := e.mediumSlots.extendMatch(uint64(e.pairMatches[uint16(word)]), word, mediumMultiplier)
+		match := e.longSlots.extendMatch(mediumMatch, word, longMultiplier)
+		if restLength := len(text) - offset; int(uint8(match)) > restLength {
+			switch {
+			case int(uint8(mediumMatch)) <= restLength:
+				match = mediumMatch
+			case restLength > 1:
+				match = uint64(e.pairMatches[uint16(word)])
+			default:
+				match = uint64(e.byteMatches[uint8(word)])
+			}
+		}
+		offset += int(uint8(match))
+		code := match >> 8
+		binary.LittleEndian.PutUint16(buffer[length:length+2:length+2], uint16(word<<8|code))
+		length += int(code+1)>>8 + 1 // The literal counts only after escapeCode.
 	}
 	return buffer[:length]
 }
-
-// extendMatch returns the match of s if word starts with its symbol, and otherwise shorter.
-func (s *symbolSlot) extendMatch(shorter, word, maxMatch uint64) uint64 {
-	_, isMatch := bits.Sub64(word&s.mask^s.word|(maxMatch-uint64(s.match))>>63, 1, 0)
-	return shorter ^ (shorter^uint64(s.match))&-isMatch
-}
-
-func getSignMask(value uint64) uint64 { return uint64(int64(value) >> 63) }
 
 // trainSymbols encodes samples repeatedly. After each round it keeps the symbols, and the concatenations
 // of adjacent symbols, that cover the most bytes.

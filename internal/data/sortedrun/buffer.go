@@ -51,11 +51,12 @@ func (l *recordList) clear() { l.records, l.items = l.records[:0], l.items[:0] }
 func (l *recordList) getSizeBytes() int { return len(l.records) + itemBytes*len(l.items) }
 
 func (l *recordList) loadEntry(current *item, entry *Entry) {
-	keyStart := current.offset + recordHeaderBytes
-	header := binary.LittleEndian.Uint64(l.records[current.offset : current.offset+8])
-	keyEnd := keyStart + uint32(uint16(header))
+	start := int(current.offset)
+	header := binary.LittleEndian.Uint64(l.records[start : start+8 : start+8])
+	keyStart := start + recordHeaderBytes
+	keyEnd := keyStart + int(uint16(header))
 	entry.Key = l.records[keyStart:keyEnd]
-	entry.Value = l.records[keyEnd : keyEnd+uint32(header>>16)]
+	entry.Value = l.records[keyEnd : keyEnd+int(uint32(header>>16))]
 	entry.Line = current.line
 	entry.IsDuplicate = current.prefix == duplicatePrefix
 }

@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 	"unicode/utf8"
@@ -14,7 +15,7 @@ import (
 // CheckText returns an error unless data is valid UTF-8 without NUL. The key encoding of text
 // relies on that.
 func CheckText(data []byte) error {
-	if utf8.Valid(data) && bytes.IndexByte(data, 0) < 0 {
+	if isPlainASCII(data) || utf8.Valid(data) && bytes.IndexByte(data, 0) < 0 {
 		return nil
 	}
 	for {
@@ -24,6 +25,24 @@ func CheckText(data []byte) error {
 		}
 		data = data[size:]
 	}
+}
+
+// isPlainASCII reports whether all bytes are from 1 to 127.
+func isPlainASCII(data []byte) bool {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	var flags uint64
+	if len(data) < 8 {
+		for _, octet := range data {
+			flags |= uint64(octet | (octet - 1))
+		}
+		return flags&highBits == 0
+	}
+	word := binary.LittleEndian.Uint64(data[len(data)-8:])
+	for flags = word | (word - lowBits); len(data) > 8; data = data[8:] {
+		word = binary.LittleEndian.Uint64(data)
+		flags |= word | (word - lowBits)
+	}
+	return flags&highBits == 0
 }
 
 func parseText(data []byte, _ *Environment) (Datum, error) { return NewBytes(data), CheckText(data) }
