@@ -41,6 +41,7 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged.Sessions = append(merged.Sessions, reply.Sessions...)
+			merged.AddStatements(reply.Statements)
 			merged.IsSignaled = merged.IsSignaled || reply.IsSignaled
 			merged.IsDenied = merged.IsDenied || reply.IsDenied
 			merged.SilentGatewayCount += reply.SilentGatewayCount

@@ -51,12 +51,13 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 	}
 	rangeCounts := make([]uint64, len(view.Topology.Groups))
 	for _, table := range view.Catalog.ListTables() {
-		tableStatus := &metapb.TableStatus{Name: table.Name, IndexCount: uint64(len(table.Indexes))}
+		tableStatus := &metapb.TableStatus{Name: table.Name, IndexCount: uint64(len(table.Indexes)), IndexBytes: map[uint32]uint64{}}
 		isUsed := make([]bool, len(rangeCounts))
 		for _, index := range table.Indexes {
 			measured := l.balancer.CountRanges(index.Id)
 			rangeCount := view.Ranges.GetIndex(index.Id).Len()
 			tableStatus.LogicalBytes += measured.LogicalBytes
+			tableStatus.IndexBytes[index.Id] = measured.LogicalBytes
 			tableStatus.NonEmptyRangeCount += uint64(min(measured.NonEmptyCount, rangeCount))
 			tableStatus.UnmeasuredRangeCount += uint64(max(rangeCount-measured.KnownCount, 0))
 			for current := range view.Ranges.GetIndex(index.Id).All() {

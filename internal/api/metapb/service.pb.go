@@ -1522,8 +1522,10 @@ type TableStatus struct {
 	NonEmptyRangeCount   uint64 `protobuf:"varint,5,opt,name=non_empty_range_count,json=nonEmptyRangeCount,proto3" json:"non_empty_range_count,omitempty"`
 	UnmeasuredRangeCount uint64 `protobuf:"varint,6,opt,name=unmeasured_range_count,json=unmeasuredRangeCount,proto3" json:"unmeasured_range_count,omitempty"`
 	LogicalBytes         uint64 `protobuf:"varint,7,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// index_bytes divides logical_bytes by index ID.
+	IndexBytes    map[uint32]uint64 `protobuf:"bytes,8,rep,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableStatus) Reset() {
@@ -1603,6 +1605,13 @@ func (x *TableStatus) GetLogicalBytes() uint64 {
 		return x.LogicalBytes
 	}
 	return 0
+}
+
+func (x *TableStatus) GetIndexBytes() map[uint32]uint64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return nil
 }
 
 var File_internal_api_metapb_service_proto protoreflect.FileDescriptor
@@ -1728,7 +1737,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vrange_count\x18\x06 \x01(\x04R\n" +
-	"rangeCount\"\x92\x02\n" +
+	"rangeCount\"\x9b\x03\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vindex_count\x18\x02 \x01(\x04R\n" +
@@ -1739,7 +1748,12 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"groupCount\x121\n" +
 	"\x15non_empty_range_count\x18\x05 \x01(\x04R\x12nonEmptyRangeCount\x124\n" +
 	"\x16unmeasured_range_count\x18\x06 \x01(\x04R\x14unmeasuredRangeCount\x12#\n" +
-	"\rlogical_bytes\x18\a \x01(\x04R\flogicalBytesB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\rlogical_bytes\x18\a \x01(\x04R\flogicalBytes\x12H\n" +
+	"\vindex_bytes\x18\b \x03(\v2'.ordex.meta.TableStatus.IndexBytesEntryR\n" +
+	"indexBytes\x1a=\n" +
+	"\x0fIndexBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_service_proto_rawDescOnce sync.Once
@@ -1753,7 +1767,7 @@ func file_internal_api_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_service_proto_rawDescData
 }
 
-var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1779,45 +1793,47 @@ var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*StoreStatus)(nil),                     // 21: ordex.meta.StoreStatus
 	(*GroupStatus)(nil),                     // 22: ordex.meta.GroupStatus
 	(*TableStatus)(nil),                     // 23: ordex.meta.TableStatus
-	(*Commit)(nil),                          // 24: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 25: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 26: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 27: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 28: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 29: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 30: ordex.replication.StoreReport
-	(Membership)(0),                         // 31: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 32: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 33: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 34: ordex.meta.Store
+	nil,                                     // 24: ordex.meta.TableStatus.IndexBytesEntry
+	(*Commit)(nil),                          // 25: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 26: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 27: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 28: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 29: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 30: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 31: ordex.replication.StoreReport
+	(Membership)(0),                         // 32: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 33: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 34: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 35: ordex.meta.Store
 }
 var file_internal_api_metapb_service_proto_depIdxs = []int32{
-	24, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	25, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	26, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	26, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	27, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	28, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	25, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	26, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	27, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	27, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	28, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	29, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
 	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	29, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	30, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	31, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	32, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	33, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	28, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	34, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	30, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	31, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	32, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	33, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	34, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	29, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	35, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
 	21, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
 	22, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
 	23, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
 	20, // 17: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
 	19, // 18: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
-	34, // 19: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	33, // 20: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	35, // 19: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	34, // 20: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	24, // 21: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_service_proto_init() }
@@ -1832,7 +1848,7 @@ func file_internal_api_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_service_proto_rawDesc), len(file_internal_api_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,10 +25,12 @@ const (
 type SessionsRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SenderGatewayId uint64                 `protobuf:"varint,1,opt,name=sender_gateway_id,json=senderGatewayId,proto3" json:"sender_gateway_id,omitempty"`
-	// Without a signal, it asks for the list of sessions.
-	Signal        *SessionSignal `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without any of the following, it asks for the list of sessions.
+	Signal           *SessionSignal `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	ListsStatements  bool           `protobuf:"varint,3,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
+	ResetsStatements bool           `protobuf:"varint,4,opt,name=resets_statements,json=resetsStatements,proto3" json:"resets_statements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionsRequest) Reset() {
@@ -73,6 +75,20 @@ func (x *SessionsRequest) GetSignal() *SessionSignal {
 		return x.Signal
 	}
 	return nil
+}
+
+func (x *SessionsRequest) GetListsStatements() bool {
+	if x != nil {
+		return x.ListsStatements
+	}
+	return false
+}
+
+func (x *SessionsRequest) GetResetsStatements() bool {
+	if x != nil {
+		return x.ResetsStatements
+	}
+	return false
 }
 
 // SessionSignal cancels the statement of one session.
@@ -156,7 +172,8 @@ type SessionsReply struct {
 	// omitted_session_count sessions are not listed.
 	OmittedSessionCount uint32 `protobuf:"varint,4,opt,name=omitted_session_count,json=omittedSessionCount,proto3" json:"omitted_session_count,omitempty"`
 	// is_denied reports that the session exists, but that role_ids exclude it.
-	IsDenied      bool `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	IsDenied      bool                   `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	Statements    []*StatementStatistics `protobuf:"bytes,6,rep,name=statements,proto3" json:"statements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +243,106 @@ func (x *SessionsReply) GetIsDenied() bool {
 	return false
 }
 
+func (x *SessionsReply) GetStatements() []*StatementStatistics {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+// StatementStatistics is one gateway's part of a row of pg_stat_statements.
+type StatementStatistics struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	QueryId          uint64                 `protobuf:"fixed64,1,opt,name=query_id,json=queryId,proto3" json:"query_id,omitempty"`
+	Query            string                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	CallCount        int64                  `protobuf:"varint,3,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	RowCount         int64                  `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	KeyCount         int64                  `protobuf:"varint,5,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	TotalNanoseconds int64                  `protobuf:"varint,6,opt,name=total_nanoseconds,json=totalNanoseconds,proto3" json:"total_nanoseconds,omitempty"`
+	MaxNanoseconds   int64                  `protobuf:"varint,7,opt,name=max_nanoseconds,json=maxNanoseconds,proto3" json:"max_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StatementStatistics) Reset() {
+	*x = StatementStatistics{}
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementStatistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementStatistics) ProtoMessage() {}
+
+func (x *StatementStatistics) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementStatistics.ProtoReflect.Descriptor instead.
+func (*StatementStatistics) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StatementStatistics) GetQueryId() uint64 {
+	if x != nil {
+		return x.QueryId
+	}
+	return 0
+}
+
+func (x *StatementStatistics) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *StatementStatistics) GetCallCount() int64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *StatementStatistics) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *StatementStatistics) GetKeyCount() int64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *StatementStatistics) GetTotalNanoseconds() int64 {
+	if x != nil {
+		return x.TotalNanoseconds
+	}
+	return 0
+}
+
+func (x *StatementStatistics) GetMaxNanoseconds() int64 {
+	if x != nil {
+		return x.MaxNanoseconds
+	}
+	return 0
+}
+
 // Session is a row of pg_stat_activity.
 type Session struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -249,7 +366,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +378,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +391,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Session) GetProcessId() int32 {
@@ -359,10 +476,12 @@ var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/sessions.proto\x12\n" +
-	"ordex.meta\"p\n" +
+	"ordex.meta\"\xc8\x01\n" +
 	"\x0fSessionsRequest\x12*\n" +
 	"\x11sender_gateway_id\x18\x01 \x01(\x04R\x0fsenderGatewayId\x121\n" +
-	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\"\x9c\x01\n" +
+	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\x12)\n" +
+	"\x10lists_statements\x18\x03 \x01(\bR\x0flistsStatements\x12+\n" +
+	"\x11resets_statements\x18\x04 \x01(\bR\x10resetsStatements\"\x9c\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12\x1e\n" +
@@ -372,14 +491,26 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\n" +
 	"cancel_key\x18\x03 \x01(\fH\x00R\tcancelKey\x88\x01\x01\x12\x19\n" +
 	"\brole_ids\x18\x04 \x03(\rR\aroleIdsB\r\n" +
-	"\v_cancel_key\"\xe4\x01\n" +
+	"\v_cancel_key\"\xa5\x02\n" +
 	"\rSessionsReply\x12/\n" +
 	"\bsessions\x18\x01 \x03(\v2\x13.ordex.meta.SessionR\bsessions\x12\x1f\n" +
 	"\vis_signaled\x18\x02 \x01(\bR\n" +
 	"isSignaled\x120\n" +
 	"\x14silent_gateway_count\x18\x03 \x01(\rR\x12silentGatewayCount\x122\n" +
 	"\x15omitted_session_count\x18\x04 \x01(\rR\x13omittedSessionCount\x12\x1b\n" +
-	"\tis_denied\x18\x05 \x01(\bR\bisDenied\"\xde\x02\n" +
+	"\tis_denied\x18\x05 \x01(\bR\bisDenied\x12?\n" +
+	"\n" +
+	"statements\x18\x06 \x03(\v2\x1f.ordex.meta.StatementStatisticsR\n" +
+	"statements\"\xf5\x01\n" +
+	"\x13StatementStatistics\x12\x19\n" +
+	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12\x14\n" +
+	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x03 \x01(\x03R\tcallCount\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\x03R\browCount\x12\x1b\n" +
+	"\tkey_count\x18\x05 \x01(\x03R\bkeyCount\x12+\n" +
+	"\x11total_nanoseconds\x18\x06 \x01(\x03R\x10totalNanoseconds\x12'\n" +
+	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\xde\x02\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -409,21 +540,23 @@ func file_internal_api_metapb_sessions_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_sessions_proto_rawDescData
 }
 
-var file_internal_api_metapb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_api_metapb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_api_metapb_sessions_proto_goTypes = []any{
-	(*SessionsRequest)(nil), // 0: ordex.meta.SessionsRequest
-	(*SessionSignal)(nil),   // 1: ordex.meta.SessionSignal
-	(*SessionsReply)(nil),   // 2: ordex.meta.SessionsReply
-	(*Session)(nil),         // 3: ordex.meta.Session
+	(*SessionsRequest)(nil),     // 0: ordex.meta.SessionsRequest
+	(*SessionSignal)(nil),       // 1: ordex.meta.SessionSignal
+	(*SessionsReply)(nil),       // 2: ordex.meta.SessionsReply
+	(*StatementStatistics)(nil), // 3: ordex.meta.StatementStatistics
+	(*Session)(nil),             // 4: ordex.meta.Session
 }
 var file_internal_api_metapb_sessions_proto_depIdxs = []int32{
 	1, // 0: ordex.meta.SessionsRequest.signal:type_name -> ordex.meta.SessionSignal
-	3, // 1: ordex.meta.SessionsReply.sessions:type_name -> ordex.meta.Session
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: ordex.meta.SessionsReply.sessions:type_name -> ordex.meta.Session
+	3, // 2: ordex.meta.SessionsReply.statements:type_name -> ordex.meta.StatementStatistics
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_sessions_proto_init() }
@@ -438,7 +571,7 @@ func file_internal_api_metapb_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_sessions_proto_rawDesc), len(file_internal_api_metapb_sessions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,7 +63,7 @@ func (r registry) addSessionFunctions() {
 	}
 	r.addLockFunctions()
 	r.addVolatile("pg_sleep", types.Void, sleepSeconds, types.Float8)
-	for names, generate := range map[string]func() (uuid.UUID, error){"gen_random_uuid uuidv4": uuid.NewRandom, "uuidv7": uuid.NewV7} {
+	for names, generate := range map[string]func() (uuid.UUID, error){"gen_random_uuid uuidv4 uuid_generate_v4": uuid.NewRandom, "uuidv7": uuid.NewV7} {
 		r.addVolatile(names, types.UUID, func(*Context, arguments) (types.Datum, error) {
 			value, err := generate()
 			return types.NewBytes(value[:]), err

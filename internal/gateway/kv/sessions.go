@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
@@ -49,4 +50,16 @@ func (c *Client) ListLocks(ctx context.Context, request *metapb.LockListRequest)
 	defer cancel()
 	locks, err := c.Meta.ListLocks(callContext, request)
 	return locks, route.ConvertMetaError(ctx, err)
+}
+
+// FetchIndexSizes returns, by index ID, the bytes of one replica as meta last measured them.
+func (c *Client) FetchIndexSizes(ctx context.Context) (map[uint32]uint64, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.UnavailableTimeout)
+	defer cancel()
+	status, err := c.Meta.GetClusterStatus(callContext)
+	sizes := map[uint32]uint64{}
+	for _, table := range status.GetTables() {
+		maps.Copy(sizes, table.IndexBytes)
+	}
+	return sizes, route.ConvertMetaError(ctx, err)
 }

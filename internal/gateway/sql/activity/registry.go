@@ -31,7 +31,8 @@ var errTerminated = sqlerror.New(pgerrcode.AdminShutdown, "terminating connectio
 
 // Registry has the sessions of this gateway, and reaches those of the others.
 type Registry struct {
-	client *kv.Client
+	client     *kv.Client
+	statements statementTable
 
 	mutex             sync.Mutex
 	sessions          map[int32]*Backend
@@ -104,6 +105,9 @@ func (r *Registry) CancelAll(cause error) {
 
 // serveSessions answers another gateway. If it has too many sessions, it omits idle ones first.
 func (r *Registry) serveSessions(request *metapb.SessionsRequest) *metapb.SessionsReply {
+	if request.ListsStatements {
+		return r.statements.serve(request)
+	}
 	if request.Signal != nil {
 		return r.signalLocalSession(request.Signal)
 	}

@@ -17,6 +17,9 @@ func (s *statement) setComment(node *pg.CommentStmt) error {
 	if len(node.Comment) > maxCommentBytes {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the comment has %d bytes, but can have at most %d", len(node.Comment), maxCommentBytes)
 	}
+	if node.Objtype == pg.ObjectType_OBJECT_EXTENSION {
+		return checkExtension(node.Object.GetString_().GetSval())
+	}
 	entry, partName, err := s.resolveCommentedEntry(node)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -31,4 +32,12 @@ func (s *statement) checkDatabaseChange(name string) error {
 		return sqlerror.Newf(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, name)
 	}
 	return s.host.GetPrincipal().CheckSuperuser("change the database")
+}
+
+// checkExtension accepts the extensions that migrations create for what is built in: statistics, and random UUIDs.
+func checkExtension(name string) error {
+	if !slices.Contains([]string{"pg_stat_statements", "pgcrypto", "uuid-ossp"}, name) {
+		return sqlerror.NewUnsupported(`the extension "` + name + `"`)
+	}
+	return nil
 }

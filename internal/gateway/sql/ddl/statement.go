@@ -54,6 +54,8 @@ func GetCommand(node *pg.Node) string {
 		return "ALTER DEFAULT PRIVILEGES"
 	case *pg.Node_AlterOwnerStmt:
 		return "ALTER " + formatEnumName(node.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
+	case *pg.Node_CreateExtensionStmt:
+		return "CREATE EXTENSION"
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA"
 	case *pg.Node_AlterObjectSchemaStmt:
@@ -118,6 +120,8 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	case *pg.Node_AlterOwnerStmt:
 		change := kind.AlterOwnerStmt
 		return s.changeOwner(change.ObjectType, wrapName(change.Relation, change.Object), change.Newowner, false)
+	case *pg.Node_CreateExtensionStmt:
+		return checkExtension(kind.CreateExtensionStmt.Extname)
 	case *pg.Node_CreateSchemaStmt:
 		return s.createSchema(kind.CreateSchemaStmt)
 	case *pg.Node_AlterObjectSchemaStmt:

@@ -38,7 +38,6 @@ var functions = map[string]function{
 	// Ordex keeps no comments on roles and databases, and no extended statistics.
 	"shobj_description":               newConstantFunction(types.Text, types.Null, types.OID, types.Text),
 	"pg_get_statisticsobjdef_columns": newConstantFunction(types.Text, types.Null, types.OID),
-	"pg_table_size":                   newConstantFunction(types.Int8, types.Null, types.OID),
 	"pg_size_pretty":                  {types.Text, []types.Type{types.Int8}, formatSize},
 	// Expressions are stored as text.
 	"pg_get_expr":            {types.Text, []types.Type{types.Text, types.OID, types.Bool}, func(_ *Objects, values []types.Datum) types.Datum { return values[0] }},
@@ -51,9 +50,17 @@ var functions = map[string]function{
 	}},
 }
 
+// callBuilders has the functions that can fail or need the session.
+var callBuilders = map[string]func(objects *Objects, name string, arguments []expr.Expr) (expr.Expr, error){
+	"has_table_privilege": (*Objects).newPrivilegeCall, "has_sequence_privilege": (*Objects).newPrivilegeCall, "has_schema_privilege": (*Objects).newPrivilegeCall,
+	"pg_table_size": (*Objects).newSizeCall, "pg_relation_size": (*Objects).newSizeCall,
+	"pg_indexes_size": (*Objects).newSizeCall, "pg_total_relation_size": (*Objects).newSizeCall,
+	"pg_stat_statements_reset": newResetCall,
+}
+
 // IsFunction reports whether NewCall knows name.
 func IsFunction(name string) bool {
-	return functions[name].evaluate != nil || privilegeFunctions[name] != "" || getLookupType(name) != ""
+	return functions[name].evaluate != nil || callBuilders[name] != nil || getLookupType(name) != ""
 }
 
 // getLookupType returns the identifier type of a function such as to_regclass, or "".
@@ -70,8 +77,8 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 		oid, err := o.newOIDLookup(typeName, arguments[0], true)
 		return ConvertToName(oid), err
 	}
-	if privilegeFunctions[name] != "" {
-		return o.newPrivilegeCall(name, arguments)
+	if build := callBuilders[name]; build != nil {
+		return build(o, name, arguments)
 	}
 	f := functions[name]
 	if name == "pg_get_viewdef" && len(arguments) > 0 {

@@ -16,6 +16,10 @@ type Source interface {
 	ListLocks() ([]*metapb.LockStatus, error)
 	ListSettings() [][2]string
 	ListCursors() []Cursor
+	// ListStatements first discards the statistics if isReset is set.
+	ListStatements(isReset bool) ([]*metapb.StatementStatistics, error)
+	// GetIndexSizes returns bytes by index ID.
+	GetIndexSizes() (map[uint32]uint64, error)
 	// GetLastValue returns the columns last_value and is_called of a sequence.
 	GetLastValue(sequenceID uint32) (value int64, isCalled bool, err error)
 	GetPrincipal() *catalog.Principal

@@ -30,7 +30,8 @@ var relations = map[string]*Relation{
 		func(setting [2]string) row {
 			return row{"name": types.NewText(setting[0]), "setting": types.NewText(setting[1])}
 		}),
-	"pg_cursors": cursorsRelation,
+	"pg_cursors":         cursorsRelation,
+	"pg_stat_statements": statementsRelation,
 	"pg_stat_activity": newSessionRelation(`pid int4, datname text ordex, usesysid oid, usename text, application_name text, client_addr text,
 		client_port int4, backend_start timestamptz, query_start timestamptz, wait_event_type text, wait_event text, state text, query text`,
 		listSessions, describeSession),

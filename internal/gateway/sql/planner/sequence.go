@@ -2,12 +2,9 @@ package planner
 
 import (
 	"cmp"
-	"strings"
 
-	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -37,46 +34,8 @@ func isSequenceFunction(name string, argumentCount int) bool {
 	return name == "setval" && (argumentCount == 2 || argumentCount == 3)
 }
 
-// sequenceCall has as its first operand, if any, the OID of the sequence.
-type sequenceCall struct {
-	name     string
-	operands []expr.Expr
-}
-
-func (c *sequenceCall) Eval(ctx *expr.Context, row []types.Datum) (types.Datum, error) {
-	source, isSource := ctx.Session.(SequenceFunctions)
-	if !isSource {
-		return types.Null, sqlerror.NewUnsupported(c.name + " in this context")
-	}
-	values := make([]types.Datum, max(len(c.operands), 1))
-	for i, operand := range c.operands {
-		value, err := operand.Eval(ctx, row)
-		if err != nil || value.IsNull() {
-			return types.Null, err
-		}
-		values[i] = value
-	}
-	value, err := source.CallSequenceFunction(c.name, pgcatalog.ConvertOIDToID(values[0].Int()), values[1:])
-	return types.NewInt(value), err
-}
-
-func (c *sequenceCall) String() string {
-	texts := make([]string, len(c.operands))
-	for i, operand := range c.operands {
-		texts[i] = operand.String()
-	}
-	return c.name + "(" + strings.Join(texts, ", ") + ")"
-}
-
-func (c *sequenceCall) Type() types.Type      { return types.Int8 }
-func (c *sequenceCall) Operands() []expr.Expr { return c.operands }
-func (c *sequenceCall) WithOperands(operands []expr.Expr) expr.Expr {
-	return &sequenceCall{c.name, operands}
-}
-func (c *sequenceCall) HasSideEffect() {}
-
 func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
-	call := &sequenceCall{name: name}
+	operands := make([]expr.Expr, len(nodes))
 	for i, node := range nodes {
 		bind := b.bindExpression
 		if i == 0 {
@@ -86,15 +45,17 @@ func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr
 		if err != nil {
 			return nil, err
 		}
-		operand, err = expr.NewCast(operand, [...]types.Type{types.OID, types.Int8, types.Bool}[i], expr.Implicit)
-		if sqlerror.HasCode(err, pgerrcode.DatatypeMismatch) {
-			return nil, sqlerror.Newf(pgerrcode.UndefinedFunction, "function %s does not exist for the type of argument %d", name, i+1)
-		} else if err != nil {
-			return nil, err
-		}
-		call.operands = append(call.operands, operand)
+		operands[i] = operand
 	}
-	return call, nil
+	parameters := []types.Type{types.OID, types.Int8, types.Bool}[:len(nodes)]
+	return expr.NewVolatileCall(name, types.Int8, parameters, operands, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
+		var sequenceID uint32
+		if len(values) > 0 {
+			sequenceID, values = pgcatalog.ConvertOIDToID(values[0].Int()), values[1:]
+		}
+		value, err := ctx.Session.(SequenceFunctions).CallSequenceFunction(name, sequenceID, values)
+		return types.NewInt(value), err
+	})
 }
 
 // bindSequenceName returns an OID. In stored text, a literal stands for the sequence that it named at the definition.

@@ -115,6 +115,8 @@ type compiledPlan struct {
 	program *exec.Program
 	// target is the table of an INSERT, UPDATE or DELETE, and otherwise nil.
 	target *mutation.Table
+	// counters is set by the first execution.
+	counters atomic.Pointer[activity.StatementCounters]
 }
 
 type cachedPlan = plancache.Plan[*compiledPlan]

@@ -33,6 +33,7 @@ var queryCommands = [...]string{
 func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	text := p.prepared.text
 	p.keyCount = 0
+	p.counters, p.indexSizes = nil, nil
 	p.backend.BeginStatement(text, p.settings.Current)
 	if err = p.statements.checkNotFailed(p.prepared); err == nil {
 		p.transaction.BeginStatement()
@@ -161,6 +162,7 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 	}
 	p.context.Parameters = p.context.Parameters[:len(plan.ParameterTypes)]
 	if prepared.innerQuery == nil {
+		p.counters = p.findCounters(prepared, plan.Compiled)
 		if err = prepared.cached.AppendLiterals(plan, &p.context); err != nil {
 			return nil, err
 		}
@@ -259,6 +261,9 @@ func (p *portal) sendResult(maxRowCount int64) error {
 func (p *portal) recordStatement(err error) {
 	duration := time.Since(p.backend.GetStartTime())
 	statementDurations[p.kind].Observe(duration.Seconds())
+	if err == nil && p.counters != nil {
+		p.counters.Record(duration, max(p.rowCount, 0), p.keyCount)
+	}
 	if threshold := p.engine.config.SlowQueryThreshold; threshold <= 0 || duration < threshold {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -37,6 +38,8 @@ type portal struct {
 	parameterMemory exec.Reservation
 	resultFormats   []types.Format
 	isStarted       bool
+	// counters are those of the running statement, or nil.
+	counters *activity.StatementCounters
 	// isHoldable marks a cursor WITH HOLD.
 	isHoldable bool
 	// openTime is set for a named portal.

@@ -33,6 +33,8 @@ type components struct {
 	stateMemory exec.Reservation
 	// keyCount is the number of keys that the queries closed by the running statement have read.
 	keyCount int
+	// indexSizes caches the bytes of each index, by ID, for the running statement.
+	indexSizes map[uint32]uint64
 }
 
 // Session handles the protocol messages of one client connection.
