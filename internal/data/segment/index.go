@@ -74,12 +74,14 @@ func (x *Index) LocateKey(key []byte) (page int, found bool) {
 
 // Prefetch loads what a search for key is likely to read into the CPU's cache.
 func (x *Index) Prefetch(key []byte) {
-	prefetch.Slice(x.models)
 	s := &x.separators
 	if guess, found := s.guessPosition(loadHead(key[min(len(s.prefix), len(key)):])); found {
 		prefetch.Slice(s.heads[max(guess-searchRadius, 0):min(guess+searchRadius+1, len(s.heads))])
 	}
 }
+
+// PrefetchModels loads what Page.Load reads of x into the CPU's cache.
+func (x *Index) PrefetchModels() { prefetch.Slice(x.models) }
 
 // FindPages returns the pages [first, limit) that can contain keys of [start, end).
 func (x *Index) FindPages(start, end []byte) (first, limit int) {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sort"
+
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 )
 
 // keyHead is the first 16 bytes of a key, zero-padded. Keys with different heads have the order of those.
@@ -27,6 +29,16 @@ func buildList(extents []Extent) *List {
 		list.endHeads[index] = getKeyHead(extents[index].End)
 	}
 	return list
+}
+
+// maxPrefetchedHeadCount heads load together in about the time of the dependent misses of one search.
+const maxPrefetchedHeadCount = 512
+
+// Prefetch loads what searches read into the CPU's cache, unless the list is long.
+func (l *List) Prefetch() {
+	if len(l.endHeads) <= maxPrefetchedHeadCount {
+		prefetch.Slice(l.endHeads)
+	}
 }
 
 // findIndex returns the index of the extent that contains key.

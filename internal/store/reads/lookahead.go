@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"slices"
+
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/store/files"
@@ -30,7 +32,9 @@ type locatedItem struct {
 // lookahead locates the items after an executor's current one.
 type lookahead struct {
 	items []locatedItem
-	views []View
+	// views is parallel to groupIDs.
+	views    []View
+	groupIDs []uint32
 }
 
 // loadItems takes the next items of reader, and reports whether there are any.
@@ -43,17 +47,25 @@ func (l *lookahead) loadItems(source Source, reader *readwire.RequestReader) boo
 // addItems takes up to maxCount more items of reader.
 func (l *lookahead) addItems(source Source, reader *readwire.RequestReader, maxCount int) {
 	var next locatedItem
-	var groupID uint32
 	for limit := len(l.items) + maxCount; len(l.items) < limit && reader.Next(&next.Item); {
-		if next.view == nil || groupID != reader.Group.ID {
-			groupID = reader.Group.ID
-			next.view = source.AcquireReadView(groupID)
-			l.views = append(l.views, next.view)
-		}
+		next.view = l.getView(source, reader.Group.ID)
 		if next.view != nil && hasValidKeys(&next.Item) {
 			l.items = append(l.items, next)
 		}
 	}
+}
+
+// getView returns nil if the store lacks the group.
+func (l *lookahead) getView(source Source, groupID uint32) View {
+	if index := slices.Index(l.groupIDs, groupID); index >= 0 {
+		return l.views[index]
+	}
+	view := source.AcquireReadView(groupID)
+	if view != nil {
+		view.GetList().Prefetch()
+	}
+	l.groupIDs, l.views = append(l.groupIDs, groupID), append(l.views, view)
+	return view
 }
 
 func (l *lookahead) releaseItems() {
@@ -62,7 +74,8 @@ func (l *lookahead) releaseItems() {
 			view.Release()
 		}
 	}
-	l.items, l.views = truncate(l.items), truncate(l.views)
+	l.items = truncate(l.items)
+	l.groupIDs, l.views = l.groupIDs[:0], truncate(l.views)
 }
 
 // locateItems follows a chain of pointers from each key to its page, and nearly every step misses the
@@ -140,6 +153,7 @@ func (item *locatedItem) findPages(isReverse bool) {
 // prefetchRequests locates the first items of requests only to load the CPU's caches. In a large cluster
 // a request has one or two keys, so its own misses cannot overlap.
 func (e *executor) prefetchRequests(requests []*request) {
+	prefetchPlannedPoints(requests, e.PageCache)
 	if len(requests) < minPrefetchedRequestCount {
 		return
 	}
@@ -160,4 +174,34 @@ func (e *executor) prefetchRequests(requests []*request) {
 	}
 	l.locateItems(e.PageCache, false)
 	l.releaseItems()
+}
+
+// prefetchPlannedPoints reloads what the points of resumed requests will read. A virtual CPU that has waited
+// for the device comes back with cold caches.
+func prefetchPlannedPoints(requests []*request, cache *pagecache.Cache) {
+	runs := func(yield func(*pageRun) bool) {
+		for _, r := range requests {
+			for index := range r.pages.runs {
+				if run := &r.pages.runs[index]; run.point.extent != nil && !yield(run) {
+					return
+				}
+			}
+		}
+	}
+	for run := range runs {
+		prefetch.Value(run.point.extent)
+		prefetch.Value(run.file)
+	}
+	for run := range runs {
+		prefetch.Value(run.point.extent.Delta)
+		run.file.Prefetch()
+	}
+	for run := range runs {
+		run.point.extent.Delta.PrefetchFilter()
+		run.file.Index.PrefetchModels()
+		cache.Prefetch(run.file.ID, run.file.Index.PageOffset(run.first))
+	}
+	for run := range runs {
+		run.point.extent.Delta.PrefetchKey(run.point.key)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/pagecache"
 )
 
@@ -19,11 +20,20 @@ type pageRun struct {
 	file         *files.File
 	first, limit int
 	buffer       *device.Buffer
-	// key is the first byte, in the message, of the point for which the run was added, or nil.
-	key                    *byte
+	// point is the zero value unless the run was added for one.
+	point                  plannedPoint
 	isFromCache, isDamaged bool
 	// mayBeRetried is set if the item may need further pages, and would then start over.
 	mayBeRetried bool
+}
+
+// plannedPoint saves locating a point again after the device has read its page.
+type plannedPoint struct {
+	// key is part of the message.
+	key []byte
+	// extent is nil, or the extent of list that contains key.
+	list   *layout.List
+	extent *layout.Extent
 }
 
 func (r *pageRun) getSize() int {
@@ -89,14 +99,14 @@ func (s *pageSet) tryAddCached(cache *pagecache.Cache, run pageRun) bool {
 	return true
 }
 
-// findPlannedPage returns the page of key if its run is the next one, which saves searching the file's index again.
-func (s *pageSet) findPlannedPage(file *files.File, key []byte) (number int, found bool) {
-	for _, run := range s.runs[s.searchStart:min(s.searchStart+2, len(s.runs))] {
-		if run.key == &key[0] && run.file == file {
-			return run.first, true
+// findPlannedRun returns the run that was added for key if that is the next one, or nil.
+func (s *pageSet) findPlannedRun(key []byte) *pageRun {
+	for index := s.searchStart; index < min(s.searchStart+2, len(s.runs)); index++ {
+		if run := &s.runs[index]; run.point.key != nil && &run.point.key[0] == &key[0] {
+			return run
 		}
 	}
-	return 0, false
+	return nil
 }
 
 // findRun returns the index of the run that has a page, or -1.
@@ -128,7 +138,6 @@ func (s *pageSet) verifyPages(cache *pagecache.Cache) {
 		read := &reads[0]
 		reads = reads[1:]
 		prefetchRead(reads)
-		cache.Prefetch(run.file.ID, read.Offset)
 		for number := run.first; number < run.limit && read.Err == nil; number++ {
 			read.Err = run.file.Index.VerifyPage(number, run.getPage(number))
 		}

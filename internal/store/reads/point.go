@@ -18,7 +18,7 @@ func (e *executor) readPoint() error {
 			return err
 		}
 	}
-	extent := e.view.GetList().Find(key)
+	extent := e.findExtent(key)
 	usesDelta := e.overlay.Code == readwire.Complete && len(e.overlay.Writes) == 0 && extent.Delta.MayContain(key)
 	if err := e.confirmView(usesDelta); err != nil {
 		return err
@@ -46,6 +46,21 @@ func (e *executor) readPoint() error {
 	return e.appendPoint(value, exists)
 }
 
+func (e *executor) findExtent(key []byte) *layout.Extent {
+	list := e.view.GetList()
+	if run := e.request.pages.findPlannedRun(key); run != nil && run.point.list == list {
+		return run.point.extent
+	}
+	return list.Find(key)
+}
+
+func (e *executor) findPage(file *files.File, key []byte) (number int, found bool) {
+	if run := e.request.pages.findPlannedRun(key); run != nil && run.file == file {
+		return run.first, true
+	}
+	return file.Index.LocateKey(key)
+}
+
 // getSettledValue looks the current key up in file, which may be nil.
 func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool, err error) {
 	switch {
@@ -66,10 +81,7 @@ func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool,
 // decodePoint builds the record of the current key.
 func (e *executor) decodePoint(file *files.File) error {
 	key, c := e.item.Start, &e.cached
-	number, found := e.request.pages.findPlannedPage(file, key)
-	if !found {
-		number, found = file.Index.LocateKey(key)
-	}
+	number, found := e.findPage(file, key)
 	if !found {
 		return nil
 	}

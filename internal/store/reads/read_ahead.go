@@ -37,12 +37,12 @@ func (e *executor) planReads(file *files.File, number, last int) {
 	r.pages.clearPages()
 	r.pages.batch.IsBackground = r.header.Bulk
 	p := readPlanner{executor: e, keyCount: r.budget.keyCount}
-	item := e.item
+	item := locatedItem{Item: e.item, file: file, number: number, last: last}
 	if r.suspensionCount > 0 {
 		// A filter or the delta has made the row limit a poor estimate.
 		item.RowLimit = 0
 	}
-	isCovered := p.addRun(&item, file, number, last, min(firstReadAheadSize<<(2*min(r.suspensionCount, 4)), maxReadAheadSize))
+	isCovered := p.addRun(&item, min(firstReadAheadSize<<(2*min(r.suspensionCount, 4)), maxReadAheadSize))
 
 	for items := r.items; isCovered && p.hasCapacity() && e.lookahead.loadItems(e.Source, &items); {
 		isCovered = p.planLookahead()
@@ -78,18 +78,18 @@ func (p *readPlanner) planItem(item *locatedItem) (isCovered bool) {
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
 	}
-	if p.request.pages.tryAddCached(p.PageCache, pageRun{file: file, first: number, limit: number + 1, key: getPointKey(&item.Item)}) {
+	if p.request.pages.tryAddCached(p.PageCache, pageRun{file: file, first: number, limit: number + 1, point: item.getPlannedPoint()}) {
 		p.statistics.pageCacheHitCount++
 		return true
 	}
-	return p.addRun(&item.Item, file, number, item.last, firstReadAheadSize)
+	return p.addRun(item, firstReadAheadSize)
 }
 
-func getPointKey(item *readwire.Item) *byte {
-	if item.End != nil {
-		return nil
+func (item *locatedItem) getPlannedPoint() plannedPoint {
+	if item.End != nil || item.view == nil {
+		return plannedPoint{}
 	}
-	return &item.Start[0]
+	return plannedPoint{key: item.Start, list: item.view.GetList(), extent: item.extent}
 }
 
 // isInDelta predicts whether the delta answers a point. It checks the filter's positives, since each false one would cost another submission.
@@ -107,8 +107,10 @@ func (p *readPlanner) isInDelta(point *locatedItem) bool {
 	return p.delta.GetVersion(point.view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
 }
 
-// addRun adds page number, and as many uncached pages toward last as item is expected to need and maxSize allows.
-func (p *readPlanner) addRun(item *readwire.Item, file *files.File, number, last, maxSize int) (isCovered bool) {
+// addRun adds the first page of item, and as many further uncached pages as it is expected to need and maxSize allows.
+func (p *readPlanner) addRun(item *locatedItem, maxSize int) (isCovered bool) {
+	file := item.file
+	number, last := item.number, item.last
 	index := file.Index
 	farthest, size := number, index.PageSize(number)
 	isCovered = true
@@ -116,7 +118,7 @@ func (p *readPlanner) addRun(item *readwire.Item, file *files.File, number, last
 		rowsPerPage := max(int(index.Properties().EntryCount)/index.PageCount(), 1)
 		step := cmp.Compare(last, number)
 		// The first page may hold none of the rows.
-		for rowCount := p.estimateRowCount(item, file); rowCount > 0 && farthest != last; rowCount -= rowsPerPage {
+		for rowCount := p.estimateRowCount(&item.Item, file); rowCount > 0 && farthest != last; rowCount -= rowsPerPage {
 			size += index.PageSize(farthest + step)
 			isCovered = size <= maxSize
 			if !isCovered || p.PageCache.Contains(file.ID, index.PageOffset(farthest+step)) && maxSize == firstReadAheadSize {
@@ -126,7 +128,7 @@ func (p *readPlanner) addRun(item *readwire.Item, file *files.File, number, last
 		}
 	}
 	p.request.pages.addRun(pageRun{
-		file: file, first: min(number, farthest), limit: max(number, farthest) + 1, key: getPointKey(item),
+		file: file, first: min(number, farthest), limit: max(number, farthest) + 1, point: item.getPlannedPoint(),
 		mayBeRetried: farthest != last || p.request.suspensionCount > 0,
 	})
 	p.keyCount--
