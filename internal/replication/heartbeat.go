@@ -58,7 +58,6 @@ func (h *Host) isStalled() bool {
 
 func (h *Host) runTicker() {
 	batches := map[link][]byte{}
-	wait.SetAlignmentOrigin()
 	for range wait.Tick(h.ctx, h.tickInterval) {
 		h.tick.Add(1)
 		if !h.isStalled() {

@@ -48,7 +48,7 @@ func (s *server) getUsageForWrites() diskspace.Usage {
 
 // runReclamation frees what merges and deletions have left in the delta, while space is short.
 func (s *server) runReclamation(ctx context.Context) {
-	for pause := fullDiskFlushDelay; wait.Sleep(ctx, pause) == nil; {
+	for pause := fullDiskFlushDelay; wait.SleepAligned(ctx, pause) == nil; {
 		start := time.Now()
 		if s.space.Get().IsAtReserve() {
 			_ = s.db.ReclaimSpace(ctx) // It is repeated, and a storage failure stops the store.

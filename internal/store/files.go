@@ -36,7 +36,7 @@ func (s *server) newCopier() *files.Copier {
 // runFileRemoval deletes the files that nothing names. The lists and logs must have been loaded (I21).
 func (s *server) runFileRemoval(ctx context.Context) {
 	releasedAt := time.Now()
-	for now := range wait.TickAligned(ctx, fileRemovalInterval) {
+	for now := range wait.Tick(ctx, fileRemovalInterval) {
 		if s.engine.HasUnloadedGroup() {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
@@ -32,10 +33,9 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 	defer cancel()
 	watermarks := make(chan *storepb.CollectGarbageRequest, 1)
 	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
-	ticker := time.NewTicker(metapb.HeartbeatInterval)
-	defer ticker.Stop()
 	sizes := map[uint32]groupSize{}
 	for {
+		isDue := time.After(wait.GetAlignedDelay(metapb.HeartbeatInterval))
 		reply, err := s.sendHeartbeat(ctx, sizes)
 		if err != nil {
 			slog.Debug("heartbeat failed", "error", err)
@@ -53,7 +53,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			return nil
 		case <-s.host.Done():
 			return nil
-		case <-ticker.C:
+		case <-isDue:
 		case <-s.host.ReportNeeded():
 			time.Sleep(minHeartbeatGap)
 		}

@@ -81,7 +81,7 @@ func (m memoryPlan) limitHeap(ctx context.Context) {
 	previousPercent := debug.SetGCPercent(heapGrowthPercent)
 	defer debug.SetGCPercent(previousPercent)
 	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for range wait.TickAligned(ctx, heapCheckInterval) {
+	for range wait.Tick(ctx, heapCheckInterval) {
 		metrics.Read(liveBytes)
 		if neededBytes := max(m.getRuntimeBytes(), int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
 			limitBytes = neededBytes

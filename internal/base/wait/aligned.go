@@ -2,8 +2,6 @@ package wait
 
 import (
 	"context"
-	"iter"
-	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
@@ -13,19 +11,13 @@ import (
 // more than most periodic checks do, so they share their wake-ups (journal/idle-cost.md).
 const Alignment = 200 * time.Millisecond
 
-var alignmentOrigin atomic.Int64
-
-// SetAlignmentOrigin makes aligned timers coincide with a ticker that starts now.
-func SetAlignmentOrigin() { alignmentOrigin.Store(int64(monotonic.Now())) }
-
 // GetAlignedDelay changes delay by at most half of Alignment, so that it ends at a shared instant.
 // A delay below Alignment is returned unchanged.
 func GetAlignedDelay(delay time.Duration) time.Duration {
 	if delay < Alignment {
 		return delay
 	}
-	elapsed := monotonic.Now() - time.Duration(alignmentOrigin.Load())
-	return (elapsed + delay).Round(Alignment) - elapsed
+	return roundDelay(delay, Alignment)
 }
 
 // SleepAligned is Sleep for GetAlignedDelay(delay).
@@ -33,10 +25,18 @@ func SleepAligned(ctx context.Context, delay time.Duration) error {
 	return Sleep(ctx, GetAlignedDelay(delay))
 }
 
-// TickAligned yields the time after each SleepAligned of interval, until ctx ends.
-func TickAligned(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		for SleepAligned(ctx, interval) == nil && yield(time.Now()) {
-		}
+// getFirstTickDelay puts the ticks of a multiple of half of Alignment on the shared instants, or halfway between them.
+func getFirstTickDelay(interval time.Duration) time.Duration {
+	switch interval % Alignment {
+	case 0:
+		return roundDelay(interval, Alignment)
+	case Alignment / 2:
+		return roundDelay(interval, Alignment/2)
 	}
+	return interval
+}
+
+func roundDelay(delay, spacing time.Duration) time.Duration {
+	now := monotonic.Now()
+	return (now + delay).Round(spacing) - now
 }

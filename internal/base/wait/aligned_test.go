@@ -5,31 +5,40 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
-func TestAlignedTimersShareWakeUps(t *testing.T) {
-	for _, interval := range []time.Duration{Alignment, 250 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+func TestTicksShareWakeUps(t *testing.T) {
+	for interval, spacing := range map[time.Duration]time.Duration{Alignment / 2: Alignment / 2, 500 * time.Millisecond: Alignment / 2, time.Second: Alignment} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(37 * time.Millisecond)
-			SetAlignmentOrigin()
-			origin := time.Now()
-			time.Sleep(130 * time.Millisecond)
 			ctx, cancel := context.WithTimeout(t.Context(), 10*interval)
 			defer cancel()
-			tickCount, sleepStart := 0, time.Now()
-			for now := range TickAligned(ctx, interval) {
-				if now.Sub(origin)%Alignment != 0 || (now.Sub(sleepStart)-interval).Abs() > Alignment/2 {
-					t.Errorf("interval %v: a tick came at %v, after a sleep of %v", interval, now.Sub(origin), now.Sub(sleepStart))
+			tickCount := 0
+			for range Tick(ctx, interval) {
+				if offset := monotonic.Now() % spacing; offset != 0 {
+					t.Errorf("interval %v: a tick came %v after a multiple of %v", interval, offset, spacing)
 				}
 				tickCount++
 				time.Sleep(3 * time.Millisecond)
-				sleepStart = time.Now()
 			}
-			if tickCount < 8 {
-				t.Errorf("interval %v: %d ticks in 10 intervals, expected at least 8", interval, tickCount)
+			if tickCount < 9 || tickCount > 10 {
+				t.Errorf("interval %v: %d ticks in 10 intervals, expected 9 or 10", interval, tickCount)
 			}
 		})
 	}
+}
+
+func TestAlignedSleepEndsAtASharedInstant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 250 * time.Millisecond
+		start := time.Now()
+		_ = SleepAligned(t.Context(), delay)
+		if offset := monotonic.Now() % Alignment; offset != 0 || (time.Since(start)-delay).Abs() > Alignment/2 {
+			t.Errorf("a sleep of %v took %v, and ended %v after a shared instant", delay, time.Since(start), offset)
+		}
+	})
 }
 
 func TestShortDelayIsNotAligned(t *testing.T) {

@@ -19,13 +19,17 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 }
 
 // Tick yields the time once per interval until ctx ends. Like time.Tick, it drops the ticks that a slow loop misses.
+// The first tick may be early or late by half of Alignment or of interval, so that periodic tasks share their wake-ups.
 func Tick(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
+		delay := getFirstTickDelay(interval)
+		dueTime, timer := time.Now().Add(delay), time.NewTimer(delay)
+		defer timer.Stop()
 		for {
 			select {
-			case now := <-ticker.C:
+			case now := <-timer.C:
+				dueTime = dueTime.Add(interval + time.Since(dueTime).Truncate(interval))
+				timer.Reset(time.Until(dueTime))
 				if !yield(now) {
 					return
 				}

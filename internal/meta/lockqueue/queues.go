@@ -127,7 +127,7 @@ func (q *Queues) ObserveDecisions() {
 
 // Run expires holders until ctx ends.
 func (q *Queues) Run(ctx context.Context) {
-	for now := range wait.Tick(ctx, pollInterval/4) {
+	for now := range wait.Tick(ctx, pollInterval/5) {
 		q.removeExpired(now)
 	}
 }

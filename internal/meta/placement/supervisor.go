@@ -17,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -29,7 +30,7 @@ const (
 	// reportTimeout is how long a heartbeat stays current. Stores send one per second.
 	reportTimeout = 3 * time.Second
 	// A round runs after idleRoundInterval, or on a change but at most once per minRoundInterval.
-	idleRoundInterval = 500 * time.Millisecond
+	idleRoundInterval = 400 * time.Millisecond
 	minRoundInterval  = 50 * time.Millisecond
 	// maxConcurrentTasks bounds the groups that are being re-formed or cleaned up.
 	maxConcurrentTasks = 128
@@ -192,7 +193,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 		select {
 		case <-s.wakeUp:
 			time.Sleep(minRoundInterval)
-		case <-time.After(idleRoundInterval):
+		case <-time.After(wait.GetAlignedDelay(idleRoundInterval)):
 		case <-ctx.Done():
 		}
 	}

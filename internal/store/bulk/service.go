@@ -168,7 +168,7 @@ func (s *Service) convertDiskError(err error) error {
 
 // RunCleanup deletes the runs of jobs that have ended, until ctx ends.
 func (s *Service) RunCleanup(ctx context.Context) {
-	for range wait.TickAligned(ctx, cleanupInterval) {
+	for range wait.Tick(ctx, cleanupInterval) {
 		s.workers.releaseIdleMemory()
 		if err := s.removeEndedJobs(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot delete the sorted runs of ended jobs", "error", err)
