@@ -22,7 +22,7 @@ import (
 const (
 	// SortMemoryBytes is the size of the largest partition that a store sorts without a temporary file.
 	SortMemoryBytes = 192 << 20
-	// PartitionBytes is the estimated size at which a partition is full. It leaves a margin for the sample's error.
+	// PartitionBytes is the greatest estimated size of a partition. It leaves a margin for the sample's error.
 	PartitionBytes = SortMemoryBytes / 2
 )
 

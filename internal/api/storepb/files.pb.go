@@ -233,6 +233,8 @@ type ReadFileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checksum      []byte                 `protobuf:"bytes,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	IsReplicaCopy bool                   `protobuf:"varint,2,opt,name=is_replica_copy,json=isReplicaCopy,proto3" json:"is_replica_copy,omitempty"`
+	// verifies makes the source compute the checksum too, so that it notices damage.
+	Verifies      bool `protobuf:"varint,3,opt,name=verifies,proto3" json:"verifies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *ReadFileRequest) GetChecksum() []byte {
 func (x *ReadFileRequest) GetIsReplicaCopy() bool {
 	if x != nil {
 		return x.IsReplicaCopy
+	}
+	return false
+}
+
+func (x *ReadFileRequest) GetVerifies() bool {
+	if x != nil {
+		return x.Verifies
 	}
 	return false
 }
@@ -585,10 +594,11 @@ const file_internal_api_storepb_files_proto_rawDesc = "" +
 	"\x11FetchFilesRequest\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\fR\tchecksums\x12)\n" +
 	"\x10source_addresses\x18\x02 \x03(\tR\x0fsourceAddresses\x12&\n" +
-	"\x0fis_replica_copy\x18\x03 \x01(\bR\risReplicaCopy\"U\n" +
+	"\x0fis_replica_copy\x18\x03 \x01(\bR\risReplicaCopy\"q\n" +
 	"\x0fReadFileRequest\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\fR\bchecksum\x12&\n" +
-	"\x0fis_replica_copy\x18\x02 \x01(\bR\risReplicaCopy\"#\n" +
+	"\x0fis_replica_copy\x18\x02 \x01(\bR\risReplicaCopy\x12\x1a\n" +
+	"\bverifies\x18\x03 \x01(\bR\bverifies\"#\n" +
 	"\rReadFileReply\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\"\xb7\x01\n" +
 	"\vSnapshotRef\x12\x19\n" +

@@ -17,7 +17,7 @@ const (
 	singleByteGain = 4
 
 	mediumSymbolLength = 3
-	longSymbolLength   = 5
+	longSymbolLength   = 6
 	slotBits           = 10
 )
 
@@ -92,8 +92,8 @@ type symbolSlots struct {
 
 // The multipliers of the hashes, whose zero bits drop all but the first bytes of a word.
 const (
-	mediumMultiplier = goldenRatio << (64 - 8*mediumSymbolLength) % (1 << 64)
-	longMultiplier   = goldenRatio << (64 - 8*longSymbolLength) % (1 << 64)
+	mediumMultiplier = (goldenRatio>>(64-8*mediumSymbolLength) | 1) << (64 - 8*mediumSymbolLength)
+	longMultiplier   = (goldenRatio>>(64-8*longSymbolLength) | 1) << (64 - 8*longSymbolLength)
 )
 
 // setSymbols takes the first symbols that fit.

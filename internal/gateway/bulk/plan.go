@@ -42,16 +42,23 @@ func (j Job) GetPlan(ctx context.Context) (*job.Plan, error) {
 	return j.plans.Get(ctx, j.Record)
 }
 
+// choosePartitionBytes prefers small partitions, which sort faster and in less memory, until a sender would have too many.
+func choosePartitionBytes(totalBytes float64) float64 {
+	const minBytes, maxCount = 24 << 20, 8192
+	return min(max(totalBytes/maxCount, minBytes), job.PartitionBytes)
+}
+
 func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) *bulkpb.Plan {
 	plan := &bulkpb.Plan{}
 	var edits []rangemap.Edit
 	var weights []float64
+	partitionBytes := choosePartitionBytes(sample.sumWeights())
 	for _, indexID := range indexIDs {
 		lastNumberByGroup := map[uint32]uint32{}
 		for current := range view.Ranges.Clip(rangemap.GetIndexStart(indexID), rangemap.GetIndexStart(indexID+1)) {
 			weight := sample.clip(current.Start, current.End).sumWeights()
 			number := lastNumberByGroup[current.GroupID]
-			if number == 0 || weights[number-1]+weight/2 > job.PartitionBytes {
+			if number == 0 || weights[number-1]+weight/2 > partitionBytes {
 				plan.Partitions = append(plan.Partitions, &bulkpb.Partition{GroupId: current.GroupID})
 				weights = append(weights, 0)
 				number = uint32(len(weights))

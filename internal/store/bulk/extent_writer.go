@@ -24,7 +24,7 @@ const (
 // extentWriter turns the sorted entries of disjoint spans into segment files, and extents that cover the spans.
 type extentWriter struct {
 	ctx   context.Context
-	store *Store
+	store *Service
 	// spans are those that no extent covers yet. start is where the next extent begins, within the first.
 	spans []*storepb.Span
 	start []byte
@@ -47,8 +47,12 @@ type unsyncedFile struct {
 }
 
 // newExtentWriter returns a writer whose files exist until it is closed.
-func (s *Store) newExtentWriter(ctx context.Context) *extentWriter {
-	return &extentWriter{ctx: ctx, store: s, writer: segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models, Yield: s.Pause})}
+func (s *Service) newExtentWriter(ctx context.Context) *extentWriter {
+	writer, isReused := s.idleWriters.Get().(*segment.Writer)
+	if !isReused {
+		writer = segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models, Yield: s.Pause})
+	}
+	return &extentWriter{ctx: ctx, store: s, writer: writer}
 }
 
 func (w *extentWriter) createFile() (*files.Writer, error) {
@@ -193,6 +197,7 @@ func (w *extentWriter) finish() error {
 }
 
 func (w *extentWriter) close() {
+	w.store.idleWriters.Put(w.writer)
 	if w.file != nil {
 		w.file.Abort()
 	}

@@ -24,6 +24,8 @@ const readBufferBytes = 256 << 10
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 type frame struct {
 	uploadID             uint64
 	sequence, entryCount uint32

@@ -62,6 +62,8 @@ type Store struct {
 type Service struct {
 	Store
 	workers *workerPool
+	// idleWriters has segment writers, whose buffers take megabytes.
+	idleWriters sync.Pool
 
 	mutex sync.Mutex
 	jobs  map[uint64]*jobRuns
@@ -124,9 +126,10 @@ func (s *Service) appendRuns(_ context.Context, request *bulkpb.AppendRunsReques
 	if err := s.CheckSpace(0); err != nil {
 		return nil, s.convertDiskError(err)
 	}
-	var buffer []byte
+	buffer := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(buffer)
 	for _, block := range request.Blocks {
-		if err := runs.getPartition(block.PartitionNumber).runs.appendBlock(request.UploadId, block, &buffer); err != nil {
+		if err := runs.getPartition(block.PartitionNumber).runs.appendBlock(request.UploadId, block, buffer); err != nil {
 			return nil, s.convertDiskError(err)
 		}
 	}

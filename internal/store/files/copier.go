@@ -117,7 +117,10 @@ func (f *fetcher) fetch(ctx context.Context, checksum segment.Checksum) (*File, 
 		err := f.failures[address]
 		if err == nil {
 			var file *File
-			file, err = f.fetchFrom(ctx, address, checksum)
+			file, err = f.fetchFrom(ctx, address, checksum, false)
+			if errors.Is(err, segment.ErrCorrupt) {
+				file, err = f.fetchFrom(ctx, address, checksum, true)
+			}
 			if err == nil || errors.Is(err, syscall.ENOSPC) {
 				return file, err
 			}
@@ -130,7 +133,7 @@ func (f *fetcher) fetch(ctx context.Context, checksum segment.Checksum) (*File, 
 	return nil, errors.Join(errs...)
 }
 
-func (f *fetcher) fetchFrom(ctx context.Context, address string, checksum segment.Checksum) (*File, error) {
+func (f *fetcher) fetchFrom(ctx context.Context, address string, checksum segment.Checksum, verifiesAtSource bool) (*File, error) {
 	if f.streams[address] == nil {
 		stream, err := f.copier.Node.OpenStream(ctx, address, storepb.MethodReadFiles)
 		if err != nil {
@@ -139,7 +142,7 @@ func (f *fetcher) fetchFrom(ctx context.Context, address string, checksum segmen
 		f.streams[address] = stream
 	}
 	stream := f.streams[address]
-	if err := sendMessage(stream, &storepb.ReadFileRequest{Checksum: checksum[:], IsReplicaCopy: f.isReplicaCopy}); err != nil {
+	if err := sendMessage(stream, &storepb.ReadFileRequest{Checksum: checksum[:], IsReplicaCopy: f.isReplicaCopy, Verifies: verifiesAtSource}); err != nil {
 		return nil, err
 	}
 	chunk, err := receiveInTime(stream)

@@ -57,7 +57,11 @@ func (c *Copier) sendFile(ctx context.Context, stream *transport.Stream, request
 	if err := sendMessage(stream, &storepb.ReadFileReply{Size: file.size}); err != nil {
 		return err
 	}
-	return file.ReadAndVerify(func(chunk []byte) error {
+	read := file.readChunks
+	if request.Verifies {
+		read = file.ReadAndVerify
+	}
+	return read(func(chunk []byte) error {
 		err := c.Pace(ctx, len(chunk), request.IsReplicaCopy)
 		if err == nil && request.IsReplicaCopy {
 			err = c.WaitForReplicaCopy(ctx, len(chunk))
@@ -69,12 +73,12 @@ func (c *Copier) sendFile(ctx context.Context, stream *transport.Stream, request
 	})
 }
 
-// ReadAndVerify passes the whole file, from the device, to consume. It reports a read error or a wrong checksum as damage.
-func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
+// readChunks passes the whole file, from the device, to consume. It reports a read error as damage.
+func (f *File) readChunks(consume func(chunk []byte) error) error {
 	if err := f.Err(); err != nil {
 		return err
 	}
-	digest, buffer := sha256.New(), device.AcquireBuffer(readBytes)
+	buffer := device.AcquireBuffer(readBytes)
 	defer buffer.Release()
 	for offset := int64(0); offset < f.size; offset += readBytes {
 		piece := buffer.Data[:min(f.size-offset, readBytes)]
@@ -83,11 +87,23 @@ func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
 			return err
 		}
 		for chunk := range slices.Chunk(piece, chunkBytes) {
-			digest.Write(chunk)
 			if err := consume(chunk); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// ReadAndVerify passes the whole file, from the device, to consume. It reports a read error or a wrong checksum as damage.
+func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
+	digest := sha256.New()
+	err := f.readChunks(func(chunk []byte) error {
+		digest.Write(chunk)
+		return consume(chunk)
+	})
+	if err != nil {
+		return err
 	}
 	if actual := segment.Checksum(digest.Sum(nil)); actual != f.Checksum {
 		err := fmt.Errorf("%w: file %v has checksum %v", segment.ErrCorrupt, f.Checksum, actual)
