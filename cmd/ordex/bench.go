@@ -26,6 +26,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.ReferenceBinary, "reference-binary", "", "another ordex binary, for the reference scenario")
 	flags.Int64Var(&options.OrderCount, "orders", 2_000_000, "orders in the shop")
 	flags.Int64Var(&options.ExportOrderCount, "export-orders", 3_000_000, "orders of the exported seller, a quarter of that scenario's shop")
+	flags.StringVar(&options.DiskDataDirectory, "disk-data-dir", "", "directory in which the disk scenario keeps its data, so that later runs skip the load (default: a temporary one)")
 	flags.Int64Var(&options.DiskOrderCount, "disk-orders", 20_000_000, "orders in the disk scenario, which needs 1 GB of temporary space per million")
 	flags.BoolVar(&options.IsMachineDedicated, "dedicated", false,
 		"let the disk scenario occupy all free memory, to measure PostgreSQL with a limited page cache as well as with direct I/O")

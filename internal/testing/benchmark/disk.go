@@ -2,9 +2,12 @@ package benchmark
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 
@@ -47,8 +50,16 @@ func (s *Suite) measureDisk(ctx context.Context) error {
 	s.stopShopServers()
 	storeLimitBytes := max(s.DiskOrderCount*ordexBytesPerOrder/dataToMemoryRatio, minStoreLimitBytes)
 	c := diskComparison{Suite: s, filter: filter, parameters: shop.Parameters{OrderCount: s.DiskOrderCount}, postgresBytes: diskStoreCount * storeLimitBytes}
+	directory := filepath.Join(s.DiskDataDirectory, fmt.Sprint("orders-", s.DiskOrderCount))
+	if s.DiskDataDirectory == "" {
+		directory, err = os.MkdirTemp("", "ordex-bench-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+	}
 	defer s.stopShopServers()
-	if err := c.startServers(ctx, storeLimitBytes); err != nil {
+	if err := c.startServers(ctx, directory, storeLimitBytes); err != nil {
 		return err
 	}
 	if s.IsMachineDedicated {
@@ -67,14 +78,16 @@ func (s *Suite) measureDisk(ctx context.Context) error {
 	if !s.IsMachineDedicated {
 		return c.compareAll(ctx)
 	}
-	_, err = c.compareAtSaturation(ctx)
+	if filter.MatchString(c.title) {
+		_, err = c.compareAtSaturation(ctx)
+	}
 	return err
 }
 
 // diskComparison uses the servers of its Suite.
 type diskComparison struct {
 	*Suite
-	// filter selects the comparisons that follow those at saturation.
+	// filter selects the comparisons besides `peak` at saturation.
 	filter        *regexp.Regexp
 	parameters    shop.Parameters
 	postgresBytes int64
@@ -83,25 +96,43 @@ type diskComparison struct {
 	postgresSettings []string
 }
 
-func (c *diskComparison) startServers(ctx context.Context, storeLimitBytes int64) error {
+func (c *diskComparison) startServers(ctx context.Context, directory string, storeLimitBytes int64) (err error) {
+	// PostgreSQL may run as another user.
+	if err := errors.Join(os.MkdirAll(directory, 0o711), os.Chmod(directory, 0o711)); err != nil {
+		return err
+	}
+	c.postgres, err = c.startPostgresInDirectory(ctx, filepath.Join(directory, "postgres"), c.postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
+	if err != nil {
+		return err
+	}
+	c.ordex, err = c.startOrdexInDirectory(ctx, filepath.Join(directory, "ordex"), diskStoreCount, map[cluster.Role][]string{
+		cluster.RoleGateway: {fmt.Sprint("--hot-cache-mib=", diskGatewayCacheMebibytes)},
+		cluster.RoleStore:   {fmt.Sprint("--memory-limit=", storeLimitBytes)},
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.loadServersOnce(ctx, filepath.Join(directory, "loaded")); err != nil {
+		return err
+	}
+	return c.fillCaches(ctx, c.ordex)
+}
+
+func (c *diskComparison) loadServersOnce(ctx context.Context, markerPath string) error {
+	if _, err := os.Stat(markerPath); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	var group errgroup.Group
-	group.Go(func() (err error) {
-		c.postgres, err = c.StartPostgres(ctx, c.postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
-		if err == nil {
-			_, err = c.loadShop(ctx, c.postgres, c.parameters)
-		}
-		return err
-	})
-	group.Go(func() (err error) {
-		c.ordex, err = c.startShop(ctx, c.parameters, func() (*Server, error) {
-			return c.StartOrdex(ctx, diskStoreCount, map[cluster.Role][]string{
-				cluster.RoleGateway: {fmt.Sprint("--hot-cache-mib=", diskGatewayCacheMebibytes)},
-				cluster.RoleStore:   {fmt.Sprint("--memory-limit=", storeLimitBytes)},
-			})
+	for _, server := range []*Server{c.ordex, c.postgres} {
+		group.Go(func() error {
+			_, err := c.loadShop(ctx, server, c.parameters)
+			return err
 		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
-	})
-	return group.Wait()
+	}
+	return os.WriteFile(markerPath, nil, 0o600)
 }
 
 func (c *diskComparison) compareAll(ctx context.Context) error {
@@ -153,8 +184,15 @@ func (c *diskComparison) compareAtSaturation(ctx context.Context) (rate float64,
 	if err := c.selectIOMethod(ctx, "`peak` "+c.title, c.newSaturatingTrial(c.postgres.Name, c.postgres, "peak")); err != nil {
 		return 0, err
 	}
+	// Selecting has warmed PostgreSQL with this mix.
+	if _, err := c.runMix(ctx, c.ordex, c.ordex.getSaturatingOptions("peak")); err != nil {
+		return 0, err
+	}
 	for _, mix := range []string{"newest", "history", "peak"} {
 		title := fmt.Sprintf("`%s` %s, at saturation", mix, c.title)
+		if mix != "peak" && !c.filter.MatchString(title) {
+			continue
+		}
 		series, err := c.Alternate(ctx, title, c.newSaturatingTrial(c.ordex.Name, c.ordex, mix), c.newSaturatingTrial(c.postgres.Name, c.postgres, mix))
 		if err != nil {
 			return 0, err

@@ -3,9 +3,13 @@ package benchmark
 import (
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
 // occupyMemory takes all available memory except remainingBytes, which limits the kernel's page cache without privileges.
@@ -23,8 +27,15 @@ func occupyMemory(remainingBytes int64) (release func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("occupy %d bytes of memory: %w", size, err)
 	}
-	for offset := 0; offset < len(region); offset += os.Getpagesize() {
-		region[offset] = 1
+	machine.RequestHugePages(region)
+	var workers sync.WaitGroup
+	for part := range slices.Chunk(region, 4<<30) {
+		workers.Go(func() {
+			for offset := 0; offset < len(part); offset += os.Getpagesize() {
+				part[offset] = 1
+			}
+		})
 	}
+	workers.Wait()
 	return func() { _ = unix.Munmap(region) }, nil
 }

@@ -53,6 +53,19 @@ func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[c
 	if err != nil {
 		return nil, err
 	}
+	server, err := s.startOrdexInDirectory(ctx, directory, storeCount, extraFlags)
+	if err != nil {
+		return nil, err
+	}
+	server.Stop = func() {
+		server.cluster.Kill()
+		_ = os.RemoveAll(directory)
+	}
+	return server, nil
+}
+
+// startOrdexInDirectory reopens any data, and keeps it after Stop.
+func (s *Suite) startOrdexInDirectory(ctx context.Context, directory string, storeCount int, extraFlags map[cluster.Role][]string) (*Server, error) {
 	flags := map[cluster.Role][]string{}
 	maps.Copy(flags, s.Flags)
 	for role, extra := range extraFlags {
@@ -65,11 +78,7 @@ func (s *Suite) StartOrdex(ctx context.Context, storeCount int, extraFlags map[c
 	if err != nil {
 		return nil, fmt.Errorf("start a cluster in %s: %w", directory, err)
 	}
-	stop := func() {
-		c.Kill()
-		_ = os.RemoveAll(directory)
-	}
-	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: stop, getUsage: c.GetUsage, cluster: c, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
+	return &Server{Name: "Ordex", DSNs: c.DSNs, Stop: c.Kill, getUsage: c.GetUsage, cluster: c, saturatingConnectionCount: ordexConnectionFactor * s.ConnectionCount}, nil
 }
 
 // startReferenceBinary starts an empty cluster of another build, with that build's own default flags.
@@ -101,7 +110,12 @@ func getDirectReadSettings(cacheBytes int64) []string {
 
 // StartPostgres starts an empty PostgreSQL with the given shared_buffers.
 func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64, settings ...string) (*Server, error) {
+	return s.startPostgresInDirectory(ctx, "", cacheBytes, settings...)
+}
+
+func (s *Suite) startPostgresInDirectory(ctx context.Context, directory string, cacheBytes int64, settings ...string) (*Server, error) {
 	server, err := postgres.Start(ctx, postgres.Options{
+		Directory:     directory,
 		Settings:      slices.Concat([]string{formatSharedBuffers(cacheBytes), "max_connections=1000"}, settings, s.PostgresSettings),
 		CommandPrefix: s.getCommandPrefix(),
 	})

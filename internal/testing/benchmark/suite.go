@@ -39,6 +39,8 @@ type Options struct {
 	TLS            bool
 	// IsMachineDedicated lets the disk scenario occupy the memory that PostgreSQL would use as page cache.
 	IsMachineDedicated bool
+	// DiskDataDirectory, unless empty, keeps the data of the disk scenario for later runs.
+	DiskDataDirectory string
 	// PostgresSettings are name=value pairs for every PostgreSQL.
 	PostgresSettings []string
 	// Flags are passed to the processes of every cluster.

@@ -35,6 +35,8 @@ type Options struct {
 	Settings []string
 	// CommandPrefix is run in front of the postgres command, such as {"taskset", "-c", "0-11"}.
 	CommandPrefix []string
+	// Directory, unless empty, replaces the temporary directory. Its data is reopened, and outlasts Stop.
+	Directory string
 }
 
 // Server is a running PostgreSQL with the C locale and the UTC time zone, listening on loopback.
@@ -43,6 +45,7 @@ type Server struct {
 	DSN string
 
 	directory string
+	keepsData bool
 	ports     cluster.Ports
 	child     *cluster.Child
 	// launch starts the server with more settings than its options have.
@@ -61,8 +64,13 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{}
-	if server.directory, err = os.MkdirTemp("", "ordex-postgres-"); err != nil {
+	server := &Server{directory: options.Directory, keepsData: options.Directory != ""}
+	if server.keepsData {
+		err = os.MkdirAll(server.directory, 0o700)
+	} else {
+		server.directory, err = os.MkdirTemp("", "ordex-postgres-")
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := server.start(ctx, binaryDirectory, options); err != nil {
@@ -88,9 +96,14 @@ func FindBinaryDirectory() (string, error) {
 }
 
 func (s *Server) start(ctx context.Context, binaryDirectory string, options Options) error {
-	password := rand.Text()
 	passwordPath := filepath.Join(s.directory, "password")
-	if err := os.WriteFile(passwordPath, []byte(password), 0o600); err != nil {
+	password, err := os.ReadFile(passwordPath)
+	isNew := errors.Is(err, os.ErrNotExist)
+	if isNew {
+		password = []byte(rand.Text())
+		err = os.WriteFile(passwordPath, password, 0o600)
+	}
+	if err != nil {
 		return err
 	}
 	credential, err := transferToUnprivilegedUser(s.directory, passwordPath)
@@ -103,10 +116,13 @@ func (s *Server) start(ctx context.Context, binaryDirectory string, options Opti
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
 		return command
 	}
-	initdb := newCommand(filepath.Join(binaryDirectory, "initdb"), "--pgdata=data", "--locale=C", "--encoding=UTF8",
-		"--username=postgres", "--auth=scram-sha-256", "--pwfile="+passwordPath, "--no-sync")
-	if output, err := initdb.CombinedOutput(); err != nil {
-		return fmt.Errorf("initdb: %w\n%s", err, output)
+	if isNew {
+		initdb := newCommand(filepath.Join(binaryDirectory, "initdb"), "--pgdata=data", "--locale=C", "--encoding=UTF8",
+			"--username=postgres", "--auth=scram-sha-256", "--pwfile=password", "--no-sync")
+		output, err := initdb.CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("initdb: %w\n%s", err, output)
+		}
 	}
 
 	address, err := s.ports.ReserveFreeAddress()
@@ -182,11 +198,17 @@ func (s *Server) GetUsage() (cluster.Usage, error) {
 	return cluster.GetUsageWithChildren(s.child.PID())
 }
 
-// Stop ends the server and deletes its data.
+// Stop ends the server and deletes its temporary directory.
 func (s *Server) Stop() {
+	defer s.ports.Release()
+	if s.keepsData {
+		if s.child != nil {
+			s.child.Stop(syscall.SIGINT, time.Minute)
+		}
+		return
+	}
 	if s.child != nil {
 		s.child.Stop(syscall.SIGQUIT, 10*time.Second)
 	}
-	s.ports.Release()
 	_ = os.RemoveAll(s.directory)
 }
