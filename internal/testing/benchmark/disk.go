@@ -2,32 +2,15 @@ package benchmark
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
-	"ordex.invalid/ordex.git/internal/tools/cluster"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
-)
-
-const (
-	// ordexBytesPerOrder is a lower bound of one replica's size, with line items and indexes. PostgreSQL takes 589.
-	ordexBytesPerOrder = 55
-	dataToMemoryRatio  = 5
-	diskStoreCount     = 3
-	minStoreLimitBytes = 128 << 20
-	// diskGatewayCacheMebibytes is about as small, beside the data, as the default cache is at full size.
-	diskGatewayCacheMebibytes = 4
-	// backendAllowanceBytes is left on a dedicated machine for PostgreSQL's backends and the driver.
-	backendAllowanceBytes = 512 << 20
 )
 
 // diskLoadPercents are the offered rates, relative to the rate that saturates PostgreSQL.
@@ -40,30 +23,18 @@ const bitmapPageSQL = `SELECT * FROM (SELECT * FROM orders WHERE customer_id = $
 	(SELECT created_at FROM orders WHERE customer_id = $1 ORDER BY created_at DESC OFFSET 49 LIMIT 1), '-infinity') OFFSET 0) o
 	ORDER BY created_at + interval '0' DESC LIMIT 50`
 
-// measureDisk compares the servers on a shop that is five times the memory of a store, each of which holds all
-// of it. PostgreSQL gets the memory of the three stores together, for its caches alone.
 func (s *Suite) measureDisk(ctx context.Context) error {
-	filter, err := regexp.Compile(s.QueryFilter)
-	if err != nil {
-		return fmt.Errorf("query filter: %w", err)
-	}
-	s.stopShopServers()
-	storeLimitBytes := max(s.DiskOrderCount*ordexBytesPerOrder/dataToMemoryRatio, minStoreLimitBytes)
-	c := diskComparison{Suite: s, filter: filter, parameters: shop.Parameters{OrderCount: s.DiskOrderCount}, postgresBytes: diskStoreCount * storeLimitBytes}
-	directory := filepath.Join(s.DiskDataDirectory, fmt.Sprint("orders-", s.DiskOrderCount))
-	if s.DiskDataDirectory == "" {
-		directory, err = os.MkdirTemp("", "ordex-bench-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-	}
-	defer s.stopShopServers()
-	if err := c.startServers(ctx, directory, storeLimitBytes); err != nil {
-		return err
-	}
+	return s.runOnDiskServers(ctx, true, s.compareFromDisk)
+}
+
+func (s *Suite) measureOverloadFromDisk(ctx context.Context) error {
+	return s.runOnDiskServers(ctx, false, func(ctx context.Context, _ *regexp.Regexp) error { return s.measureOverload(ctx) })
+}
+
+func (s *Suite) compareFromDisk(ctx context.Context, filter *regexp.Regexp) (err error) {
+	c := diskComparison{Suite: s, filter: filter}
 	if s.IsMachineDedicated {
-		release, err := occupyMemory(c.postgresBytes*3/4 + backendAllowanceBytes)
+		release, err := occupyMemory(s.getDiskPostgresBytes()*3/4 + backendAllowanceBytes)
 		if err != nil {
 			return err
 		}
@@ -74,7 +45,7 @@ func (s *Suite) measureDisk(ctx context.Context) error {
 		}
 	}
 	c.title = "from disk, PostgreSQL with direct I/O"
-	c.postgresSettings = getDirectReadSettings(c.postgresBytes)
+	c.postgresSettings = getDirectReadSettings(s.getDiskPostgresBytes())
 	if !s.IsMachineDedicated {
 		return c.compareAll(ctx)
 	}
@@ -88,51 +59,10 @@ func (s *Suite) measureDisk(ctx context.Context) error {
 type diskComparison struct {
 	*Suite
 	// filter selects the comparisons besides `peak` at saturation.
-	filter        *regexp.Regexp
-	parameters    shop.Parameters
-	postgresBytes int64
+	filter *regexp.Regexp
 	// title and postgresSettings belong to the current series.
 	title            string
 	postgresSettings []string
-}
-
-func (c *diskComparison) startServers(ctx context.Context, directory string, storeLimitBytes int64) (err error) {
-	// PostgreSQL may run as another user.
-	if err := errors.Join(os.MkdirAll(directory, 0o711), os.Chmod(directory, 0o711)); err != nil {
-		return err
-	}
-	c.postgres, err = c.startPostgresInDirectory(ctx, filepath.Join(directory, "postgres"), c.postgresBytes/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
-	if err != nil {
-		return err
-	}
-	c.ordex, err = c.startOrdexInDirectory(ctx, filepath.Join(directory, "ordex"), diskStoreCount, map[cluster.Role][]string{
-		cluster.RoleGateway: {fmt.Sprint("--hot-cache-mib=", diskGatewayCacheMebibytes)},
-		cluster.RoleStore:   {fmt.Sprint("--memory-limit=", storeLimitBytes)},
-	})
-	if err != nil {
-		return err
-	}
-	if err := c.loadServersOnce(ctx, filepath.Join(directory, "loaded")); err != nil {
-		return err
-	}
-	return c.fillCaches(ctx, c.ordex)
-}
-
-func (c *diskComparison) loadServersOnce(ctx context.Context, markerPath string) error {
-	if _, err := os.Stat(markerPath); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	var group errgroup.Group
-	for _, server := range []*Server{c.ordex, c.postgres} {
-		group.Go(func() error {
-			_, err := c.loadShop(ctx, server, c.parameters)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return os.WriteFile(markerPath, nil, 0o600)
 }
 
 func (c *diskComparison) compareAll(ctx context.Context) error {
@@ -223,7 +153,7 @@ func (c *diskComparison) compareAtRates(ctx context.Context, saturatingRate floa
 
 func (c *diskComparison) compareBitmapPage(ctx context.Context) error {
 	title := "`newest` " + c.title + ", rewritten for PostgreSQL"
-	generator, err := shop.New(c.parameters)
+	generator, err := shop.New(shop.Parameters{OrderCount: c.DiskOrderCount})
 	if err != nil || !c.filter.MatchString(title) {
 		return err
 	}

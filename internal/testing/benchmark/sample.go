@@ -24,6 +24,10 @@ type Sample struct {
 	DeviceKibibyteRate float64
 	// P50 and P99 are in milliseconds. For a mix they are those of its newest query.
 	P50, P99 float64
+	// CheckoutP99 is that of the small writes of a mix.
+	CheckoutP99 float64
+	// StoreResidentBytes is the largest peak RSS of a store since it started.
+	StoreResidentBytes float64
 	// IsWithinLimits reports that the p99 of every query met its limit.
 	IsWithinLimits bool
 	// RefusalP99 is the latency of the requests that admission control refused.
@@ -100,6 +104,9 @@ func (s *Suite) runMix(ctx context.Context, server *Server, options workload.Run
 	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
 	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
 		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
+	}
+	if checkouts := result.Operations["checkout"]; checkouts != nil {
+		sample.CheckoutP99 = checkouts.Latency.P99
 	}
 	if refusals := result.Errors["53000"]; refusals != nil {
 		sample.RefusalP99 = refusals.Latency.P99

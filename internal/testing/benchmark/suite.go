@@ -72,6 +72,8 @@ var scenarios = []scenario{
 	{"hot-cache", (*Suite).measureHotCache},
 	{"reference", (*Suite).measureReferenceBinary},
 	{"disk", (*Suite).measureDisk},
+	{"disk-overload", (*Suite).measureOverloadFromDisk},
+	{"disk-isolation", (*Suite).measureIsolation},
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
 	{"load", (*Suite).measureLoad},
