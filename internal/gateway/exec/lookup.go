@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math/bits"
 
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -184,6 +185,9 @@ func (l *lookup) readAhead() error {
 	}
 	for i := 0; i < len(l.window.chunks) || l.extendWindow(); i++ {
 		c := l.window.chunks[i]
+		if c.packed != nil && c.packed.page == nil {
+			return nil
+		}
 		for c.requestIndex = max(c.requestIndex, c.headIndex); c.requestIndex < len(c.positions); c.requestIndex++ {
 			// An unfinished position continues when the head does.
 			if candidate := &c.positions[c.requestIndex]; candidate.state != positionUnrequested || candidate.needsOwnPage() {
@@ -208,6 +212,7 @@ func (l *lookup) hasCapacityForPage() bool {
 }
 
 func (l *lookup) extendWindow() bool {
+	l.window.packLastChunk(min(efficientChunkPositions, l.sizer.maxPositionLimit))
 	return !l.input.isEnded && len(l.window.chunks) < maxWindowChunks && l.hasCapacityForPage() && l.addChunk(false)
 }
 
@@ -215,19 +220,7 @@ func (l *lookup) extendWindow() bool {
 // were any. Only the first pull can be required: with one position the lookup has work of its own.
 func (l *lookup) addChunk(isRequired bool) bool {
 	c, maxPositionCount := l.window.newChunk(), l.sizer.getPositionLimit()
-	maxBytes := max(l.account.readAheadBytes/3, l.account.shareBytes)
-	for !l.input.isEnded && len(c.positions) < maxPositionCount {
-		if len(c.positions) > 0 {
-			pageBytes := len(c.spans.Keys) + l.getPageBytes(len(c.spans.List)+1, l.replyBytes)
-			// The next row is assumed to be as large as the mean of those before it.
-			rowBytes := c.reservedBytes / c.rows.rowCount
-			if len(c.positions) == efficientChunkPositions {
-				maxBytes /= 2
-			}
-			if c.reservedBytes+pageBytes > maxBytes || !l.account.hasCapacity(pageBytes+rowBytes) {
-				break
-			}
-		}
+	for !l.input.isEnded && len(c.positions) < maxPositionCount && (len(c.positions) == 0 || l.mayExtendChunk(c)) {
 		e, err := l.input.next(isRequired && len(c.positions) == 0)
 		if err == nil && e == eventPending {
 			break
@@ -250,6 +243,22 @@ func (l *lookup) addChunk(isRequired bool) bool {
 	l.adoptPrefetchedReads(c)
 	l.window.chunks = append(l.window.chunks, c)
 	return true
+}
+
+// mayExtendChunk reports whether there is memory for another row, if that is as large as the mean of those in c.
+func (l *lookup) mayExtendChunk(c *chunk) bool {
+	a, positionCount := l.account, len(c.positions)
+	pageBytes := len(c.spans.Keys) + l.getPageBytes(len(c.spans.List)+1, l.replyBytes)
+	chunkBytes, maxBytes := c.reservedBytes+pageBytes, max(a.readAheadBytes/3, a.shareBytes)
+	switch {
+	case positionCount < efficientChunkPositions:
+	case !l.window.mayPack():
+		maxBytes /= 2
+	case bits.OnesCount(uint(positionCount)) == 1 && (2*chunkBytes > maxBytes*3/4 || !a.hasCapacity(pageBytes+chunkBytes)):
+		// A packed chunk pays for the whole capacity of its batch, so it grows only if it can double.
+		return false
+	}
+	return chunkBytes <= maxBytes && a.hasCapacity(pageBytes+c.reservedBytes/c.rows.rowCount)
 }
 
 func (l *lookup) skipGroup(depth int) {

@@ -78,6 +78,8 @@ type Query struct {
 	workCount       uint
 	isEnded         bool
 	err             error
+	// waitTime sums the waits, of which the first began at firstWaitStart after clockOrigin.
+	waitTime, firstWaitStart time.Duration
 	// profiles is nil unless Options.Analyze is set.
 	profiles map[*stage]*stageProfile
 }
@@ -104,6 +106,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	q.receivedBytes, q.longestWait = 0, 0
 	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
 	q.spreadPartCount = 0
+	q.waitTime = 0
 	q.isEnded, q.err = false, nil
 	for _, f := range q.fetchers {
 		f.beginExecution()
@@ -172,11 +175,20 @@ func (q *Query) wait() error {
 	start := time.Since(clockOrigin)
 	err := q.storage.Wait(q.ctx)
 	duration := time.Since(clockOrigin) - start
+	if q.waitTime == 0 {
+		q.firstWaitStart = start
+	}
+	q.waitTime += duration
 	q.longestWait = max(q.longestWait, duration)
 	if q.profiles != nil && q.isAwaitingPage() {
 		q.awaitedPage.batch.fetcher.profile.reads.WaitMilliseconds += duration.Seconds() * 1000
 	}
 	return err
+}
+
+// isLatencyBound reports whether the query has spent a quarter of its time waiting for replies.
+func (q *Query) isLatencyBound() bool {
+	return 4*q.waitTime >= time.Since(clockOrigin)-q.firstWaitStart
 }
 
 func (q *Query) isAwaitingPage() bool { return q.awaitedPage != nil && q.awaitedPage.isInFlight }

@@ -8,9 +8,8 @@ const rebalanceIntervalDivisor = 4
 //
 // Rows pass every stage at the same rate, and each stage must hold them for a round trip. So the rate is
 // highest when each has memory in proportion to the bytes that flow through it, which joins make very uneven.
-// A quarter is divided evenly, so that a stage whose flow rises is not starved.
+// An eighth is divided evenly, so that a stage whose flow rises is not starved.
 func (b *budget) updateReadAhead() {
-	totalBytes := b.unbufferedBytes - b.unbufferedBytes/4
 	lookupCount, weightSum := 0, 0
 	for _, m := range b.stages {
 		if m.isLookup && m.capacityBytes > 0 {
@@ -18,11 +17,16 @@ func (b *budget) updateReadAhead() {
 			weightSum += m.weight
 		}
 	}
+	totalBytes := b.unbufferedBytes - b.unbufferedBytes/4
+	if weightSum > 0 && b.unbufferedBytes > b.limitBytes-b.limitBytes/16 {
+		// Much has flowed and no buffer has grown, so the query streams.
+		totalBytes = b.unbufferedBytes - b.unbufferedBytes/8
+	}
 	evenBytes := totalBytes / max(lookupCount, 1)
 	for _, m := range b.stages {
 		m.readAheadBytes = evenBytes
 		if weightSum > 0 {
-			m.readAheadBytes = evenBytes/4 + int(0.75*float64(totalBytes)*float64(m.weight)/float64(weightSum))
+			m.readAheadBytes = evenBytes/8 + int(0.875*float64(totalBytes)*float64(m.weight)/float64(weightSum))
 		}
 	}
 }

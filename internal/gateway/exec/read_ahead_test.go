@@ -3,6 +3,7 @@ package exec
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +13,12 @@ import (
 
 // Where every reply takes as long, the rows per round trip decide the speed of an export.
 func TestExportMovesThousandsOfRowsPerRoundTrip(t *testing.T) {
-	const orderCount, itemsPerOrder = 60000, 3
+	// Computing takes no time in a bubble, so the query is latency-bound.
+	synctest.Test(t, runExport)
+}
+
+func runExport(t *testing.T) {
+	const orderCount, itemsPerOrder = 150000, 3
 	d := &doubleRead{planBuilder: planBuilder{t: t}}
 	d.storage = newStorage(rand.New(rand.NewPCG(1, 0)), orderCount*(1+itemsPerOrder), func(id int) (parent, rank types.Datum, payloadBytes int) {
 		if id < orderCount {
@@ -30,5 +36,5 @@ func TestExportMovesThousandsOfRowsPerRoundTrip(t *testing.T) {
 	require.Len(t, rows, orderCount*itemsPerOrder)
 	t.Log(len(rows)/d.storage.waitCount, "rows per round trip,", len(rows)/d.storage.batchCount, "per batch")
 	require.Equal(t, 2*orderCount+2*len(rows), d.storage.keysRead)
-	require.Greater(t, len(rows)/d.storage.waitCount, 6000)
+	require.Greater(t, len(rows)/d.storage.waitCount, 16000)
 }

@@ -11,7 +11,7 @@ const (
 	maxChunkPositions = 2048
 	// From efficientChunkPositions on, a request costs little per key, and smaller chunks keep the window fuller.
 	efficientChunkPositions = 256
-	maxWindowChunks         = 32
+	maxWindowChunks         = 64
 )
 
 // chunk is a run of consecutive input events and their positions. It is immutable in length once
@@ -27,6 +27,8 @@ type chunk struct {
 	reservedBytes int
 	// isDivided marks the parts of one long span.
 	isDivided bool
+	// packed, unless it is nil, replaces all other fields but reservedBytes. The first chunk is never packed.
+	packed *packedChunk
 }
 
 // window holds a lookup's positions in output order: from the head, whose entries are emitted next, to
@@ -36,6 +38,7 @@ type window struct {
 	*fetcher
 	chunks     []*chunk
 	freeChunks freeList[chunk]
+	packer     chunkPacker
 }
 
 func (w *window) getPositionsFromHead() []position {
@@ -107,8 +110,12 @@ func (w *window) freeChunk(c *chunk) {
 	for i := c.headIndex; i < len(c.positions); i++ {
 		w.skip(&c.positions[i])
 	}
-	w.account.release(c.reservedBytes)
 	w.account.recordFlow(c.reservedBytes)
+	w.recycleChunk(c)
+}
+
+func (w *window) recycleChunk(c *chunk) {
+	w.account.release(c.reservedBytes)
 	c.rows.reset()
 	c.spans.Reset()
 	c.positions, c.reservedBytes = c.positions[:0], 0
@@ -120,6 +127,9 @@ func (w *window) freeChunk(c *chunk) {
 func (w *window) removeFirstChunk() {
 	w.freeChunk(w.chunks[0])
 	w.chunks = slices.Delete(w.chunks, 0, 1)
+	if len(w.chunks) > 0 && w.chunks[0].packed != nil {
+		w.unpackFirstChunk()
+	}
 }
 
 // skipToGroupEnd drops positions until the head ends a group of the given depth, and reports
@@ -139,6 +149,9 @@ func (w *window) skipToGroupEnd(depth int) bool {
 }
 
 func (w *window) discardChunkReplies(c *chunk) {
+	if c.packed != nil {
+		w.discardPackedReplies(c)
+	}
 	for i := c.headIndex; i < len(c.positions); i++ {
 		w.discardReplies(&c.positions[i])
 	}
@@ -148,6 +161,8 @@ func (w *window) discardChunkReplies(c *chunk) {
 // close empties the window, and keeps buffers for at most maxRetainedCount positions.
 func (w *window) close(maxRetainedCount int) {
 	w.skipToGroupEnd(-1)
+	w.account.release(w.packer.unpackingBytes)
+	w.packer = chunkPacker{}
 	// A page query needs one chunk, and a second for its prefetched positions.
 	w.freeChunks.truncate(2)
 	for _, c := range w.freeChunks {
