@@ -5,6 +5,8 @@
 A page touches many stores, so one paused store would delay nearly every page. Hedging must hide that without doubling the load of a
 cluster that is merely busy.
 
+[The present rules](read-cover.md) grew out of those below.
+
 ## Design
 
 One monitor goroutine scans the connections every 3 ms; there is no timer per request. Ordinary hedges share a budget of 5% of requests. A

@@ -5,7 +5,7 @@
 A write that wakes a store costs as much as several whole queries (`transport.md`), and a Raft round costs more. Merging only
 what happens to be queued left two writes per query at 12 stores, even at saturation.
 
-The sections up to "Still missed" describe the first controller. [The second](#the-second-controller) is today's.
+The sections up to "Still missed" describe the first controller. [The second](#the-second-controller) was replaced by [today's](read-cover.md).
 
 ## The first controller
 

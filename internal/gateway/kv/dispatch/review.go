@@ -22,7 +22,7 @@ const (
 	// hedgeFraction is the share of the requests that should be hedged.
 	hedgeFraction = 0.012
 	// A store is slow if its latency exceeds that of the median store by slowFactor, and half of the least hedge delay.
-	slowFactor = 1.6
+	slowFactor = 1.9
 )
 
 // reviewState belongs to the monitor.

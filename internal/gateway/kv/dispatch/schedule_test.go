@@ -131,8 +131,8 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 	for name, test := range map[string]struct {
 		timePerWrite, roundTrip, maxNarrowLatency, maxWideLatency time.Duration
 	}{
-		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 7 * millisecond},
-		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 27 * millisecond},
+		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 9 * millisecond},
+		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 29 * millisecond},
 		"16,000 writes a second":        {60 * microsecond, millisecond, 7 * millisecond, 16 * millisecond},
 		"6,700 writes a second":         {150 * microsecond, millisecond, 35 * millisecond, 40 * millisecond},
 	} {

@@ -13,7 +13,7 @@ const (
 	// Writes are 1/spacingDivisor of the median store's service time apart on average. So fast stores get a short
 	// rotation, at a bounded cost in CPU, and slow ones fewer exchanges.
 	spacingDivisor                   = 32
-	minWriteSpacing, maxWriteSpacing = 40 * time.Microsecond, 80 * time.Microsecond
+	minWriteSpacing, maxWriteSpacing = 60 * time.Microsecond, 80 * time.Microsecond
 	// gatewayWindow is the number of stores whose replies may be late at the same time.
 	gatewayWindow = 56
 	// minWriteLimit keeps the rotation going while that window is full.
