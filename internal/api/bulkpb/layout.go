@@ -13,10 +13,11 @@ func EncodeLayout(layout *encoding.IndexLayout) *Layout {
 	encoded := &Layout{
 		IndexId: layout.IndexID, IsUnique: layout.IsUnique, BucketCount: uint32(layout.BucketCount),
 		KeyColumns: encodeKeyColumns(layout.KeyColumns), SuffixColumns: encodeKeyColumns(layout.SuffixColumns),
+		Computation: layout.Computation.Encode(),
 	}
 	for _, column := range layout.StoredColumns {
 		encoded.StoredColumns = append(encoded.StoredColumns, &Column{
-			Position: uint32(column.Column), TypeOid: column.Type.OID(), TypeModifier: column.Type.Modifier(),
+			Position: uint32(column.Column), TypeOid: column.Type.GetPhysicalType().OID(), TypeModifier: column.Type.Modifier(),
 			PackedMissingValue: column.Missing.AppendPacked(nil),
 		})
 	}
@@ -26,7 +27,7 @@ func EncodeLayout(layout *encoding.IndexLayout) *Layout {
 func encodeKeyColumns(columns []encoding.KeyColumn) (encoded []*Column) {
 	for _, column := range columns {
 		encoded = append(encoded, &Column{
-			Position: uint32(column.Column), TypeOid: column.Type.OID(), TypeModifier: column.Type.Modifier(),
+			Position: uint32(column.Column), TypeOid: column.Type.GetPhysicalType().OID(), TypeModifier: column.Type.Modifier(),
 			IsDescending: column.IsDescending, NullsFirst: column.NullsFirst,
 		})
 	}
@@ -34,7 +35,7 @@ func encodeKeyColumns(columns []encoding.KeyColumn) (encoded []*Column) {
 }
 
 // Decode is the inverse of EncodeLayout.
-func (l *Layout) Decode() (*encoding.IndexLayout, error) {
+func (l *Layout) Decode() (_ *encoding.IndexLayout, err error) {
 	layout := &encoding.IndexLayout{IndexID: l.GetIndexId(), IsUnique: l.GetIsUnique(), BucketCount: int(l.GetBucketCount())}
 	for index, column := range l.ListColumns() {
 		columnType, isKnown := types.LookupOID(column.TypeOid, column.TypeModifier)
@@ -51,7 +52,8 @@ func (l *Layout) Decode() (*encoding.IndexLayout, error) {
 			layout.StoredColumns = append(layout.StoredColumns, encoding.StoredColumn{Column: key.Column, Type: columnType, Missing: missing})
 		}
 	}
-	return layout, nil
+	layout.Computation, err = encoding.DecodeComputation(l.GetComputation())
+	return layout, err
 }
 
 // ListColumns returns the key, suffix and stored columns.

@@ -169,6 +169,8 @@ type Layout struct {
 	StoredColumns []*Column              `protobuf:"bytes,4,rep,name=stored_columns,json=storedColumns,proto3" json:"stored_columns,omitempty"`
 	IsUnique      bool                   `protobuf:"varint,5,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
 	BucketCount   uint32                 `protobuf:"varint,6,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	// computation is an encoded encoding.Computation, or empty.
+	Computation   []byte `protobuf:"bytes,7,opt,name=computation,proto3" json:"computation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Layout) GetBucketCount() uint32 {
 	return 0
 }
 
+func (x *Layout) GetComputation() []byte {
+	if x != nil {
+		return x.Computation
+	}
+	return nil
+}
+
 // Derivation says how the entries of an index follow from those of the primary index.
 type Derivation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +315,7 @@ func (x *Derivation) GetIndexName() string {
 	return ""
 }
 
-// SampleRequest counts the entries of source. With a derivation, it also samples the entries that they give.
+// SampleRequest counts the entries of source. With a derivation, it counts and samples the entries that they give instead.
 type SampleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        *Source                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -496,7 +505,7 @@ const file_internal_api_bulkpb_scan_proto_rawDesc = "" +
 	"\ris_descending\x18\x04 \x01(\bR\fisDescending\x12\x1f\n" +
 	"\vnulls_first\x18\x05 \x01(\bR\n" +
 	"nullsFirst\x120\n" +
-	"\x14packed_missing_value\x18\x06 \x01(\fR\x12packedMissingValue\"\x8e\x02\n" +
+	"\x14packed_missing_value\x18\x06 \x01(\fR\x12packedMissingValue\"\xb0\x02\n" +
 	"\x06Layout\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\rR\aindexId\x123\n" +
 	"\vkey_columns\x18\x02 \x03(\v2\x12.ordex.bulk.ColumnR\n" +
@@ -504,7 +513,8 @@ const file_internal_api_bulkpb_scan_proto_rawDesc = "" +
 	"\x0esuffix_columns\x18\x03 \x03(\v2\x12.ordex.bulk.ColumnR\rsuffixColumns\x129\n" +
 	"\x0estored_columns\x18\x04 \x03(\v2\x12.ordex.bulk.ColumnR\rstoredColumns\x12\x1b\n" +
 	"\tis_unique\x18\x05 \x01(\bR\bisUnique\x12!\n" +
-	"\fbucket_count\x18\x06 \x01(\rR\vbucketCount\"\x83\x01\n" +
+	"\fbucket_count\x18\x06 \x01(\rR\vbucketCount\x12 \n" +
+	"\vcomputation\x18\a \x01(\fR\vcomputation\"\x83\x01\n" +
 	"\n" +
 	"Derivation\x12,\n" +
 	"\aprimary\x18\x01 \x01(\v2\x12.ordex.bulk.LayoutR\aprimary\x12(\n" +

@@ -29,13 +29,19 @@ type Entry struct {
 	Key, Value []byte
 	// IsUnique is as in IndexLayout.AppendKey.
 	IsUnique bool
+	computer Computer
 }
 
-// Encode sets e to the entry of a table row, and checks its size.
-func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum) error {
+// Encode sets e to the entry of a table row, and checks its size. hasEntry is false if a partial index omits the row.
+func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum) (hasEntry bool, err error) {
+	row, err = e.computer.Apply(layout, row)
+	if row == nil {
+		return false, err
+	}
 	e.Key, e.IsUnique = layout.AppendKey(e.Key[:0], row)
 	e.Value = layout.AppendValue(e.Value[:0], row)
-	return CheckEntrySize(indexName, e.Key, e.Value)
+	err = CheckEntrySize(indexName, e.Key, e.Value)
+	return err == nil, err
 }
 
 // ReplaceIndexID returns a copy of key in another index.

@@ -65,7 +65,11 @@ type KeyColumn struct {
 
 // isLossy reports whether values that compare equal can differ, so that the key cannot restore them.
 func (c *KeyColumn) isLossy() bool {
-	return c.Type.IsArray || c.Type.IsFloat() || c.Type.Kind == types.KindNumeric || c.Type.Kind == types.KindInterval || c.Type.Kind == types.KindJSONB
+	switch c.Type.Kind {
+	case types.KindFloat4, types.KindFloat8, types.KindNumeric, types.KindInterval, types.KindJSONB, types.KindBpchar:
+		return true
+	}
+	return c.Type.IsArray
 }
 
 // isAscendingInteger reports whether appendInteger encodes the scalars of c.
@@ -115,6 +119,8 @@ func (c KeyColumn) appendBytesValue(key []byte, value types.Datum) []byte {
 		return append(value.Numeric().AppendSortKey(append(key, tagTerminated)), 0)
 	case c.Type.Kind == types.KindJSONB:
 		return append(appendEscaped(append(key, tagTerminated), value.JSON().AppendSortKey(nil)), 0)
+	case c.Type.Kind == types.KindBpchar:
+		return append(c.appendUnterminated(key, value.TrimPadding().Bytes()), 0)
 	case c.Type.Kind == types.KindUUID:
 		return append(append(key, tagFixed), value.Bytes()...)
 	case c.Type.Kind == types.KindInterval:

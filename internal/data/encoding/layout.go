@@ -32,6 +32,9 @@ type IndexLayout struct {
 	IsUnique      bool
 	// BucketCount is the number of hash buckets of the first key column, or 0.
 	BucketCount int
+	// Computation is nil unless the index is partial or has expressions. AppendKey and AppendValue then
+	// take the result of Computer.Apply in place of a table row.
+	Computation *Computation
 }
 
 // HasColumn reports whether the entries hold the table column at position column.

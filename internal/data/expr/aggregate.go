@@ -102,7 +102,7 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 			direction = 1
 		}
 		aggregate.result = argumentType
-		if argumentType.IsText() && argumentType != types.Bpchar {
+		if argumentType.IsText() && argumentType.Kind != types.KindBpchar {
 			aggregate.result = types.Text
 		}
 		aggregate.newAccumulator = func() Accumulator { return &extremum{compare: compare, direction: direction} }

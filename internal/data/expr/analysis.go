@@ -5,7 +5,7 @@ import "slices"
 // infallibleFunctions names the functions and operators that accept all values.
 var infallibleFunctions = []string{
 	"IS DISTINCT FROM", "NULLIF", "GREATEST", "LEAST", "lower", "upper", "initcap", "length", "char_length", "octet_length",
-	"starts_with", "position", "strpos", "left", "right", "btrim", "ltrim", "rtrim", "md5", "cardinality", "isfinite",
+	"starts_with", "position", "strpos", "left", "right", "btrim", "ltrim", "rtrim", "md5", "cardinality", "isfinite", "&&",
 }
 
 // CanFail reports whether root can succeed for one row and fail for another.

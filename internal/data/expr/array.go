@@ -1,6 +1,9 @@
 package expr
 
 import (
+	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -58,6 +61,8 @@ func (a *ArrayConstructor) WithOperands(operands []Expr) Expr {
 	return &ArrayConstructor{Elements: operands, DataType: a.DataType}
 }
 
+const subscriptName, sliceName = "subscript", "slice"
+
 // NewSubscript returns array[index].
 func NewSubscript(array, index Expr) (Expr, error) {
 	if array.Type() == types.JSONB {
@@ -70,7 +75,7 @@ func NewSubscript(array, index Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	subscript := &function{name: "subscript", result: array.Type().Element(),
+	subscript := &function{name: subscriptName, result: array.Type().Element(),
 		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
 			remaining := values[1].Int() - array.Type().GetFirstSubscript() + 1
 			for element := range values[0].Elements() {
@@ -92,40 +97,37 @@ func CountElements(array types.Datum) (count int64) {
 	return count
 }
 
-// getArrayFunctions returns the functions whose first parameter is any array, for arrayType.
-func getArrayFunctions(arrayType types.Type) registry {
-	result := registry{}
-	elementType := arrayType.Element()
-	result.add("cardinality", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
-		return types.NewInt(CountElements(values[0])), nil
-	}, arrayType)
-	result.add("array_length array_upper", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
-		if count := CountElements(values[0]); count > 0 && values[1].Int() == 1 {
-			return types.NewInt(count), nil
-		}
-		return types.Null, nil
-	}, arrayType, types.Int4)
-
-	format := types.GetOutputFunc(elementType, types.TextFormat)
-	result.addStable("array_to_string", types.Text, func(ctx *Context, values arguments) (types.Datum, error) {
-		elements, err := ctx.listElements(values[0])
-		if err != nil {
-			return types.Null, err
-		}
-		return joinValues(ctx, elements, values[1].Bytes(), func(int) types.OutputFunc { return format })
-	}, arrayType, types.Text)
-
-	compare := types.GetComparator(elementType)
-	result.addFunction("array_position", function{result: types.Int4, parameters: []types.Type{arrayType, elementType}, acceptsNull: true,
-		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
-			position, target := int64(0), values[1]
-			for element := range values[0].Elements() {
-				position++
-				if element.IsNull() == target.IsNull() && (target.IsNull() || compare(element, target) == 0) {
-					return types.NewInt(position), nil
-				}
+// NewSlice returns array[lower:upper]. A bound that is omitted is nil.
+func NewSlice(array, lower, upper Expr) (Expr, error) {
+	if !array.Type().IsArray || array.Type().IsVector {
+		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "cannot slice type %s", array.Type())
+	}
+	newBound := func(value int64) Expr { return NewConstant(types.NewInt(value), types.Int4) }
+	bounds, err := castAll([]Expr{cmp.Or(lower, newBound(1)), cmp.Or(upper, newBound(math.MaxInt32))}, types.Int4, Assignment)
+	if err != nil {
+		return nil, err
+	}
+	slice := &function{name: sliceName, result: array.Type(), evaluate: func(_ *Context, values arguments) (types.Datum, error) {
+		var packed []byte
+		for position, element := range enumerateElements(values[0]) {
+			if values[1].Int() <= position && position <= values[2].Int() {
+				packed = element.AppendPacked(packed)
 			}
-			return types.Null, nil
-		}})
-	return result
+		}
+		return types.NewBytes(packed), nil
+	}}
+	return slice.newCall(array, bounds[0], bounds[1]), nil
+}
+
+// enumerateElements yields the elements of array with their positions, which start at 1.
+func enumerateElements(array types.Datum) iter.Seq2[int64, types.Datum] {
+	return func(yield func(int64, types.Datum) bool) {
+		position := int64(0)
+		for element := range array.Elements() {
+			position++
+			if !yield(position, element) {
+				return
+			}
+		}
+	}
 }

@@ -36,6 +36,7 @@ func (r registry) addTextFunctions() {
 	}
 	addMeasure("length char_length character_length", func(values arguments) int64 { return countCharacters(values[0].Text()) }, text)
 	addMeasure("octet_length", countBytes, text)
+	addMeasure("octet_length", countBytes, types.Bpchar)
 	addMeasure("length octet_length", countBytes, types.Bytea)
 	addMeasure("position strpos", findSubstring, text, text)
 	addMeasure("ascii", func(values arguments) int64 {

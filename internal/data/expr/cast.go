@@ -149,6 +149,8 @@ func findCast(source, target types.Type) cast {
 		direction = Assignment
 	}
 	switch {
+	case source == types.Bpchar && target != source && target.IsText():
+		return newUnpaddingCast(target)
 	case source == target, source.IsText() && (target == types.Text || target == types.Varchar):
 		return cast{}
 	case source.IsText() && target.IsText():
@@ -184,7 +186,7 @@ func findCast(source, target types.Type) cast {
 
 // getFormatVolatility returns the volatility of the text format of t.
 func getFormatVolatility(t types.Type) volatility {
-	if t.Element().IsDateTime() {
+	if t.Element().IsDateTime() || t.Kind == types.KindEnum {
 		return stable
 	}
 	return immutable
@@ -217,9 +219,14 @@ func newArrayConversion(convertElement conversion) conversion {
 		if err != nil {
 			return types.Null, err
 		}
+		sizeBytes := 0
 		for index, element := range elements {
 			if !element.IsNull() {
 				elements[index], err = convertElement(ctx, element)
+				sizeBytes += len(elements[index].Bytes())
+				if err == nil {
+					err = ctx.Reserve(2 * sizeBytes)
+				}
 				if err != nil {
 					return types.Null, err
 				}
@@ -341,6 +348,7 @@ func findCommonType(construct string, operands []Expr) (types.Type, error) {
 		default:
 			code := pgerrcode.DatatypeMismatch
 			if isUncategorized := func(t types.Type) bool { return t == types.Bytea || t == types.UUID }; common.IsArray && next.IsArray ||
+				common.Kind == types.KindEnum && next.Kind == types.KindEnum ||
 				isUncategorized(common) && isUncategorized(next) {
 				code = pgerrcode.CannotCoerce // PostgreSQL has these in one category, and fails later.
 			}

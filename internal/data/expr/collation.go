@@ -52,6 +52,9 @@ func NewASCIICall(name string, operands []Expr) (Expr, error) {
 	if !like.ignoreCase && (overloads == nil || len(overloads[0].parameters) != len(operands)) {
 		return nil, nil
 	}
+	if len(operands) == 2 {
+		operands = []Expr{keepPadding(operands[0]), operands[1]}
+	}
 	operands, err := castAll(operands, types.Text, Implicit)
 	if err != nil {
 		return nil, err

@@ -68,6 +68,8 @@ func resolveOrdering(left, right types.Type) *ordering {
 		return nil
 	case types.HaveSameRepresentation(left, right):
 		return &ordering{compareConverted: types.GetComparator(left)}
+	case left.IsText() && right.IsText():
+		common = getPaddedComparisonType(left, right)
 	case left.IsDateTime() && right.IsDateTime():
 	case left.IsNumber() && right.IsNumber() && left != types.OID && right != types.OID:
 		if common == types.Float4 {
@@ -121,12 +123,6 @@ func resolveComparison(operator CompareOperator, left, right Expr) (_, _ Expr, _
 			}
 		}
 	}
-	for index, operand := range operands {
-		if operand.Type() == types.Bpchar && operands[1-index].Type().Base() == types.Varchar {
-			// PostgreSQL ignores the trailing spaces of both, which no index does.
-			return nil, nil, nil, sqlerror.NewUnsupported("a comparison of character with character varying").WithHint("Cast the character operand to text.")
-		}
-	}
 	order := resolveOrdering(operands[0].Type(), operands[1].Type())
 	if order == nil || operands[0].Type().CheckKeyType() != nil {
 		return nil, nil, nil, newUndefinedOperatorError(operator.String(), operands)
@@ -149,16 +145,8 @@ func NewComparison(operator CompareOperator, left, right Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Comparison{Operator: operator, Left: normalizeOperand(left), Right: normalizeOperand(right), ordering: order}, nil
-}
-
-// normalizeOperand leaves no operand of type bpchar, since the planner may go on to compare it with a varchar.
-func normalizeOperand(operand Expr) Expr {
-	operand = StripRelabel(operand)
-	if operand.Type() == types.Bpchar {
-		return newInputCast(types.Text).newCall(operand, types.Text)
-	}
-	return operand
+	left, right = alignPaddedOperands(left, right)
+	return &Comparison{Operator: operator, Left: StripRelabel(left), Right: StripRelabel(right), ordering: order}, nil
 }
 
 func (c *Comparison) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
@@ -291,6 +279,8 @@ func (r *RowComparison) WithOperands(operands []Expr) Expr {
 	return &RowComparison{Operator: r.Operator, Left: operands[:count:count], Right: operands[count:], orderings: r.orderings}
 }
 
+const distinctTestName = "IS DISTINCT FROM"
+
 // NewDistinctTest returns left IS [NOT] DISTINCT FROM right.
 func NewDistinctTest(left, right Expr, isNegated bool) (Expr, error) {
 	for _, operands := range [][2]Expr{{left, right}, {right, left}} {
@@ -302,7 +292,7 @@ func NewDistinctTest(left, right Expr, isNegated bool) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	test := &function{name: "IS DISTINCT FROM", syntax: operatorSyntax, result: types.Bool, volatility: stable, acceptsNull: true,
+	test := &function{name: distinctTestName, syntax: operatorSyntax, result: types.Bool, volatility: stable, acceptsNull: true,
 		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
 			if values[0].IsNull() || values[1].IsNull() {
 				return types.NewBool(values[0].IsNull() != values[1].IsNull()), nil

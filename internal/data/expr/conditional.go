@@ -139,6 +139,8 @@ func newNullIf(left, right Expr) (Expr, error) {
 	// The result has the type that PostgreSQL's = operator for the pair takes on its left.
 	target := left.Type()
 	switch {
+	case getPaddedComparisonType(target, right.Type()) != types.Unknown:
+		target = getPaddedComparisonType(target, right.Type())
 	case target.Base() == types.Varchar:
 		target = types.Text
 	case target.IsNumber() && !target.IsFloat() && right.Type().IsFloat():

@@ -115,7 +115,10 @@ func IsVolatile(root Expr) bool {
 }
 
 // AreEqual reports whether two expressions have the same structure, slots and constants.
-func AreEqual(left, right Expr) bool {
+func AreEqual(left, right Expr) bool { return AreEqualFunc(left, right, AreEqual) }
+
+// AreEqualFunc is AreEqual with another test for the operands of the two roots.
+func AreEqualFunc(left, right Expr, areEqual func(left, right Expr) bool) bool {
 	if left == nil || right == nil || left == right {
 		return left == right
 	}
@@ -132,7 +135,7 @@ func AreEqual(left, right Expr) bool {
 	}
 	// With equal operands in both, the text of two nodes differs only if the nodes do.
 	operands := left.Operands()
-	return slices.EqualFunc(operands, right.Operands(), AreEqual) && left.String() == right.WithOperands(operands).String()
+	return slices.EqualFunc(operands, right.Operands(), areEqual) && left.String() == right.WithOperands(operands).String()
 }
 
 // SplitConjunction returns the terms of an And, any other condition alone, and nothing for nil.

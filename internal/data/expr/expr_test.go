@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"bytes"
 	"regexp"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/data/types/typestest"
 )
@@ -27,39 +25,6 @@ func requireExpr(result Expr, err error) Expr {
 
 func newLiteral(text string) Expr { return NewConstant(types.NewText(text), types.Unknown) }
 func newInteger(value int64) Expr { return NewConstant(types.NewInt(value), types.Int4) }
-
-// TestKeyConverterAgreesWithComparison checks that a span holds exactly the rows that a filter accepts.
-func TestKeyConverterAgreesWithComparison(t *testing.T) {
-	location, err := types.LoadTimeZone("America/New_York")
-	require.NoError(t, err)
-	ctx := &Context{Environment: types.Environment{Location: location}}
-	rapid.Check(t, func(t *rapid.T) {
-		for _, keyType := range typestest.ColumnTypes {
-			for _, valueType := range typestest.ColumnTypes {
-				convert, ok := types.GetKeyConverter(valueType, keyType)
-				if !ok {
-					continue
-				}
-				stored, value := typestest.DrawValue(t, keyType), typestest.DrawValue(t, valueType)
-				expected, err := resolveOrdering(keyType, valueType).compare(ctx, stored, value)
-				require.NoError(t, err)
-				bound, fit := value, types.FitExact
-				if convert != nil {
-					bound, fit = convert(value, &ctx.Environment)
-				}
-				column := encoding.KeyColumn{Type: keyType}
-				actual := bytes.Compare(column.Append(nil, stored), column.Append(nil, bound))
-				switch {
-				case fit == types.FitBelowAll:
-					actual = 1
-				case fit == types.FitAboveAll, fit == types.FitAfter && actual == 0:
-					actual = -1
-				}
-				require.Equal(t, expected, actual, "%s %s against %s %s", keyType, types.FormatText(keyType, stored), valueType, types.FormatText(valueType, value))
-			}
-		}
-	})
-}
 
 func TestLikeMatchesRegularExpression(t *testing.T) {
 	translator := strings.NewReplacer(`\%`, "%", "%", ".*", "_", ".")

@@ -16,7 +16,7 @@ const rowToJSONName = "row_to_json"
 
 // IsJSONFunction reports whether name is that of a function or aggregate of json or jsonb, supported or not.
 func IsJSONFunction(name string) bool {
-	return strings.HasPrefix(name, "json_") || strings.HasPrefix(name, "jsonb_") || name == "to_json" || name == "to_jsonb" || name == rowToJSONName
+	return strings.HasPrefix(name, "json_") || strings.HasPrefix(name, "jsonb_") || name == "to_json" || name == "to_jsonb" || name == "array_to_json" || name == rowToJSONName
 }
 
 func getJSONType(functionName string) types.Type {
@@ -44,6 +44,8 @@ func newJSONCall(name string, operands []Expr) (Expr, error) {
 	switch layout, isConstructor := jsonLayouts[plainName]; {
 	case name == rowToJSONName && len(operands) == 1 && isJSONRow(operands[0]):
 		return operands[0], nil
+	case name == "array_to_json" && len(operands) == 1 && operands[0].Type().IsArray:
+		return newJSONCall("to_json", operands)
 	case name == rowToJSONName || plainName == "to_json" && len(operands) != 1:
 		return nil, newUndefinedFunctionError(name, operands)
 	case layout.colon != "" && len(operands)%2 != 0:

@@ -35,6 +35,7 @@ func resolveLikeOperands(name string, operands ...Expr) ([]Expr, error) {
 			return nil, newUndefinedOperatorError(name, operands)
 		}
 	}
+	operands[0] = keepPadding(operands[0])
 	return castAll(operands, types.Text, Implicit)
 }
 

@@ -23,15 +23,19 @@ type Memory interface {
 	ReserveTotal(totalBytes int) error
 }
 
-// planningMemory leaves large values to the execution, which pays for them.
-type planningMemory struct{}
+// fixedMemory is a limit in bytes.
+type fixedMemory int64
 
-func (planningMemory) ReserveTotal(totalBytes int) error {
-	return checkSize(int64(totalBytes), maxPlanningBytes)
+func (m fixedMemory) ReserveTotal(totalBytes int) error {
+	return checkSize(int64(totalBytes), int64(m))
 }
 
-// NewPlanningContext returns a context without parameters or session, in which computing a large value fails.
-func NewPlanningContext() *Context { return &Context{Memory: planningMemory{}} }
+// NewPlanningContext returns a context without parameters or session. It leaves large values to the execution, which pays for them.
+func NewPlanningContext() *Context { return &Context{Memory: fixedMemory(maxPlanningBytes)} }
+
+// NewIndexContext returns the context of an index's expressions. Its limit is the same everywhere, so that
+// an expression that succeeded when a row was written does so again when the row is deleted.
+func NewIndexContext() *Context { return &Context{Memory: fixedMemory(maxValueBytes)} }
 
 func checkSize(byteCount, limitBytes int64) error {
 	if byteCount > limitBytes {

@@ -2,8 +2,8 @@ package expr
 
 import (
 	"slices"
+	"strings"
 
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -26,27 +26,10 @@ func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
 	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
 		return newConcat(name, operands)
-	case !operands[0].Type().IsArray:
-		return nil, nil
+	case strings.HasPrefix(name, "enum_") && len(operands) == 1 && hasEnumType(operands[0]) && !operands[0].Type().IsArray:
+		return newEnumCall(name, operands[0].Type())
 	}
-	array := operands[0]
-	if name == "array_position" && len(operands) == 2 {
-		// The array and the element are converted to a common element type.
-		common, err := findCommonType(name, []Expr{NewConstant(types.Null, array.Type().Element()), operands[1]})
-		if err != nil {
-			return nil, newUndefinedFunctionError(name, operands)
-		}
-		array = NewConstant(types.Null, common.Array())
-	}
-	overloads := getArrayFunctions(array.Type().Base())[name]
-	if overloads == nil {
-		return nil, nil
-	}
-	overload, operands, err := resolveFunction(name, overloads, operands)
-	if err != nil {
-		return nil, err
-	}
-	return overload.newCall(operands...), nil
+	return newArrayCall(name, operands)
 }
 
 // newConcat joins the text formats of the operands after the first, which is the separator.
@@ -85,33 +68,16 @@ func joinValues(ctx *Context, values []types.Datum, separator []byte, getFormat 
 	return types.NewBytes(result), nil
 }
 
-func newArrayConcatenation(left, right Expr) (Expr, error) {
-	operands, err := UnifyTypes("||", []Expr{left, right})
-	if err != nil {
-		return nil, err
-	}
-	implementation := &function{name: "||", syntax: operatorSyntax, result: operands[0].Type(), acceptsNull: true,
-		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
-			if values[0].IsNull() && values[1].IsNull() {
-				return types.Null, nil
-			}
-			return concatenate(ctx, values)
-		}}
-	return implementation.newCall(operands...), nil
-}
-
-// newPolymorphicOperator builds || of text and a value of another type. It returns nil for the
+// newPolymorphicOperator builds an operator on arrays, or || of text and a value of another type. It returns nil for the
 // operators of the registry.
 func newPolymorphicOperator(name string, left, right Expr) (Expr, error) {
 	operandTypes := []types.Type{left.Type(), right.Type()}
 	isTextual := func(t types.Type) bool { return t.IsText() || t == types.Unknown }
 	switch {
+	case operandTypes[0].IsArray || operandTypes[1].IsArray:
+		return newArrayOperator(name, left, right)
 	case name != "||":
 		return nil, nil
-	case operandTypes[0].IsArray && operandTypes[1].IsArray:
-		return newArrayConcatenation(left, right)
-	case operandTypes[0].IsArray || operandTypes[1].IsArray:
-		return nil, sqlerror.NewUnsupported("concatenation of an array and another value")
 	case isTextual(operandTypes[0]) == isTextual(operandTypes[1]),
 		slices.Contains(operandTypes, types.Bytea) && slices.Contains(operandTypes, types.Unknown):
 		return nil, nil

@@ -17,7 +17,7 @@ var portableFunctions = strings.Fields(`:: + - * / % abs round floor ceil date_t
 // GetPortableID returns the number from which NewPortableCall rebuilds c in another process, if it can.
 func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 	f := c.function
-	if slices.ContainsFunc(c.Arguments, hasJSONType) {
+	if slices.ContainsFunc(c.Arguments, hasJSONType) || slices.ContainsFunc(c.Arguments, hasEnumType) || hasEnumType(c) {
 		return 0, false, false
 	}
 	if f.syntax == castSyntax || f.syntax == relabelSyntax {

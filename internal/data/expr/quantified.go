@@ -45,6 +45,7 @@ func NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) 
 	if err != nil {
 		return nil, err
 	}
+	left, array = alignPaddedOperands(left, array)
 	return &Quantified{Operator: compareOperator, IsAll: isAll, Left: StripRelabel(left), Array: array, ordering: order}, nil
 }
 

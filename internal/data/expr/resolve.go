@@ -25,6 +25,7 @@ var builtins = func() registry {
 	result.addDateTimeOperators()
 	result.addDateTimeFunctions()
 	result.addSessionFunctions()
+	result.addFormattingFunctions()
 	return result
 }()
 
@@ -54,12 +55,12 @@ func (r registry) addFunction(names string, template function) {
 }
 
 // unsupportedFunctions are widely used in PostgreSQL. They get 0A000, where a misspelled name gets 42883.
-var unsupportedFunctions = strings.Fields(`to_char to_date to_number format generate_series unnest
+var unsupportedFunctions = strings.Fields(`to_date to_number format generate_series unnest
 	regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
-	similar_to_escape quote_literal quote_nullable to_hex array_to_json
+	similar_to_escape quote_literal quote_nullable to_hex
 	to_tsvector to_tsquery width_bucket sin cos tan cbrt
 	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof
-	txid_current array_append array_remove`)
+	txid_current`)
 
 // NewFunction resolves a scalar function by its lower-case name without schema. That includes
 // coalesce, nullif, greatest and least, the names that the parser gives to special syntax (extract,
@@ -116,6 +117,9 @@ func NewOperator(name string, left, right Expr) (Expr, error) {
 		}
 		if operator, ok := likeOperators[name]; ok {
 			return newLike(name, operator, left, right)
+		}
+		if slices.Contains(regexOperators, name) {
+			operands[0] = keepPadding(left)
 		}
 		if call, err := newJSONOperator(name, operands); call != nil || err != nil {
 			return call, err

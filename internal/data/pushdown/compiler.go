@@ -91,6 +91,9 @@ func (c *compiler) compileNode(node expr.Expr, depth int) bool {
 			ok = c.compileOperand(operand{expression: child, isLikePattern: true}, child.Type())
 		case opcode >= opcodeComparison:
 			ok = c.compileComparand(child, children[(index+len(children)/2)%len(children)].Type(), depth+1)
+			if ok && opcode != opcodeComparison && index == 1 && !expr.HasColumn(child) {
+				c.operands[len(c.operands)-1].isList = true
+			}
 		case (opcode == opcodeCase || opcode == opcodeCoalesce) && hasConstantCall(child):
 			// An operand is evaluated even if its branch is not taken.
 			ok = false
@@ -125,7 +128,7 @@ func (c *compiler) compileComparand(node expr.Expr, otherType types.Type, depth 
 }
 
 func (c *compiler) compileOperand(value operand, dataType types.Type) bool {
-	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(dataType.OID()))
+	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(dataType.GetPhysicalType().OID()))
 	c.operands = append(c.operands, value)
 	return !expr.HasColumn(value.expression) && !expr.IsVolatile(value.expression)
 }
@@ -141,7 +144,7 @@ func (c *compiler) compileColumn(column *expr.Column) bool {
 		slot = len(c.used)
 		c.used = append(c.used, encoding.ColumnSlot{Column: position, Slot: slot})
 	}
-	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, int(column.Type().OID()))
+	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, int(column.Type().GetPhysicalType().OID()))
 	return true
 }
 

@@ -40,6 +40,8 @@ type Template struct {
 type operand struct {
 	expression    expr.Expr
 	isLikePattern bool
+	// isList marks the array of ANY or ALL, whose order does not matter.
+	isList bool
 	// convert, unless it is nil, turns the value or its elements into the type of the column that
 	// it is compared with.
 	convert types.KeyConverter
@@ -52,7 +54,7 @@ func (o operand) evaluate(ctx *expr.Context) (types.Datum, error) {
 		return value, err
 	case o.isLikePattern:
 		return value, expr.CheckLikePattern(value.Text())
-	case o.expression.Type().IsArray:
+	case o.isList:
 	case o.convert == nil:
 		return value, nil
 	default:

@@ -26,6 +26,8 @@ func GetComparator(t Type) Comparator {
 		return compareIntervals
 	case t.Kind == KindJSONB:
 		return compareJSONB
+	case t.Kind == KindBpchar:
+		return comparePadded
 	default:
 		return compareBytes
 	}
@@ -47,8 +49,11 @@ func CompareInOrder(compare Comparator, left, right Datum, isDescending, nullsFi
 	return compare(left, right)
 }
 
-func compareScalars(left, right Datum) int   { return cmp.Compare(left.Int(), right.Int()) }
-func compareBytes(left, right Datum) int     { return bytes.Compare(left.Bytes(), right.Bytes()) }
+func compareScalars(left, right Datum) int { return cmp.Compare(left.Int(), right.Int()) }
+func compareBytes(left, right Datum) int   { return bytes.Compare(left.Bytes(), right.Bytes()) }
+func comparePadded(left, right Datum) int {
+	return compareBytes(left.TrimPadding(), right.TrimPadding())
+}
 func compareJSONB(left, right Datum) int     { return jsonvalue.Compare(left.JSON(), right.JSON()) }
 func compareNumerics(left, right Datum) int  { return decimal.Compare(left.Numeric(), right.Numeric()) }
 func compareIntervals(left, right Datum) int { return left.Interval().Compare(right.Interval()) }

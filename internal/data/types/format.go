@@ -73,7 +73,7 @@ var codecs = [kindCount]codec{
 	KindNumeric:     newCodec(appendNumericText, appendBytes, parseNumericText, parseNumericBinary),
 	KindFloat4:      newCodec(newFloatTextOutput(32), appendFloat4Binary, newFloatTextInput(Float4), parseFloat4Binary),
 	KindFloat8:      newCodec(newFloatTextOutput(64), appendFloat8Binary, newFloatTextInput(Float8), parseInt8Binary),
-	KindBpchar:      newCodec(appendBytes, appendBytes, parseBpchar, parseBpchar),
+	KindBpchar:      textCodec,
 	KindChar:        newCodec(appendBytes, appendBytes, parseChar, parseChar),
 	KindName:        newCodec(appendBytes, appendBytes, parseName, parseName),
 	KindVarchar:     textCodec,
@@ -92,6 +92,8 @@ var codecs = [kindCount]codec{
 // GetOutputFunc returns the function that prints values of t in format.
 func GetOutputFunc(t Type, format Format) OutputFunc {
 	switch {
+	case !t.IsArray && t.enum != nil:
+		return t.enum.appendLabel
 	case !t.IsArray:
 		return codecs[t.Kind].output[format]
 	case format == TextFormat && t.IsVector:
@@ -110,6 +112,8 @@ func GetInputFunc(t Type, format Format) InputFunc {
 		return newArrayTextInput(t.Element())
 	case t.IsArray:
 		return newArrayBinaryInput(t.Element())
+	case t.enum != nil:
+		return t.enum.parseLabel
 	case t.modifier == 0:
 		return codecs[t.Kind].input[format]
 	}
@@ -150,7 +154,7 @@ func (t Type) ApplyModifier(value Datum, isExplicit bool) (Datum, error) {
 		return value, nil
 	case t.Kind == KindNumeric:
 		return NewNumericResult(value.Numeric().Constrain(t.GetPrecisionAndScale()))
-	case t.Kind == KindVarchar:
+	case t.hasLength():
 		return t.limitLength(value, isExplicit)
 	case t.Kind == KindInterval:
 		return NewIntervalResult(value.Interval().Truncate(datetime.ParseUnit(t.getIntervalField())), nil)

@@ -57,7 +57,7 @@ func GetKeyConverter(valueType, keyType Type) (converter KeyConverter, ok bool) 
 // HaveSameRepresentation reports whether values of the two types compare without a conversion.
 func HaveSameRepresentation(left, right Type) bool {
 	return left.Base() == right.Base() || left.IsInteger() && right.IsInteger() ||
-		left.IsFloat() && right.IsFloat() || left.IsText() && right.IsText()
+		left.IsFloat() && right.IsFloat() || left.IsText() && right.IsText() && left.Kind != KindBpchar && right.Kind != KindBpchar
 }
 
 func getOuterFit(isNegative bool) Fit {

@@ -47,14 +47,8 @@ func isPlainASCII(data []byte) bool {
 
 func parseText(data []byte, _ *Environment) (Datum, error) { return NewBytes(data), CheckText(data) }
 
-// parseBpchar refuses trailing spaces, which that type prints but does not compare, so that its values
-// compare as text.
-func parseBpchar(data []byte, environment *Environment) (Datum, error) {
-	if bytes.HasSuffix(data, []byte(" ")) {
-		return Null, sqlerror.NewUnsupported("a value of type character with trailing spaces").WithHint("Use text or varchar.")
-	}
-	return parseText(data, environment)
-}
+// TrimPadding returns a char(n) value without its trailing spaces, which comparisons and casts ignore.
+func (d Datum) TrimPadding() Datum { return NewText(strings.TrimRight(d.Text(), " ")) }
 
 func parseName(data []byte, _ *Environment) (Datum, error) {
 	const maxNameLength = 63
@@ -84,6 +78,9 @@ func (t Type) limitLength(value Datum, isExplicit bool) (Datum, error) {
 	end := GetCharacterOffset(text, int64(t.Modifier()-modifierOffset))
 	if !isExplicit && strings.TrimLeft(text[end:], " ") != "" {
 		return Null, sqlerror.Newf(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s", t)
+	}
+	if t.Kind == KindBpchar {
+		return NewText(text[:end] + strings.Repeat(" ", t.GetMaxLength()-utf8.RuneCountInString(text[:end]))), nil
 	}
 	return NewText(text[:end]), nil
 }

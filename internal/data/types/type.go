@@ -2,6 +2,7 @@ package types
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -38,6 +39,7 @@ const (
 	KindJSON
 	KindJSONB
 	KindVoid
+	KindEnum
 	kindCount
 )
 
@@ -50,6 +52,8 @@ type Type struct {
 	IsVector bool
 	// modifier is PostgreSQL's type modifier plus one, so that zero means none.
 	modifier int32
+	// enum is set if Kind is KindEnum.
+	enum *enumVersion
 }
 
 // The types without modifiers. Unknown is the type of a quoted literal, NULL or a parameter before
@@ -84,8 +88,10 @@ const (
 	int2VectorOID = 22
 	oidVectorOID  = 30
 	// modifierOffset is the header size that PostgreSQL adds to lengths in type modifiers.
-	modifierOffset      = 4
-	maxVarcharLength    = 10 << 20
+	modifierOffset   = 4
+	maxVarcharLength = 10 << 20
+	// maxPaddedLength bounds the spaces that a cast to char(n) adds to each value.
+	maxPaddedLength     = 4 << 10
 	maxNumericPrecision = 1000
 	maxSecondsPrecision = 6
 )
@@ -118,6 +124,7 @@ var kinds = [kindCount]struct {
 	KindJSON:        {"json", "json", pgtype.JSONOID, pgtype.JSONArrayOID, -1},
 	KindJSONB:       {"jsonb", "jsonb", pgtype.JSONBOID, pgtype.JSONBArrayOID, -1},
 	KindVoid:        {"void", "void", voidOID, 0, 4},
+	KindEnum:        {size: 4},
 }
 
 // LookupOID returns the type with a PostgreSQL OID and type modifier (-1 for none). OID 0, an
@@ -126,7 +133,7 @@ func LookupOID(oid uint32, modifier int32) (result Type, ok bool) {
 	if oid == 0 {
 		return Unknown, true
 	}
-	for kind, info := range kinds {
+	for kind, info := range kinds[:KindEnum] {
 		if oid == info.oid || oid == info.arrayOID {
 			return Type{Kind: Kind(kind), IsArray: oid == info.arrayOID, modifier: modifier + 1}, true
 		}
@@ -137,7 +144,7 @@ func LookupOID(oid uint32, modifier int32) (result Type, ok bool) {
 // LookupName returns the type with a catalog name, as the parser reports it ("int8", "varchar"),
 // and the modifiers in parentheses after it.
 func LookupName(name string, modifiers []int32) (Type, error) {
-	for kind, info := range kinds {
+	for kind, info := range kinds[:KindEnum] {
 		if name == info.catalogName {
 			return Type{Kind: Kind(kind)}.withModifiers(modifiers)
 		}
@@ -161,16 +168,18 @@ func (t Type) withModifiers(modifiers []int32) (Type, error) {
 				"NUMERIC precision %d must be between 1 and 1000, and scale %d between -1000 and 1000", first, scale)
 		}
 		t.modifier = (first<<16 | scale&0x7ff) + modifierOffset + 1
-	case t.Kind == KindVarchar && len(modifiers) == 1:
-		if first < 1 || first > maxVarcharLength {
+	case t.hasLength() && len(modifiers) == 1:
+		maxLength := int32(maxVarcharLength)
+		if t.Kind == KindBpchar {
+			maxLength = maxPaddedLength
+		}
+		if first < 1 || first > maxLength {
 			return t, sqlerror.Newf(pgerrcode.InvalidParameterValue,
-				"length for type varchar must be between 1 and %d", maxVarcharLength)
+				"length for type %s must be between 1 and %d", t, maxLength)
 		}
 		t.modifier = first + modifierOffset + 1
 	case (t.Kind == KindTimestamp || t.Kind == KindTimestampTZ) && len(modifiers) == 1 && first >= 0:
 		t.modifier = min(first, maxSecondsPrecision) + 1
-	case t.Kind == KindBpchar:
-		return t, sqlerror.NewUnsupported("type character(n)").WithHint("Use text or varchar(n).")
 	case t.Kind == KindInterval && len(modifiers) == 1 && intervalFields[first] != "":
 		t.modifier = (first<<16 | intervalFullPrecision) + 1
 	case t.Kind == KindInterval:
@@ -185,6 +194,10 @@ func (t Type) withModifiers(modifiers []int32) (Type, error) {
 // OID returns PostgreSQL's OID of t.
 func (t Type) OID() uint32 {
 	switch {
+	case t.enum != nil && t.IsArray:
+		return t.enum.ArrayOID
+	case t.enum != nil:
+		return t.enum.OID
 	case t.IsVector && t.Kind == KindOID:
 		return oidVectorOID
 	case t.IsVector:
@@ -207,7 +220,12 @@ func (t Type) Size() int16 {
 }
 
 // CatalogName returns the pg_type name of t, or of its elements. A cast takes it as column name.
-func (t Type) CatalogName() string { return kinds[t.Kind].catalogName }
+func (t Type) CatalogName() string {
+	if t.enum != nil {
+		return t.enum.Name
+	}
+	return kinds[t.Kind].catalogName
+}
 
 // String returns the name of t as format_type prints it.
 func (t Type) String() string {
@@ -215,18 +233,28 @@ func (t Type) String() string {
 	switch {
 	case t.IsArray:
 		return t.Element().String() + "[]"
+	case t.enum != nil:
+		return t.enum.SQLName
 	case t.modifier == 0:
 		return name
 	case t.Kind == KindNumeric:
 		precision, scale := t.GetPrecisionAndScale()
 		return fmt.Sprintf("%s(%d,%d)", name, precision, scale)
-	case t.Kind == KindVarchar:
+	case t.hasLength():
 		return fmt.Sprintf("%s(%d)", name, t.Modifier()-modifierOffset)
 	case t.Kind == KindInterval:
 		return name + " " + t.getIntervalField()
 	default:
 		return fmt.Sprintf("timestamp(%d)%s", t.Modifier(), name[len("timestamp"):])
 	}
+}
+
+// FormatCastName returns SQL that denotes t. That is String, except that "character" alone would mean char(1).
+func (t Type) FormatCastName() string {
+	if t.Element() == Bpchar {
+		return strings.Replace(t.String(), kinds[KindBpchar].sqlName, t.CatalogName(), 1)
+	}
+	return t.String()
 }
 
 // GetPrecisionAndScale returns the modifiers of a numeric type that has them.
@@ -243,22 +271,26 @@ func (t Type) GetFirstSubscript() int64 {
 	return 1
 }
 
-// GetMaxLength returns the n of varchar(n), and 0 for any other type.
+func (t Type) hasLength() bool { return t.Kind == KindVarchar || t.Kind == KindBpchar }
+
+// GetMaxLength returns the n of varchar(n) or char(n), and 0 for any other type.
 func (t Type) GetMaxLength() int {
-	if t.Kind != KindVarchar || t.modifier == 0 {
+	if !t.hasLength() || t.modifier == 0 {
 		return 0
 	}
 	return int(t.Modifier() - modifierOffset)
 }
 
 // Base returns t without its modifier.
-func (t Type) Base() Type { return Type{Kind: t.Kind, IsArray: t.IsArray} }
+func (t Type) Base() Type { return Type{Kind: t.Kind, IsArray: t.IsArray, enum: t.enum} }
 
 // Element returns the type of the elements of the array type t.
-func (t Type) Element() Type { return Type{Kind: t.Kind, modifier: t.modifier} }
+func (t Type) Element() Type { return Type{Kind: t.Kind, modifier: t.modifier, enum: t.enum} }
 
 // Array returns the type of arrays of t.
-func (t Type) Array() Type { return Type{Kind: t.Kind, IsArray: true, modifier: t.modifier} }
+func (t Type) Array() Type {
+	return Type{Kind: t.Kind, IsArray: true, modifier: t.modifier, enum: t.enum}
+}
 
 func (t Type) isBetween(first, last Kind) bool {
 	return !t.IsArray && first <= t.Kind && t.Kind <= last
@@ -315,12 +347,14 @@ func (t Type) CheckKeyType() error {
 
 // CheckColumnType returns an error if a table cannot have a column of type t.
 func (t Type) CheckColumnType() error {
-	switch {
-	case t.IsArray:
-		return sqlerror.NewUnsupported("a column of array type " + t.String())
-	case t.Kind == KindUnknown, t.Kind == KindVoid, t.Kind == KindBpchar, t.Kind == KindChar, t.Kind == KindName, t.Kind == KindOID,
-		t.Kind == KindInterval && t != Interval:
-		return sqlerror.NewUnsupported("a column of type " + t.String())
+	switch t.Kind {
+	case KindUnknown, KindVoid, KindChar, KindName, KindOID:
+	case KindInterval:
+		if t.modifier == 0 {
+			return nil
+		}
+	default:
+		return nil
 	}
-	return nil
+	return sqlerror.NewUnsupported("a column of type " + t.String())
 }

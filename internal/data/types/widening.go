@@ -5,6 +5,10 @@ func (t Type) Includes(other Type) bool {
 	switch {
 	case t == other:
 		return true
+	case t.IsArray && other.IsArray:
+		return t.Element().Includes(other.Element())
+	case other.Kind == KindBpchar:
+		return false
 	case t.IsInteger() && other.IsInteger(), t.IsFloat() && other.IsFloat():
 		return t.Kind > other.Kind && t != OID
 	case t.Base() != other.Base():

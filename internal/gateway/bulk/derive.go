@@ -19,9 +19,10 @@ const (
 	maxSampleKeysPerRange = 4096
 )
 
-// CountEntries returns the number of entries of an index at a pinned timestamp. The stores do the counting.
-func (c *Client) CountEntries(ctx context.Context, indexID uint32, timestamp uint64) (uint64, error) {
-	entryCount, _, err := c.sampleIndex(ctx, indexID, timestamp, nil)
+// CountEntries returns the number of entries of an index at a pinned timestamp or, with a derivation, of those
+// that derive from them. The stores do the counting.
+func (c *Client) CountEntries(ctx context.Context, indexID uint32, timestamp uint64, derivation *bulkpb.Derivation) (uint64, error) {
+	entryCount, _, err := c.sampleIndex(ctx, indexID, timestamp, derivation)
 	return entryCount, err
 }
 

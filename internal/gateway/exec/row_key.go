@@ -26,7 +26,7 @@ func (k *rowKey) encode(row []types.Datum) []byte {
 
 // appendEqualityKey uses the packed form, which is faster to build than an index key, where equal values are identical.
 func appendEqualityKey(key []byte, valueType types.Type, value types.Datum) []byte {
-	if valueType.IsInteger() || valueType.IsText() || valueType.IsDateTime() {
+	if valueType.IsInteger() || types.HaveSameRepresentation(valueType.GetPhysicalType(), types.Text) || valueType.IsDateTime() {
 		return value.AppendPacked(key)
 	}
 	return encoding.KeyColumn{Type: valueType}.Append(key, value)

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
@@ -108,7 +109,10 @@ func decodeParse(body []byte) (name, text string, parameterTypes []types.Type, e
 	for count := d.readUint16(); count > 0 && d.err == nil; count-- {
 		oid := uint32(d.readInt32())
 		parameterType, isKnown := types.LookupOID(oid, -1)
-		if !isKnown {
+		if oid >= catalog.FirstUserOID {
+			// The session looks it up in the catalog.
+			parameterType = types.NewEnumType(types.Enum{OID: oid})
+		} else if !isKnown {
 			d.fail(sqlerror.Newf(pgerrcode.FeatureNotSupported,
 				"type OID %d of parameter $%d is not supported", oid, len(parameterTypes)+1))
 		}

@@ -32,8 +32,8 @@ func newRowDecoder(primary *bulkpb.Layout, indexes ...*bulkpb.Layout) (*rowDecod
 			return nil, err
 		}
 		d.layouts = append(d.layouts, layout)
-		for _, column := range index.ListColumns() {
-			if slot := (encoding.ColumnSlot{Column: int(column.Position), Slot: int(column.Position)}); !slices.Contains(slots, slot) {
+		for _, position := range layout.ListInputColumns() {
+			if slot := (encoding.ColumnSlot{Column: position, Slot: position}); !slices.Contains(slots, slot) {
 				slots = append(slots, slot)
 				slotCount = max(slotCount, slot.Slot+1)
 			}
@@ -66,9 +66,9 @@ func newDeriver(derivation *bulkpb.Derivation) (*deriver, error) {
 	return &deriver{rows: rows, indexName: derivation.GetIndexName()}, err
 }
 
-func (d *deriver) derive(key, value []byte) error {
+func (d *deriver) derive(key, value []byte) (hasEntry bool, err error) {
 	if err := d.rows.decode(key, value); err != nil {
-		return err
+		return false, err
 	}
 	return d.Encode(d.rows.layouts[0], d.indexName, d.rows.row)
 }
@@ -103,13 +103,19 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 	}
 	var sample sampling.Sample[sampledEntry]
 	reply := &bulkpb.SampleReply{Sample: &bulkpb.Sample{}}
+	isPartial := derived.rows.layouts[0].Computation != nil && derived.rows.layouts[0].Computation.Predicate != nil
 	addEntry := func(key, value []byte) error {
+		if isPartial {
+			if hasEntry, err := derived.derive(key, value); !hasEntry {
+				return err
+			}
+		}
 		reply.EntryCount++
 		level, isKept := sample.Draw()
 		if !isKept || request.Derivation == nil {
 			return nil
 		}
-		err := derived.derive(key, value)
+		_, err := derived.derive(key, value)
 		sample.Add(sampledEntry{job.CloneSampleKey(derived.Key), job.GetSortBytes(derived.Key, derived.Value)}, level)
 		if sample.Len() > int(request.MaxKeyCount) {
 			sample.Halve()
@@ -138,7 +144,7 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 		sender := job.NewSender(ctx, s.Node, plan, buffer)
 		defer sender.Close()
 		err := s.scanSource(ctx, request.Source, func(key, value []byte) error {
-			if err := derived.derive(key, value); err != nil {
+			if hasEntry, err := derived.derive(key, value); !hasEntry {
 				return err
 			}
 			return sender.Add(derived.Key, derived.Value, 0)

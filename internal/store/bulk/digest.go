@@ -22,7 +22,7 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 	for range rows.layouts {
 		reply.Derived = append(reply.Derived, &bulkpb.Digest{})
 	}
-	var derivedKey, derivedValue []byte
+	var derived encoding.Entry
 	addEntry := func(key, value []byte) error {
 		reply.Stored.AddEntry(key, value)
 		if len(rows.layouts) == 0 {
@@ -32,9 +32,13 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 			return fmt.Errorf("row %s: %w", encoding.FormatKey(key), err)
 		}
 		for index, layout := range rows.layouts {
-			derivedKey, _ = layout.AppendKey(derivedKey[:0], rows.row)
-			derivedValue = layout.AppendValue(derivedValue[:0], rows.row)
-			reply.Derived[index].AddEntry(derivedKey, derivedValue)
+			hasEntry, err := derived.Encode(layout, "", rows.row)
+			if err != nil {
+				return fmt.Errorf("row %s: %w", encoding.FormatKey(key), err)
+			}
+			if hasEntry {
+				reply.Derived[index].AddEntry(derived.Key, derived.Value)
+			}
 		}
 		return nil
 	}

@@ -45,7 +45,7 @@ func (s *schemaSource) generateList(c column) string {
 		dataType = findTypes(pick(s.source, "int4", "int8", "numeric"))[0]
 	}
 	values := make([]string, pick(s.source, 1, 2, 3, 5, 12))
-	isArray := s.decide(40)
+	isArray := s.decide(40) && !dataType.isArray()
 	for index := range values {
 		value := s.pickValue(dataType, 15, 5)
 		switch {
@@ -108,7 +108,7 @@ func (s *schemaSource) generateIndexCondition(r *relation, outer []column) strin
 	}
 	var terms []string
 	for _, part := range index[:prefixLength] {
-		switch c := r.columns[part.position]; {
+		switch c := part.getKey(r.columns); {
 		case outer == nil && s.decide(30):
 			terms = append(terms, c.name+s.generateList(c))
 		case outer == nil && s.decide(10):
@@ -120,7 +120,7 @@ func (s *schemaSource) generateIndexCondition(r *relation, outer []column) strin
 	r.indexOrder = index[prefixLength:]
 	var remaining []column
 	for _, part := range r.indexOrder {
-		remaining = append(remaining, r.columns[part.position])
+		remaining = append(remaining, part.getKey(r.columns))
 	}
 	switch {
 	case len(remaining) > 0 && s.decide(25):
@@ -129,6 +129,15 @@ func (s *schemaSource) generateIndexCondition(r *relation, outer []column) strin
 	case len(remaining) > 0 && (prefixLength == 0 || s.decide(40)):
 		for range pick(s.source, 1, 1, 2) {
 			terms = append(terms, s.generateColumnCondition(remaining[0], outer))
+		}
+	}
+	if s.decide(50) {
+		return strings.Join(append(terms, listPredicateTerms(index, r.columns)...), " AND ")
+	}
+	// These conditions may or may not imply the predicate.
+	for _, part := range index {
+		if part.predicate != "" {
+			terms = append(terms, s.generateColumnCondition(r.columns[part.predicatePosition], nil))
 		}
 	}
 	return strings.Join(terms, " AND ")

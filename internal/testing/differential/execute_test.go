@@ -105,10 +105,32 @@ func execute(ctx context.Context, connection *pgconn.PgConn, s statement) (*outc
 	default:
 		err = result.executePrepared(ctx, connection, s)
 	}
+	result.maskEnumOIDs()
 	if errors.As(err, &result.failure) {
 		return result, nil
 	}
 	return result, err
+}
+
+// maskEnumOIDs zeroes the OIDs that each server assigns itself, including those within binary arrays.
+func (o *outcome) maskEnumOIDs() {
+	const firstUserOID, elementOIDOffset = 16384, 8
+	for index, oid := range o.parameterTypes {
+		if oid >= firstUserOID {
+			o.parameterTypes[index] = 0
+		}
+	}
+	for index, column := range o.columns {
+		if column.DataTypeOID < firstUserOID {
+			continue
+		}
+		o.columns[index].DataTypeOID = 0
+		for _, row := range o.rows {
+			if value := row[index]; len(value) > elementOIDOffset && value[0] == 0 {
+				row[index] = value[:elementOIDOffset] + "\x00\x00\x00\x00" + value[elementOIDOffset+4:]
+			}
+		}
+	}
 }
 
 func (o *outcome) executePrepared(ctx context.Context, connection *pgconn.PgConn, s statement) error {

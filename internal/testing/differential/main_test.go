@@ -30,6 +30,9 @@ type servers struct {
 func TestAgainstPostgres(t *testing.T) {
 	postgresDSN := startReference(t)
 	both := servers{ordex: clustertest.Start(t, cluster.Options{GatewayCount: 2}), postgresDSN: postgresDSN}
+	for _, dsn := range []string{both.ordex.DSNs[0], postgresDSN} {
+		require.NoError(t, connect(t, dsn).Exec(t.Context(), createEnumSQL).Close())
+	}
 	for name, run := range map[string]func(*testing.T, servers){
 		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages,
 	} {

@@ -7,17 +7,20 @@ import (
 )
 
 // orderItem is a column of an ORDER BY clause with its options.
-type orderItem struct{ name, options string }
+type orderItem struct {
+	column
+	options string
+}
 
 // generateOrder returns sort keys, which often follow an index in either direction, wholly or in part.
 func (s *schemaSource) generateOrder(r *relation) (items []orderItem) {
 	if isReversed := s.decide(50); s.decide(70) {
 		for _, part := range r.indexOrder[:min(len(r.indexOrder), pick(s.source, 1, 3, 3))] {
-			items = append(items, orderItem{r.columns[part.position].name, part.formatOrder(isReversed != s.decide(8))})
+			items = append(items, orderItem{part.getKey(r.columns), part.formatOrder(isReversed != s.decide(8))})
 		}
 	}
 	for len(items) == 0 || s.decide(25) {
-		items = append(items, orderItem{pick(s.source, r.columns...).name, pick(s.source, "", "", " DESC", " NULLS FIRST", " DESC NULLS LAST")})
+		items = append(items, orderItem{pick(s.source, r.columns...), pick(s.source, "", "", " DESC", " NULLS FIRST", " DESC NULLS LAST")})
 	}
 	return items
 }
@@ -26,7 +29,7 @@ func (s *schemaSource) generateTotalOrder(r *relation) string {
 	items := s.generateOrder(r)
 	direction := pick(s.source, "", " DESC", items[0].options)
 	for _, key := range r.keys {
-		items = append(items, orderItem{key, direction})
+		items = append(items, orderItem{column{name: key}, direction})
 	}
 	return formatOrder(items)
 }
@@ -53,7 +56,7 @@ func (s *schemaSource) generateGrouping(r *relation) (groups, aggregates []colum
 	if s.decide(70) {
 		var names []string
 		for _, item := range s.generateOrder(r) {
-			groups = append(groups, r.columns[slices.IndexFunc(r.columns, func(c column) bool { return c.name == item.name })])
+			groups = append(groups, item.column)
 			names = append(names, item.name)
 		}
 		clause = " GROUP BY " + strings.Join(names, ", ")

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -168,7 +169,8 @@ func (r *randomRun) runStep() {
 // runWrite runs a statement that changes state. Only Ordex gets ordexOptions.
 func (r *randomRun) runWrite(write statement, ordexOptions string) {
 	original := write
-	write.sql += ordexOptions
+	head, _, _ := strings.Cut(write.sql, " WHERE ")
+	write.sql = head + ordexOptions + write.sql[len(head):]
 	actual := r.executeOn(r.ordex, write)
 	if r.rollBackIfAborted(actual) {
 		return

@@ -74,7 +74,10 @@ func (s *schemaSource) generateConstantRelation() *relation {
 		value := s.formatTyped(s.pickValue(dataType, 15, 10), dataType)
 		values, rows = append(values, value), append(rows, fmt.Sprintf("(%s, %d)", value, index))
 	}
-	text := pick(s.source, "(VALUES "+strings.Join(rows, ", ")+")", "unnest(ARRAY["+strings.Join(values, ", ")+"]) WITH ORDINALITY")
+	text := "(VALUES " + strings.Join(rows, ", ") + ")"
+	if s.decide(50) && !dataType.isArray() {
+		text = "unnest(ARRAY[" + strings.Join(values, ", ") + "]) WITH ORDINALITY"
+	}
 	result.text = fmt.Sprintf("%s %s(%s)", text, result.alias, names)
 	return result
 }

@@ -17,6 +17,30 @@ type column struct {
 type indexColumn struct {
 	position                 int
 	isDescending, nullsFirst bool
+	// expression, unless it is empty, is the key, and predicate a conjunct of that of a partial index.
+	// Both have columnPlaceholder for their column.
+	expression, predicate string
+	predicatePosition     int
+}
+
+const columnPlaceholder = "§"
+
+// getKey returns the column or expression that c orders by.
+func (c indexColumn) getKey(columns []column) column {
+	key := columns[c.position]
+	if c.expression != "" {
+		key = column{name: strings.ReplaceAll(c.expression, columnPlaceholder, key.name), dataType: key.dataType}
+	}
+	return key
+}
+
+func listPredicateTerms(index []indexColumn, columns []column) (terms []string) {
+	for _, part := range index {
+		if part.predicate != "" {
+			terms = append(terms, strings.ReplaceAll(part.predicate, columnPlaceholder, columns[part.predicatePosition].name))
+		}
+	}
+	return terms
 }
 
 // formatOrder returns the ordering options of c, or those of the opposite order.
@@ -97,6 +121,7 @@ func (s *schemaSource) pickPositions(t *table, count, first int) []int {
 
 // generateIndex returns the definition of a new index of t, without storage options.
 func (s *schemaSource) generateIndex(t *table) string {
+	s.protocol = simpleProtocol // A definition has no parameters.
 	positions := s.pickPositions(t, 1+s.random.IntN(4), 0)
 	keyCount := min(len(positions), pick(s.source, 1, 2, 2, 3))
 	var key []indexColumn
@@ -108,7 +133,8 @@ func (s *schemaSource) generateIndex(t *table) string {
 		}
 		part := indexColumn{position: position, isDescending: s.decide(30)}
 		part.nullsFirst = part.isDescending != s.decide(20)
-		key, keyItems = append(key, part), append(keyItems, t.columns[position].name+part.formatOrder(false))
+		s.addComputation(t, &part)
+		key, keyItems = append(key, part), append(keyItems, part.getKey(t.columns).name+part.formatOrder(false))
 	}
 	t.indexes = append(t.indexes, key)
 	kind := "INDEX"
@@ -119,7 +145,26 @@ func (s *schemaSource) generateIndex(t *table) string {
 	if includedItems != nil {
 		definition += " INCLUDE (" + strings.Join(includedItems, ", ") + ")"
 	}
+	if terms := listPredicateTerms(key, t.columns); terms != nil {
+		definition += " WHERE " + strings.Join(terms, " AND ")
+	}
 	return definition
+}
+
+// addComputation sometimes makes part an expression, and its index a partial one.
+func (s *schemaSource) addComputation(t *table, part *indexColumn) {
+	if dataType := t.columns[part.position].dataType; s.decide(15) {
+		value := s.formatUntyped(s.pickValue(dataType, 0, 0))
+		formats := []string{"COALESCE(§, " + value + ")", "GREATEST(§, " + value + ")", "(CASE WHEN § <> " + value + " THEN § END)"}
+		if dataType.name == "text" {
+			formats = []string{"lower(§)", "(§ || " + value + ")", "left(§, 1)"}
+		}
+		part.expression = pick(s.source, formats...)
+	}
+	if s.decide(20) {
+		part.predicatePosition = s.random.IntN(len(t.columns))
+		part.predicate = s.generateColumnCondition(column{name: columnPlaceholder, dataType: t.columns[part.predicatePosition].dataType}, nil)
+	}
 }
 
 // generateSchemaChange returns a statement that changes t, or its rows by other means than DML.
@@ -179,7 +224,7 @@ func (s *schemaSource) generateSplitOptions(t *table) string {
 	if position == 0 {
 		return fmt.Sprintf("split_count = %d, split_min = 0, split_max = 60", 2+s.random.IntN(20))
 	}
-	points := slices.DeleteFunc(slices.Clone(t.columns[position].dataType.common), func(value string) bool { return value == "" || s.decide(40) })
+	points := slices.DeleteFunc(slices.Clone(t.columns[position].dataType.common), func(value string) bool { return value == "" || strings.Contains(value, ",") || s.decide(40) })
 	if len(points) == 0 {
 		return ""
 	}

@@ -16,6 +16,13 @@ type sqlType struct {
 	common, extreme []string
 }
 
+// createEnumSQL defines the enum among sqlTypes, whose order is neither that of its labels nor that of their addition.
+const createEnumSQL = `CREATE TYPE priority AS ENUM ('low', 'high', 'NULL', '');
+	ALTER TYPE priority ADD VALUE 'medium' AFTER 'low'; ALTER TYPE priority ADD VALUE 'é b' BEFORE 'low';
+	ALTER TYPE priority ADD VALUE 'urgent' AFTER 'high'`
+
+func (t *sqlType) isArray() bool { return strings.HasSuffix(t.name, "[]") }
+
 func splitValues(list string) []string { return strings.Split(list, "|") }
 
 var (
@@ -35,6 +42,10 @@ var (
 		{"float8", "number", smallDecimals, splitValues("NaN|Infinity|-Infinity|-0|1.7e308|5e-324|9007199254740992|9223372036854775808|1e15|0.00001|-2.5|2147483647.5")},
 		{"text", "text", commonTexts, []string{"a\x01", "a\x7f", "ab\U0010ffff", "Hello, wörld", " a ", `b\\`, "it's", "NULL", "a_c", "ÉCOLE", "a,b,,c", `{"x"}`, strings.Repeat("long ", 60), strings.Repeat("wide", 300)}},
 		{"varchar(5)", "text", commonTexts, splitValues("ééééé|abcde|a |%")},
+		{"char(4)", "text", commonTexts, []string{"éééé", "abcd  ", "a ", " ", "a\x01"}},
+		{"int4[]", "int4[]", splitValues("{}|{1}|{1,2}|{2,1}|{1,2,3}|{0}"), splitValues("{NULL}|{1,NULL}|{-1,100,1,1}|{2147483647}")},
+		{"text[]", "text[]", splitValues(`{}|{a}|{a,b}|{ab}|{""}`), splitValues(`{NULL}|{a,NULL,a}|{"a b",é,"NULL"}`)},
+		{"priority", "priority", splitValues("low|medium|high|urgent"), splitValues("|é b|NULL")},
 		{"bytea", "bytea", splitValues(`\x|\x00|\x01|\x0000|\x61|\xff`), splitValues(`\x0001|\x0100|\x02|\xffff|\xff00|\xfe|\x6100|a\\b\001`)},
 		{"bool", "bool", splitValues("t|f"), splitValues("yes|off")},
 		{"date", "time", splitValues("2024-01-01|2024-01-02|2024-02-29|2024-07-04|2000-01-01"), splitValues("infinity|-infinity|4714-11-25 BC|5874897-12-31|0001-01-01 BC|2021-01-03|1900-03-01")},
@@ -51,7 +62,7 @@ func findTypes(name string) []*sqlType {
 	for _, candidate := range sqlTypes {
 		if candidate.name == name {
 			byName = append(byName, candidate)
-		} else if candidate.family == name || name == "any" {
+		} else if candidate.family == name || name == "any" || name == "scalar" && !candidate.isArray() {
 			byFamily = append(byFamily, candidate)
 		}
 	}

@@ -62,9 +62,12 @@ func findWrongEntries(ctx context.Context, reader *kv.Reader, table *catalog.Tab
 			if err := decoder.Decode(rowKey, rowValue, row, new([]byte)); err != nil {
 				return err
 			}
-			key, _ := index.Layout.AppendKey(nil, row)
-			expected = append(expected, expectedEntry{key, index.Layout.AppendValue(nil, row)})
-			return nil
+			var entry encoding.Entry
+			hasEntry, err := entry.Encode(index.Layout, index.Name, row)
+			if hasEntry {
+				expected = append(expected, expectedEntry{entry.Key, entry.Value})
+			}
+			return err
 		})
 		for chunk := range slices.Chunk(expected, lookupBatchLength) {
 			if err == nil {

@@ -56,7 +56,7 @@ func (i *Index) formatOptions() string {
 }
 
 func (c *Column) formatDefinition() string {
-	definition := QuoteName(c.Name) + " " + c.Type.String()
+	definition := QuoteName(c.Name) + " " + c.Type.FormatCastName()
 	if c.hasDefaultSerialName() {
 		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(c.Sequence.SizeBytes)
 	}
@@ -89,7 +89,7 @@ func (i Identity) String() string { return [...]string{"", "BY DEFAULT", "ALWAYS
 // ListVisibleIndexes returns the public indexes, without the primary index of a hidden key.
 func (t *Table) ListVisibleIndexes() (indexes []*Index) {
 	for _, index := range t.Indexes {
-		if index.State != IndexBuilding && !t.Columns[index.KeyColumns[0].Position].Hidden {
+		if index.State != IndexBuilding && !t.GetIndexedColumn(index.KeyColumns[0].Position).Hidden {
 			indexes = append(indexes, index)
 		}
 	}
@@ -102,8 +102,12 @@ func (t *Table) FormatIndex(index *Index) string {
 	if index.Unique {
 		command = "CREATE UNIQUE INDEX"
 	}
-	return fmt.Sprintf("%s %s ON %s USING btree %s%s",
-		command, QuoteName(index.Name), FormatName(t), t.formatIndexColumns(index), index.formatOptions())
+	predicate := ""
+	if index.Predicate != nil {
+		predicate = " WHERE " + index.FormatPredicate()
+	}
+	return fmt.Sprintf("%s %s ON %s USING btree %s%s%s",
+		command, QuoteName(index.Name), FormatName(t), t.formatIndexColumns(index), index.formatOptions(), predicate)
 }
 
 // FormatConstraint returns the PRIMARY KEY or UNIQUE clause that declares an index of t.
@@ -125,7 +129,7 @@ func (c Check) FormatConstraint() string {
 func (t *Table) formatIndexColumns(index *Index) string {
 	var keys, included []string
 	for _, column := range index.KeyColumns {
-		key := QuoteName(t.Columns[column.Position].Name)
+		key := t.FormatIndexedColumn(column.Position)
 		switch {
 		case column.Descending && column.NullsFirst:
 			key += " DESC"

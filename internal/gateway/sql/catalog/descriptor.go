@@ -20,7 +20,9 @@ const (
 	migrationFormatVersion = 4
 	// objectReferenceFormatVersion does the same for schemas, sequences and references to objects.
 	objectReferenceFormatVersion = 5
-	latestFormatVersion          = objectReferenceFormatVersion
+	// computedIndexFormatVersion does the same for partial and expression indexes.
+	computedIndexFormatVersion = 6
+	latestFormatVersion        = computedIndexFormatVersion
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -42,6 +44,9 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if t.Schema != "" || len(ListReferencedIDs(t))+len(t.Grants) > 0 || slices.ContainsFunc(t.Columns, hasSequenceOptions) {
 		version = objectReferenceFormatVersion
 	}
+	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return !index.IsPlain() }) {
+		version = computedIndexFormatVersion
+	}
 	return append([]byte{version}, body...), nil
 }
 
@@ -57,15 +62,19 @@ func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, err
 	if !table.hasValidIndexes() {
 		return nil, fmt.Errorf("descriptor of table %d has no primary index, or an index with a missing column or an invalid bucket count", id)
 	}
+	if err := table.checkIndexExpressions(); err != nil {
+		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
+	}
 	table.BuildLayouts()
 	return table, nil
 }
 
 func (t *Table) hasValidIndexes() bool {
 	isMissing := func(position int) bool { return position < 0 || position >= len(t.Columns) }
+	isMissingKey := func(key KeyColumn) bool { return key.Expression == nil && isMissing(key.Position) }
 	return len(t.Indexes) > 0 && !slices.ContainsFunc(t.Indexes, func(index *Index) bool {
 		return index == nil || len(index.KeyColumns) == 0 || index.BucketCount < 0 || index.BucketCount > encoding.MaxBucketCount ||
-			slices.ContainsFunc(index.ListKeyPositions(), isMissing) || slices.ContainsFunc(index.IncludeColumns, isMissing)
+			slices.ContainsFunc(index.KeyColumns, isMissingKey) || slices.ContainsFunc(index.IncludeColumns, isMissing)
 	})
 }
 
@@ -77,8 +86,10 @@ func (t *Table) BuildLayouts() {
 		}
 	}
 	primary := t.GetPrimaryIndex()
+	t.ComputedColumns = nil
 	for _, index := range t.Indexes {
 		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
+		layout.Computation = t.addComputation(index)
 		keyPositions := index.ListKeyPositions()
 		for _, column := range index.KeyColumns {
 			layout.KeyColumns = append(layout.KeyColumns, t.NewKeyColumn(column))
@@ -103,7 +114,7 @@ func (t *Table) BuildLayouts() {
 // NewKeyColumn returns the encoding of a key column of t.
 func (t *Table) NewKeyColumn(column KeyColumn) encoding.KeyColumn {
 	return encoding.KeyColumn{
-		Column: column.Position, Type: t.Columns[column.Position].Type,
+		Column: column.Position, Type: t.GetKeyType(column),
 		IsDescending: column.Descending, NullsFirst: column.NullsFirst,
 	}
 }
@@ -114,15 +125,14 @@ type columnFields Column
 // storedColumn adds the stored forms of the fields that JSON cannot represent directly.
 type storedColumn struct {
 	columnFields
-	TypeOID      uint32 `json:"type_oid"`
-	TypeModifier int32  `json:"type_modifier"`
+	types.StoredType
 	// MissingValue is in PostgreSQL's binary format. It is absent for NULL.
 	MissingValue *[]byte `json:"missing_value,omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.
 func (c *Column) MarshalJSON() ([]byte, error) {
-	stored := storedColumn{columnFields: columnFields(*c), TypeOID: c.Type.OID(), TypeModifier: c.Type.Modifier()}
+	stored := storedColumn{columnFields: columnFields(*c), StoredType: c.Type.Encode()}
 	if !c.Missing.IsNull() {
 		stored.MissingValue = new(types.GetOutputFunc(c.Type, types.BinaryFormat)([]byte{}, c.Missing, &types.Environment{}))
 	}
@@ -136,9 +146,9 @@ func (c *Column) UnmarshalJSON(data []byte) (err error) {
 		return err
 	}
 	*c = Column(stored.columnFields)
-	var isKnown bool
-	if c.Type, isKnown = types.LookupOID(stored.TypeOID, stored.TypeModifier); !isKnown || c.Type.CheckColumnType() != nil {
-		return fmt.Errorf("column %q has unknown type OID %d", c.Name, stored.TypeOID)
+	c.Type, err = stored.Decode()
+	if err != nil || c.Type.CheckColumnType() != nil {
+		return fmt.Errorf("column %q has unknown type OID %d", c.Name, stored.OID)
 	}
 	if stored.MissingValue != nil {
 		c.Missing, err = types.GetInputFunc(c.Type, types.BinaryFormat)(*stored.MissingValue, &types.Environment{})

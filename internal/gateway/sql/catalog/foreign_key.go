@@ -59,7 +59,7 @@ func (t *Table) FindForeignKey(name string) *ForeignKey {
 func (t *Table) FindUniqueIndex(positions []int) *Index {
 	positions = slices.Sorted(slices.Values(positions))
 	for _, index := range t.ListVisibleIndexes() {
-		if index.Unique && slices.Equal(positions, slices.Sorted(slices.Values(index.ListKeyPositions()))) {
+		if index.Unique && index.IsPlain() && slices.Equal(positions, slices.Sorted(slices.Values(index.ListKeyPositions()))) {
 			return index
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 // objectFormatVersion is the first byte of an object's descriptor. The versions of tables stay below it.
@@ -36,9 +38,10 @@ type Object struct {
 	Properties
 	Dependencies []Dependency `json:"dependencies,omitempty"`
 	// The field of the object's kind is set.
-	Sequence *Sequence `json:"sequence,omitempty"`
-	View     *View     `json:"view,omitempty"`
-	Role     *Role     `json:"role,omitempty"`
+	Sequence    *Sequence          `json:"sequence,omitempty"`
+	View        *View              `json:"view,omitempty"`
+	Role        *Role              `json:"role,omitempty"`
+	EnumMembers []types.EnumMember `json:"enum_members,omitempty"`
 	// IsInTable marks the sequence of an identity or serial column, which meta holds only as part of the table.
 	IsInTable bool `json:"-"`
 	// IsDropped marks what remains of a built-in object after DROP.

@@ -41,6 +41,9 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 			s.add(BeforeTables, "CREATE SCHEMA IF NOT EXISTS %s", FormatName(schema))
 		}
 	}
+	for _, enum := range c.ListObjects(KindType) {
+		s.addEnum(enum)
+	}
 	for _, sequence := range c.ListSequences() {
 		s.addSequence(sequence)
 	}
@@ -57,6 +60,14 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 		s.addRoleDefaults(role)
 	}
 	return s.statements, nil
+}
+
+func (s *script) addEnum(enum *Object) {
+	labels := make([]string, len(enum.EnumMembers))
+	for i, member := range enum.EnumMembers {
+		labels[i] = QuoteText(member.Label)
+	}
+	s.add(BeforeTables, "CREATE TYPE %s AS ENUM (%s)", FormatName(enum), strings.Join(labels, ", "))
 }
 
 func (s *script) addSequence(sequence *Object) {

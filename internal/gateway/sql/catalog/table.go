@@ -18,6 +18,8 @@ type Table struct {
 	Properties
 	// Columns is in row order. A column's position never changes.
 	Columns []Column `json:"columns"`
+	// ComputedColumns has the expressions in the keys of all indexes, named by their SQL. BuildLayouts derives it.
+	ComputedColumns []Column `json:"-"`
 	// Indexes starts with the primary index.
 	Indexes     []*Index     `json:"indexes"`
 	Checks      []Check      `json:"checks,omitempty"`
@@ -110,6 +112,8 @@ type Index struct {
 	KeyColumns   []KeyColumn `json:"key_columns"`
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
+	// Predicate selects the rows of a partial index, and is nil for any other.
+	Predicate *IndexExpression `json:"predicate,omitempty"`
 	// BucketCount is the number of hash buckets of the first key column, or 0.
 	BucketCount int    `json:"bucket_count,omitempty"`
 	Comment     string `json:"comment,omitempty"`
@@ -119,10 +123,11 @@ type Index struct {
 
 // KeyColumn is a declared column of an index key.
 type KeyColumn struct {
-	// Position is an index into Table.Columns.
-	Position   int  `json:"position"`
-	Descending bool `json:"descending,omitempty"`
-	NullsFirst bool `json:"nulls_first,omitempty"`
+	// Position is an argument of Table.GetIndexedColumn. BuildLayouts derives it for an Expression.
+	Position   int              `json:"position"`
+	Descending bool             `json:"descending,omitempty"`
+	NullsFirst bool             `json:"nulls_first,omitempty"`
+	Expression *IndexExpression `json:"expression,omitempty"`
 }
 
 // GetPrimaryIndex returns the index that holds the rows.
@@ -181,7 +186,7 @@ func (t *Table) Clone() *Table {
 	clone.ForeignKeys = slices.Clone(t.ForeignKeys)
 	clone.Indexes = make([]*Index, len(t.Indexes))
 	for i, index := range t.Indexes {
-		clone.Indexes[i] = new(*index)
+		clone.Indexes[i] = index.Clone()
 	}
 	return &clone
 }

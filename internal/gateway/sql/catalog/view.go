@@ -86,6 +86,9 @@ func (c *Catalog) FormatDefault(column *Column) string {
 		sequence := c.GetObject(column.GetSequenceID())
 		return FormatNextValueCall(c.FormatVisibleName(sequence, sequence.Name))
 	}
+	if literal, isCast := strings.CutSuffix(column.Default, "'::"+column.Type.String()); isCast && column.TypeID != 0 {
+		return literal + "'::" + c.FormatType(column.Type)
+	}
 	return c.formatSequenceNames(column.Default, column.DefaultDependencies)
 }
 
@@ -96,6 +99,7 @@ func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
 		return "", err
 	}
 	syntaxtree.Walk(query, func(node *pg.Node) bool {
+		c.updateTypeName(node.GetTypeCast().GetTypeName().GetNames(), view.Dependencies)
 		relation := node.GetRangeVar()
 		if relation.GetSchemaname() == "" {
 			return true

@@ -74,9 +74,11 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 		column.Type, column.SequenceObject.IsSerial = serialType, true
 		return s.addIdentity(column, catalog.IdentityByDefault, nil)
 	}
-	if column.Type, err = planner.BindType(typeName); err != nil {
+	columnType, err := planner.BindType(s.schema, typeName)
+	if err != nil {
 		return err
 	}
+	column.SetType(columnType)
 	if names := listNames(node.GetCollClause().GetCollname()); len(names) > 0 && names[len(names)-1] != "default" {
 		column.Collation = names[len(names)-1]
 	}

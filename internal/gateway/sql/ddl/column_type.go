@@ -25,7 +25,7 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 	}
 	column := &next.Columns[position]
 	// BindType refuses the serial types, which are no types here.
-	if _, err := planner.BindType(node.TypeName); err != nil {
+	if _, err := planner.BindType(s.schema, node.TypeName); err != nil {
 		return err
 	}
 	column.Collation = ""
@@ -37,9 +37,13 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 	if err != nil {
 		return err
 	}
-	keepsRows := column.Type.Includes(table.Columns[position].Type) && isPlainConversion(source, column)
+	keepsRows := column.Type.Includes(table.Columns[position].Type) && s.isPlainConversion(source, column) && keepsIndexEntries(table, position, column)
 	if !keepsRows {
 		column.Missing = types.Null
+	}
+	convertEnumDefault(column, table.Columns[position].Type)
+	if err := s.redefineIndexExpressions(next, position); err != nil {
+		return err
 	}
 	s.replaceTable(table, next, false)
 	if err := s.checkTypeDependents(next, position, keepsRows); err != nil || keepsRows {
@@ -52,10 +56,10 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 }
 
 // isPlainConversion reports whether node is column, or a cast of it to its new type.
-func isPlainConversion(node *pg.Node, column *catalog.Column) bool {
+func (s *statement) isPlainConversion(node *pg.Node, column *catalog.Column) bool {
 	if cast := node.GetTypeCast(); cast != nil {
-		target, err := planner.BindType(cast.TypeName)
-		return err == nil && target == column.Type && isPlainConversion(cast.Arg, column)
+		target, err := planner.BindType(s.schema, cast.TypeName)
+		return err == nil && target == column.Type && s.isPlainConversion(cast.Arg, column)
 	}
 	return slices.Equal(listNames(node.GetColumnRef().GetFields()), []string{column.Name})
 }

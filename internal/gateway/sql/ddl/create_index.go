@@ -22,17 +22,13 @@ func checkIndexClauses(node *pg.IndexStmt) error {
 	switch {
 	case node.AccessMethod != "btree":
 		return sqlerror.NewUnsupported("the index method " + node.AccessMethod)
-	case node.WhereClause != nil:
-		return sqlerror.NewUnsupported("a partial index")
 	case node.NullsNotDistinct:
 		return sqlerror.NewUnsupported("NULLS NOT DISTINCT")
 	case node.TableSpace != "":
 		return sqlerror.NewUnsupported("TABLESPACE")
 	}
 	for _, element := range slices.Concat(node.IndexParams, node.IndexIncludingParams) {
-		if column := element.GetIndexElem(); column.Expr != nil {
-			return sqlerror.NewUnsupported("an index on an expression")
-		} else if err := checkCollation(column.Collation); err != nil {
+		if err := checkCollation(element.GetIndexElem().Collation); err != nil {
 			return err
 		}
 	}
@@ -64,27 +60,9 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, element := range slices.Concat(node.IndexParams, node.IndexIncludingParams) {
-		names = append(names, element.GetIndexElem().Name)
-	}
-	positions, err := findColumns(table, names)
+	index, names, err := s.newIndex(table, node)
 	if err != nil {
 		return err
-	}
-	index := &catalog.Index{Name: node.Idxname, Unique: node.Unique, IncludeColumns: positions[len(node.IndexParams):]}
-	for i, element := range node.IndexParams {
-		column := element.GetIndexElem()
-		if err := checkOperatorClass(column.Opclass, table.Columns[positions[i]].Type); err != nil {
-			return err
-		}
-		isDescending := column.Ordering == pg.SortByDir_SORTBY_DESC
-		isNullsFirst := column.NullsOrdering == pg.SortByNulls_SORTBY_NULLS_FIRST ||
-			isDescending && column.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_LAST
-		if slices.Contains(positions[:i], positions[i]) {
-			continue // A repeated column changes neither order nor uniqueness.
-		}
-		index.KeyColumns = append(index.KeyColumns, catalog.KeyColumn{Position: positions[i], Descending: isDescending, NullsFirst: isNullsFirst})
 	}
 	err = s.addIndex(table, index, s.chooseIndexName(table, names, "idx"), node.Options)
 	if !node.IfNotExists || !sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
@@ -124,8 +102,8 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {
 	for _, index := range indexes {
 		for _, key := range index.KeyColumns {
-			if column := &table.Columns[key.Position]; column.Type.CheckKeyType() != nil {
-				return sqlerror.Newf(pgerrcode.UndefinedObject, `column "%s" has type %s, which an index cannot order`, column.Name, column.Type)
+			if keyType := table.GetKeyType(key); keyType.CheckKeyType() != nil {
+				return sqlerror.Newf(pgerrcode.UndefinedObject, `a key of index "%s" has type %s, which an index cannot order`, index.Name, keyType)
 			}
 		}
 	}
@@ -163,15 +141,9 @@ func convertDuplicateError(table *catalog.Table, err error) error {
 
 // writeEntries adds the entry of every row that the transaction sees to its writes.
 func (s *statement) writeEntries(table *catalog.Table, index *catalog.Index) error {
-	var positions []int
-	for position := range table.Columns {
-		if index.Layout.HasColumn(position) {
-			positions = append(positions, position)
-		}
-	}
 	writes := s.host.GetWrites()
 	writer := mutation.Writer{Sink: writes}
-	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), positions, keySpan{}, func(row []types.Datum) error {
+	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), index.Layout.ListInputColumns(), keySpan{}, func(row []types.Datum) error {
 		if err := writer.InsertEntry(index, row); err != nil {
 			return err
 		}

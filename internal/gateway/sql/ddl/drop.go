@@ -109,13 +109,13 @@ func (s *statement) dropColumn(table *catalog.Table, name string, isOptional boo
 	}
 	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(table.ListCheckColumns(check), position) })
 	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, position) })
-	*column = catalog.Column{Name: name, Type: column.Type, Hidden: true, IsDropped: true}
+	*column = catalog.Column{Name: name, Type: column.Type.GetPhysicalType(), Hidden: true, IsDropped: true}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return hasDroppedColumn(table, index) })
 	return nil
 }
 
 func hasDroppedColumn(table *catalog.Table, index *catalog.Index) bool {
-	return slices.ContainsFunc(append(index.ListKeyPositions(), index.IncludeColumns...), func(position int) bool { return table.Columns[position].IsDropped })
+	return slices.ContainsFunc(index.ListRequiredColumns(), func(position int) bool { return table.Columns[position].IsDropped })
 }
 
 // replaceIndexes empties table by giving every index a new ID. Older snapshots still read the old ones.

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -116,6 +117,9 @@ func checkKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) error 
 	}
 	for i, position := range key.Columns {
 		left, right := &child.Columns[position], &parent.Columns[key.ParentColumns[i]]
+		if left.Type.IsArray && right.Type.IsArray || left.Type.IsText() && right.Type.IsText() && !types.HaveSameRepresentation(left.Type, right.Type) {
+			return sqlerror.NewUnsupported("a foreign key between arrays, or between char(n) and another type,")
+		}
 		if _, err := expr.NewComparison(expr.Equal, expr.NewColumn(0, "", left.Type), expr.NewColumn(1, "", right.Type)); err != nil {
 			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot compare "%s" of type %s with "%s" of type %s`,
 				key.Name, left.Name, left.Type, right.Name, right.Type)

@@ -81,7 +81,7 @@ func (i *Import) AddSample(ctx context.Context, shardIndex uint32, shardRowCount
 		rowCount++
 		for _, index := range i.Table.Indexes {
 			// The part that has the row reports an error, with its line.
-			if entry.Encode(index.Layout, index.Name, row) == nil {
+			if hasEntry, _ := entry.Encode(index.Layout, index.Name, row); hasEntry {
 				sampler.Add(entry.Key, entry.Value)
 			}
 		}
@@ -144,8 +144,12 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 	err = visitRows(source, func(row []types.Datum) error {
 		rowCount++
 		for _, index := range i.Table.Indexes {
-			if err := entry.Encode(index.Layout, index.Name, row); err != nil {
+			hasEntry, err := entry.Encode(index.Layout, index.Name, row)
+			if err != nil {
 				return source.AddContext(err)
+			}
+			if !hasEntry {
+				continue
 			}
 			if index == primary {
 				sender.AddToDigest(entry.Key, entry.Value)

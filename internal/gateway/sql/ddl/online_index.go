@@ -50,7 +50,13 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 		return err
 	}
 	err := b.commitEdit(job.StateLoading, func(_ *catalog.Catalog, current *catalog.Table) error {
-		current.Indexes = append(current.Indexes, b.index)
+		// The index's expressions name their columns, and are typed by them.
+		for _, position := range b.index.Layout.Computation.ListColumns() {
+			if before, now := b.table.Columns[position], current.Columns[position]; before.Name != now.Name || before.Type != now.Type || before.Collation != now.Collation {
+				return newConcurrentChangeError(current)
+			}
+		}
+		current.Indexes = append(current.Indexes, b.index.Clone())
 		return nil
 	})
 	if err == nil {
@@ -61,7 +67,7 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 	}
 	duplicateKey, err := b.job.Build(b.ctx, true)
 	if err == nil && b.index.Unique {
-		err = b.validateUniqueness(duplicateKey)
+		err = b.validateUniqueness(derivation, duplicateKey)
 	}
 	if err != nil {
 		return err
@@ -98,18 +104,19 @@ func (b *indexBuild) publishIndex(schema *catalog.Catalog, table *catalog.Table)
 // validateUniqueness detects rows with equal keys. Every entry belongs to one row, and two such rows share an
 // entry, so it suffices to count. A duplicateKey of the build alone proves nothing, since its rows were read at
 // different snapshots.
-func (b *indexBuild) validateUniqueness(duplicateKey []byte) error {
+func (b *indexBuild) validateUniqueness(derivation *bulkpb.Derivation, duplicateKey []byte) error {
 	// The new version stops the writers that found a key absent before it was attached.
 	if err := b.commitEdit(job.StateBuilding, func(*catalog.Catalog, *catalog.Table) error { return nil }); err != nil {
 		return err
 	}
 	var entryCounts [2]uint64
+	derivations := [2]*bulkpb.Derivation{derivation, nil}
 	err := b.manager.withSnapshot(b.ctx, func(reader *kv.Reader) error {
 		group, ctx := errgroup.WithContext(b.ctx)
 		timestamp := reader.Snapshot().Timestamp
 		for i, counted := range []*catalog.Index{b.table.GetPrimaryIndex(), b.index} {
 			group.Go(func() (err error) {
-				entryCounts[i], err = b.job.CountEntries(ctx, counted.ID, timestamp)
+				entryCounts[i], err = b.job.CountEntries(ctx, counted.ID, timestamp, derivations[i])
 				return err
 			})
 		}

@@ -6,8 +6,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func getRenameCommand(node *pg.RenameStmt) string {
@@ -74,6 +72,9 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	}
 	next := object.Clone()
 	next.Schema, next.Name = destination.Schema, name
+	if object.Kind == catalog.KindType {
+		return s.replaceEnum(object, next)
+	}
 	s.replaceObject(object, next)
 	return nil
 }
@@ -86,7 +87,7 @@ func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 			return newDuplicateRelationError(fullName)
 		}
 	}
-	if err := rewriteChecks(table, next); err != nil {
+	if err := rewriteColumnNames(table, next); err != nil {
 		return err
 	}
 	s.replaceTable(table, next, false)
@@ -116,33 +117,21 @@ func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) 
 	}
 	next := table.Clone()
 	next.Columns[positions[0]].Name = newName
-	if err := rewriteChecks(table, next); err != nil {
+	if err := rewriteColumnNames(table, next); err != nil {
 		return err
 	}
 	s.replaceTable(table, next, false)
 	return nil
 }
 
-// rewriteChecks replaces the column names of previous in the constraints of next by its own, without qualifiers.
-func rewriteChecks(previous, next *catalog.Table) error {
-	for i, check := range next.Checks {
-		root, err := parser.ParseExpression(check.Expression)
-		if err != nil {
-			return err
+// rewriteColumnNames replaces the column names of previous in the constraints and indexes of next by its own, without qualifiers.
+func rewriteColumnNames(previous, next *catalog.Table) error {
+	return next.EditSyntax(func(node *pg.Node) {
+		if reference := node.GetColumnRef(); reference != nil {
+			position, _ := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1])
+			reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
 		}
-		syntaxtree.Walk(root, func(node *pg.Node) bool {
-			if reference := node.GetColumnRef(); reference != nil {
-				position, _ := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1])
-				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
-			}
-			return true
-		})
-		next.Checks[i].Expression, err = parser.FormatExpression(root)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) error {

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
@@ -123,6 +124,9 @@ func (r *restoredCatalog) matchExistingNames(schema *catalog.Catalog) (map[uint3
 		case saved.IsDropped:
 			r.objects[i] = objectChange{schema.GetObject(saved.ID), schema.GetObject(saved.ID)}
 		case existing != nil && (r.isPartial || !saved.Kind.IsInSchema()):
+			if err := matchRestoredEnum(saved, existing); err != nil {
+				return nil, err
+			}
 			existingIDs[saved.ID] = existing.ID
 			r.objects[i] = objectChange{existing, existing}
 		case schema.HasName(saved.Kind, catalog.JoinName(saved.Schema, saved.Name)):
@@ -135,6 +139,7 @@ func (r *restoredCatalog) matchExistingNames(schema *catalog.Catalog) (map[uint3
 // assignRestoredIDs gives the restored entries IDs of this cluster, and maps their old index IDs to the new ones. An index
 // keeps its ID if the cluster has never used it, because its files can then be attached without being rewritten.
 func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog, restored *restoredCatalog) (map[uint32]uint32, error) {
+	savedEnumOIDs := restored.listEnumOIDs()
 	newIDs, err := restored.matchExistingNames(schema)
 	if err != nil {
 		return nil, err
@@ -187,7 +192,12 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 		newIDs[*id] = freshIDs[i]
 		*id = freshIDs[i]
 	}
+	enums := map[uint32]types.Type{}
+	for index, oid := range savedEnumOIDs {
+		enums[oid] = restored.objects[index].working.GetEnumType()
+	}
 	for _, entry := range entries {
+		catalog.ReplaceEnums(entry, enums)
 		entry.VisitReferences(func(id *uint32) { *id = cmp.Or(newIDs[*id], *id) })
 	}
 	newIndexIDs := map[uint32]uint32{}

@@ -54,7 +54,7 @@ type splitOptions struct {
 
 // applyIndexOptions sets the bucket count of index, and returns its split keys in key order.
 func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node, environment *types.Environment) ([][]byte, error) {
-	keyType := table.Columns[index.KeyColumns[0].Position].Type
+	keyType := table.GetKeyType(index.KeyColumns[0])
 	var split splitOptions
 	integers := map[string]int64{}
 	for _, element := range options {

@@ -34,6 +34,10 @@ func GetCommand(node *pg.Node) string {
 		return "ALTER SEQUENCE"
 	case *pg.Node_ViewStmt:
 		return "CREATE VIEW"
+	case *pg.Node_CreateEnumStmt:
+		return "CREATE TYPE"
+	case *pg.Node_AlterEnumStmt:
+		return "ALTER TYPE"
 	case *pg.Node_CommentStmt:
 		return "COMMENT"
 	case *pg.Node_CreateRoleStmt:
@@ -126,6 +130,10 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 		return s.createSchema(kind.CreateSchemaStmt)
 	case *pg.Node_AlterObjectSchemaStmt:
 		return s.changeSchema(kind.AlterObjectSchemaStmt)
+	case *pg.Node_CreateEnumStmt:
+		return s.createEnum(kind.CreateEnumStmt)
+	case *pg.Node_AlterEnumStmt:
+		return s.alterEnum(kind.AlterEnumStmt)
 	case *pg.Node_IndexStmt:
 		return s.createIndex(kind.IndexStmt)
 	case *pg.Node_AlterTableStmt:

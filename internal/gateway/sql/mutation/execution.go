@@ -5,6 +5,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -40,6 +41,7 @@ func (e *Execution) End() {
 	writer := e.Writer
 	writer.Sink, writer.Observer = nil, nil
 	writer.writtenBytes = 0
+	writer.computer, writer.oldComputer = encoding.Computer{}, encoding.Computer{}
 	if cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
 		writer = Writer{}
 	}
@@ -105,17 +107,23 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 
 // IsKeyVacated implements planner.ConflictTracker.
 func (e *Execution) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
-	var isUnique bool
-	e.key, isUnique = index.Layout.AppendKey(e.key[:0], row)
+	isUnique := e.encodeUniqueKey(index, row)
 	isTaken, isKnown := e.writtenKeys[string(e.key)]
 	return isUnique && isKnown && !isTaken
 }
 
+// encodeUniqueKey sets e.key, and reports whether row has an entry in index that no other row may share.
+// The write of the row reports an error of the index's expressions.
+func (e *Execution) encodeUniqueKey(index *catalog.Index, row []types.Datum) (isUnique bool) {
+	if computed, _ := e.computer.Apply(index.Layout, row); computed != nil {
+		e.key, isUnique = index.Layout.AppendKey(e.key[:0], computed)
+	}
+	return isUnique
+}
+
 func (e *Execution) hasWrittenKey(arbiters []*catalog.Index, row []types.Datum) bool {
 	for _, index := range arbiters {
-		var isUnique bool
-		e.key, isUnique = index.Layout.AppendKey(e.key[:0], row)
-		if isUnique && e.writtenKeys[string(e.key)] {
+		if e.encodeUniqueKey(index, row) && e.writtenKeys[string(e.key)] {
 			return true
 		}
 	}
@@ -127,8 +135,9 @@ func (e *Execution) recordKeys(arbiters []*catalog.Index, row []types.Datum, isT
 		e.writtenKeys = map[string]bool{}
 	}
 	for _, index := range arbiters {
-		e.key, _ = index.Layout.AppendKey(e.key[:0], row)
-		e.writtenKeys[string(e.key)] = isTaken
-		e.writtenKeyBytes += len(e.key) + keyOverheadBytes
+		if e.encodeUniqueKey(index, row) {
+			e.writtenKeys[string(e.key)] = isTaken
+			e.writtenKeyBytes += len(e.key) + keyOverheadBytes
+		}
 	}
 }

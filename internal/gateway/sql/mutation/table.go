@@ -9,6 +9,7 @@ package mutation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -92,7 +93,7 @@ func (t *Table) describeFailingRow(row []types.Datum) string {
 func FormatValues(table *catalog.Table, positions []int, row []types.Datum) string {
 	values := make([]string, len(positions))
 	for i, position := range positions {
-		values[i] = types.FormatText(table.Columns[position].Type, row[position])
+		values[i] = types.FormatText(table.GetIndexedColumn(position).Type, row[position])
 		if len(values[i]) > maxDetailValueLength {
 			values[i] = strings.ToValidUTF8(values[i][:maxDetailValueLength], "") + "..."
 		}
@@ -115,10 +116,10 @@ func DescribeKey(table *catalog.Table, index *catalog.Index, key []byte) string 
 	positions := index.ListKeyPositions()
 	names, slots := make([]string, len(positions)), make([]encoding.ColumnSlot, len(positions))
 	for i, position := range positions {
-		names[i], slots[i] = table.Columns[position].Name, encoding.ColumnSlot{Column: position, Slot: position}
+		names[i], slots[i] = table.GetIndexedColumn(position).Name, encoding.ColumnSlot{Column: position, Slot: position}
 	}
 	description := "Key (" + strings.Join(names, ", ") + ")"
-	row := make([]types.Datum, len(table.Columns))
+	row := make([]types.Datum, slices.Max(positions)+1)
 	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, nil, row, new([]byte)) != nil {
 		return description
 	}

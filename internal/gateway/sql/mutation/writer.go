@@ -3,9 +3,8 @@ package mutation
 import (
 	"bytes"
 
-	"ordex.invalid/ordex.git/internal/data/encoding"
-
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -39,6 +38,7 @@ type Writer struct {
 	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
 	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
+	computer, oldComputer        encoding.Computer
 }
 
 // TakeWrittenBytes returns the size of the entries that were written or deleted since the last call.
@@ -58,8 +58,12 @@ func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
 	return nil
 }
 
-// InsertEntry writes the entry of row in one index.
+// InsertEntry writes the entry of row in one index, if it has one.
 func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
+	row, err := w.computer.Apply(index.Layout, row)
+	if row == nil {
+		return err
+	}
 	isUnique, err := w.encodeEntry(index, row)
 	if err == nil {
 		w.writeNewEntry(isUnique)
@@ -68,29 +72,53 @@ func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
 }
 
 // UpdateRow replaces the entries that differ between oldRow and newRow. It always writes the primary
-// entry, so that two updates of a row conflict. A change of a unique key also conflicts with KEY SHARE.
+// entry, so that two updates of a row conflict. A change of a key that a foreign key can reference also conflicts with KEY SHARE.
 func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) error {
 	w.observeRow(oldRow, newRow)
 	changesKey := false
 	for i, index := range table.Indexes {
-		isUnique, err := w.encodeEntry(index, newRow)
+		changesUniqueKey, err := w.updateEntry(index, i == 0, oldRow, newRow)
 		if err != nil {
 			return err
 		}
-		var wasUnique bool
-		w.oldKey, wasUnique = index.Layout.AppendKey(w.oldKey[:0], oldRow)
-		if !bytes.Equal(w.oldKey, w.key) {
-			changesKey = changesKey || wasUnique || isUnique
-			w.Sink.Delete(w.oldKey)
-			w.writeNewEntry(isUnique)
-		} else if i == 0 || w.isValueChanged(index, oldRow) {
-			w.Sink.Put(w.key, w.value)
-		}
+		changesKey = changesKey || changesUniqueKey && index.IsPlain()
 	}
 	if changesKey {
 		w.lockTableRow(table, oldRow, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
 	return nil
+}
+
+func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRow []types.Datum) (changesUniqueKey bool, err error) {
+	oldRow = w.computeOldRow(index, oldRow)
+	if oldRow == nil {
+		return false, w.InsertEntry(index, newRow)
+	}
+	var wasUnique bool
+	w.oldKey, wasUnique = index.Layout.AppendKey(w.oldKey[:0], oldRow)
+	newRow, err = w.computer.Apply(index.Layout, newRow)
+	if newRow == nil {
+		w.Sink.Delete(w.oldKey)
+		return false, err
+	}
+	isUnique, err := w.encodeEntry(index, newRow)
+	switch {
+	case err != nil:
+	case !bytes.Equal(w.oldKey, w.key):
+		w.Sink.Delete(w.oldKey)
+		w.writeNewEntry(isUnique)
+		return wasUnique || isUnique, nil
+	case isPrimary || w.isValueChanged(index, oldRow):
+		w.Sink.Put(w.key, w.value)
+	}
+	return false, err
+}
+
+// computeOldRow returns nil if a stored row has no entry in index. So it is with a row for which an
+// expression fails, which can exist while the index is being built.
+func (w *Writer) computeOldRow(index *catalog.Index, row []types.Datum) []types.Datum {
+	row, _ = w.oldComputer.Apply(index.Layout, row)
+	return row
 }
 
 func (w *Writer) lockTableRow(table *catalog.Table, row []types.Datum, mode storepb.LockMode) {
@@ -107,9 +135,11 @@ func (w *Writer) lockKey(mode storepb.LockMode) {
 func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
 	w.observeRow(row, nil)
 	for _, index := range table.Indexes {
-		w.key, _ = index.Layout.AppendKey(w.key[:0], row)
-		w.writtenBytes += len(w.key)
-		w.Sink.Delete(w.key)
+		if computed := w.computeOldRow(index, row); computed != nil {
+			w.key, _ = index.Layout.AppendKey(w.key[:0], computed)
+			w.writtenBytes += len(w.key)
+			w.Sink.Delete(w.key)
+		}
 	}
 }
 

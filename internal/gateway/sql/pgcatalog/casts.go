@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -29,8 +30,8 @@ var (
 
 	identifierTypes = map[string]identifierType{
 		"regclass": {(*Objects).findRelationOID, (*Objects).findRelationName, pgerrcode.UndefinedTable},
-		"regtype": {findTypeOID, func(_ *Objects, oid int64) string {
-			return formatType(nil, []types.Datum{newInt(oid), types.Null}).Text()
+		"regtype": {findTypeOID, func(objects *Objects, oid int64) string {
+			return formatType(objects, []types.Datum{newInt(oid), types.Null}).Text()
 		}, pgerrcode.UndefinedObject},
 		"regnamespace": newNamedIdentifierType(catalog.KindSchema, map[int64]string{systemSchemaOID: SchemaName}),
 		"regrole":      newNamedIdentifierType(catalog.KindRole, nil),
@@ -82,7 +83,7 @@ func (o *Objects) findRelationName(oid int64) string {
 	return classNames[oid]
 }
 
-func findTypeOID(_ *Objects, name string) int64 {
+func findTypeOID(objects *Objects, name string) int64 {
 	const maxTypeNameBytes = 256
 	if len(name) > maxTypeNameBytes {
 		return 0
@@ -96,7 +97,12 @@ func findTypeOID(_ *Objects, name string) int64 {
 	elementName, isArray := strings.CutPrefix(parsed.Names[len(parsed.Names)-1].GetString_().GetSval(), "_")
 	dataType, err := types.LookupName(elementName, nil)
 	if err != nil {
-		return 0
+		parts := append([]*pg.Node{nil}, parsed.Names...)
+		enum := objects.catalog.ResolveObject(catalog.KindType, parts[len(parts)-2].GetString_().GetSval(), elementName)
+		if enum == nil {
+			return 0
+		}
+		dataType = enum.GetEnumType()
 	}
 	dataType.IsArray = isArray || len(parsed.ArrayBounds) > 0
 	return int64(dataType.OID())

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -26,7 +27,7 @@ func listAttributes(objects []object) (attributes []attribute) {
 			if o.index == nil {
 				number = o.table.GetColumnNumber(position)
 			}
-			attributes = append(attributes, attribute{o, number, &o.table.Columns[position]})
+			attributes = append(attributes, attribute{o, number, o.table.GetIndexedColumn(position)})
 		}
 	}
 	return attributes
@@ -40,37 +41,6 @@ func listColumns(table *numberedTable) []attribute { return listAttributes(listT
 
 func listDefaults(table *numberedTable) []attribute {
 	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" && !a.column.SequenceObject.IsSerial })
-}
-
-func describeType(t types.Type) row {
-	result := row{"oid": newInt(t.OID()), "typname": types.NewText(t.CatalogName()), "typlen": newInt(t.Size()), "typdelim": types.NewText(",")}
-	if t.IsArray {
-		result["typname"], result["typelem"] = types.NewText("_"+t.CatalogName()), newInt(t.Element().OID())
-		result["typinput"] = types.NewText("array_in")
-	} else {
-		result["typarray"] = newInt(t.Array().OID())
-		result["typinput"] = types.NewText(t.CatalogName() + "_in")
-	}
-	result["typcategory"] = types.NewText(getTypeCategory(t))
-	return result
-}
-
-func getTypeCategory(t types.Type) string {
-	switch {
-	case t.IsArray:
-		return "A"
-	case t == types.Bool:
-		return "B"
-	case t.IsDateTime():
-		return "D"
-	case t.IsNumber():
-		return "N"
-	case t.IsText():
-		return "S"
-	case t == types.Interval:
-		return "T"
-	}
-	return "U"
 }
 
 var relationKinds = map[catalog.Kind]string{catalog.KindTable: "r", catalog.KindView: "v", catalog.KindSequence: "S"}
@@ -109,7 +79,11 @@ func describeIndex(o object) row {
 	const descendingOption, nullsFirstOption = 1, 2
 	options := make([]int, len(o.index.KeyColumns))
 	zeros := newIntArray(options)
+	var expressions []string
 	for i, key := range o.index.KeyColumns {
+		if key.Expression != nil {
+			expressions = append(expressions, o.table.FormatIndexedColumn(key.Position))
+		}
 		if key.Descending {
 			options[i] |= descendingOption
 		}
@@ -122,6 +96,7 @@ func describeIndex(o object) row {
 		"indnatts": newInt(len(o.listPositions())), "indnkeyatts": newInt(len(o.index.KeyColumns)),
 		"indisunique": types.NewBool(o.index.Unique), "indisprimary": types.NewBool(o.index == o.table.GetPrimaryIndex()),
 		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())), "indoption": newIntArray(options), "indclass": zeros, "indcollation": zeros,
+		"indexprs": newOptionalText(strings.Join(expressions, ", ")), "indpred": newOptionalText(o.index.FormatPredicate()),
 	}
 }
 

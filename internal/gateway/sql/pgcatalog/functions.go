@@ -145,7 +145,7 @@ func formatIndex(objects *Objects, values []types.Datum) types.Datum {
 	case columnNumber < 0 || columnNumber > len(found.listPositions()):
 		return types.NewText("")
 	}
-	return types.NewText(catalog.QuoteName(found.table.Columns[found.listPositions()[columnNumber-1]].Name))
+	return types.NewText(found.table.FormatIndexedColumn(found.listPositions()[columnNumber-1]))
 }
 
 func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
@@ -162,13 +162,13 @@ func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
 	}
 }
 
-func formatType(_ *Objects, values []types.Datum) types.Datum {
+func formatType(objects *Objects, values []types.Datum) types.Datum {
 	modifier := int32(-1)
 	if !values[1].IsNull() {
 		modifier = max(int32(values[1].Int()), -1)
 	}
-	if dataType, isFound := types.LookupOID(uint32(values[0].Int()), modifier); isFound && dataType != types.Unknown {
-		return types.NewText(dataType.String())
+	if dataType, isFound := objects.catalog.LookupType(uint32(values[0].Int()), modifier); isFound && dataType != types.Unknown {
+		return types.NewText(objects.catalog.FormatType(dataType))
 	}
 	return types.Null
 }

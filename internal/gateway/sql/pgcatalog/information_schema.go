@@ -65,8 +65,7 @@ func describeStandardColumn(objects *Objects, a attribute) row {
 	result := row{
 		"table_name": types.NewText(a.getName()), "column_name": types.NewText(column.Name),
 		"ordinal_position": newInt(a.number), "column_default": newOptionalText(objects.catalog.FormatDefault(column)),
-		"is_nullable": newYesOrNo(!column.NotNull),
-		"data_type":   types.NewText(column.Type.Base().String()), "udt_name": types.NewText(column.Type.CatalogName()),
+		"is_nullable":    newYesOrNo(!column.NotNull),
 		"collation_name": newOptionalText(column.Collation),
 	}
 	if column.Identity != catalog.IdentityNone && !column.SequenceObject.IsSerial {
@@ -74,7 +73,7 @@ func describeStandardColumn(objects *Objects, a attribute) row {
 		result["identity_start"] = types.NewText(fmt.Sprint(column.Sequence.Start))
 		result["identity_increment"] = types.NewText(fmt.Sprint(column.Sequence.Increment))
 	}
-	maps.Copy(result, describePrecision(column.Type))
+	maps.Copy(result, describeStandardType(column.Type))
 	return result
 }
 

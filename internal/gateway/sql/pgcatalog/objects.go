@@ -14,7 +14,7 @@ const (
 	systemSchemaOID  = 11
 	btreeOID         = 403
 	publicSchemaOID  = 2200
-	firstUserOID     = 16384
+	firstUserOID     = catalog.FirstUserOID
 	firstCheckOID    = 1 << 30
 )
 
@@ -84,11 +84,13 @@ func (o object) listPositions() []int {
 	return slices.Concat(o.index.ListKeyPositions(), o.index.IncludeColumns)
 }
 
-// listColumnNumbers converts table positions to attribute numbers.
+// listColumnNumbers converts table positions to attribute numbers. That of an expression is 0.
 func (o object) listColumnNumbers(positions []int) []int {
 	numbers := make([]int, len(positions))
 	for i, position := range positions {
-		numbers[i] = o.table.GetColumnNumber(position)
+		if position < len(o.table.Columns) {
+			numbers[i] = o.table.GetColumnNumber(position)
+		}
 	}
 	return numbers
 }
@@ -220,11 +222,4 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 		constraints = append(constraints, constraint{object{table: table}, oid, key.Name, "f", key.Comment})
 	}
 	return constraints
-}
-
-func listTypes() (list []types.Type) {
-	for kind := types.KindBool; kind < types.KindVoid; kind++ {
-		list = append(list, types.Type{Kind: kind}, types.Type{Kind: kind}.Array())
-	}
-	return list
 }

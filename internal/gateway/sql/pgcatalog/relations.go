@@ -21,10 +21,8 @@ var relations = map[string]*Relation{
 	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
 	// Every index column has the default operator class of its type.
 	"pg_opclass": newConstantRelation("oid oid 0, opcmethod oid 403, opcname text default_ops, opcnamespace oid 11, opcdefault bool t", row{}),
-	"pg_type": newSessionRelation(`oid oid, typname text, typnamespace oid 11, typlen int2, typtype text b, typdelim char, typelem oid 0,
-		typarray oid 0, typbasetype oid 0, typrelid oid 0, typcollation oid 0, typnotnull bool f, typtypmod int4 -1,
-		typdefault text, typinput text, typcategory text, typowner oid 10, typndims int4 0, typisdefined bool t`,
-		func(*expr.Context) ([]types.Type, error) { return listTypes(), nil }, describeType),
+	"pg_type":    typeRelation,
+	"pg_enum":    enumRelation,
 	"pg_settings": newSessionRelation("name text, setting text",
 		func(ctx *expr.Context) ([][2]string, error) { return ctx.Session.(Source).ListSettings(), nil },
 		func(setting [2]string) row {
@@ -80,7 +78,6 @@ var relations = map[string]*Relation{
 
 	// Ordex has no objects of these kinds.
 	"pg_collation":     newConstantRelation("oid oid, collname text, collnamespace oid, collisdeterministic bool"),
-	"pg_enum":          newConstantRelation("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
 	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
 	"pg_foreign_table": newConstantRelation("ftrelid oid, ftserver oid, ftoptions text[]"),
 	"pg_inherits":      newConstantRelation("inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),

@@ -50,6 +50,8 @@ type binder struct {
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
 
+	// candidateLiterals are bound as the parameters with their indexes; see renameLabel.
+	candidateLiterals []*pg.A_Const
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
@@ -58,6 +60,8 @@ type binder struct {
 	// stored is set while the text of a view or a default is bound.
 	stored *storedText
 
+	// columnTypes has the only enums that an expression can name if there is no catalog.
+	columnTypes []types.Type
 	// systemObjects is nil unless the statement uses the system catalogs.
 	systemObjects *pgcatalog.Objects
 
@@ -125,6 +129,9 @@ func (b *binder) setResult(statement *Statement, targets []target) {
 func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	if node.GetSval() != nil {
 		b.quotedLiterals = append(b.quotedLiterals, node)
+	}
+	if index := slices.Index(b.candidateLiterals, node); index >= 0 {
+		return b.parameters.NewParameter(index), nil
 	}
 	if parameter := b.bindLiteral(s, node); parameter != nil {
 		return parameter, nil

@@ -1,15 +1,10 @@
 package planner
 
 import (
-	"slices"
-
-	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/plan"
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -19,16 +14,13 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	clause := node.OnConflictClause
 	conflict := &OnConflict{IsUpdate: clause.Action == pg.OnConflictAction_ONCONFLICT_UPDATE}
 	var err error
-	conflict.Arbiters, err = b.findArbiters(s, table, clause)
+	conflict.Arbiters, err = findArbiters(table, clause)
 	if err != nil {
 		return nil, err
 	}
-	// Arbiters with the same columns find the same row, and only DO NOTHING can have different ones.
+	// Only DO NOTHING can have several arbiters.
 	var matches []expr.Expr
 	for i, index := range conflict.Arbiters {
-		if i > 0 && clause.Infer != nil {
-			break
-		}
 		existing := table
 		if i > 0 {
 			existing = b.slots.AddTable(table.Table, table.Alias)
@@ -78,80 +70,6 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 
 func newAction(action ConflictAction) expr.Expr {
 	return expr.NewConstant(types.NewInt(int64(action)), types.Int4)
-}
-
-// findArbiters returns the unique indexes that the conflict target of clause stands for.
-func (b *binder) findArbiters(s *scope, table *logical.Table, clause *pg.OnConflictClause) ([]*catalog.Index, error) {
-	arbiters := slices.DeleteFunc(slices.Clone(table.Indexes), func(index *catalog.Index) bool {
-		return index != table.GetPrimaryIndex() && (!index.Unique || index.State != catalog.IndexPublic)
-	})
-	infer := clause.Infer
-	switch {
-	case infer == nil && clause.Action == pg.OnConflictAction_ONCONFLICT_UPDATE:
-		return nil, newError(clause.Location, pgerrcode.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
-	case infer == nil:
-		return arbiters, nil
-	case infer.Conname != "":
-		index := table.FindIndex(infer.Conname)
-		if index == nil || !index.IsConstraint {
-			return nil, newError(noLocation, pgerrcode.UndefinedObject, `constraint "%s" for table "%s" does not exist`, infer.Conname, table.Name)
-		}
-		return []*catalog.Index{index}, nil
-	}
-	positions, err := listConflictColumns(table.Table, infer)
-	if err != nil {
-		return nil, err
-	}
-	if infer.WhereClause != nil {
-		// The predicate only admits partial indexes as further arbiters, and there are none.
-		predicateScope := s.withBlock(&logical.Query{}).withSources([]*source{newTableSource(table)}).withClause("index predicates")
-		if _, err := b.bindCondition(predicateScope, infer.WhereClause, "WHERE"); err != nil {
-			return nil, err
-		}
-	}
-	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool {
-		return !slices.Equal(positions, slices.Compact(slices.Sorted(slices.Values(index.ListKeyPositions()))))
-	})
-	if len(arbiters) == 0 {
-		return nil, newError(noLocation, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
-	}
-	return arbiters, nil
-}
-
-// listConflictColumns returns the sorted positions of the columns of a conflict target.
-func listConflictColumns(table *catalog.Table, infer *pg.InferClause) ([]int, error) {
-	var positions []int
-	for _, node := range infer.IndexElems {
-		element := node.GetIndexElem()
-		if element.Expr != nil || len(element.Collation) > 0 || len(element.Opclass) > 0 {
-			return nil, newUnsupportedError(infer.Location, "an expression, collation or operator class in a conflict target")
-		}
-		if element.Ordering != pg.SortByDir_SORTBY_DEFAULT || element.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT {
-			return nil, newError(infer.Location, pgerrcode.InvalidColumnReference, "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause")
-		}
-		position, found := table.FindColumn(element.Name)
-		if !found {
-			return nil, newError(infer.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, element.Name)
-		}
-		positions = append(positions, position)
-	}
-	slices.Sort(positions)
-	return slices.Compact(positions), nil
-}
-
-// addConflictLookup left-joins the row of existing that has the key of proposed in index, and
-// returns the condition that there is one.
-func (b *binder) addConflictLookup(s *scope, existing *logical.Table, index *catalog.Index, proposed tableRow) (expr.Expr, error) {
-	lookup := &logical.Query{Relations: []*logical.Relation{{Table: existing}}}
-	for _, key := range index.KeyColumns {
-		condition, err := expr.NewComparison(expr.Equal, existing.GetColumn(key.Position), proposed[key.Position])
-		if err != nil {
-			return nil, err
-		}
-		lookup.Conditions = append(lookup.Conditions, condition)
-	}
-	s.query.Relations = append(s.query.Relations, &logical.Relation{Join: plan.Left, Query: lookup})
-	return expr.NewNullTest(existing.ListPrimaryKey()[0], true)
 }
 
 // bindConflictUpdate returns the row to write, and the action for a row that has a conflict.

@@ -176,7 +176,7 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 			return objects.NewCast(name, arguments[0])
 		})
 	}
-	target, err := BindType(node.TypeName)
+	target, err := b.bindType(node.TypeName)
 	if err != nil {
 		return nil, err
 	}
@@ -210,13 +210,15 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, err
 	value, err := b.bindExpression(s, node.Arg)
 	for i := 0; i < len(node.Indirection) && err == nil; i++ {
 		indices := node.Indirection[i].GetAIndices()
-		if len(node.Indirection) > 1 && value.Type() != types.JSONB || i >= maxSubscriptCount || indices == nil || indices.IsSlice {
-			return nil, newUnsupportedError(getLocation(node.Arg), "a field selection, array slice or second subscript")
+		if len(node.Indirection) > 1 && value.Type() != types.JSONB || i >= maxSubscriptCount || indices == nil {
+			return nil, newUnsupportedError(getLocation(node.Arg), "a field selection or second subscript")
 		}
-		var index expr.Expr
-		index, err = b.bindExpression(s, indices.Uidx)
-		if err == nil {
-			value, err = expr.NewSubscript(value, index)
+		var bounds []expr.Expr
+		bounds, err = b.bindExpressions(s, []*pg.Node{indices.Lidx, indices.Uidx})
+		if err == nil && indices.IsSlice {
+			value, err = expr.NewSlice(value, bounds[0], bounds[1])
+		} else if err == nil {
+			value, err = expr.NewSubscript(value, bounds[1])
 		}
 	}
 	return value, err

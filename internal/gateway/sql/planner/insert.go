@@ -123,7 +123,9 @@ func (i *insertBinder) bindValueLists(lists []*pg.Node) error {
 	if err := i.checkValueCount(len(first), func(index int) int32 { return getLocation(first[index]) }); err != nil {
 		return err
 	}
-	if index, kind := i.findList(first); kind == parser.RowsLiteral && i.isWholeLiteral(index, lists) {
+	// A rows literal becomes one array for each column, and arrays cannot be nested.
+	hasArrayColumn := slices.ContainsFunc(i.positions[:len(first)], func(position int) bool { return i.table.Columns[position].Type.IsArray })
+	if index, kind := i.findList(first); kind == parser.RowsLiteral && i.isWholeLiteral(index, lists) && !hasArrayColumn {
 		return i.bindRowsLiteral(index, len(first))
 	}
 	s := i.scope.withClause("VALUES")

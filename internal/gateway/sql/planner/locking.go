@@ -104,7 +104,7 @@ func (b *binder) bindLockingClauses(s *scope, query *pg.SelectStmt, isOutermost 
 // bindLockKeys sets lock.UniqueIndexes, and returns the columns of table that lock needs.
 func bindLockKeys(lock *RowLock, table *logical.Table) (keys []*expr.Column) {
 	for _, index := range table.Indexes[1:] {
-		if lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE && index.Unique && index.State == catalog.IndexPublic {
+		if lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE && index.Unique && index.IsPlain() && index.State == catalog.IndexPublic {
 			lock.UniqueIndexes = append(lock.UniqueIndexes, index)
 		}
 	}

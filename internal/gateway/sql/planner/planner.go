@@ -92,6 +92,7 @@ func BindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.
 }
 
 func (b *binder) bindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
+	b.columnTypes = []types.Type{columnType}
 	value, err := b.bindExpression(newScope(nil).withClause(defaultClause), node)
 	if err != nil {
 		return nil, err
@@ -114,35 +115,6 @@ func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
 
 // BindCheck binds a CHECK expression of table. Slot i is the table's column i.
 func BindCheck(node *pg.Node, table *catalog.Table) (expr.Expr, error) {
-	b := newBinder(nil, Options{})
-	s := newScope(nil).withClause(checkClause)
-	s.sources = []*source{newTableSource(b.addTable(table, table.Name))}
-	return b.bindCondition(s, node, "CHECK")
-}
-
-// BindType resolves a type name with its modifiers.
-func BindType(name *pg.TypeName) (types.Type, error) {
-	typeName, isBuiltIn := getBuiltInName(name.Names)
-	if !isBuiltIn {
-		return types.Unknown, newError(name.Location, pgerrcode.UndefinedObject, `type "%s" does not exist`, typeName)
-	}
-	if name.Setof || name.PctType || len(name.ArrayBounds) > 1 {
-		return types.Unknown, newUnsupportedError(name.Location, "SETOF, %TYPE or a multidimensional array type")
-	}
-	modifiers := make([]int32, len(name.Typmods))
-	for i, node := range name.Typmods {
-		integer := node.GetAConst().GetIval()
-		if integer == nil {
-			return types.Unknown, newError(name.Location, pgerrcode.SyntaxError, "type modifiers must be integer constants")
-		}
-		modifiers[i] = integer.Ival
-	}
-	result, err := types.LookupName(typeName, modifiers)
-	if err != nil {
-		return types.Unknown, addPosition(err, name.Location)
-	}
-	if len(name.ArrayBounds) > 0 {
-		result = result.Array()
-	}
-	return result, nil
+	b, s := newTableBinder(table)
+	return b.bindCondition(s.withClause(checkClause), node, "CHECK")
 }

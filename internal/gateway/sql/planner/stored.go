@@ -52,7 +52,7 @@ func (b *binder) resolveRelation(node *pg.RangeVar) (catalog.Entry, *catalog.Dep
 }
 
 func (t *storedText) addDependency(entry catalog.Entry) {
-	if name := catalog.FormatName(entry); catalog.FindDependency(t.dependencies, name) == nil {
+	if name := catalog.FormatName(entry); !slices.ContainsFunc(t.dependencies, func(other catalog.Dependency) bool { return other.ID == entry.GetID() }) {
 		t.dependencies = append(t.dependencies, catalog.Dependency{ID: entry.GetID(), Name: name, ColumnNames: catalog.ListColumnNames(entry)})
 	}
 }
@@ -144,6 +144,11 @@ func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string) (
 		return nil, nil, err
 	}
 	b.recordReadColumns(bound)
+	for _, column := range view.Columns {
+		if enum := schema.GetObject(catalog.GetTypeID(column.Type)); enum != nil {
+			b.stored.addDependency(enum)
+		}
+	}
 	view.Query, err = parser.FormatQuery(query)
 	if len(view.Query) > maxStoredTextBytes {
 		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the view's query has %d bytes, but can have at most %d", len(view.Query), maxStoredTextBytes)
@@ -199,8 +204,14 @@ func DefineDefault(schema *catalog.Catalog, node *pg.Node, column *catalog.Colum
 	if b.systemObjects != nil {
 		return "", nil, errCatalogFunctionOutsideQuery
 	}
-	text, err = parser.FormatExpression(node)
-	return text, b.stored.dependencies, err
+	stored := *column
+	// The column itself depends on its enum.
+	stored.DefaultDependencies = slices.DeleteFunc(b.stored.dependencies, func(required catalog.Dependency) bool { return required.ID == column.TypeID })
+	stored.Default, err = formatDefault(node, column.Type)
+	if err == nil {
+		_, err = BindStoredDefault(&stored)
+	}
+	return stored.Default, stored.DefaultDependencies, err
 }
 
 // BindStoredDefault binds the DEFAULT expression of a column that has one.

@@ -27,7 +27,7 @@ type keyStillTaken struct {
 func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalog.Index) bool {
 	return slices.ContainsFunc(clause.TargetList, func(node *pg.Node) bool {
 		position, isFound := table.FindColumn(node.GetResTarget().GetName())
-		return isFound && slices.Contains(index.ListKeyPositions(), position)
+		return isFound && slices.Contains(append(index.ListKeyPositions(), index.Layout.Computation.ListColumns()...), position)
 	})
 }
 
@@ -55,7 +55,7 @@ func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catal
 
 func (k *keyStillTaken) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
 	values := make([]types.Datum, len(k.proposed))
-	for _, position := range k.index.ListKeyPositions() {
+	for _, position := range k.index.Layout.ListInputColumns() {
 		values[position], err = k.proposed[position].Eval(ctx, row)
 		if err != nil {
 			return types.Null, err

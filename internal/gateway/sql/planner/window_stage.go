@@ -79,7 +79,7 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 		column := b.slots.GetColumn(partitions, key)
 		partitions.GroupKeys = appendKey(partitions.GroupKeys, column)
 		// A key whose equal values are identical keeps its slot, so that a condition on it can choose the partitions.
-		if keyType := key.Type(); keyType.IsScalar() && !keyType.IsFloat() || keyType.IsText() || keyType == types.UUID {
+		if keyType := key.Type(); keyType.IsScalar() && !keyType.IsFloat() || keyType.GetPhysicalType().IsText() && keyType.Kind != types.KindBpchar || keyType == types.UUID {
 			carried.RemoveAll(logical.GetInputSlots(column))
 		}
 	}

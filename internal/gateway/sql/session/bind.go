@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -67,14 +68,15 @@ func (p *portal) bindParameters(binding *Binding) error {
 	}
 	// The input 'now' needs the time before the statement has begun.
 	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
+	p.parameterTypes = p.prepared.parameterTypes
 	for i, data := range binding.Parameters {
 		value := types.Null
 		if data != nil {
 			start := len(p.parameterData)
 			p.parameterData = append(p.parameterData, data...)
-			parse := types.GetInputFunc(p.prepared.parameterTypes[i], GetFormat(binding.ParameterFormats, i))
 			var err error
-			if value, err = parse(p.parameterData[start:len(p.parameterData):len(p.parameterData)], &p.context.Environment); err != nil {
+			value, err = p.parseParameter(i, GetFormat(binding.ParameterFormats, i), slices.Clip(p.parameterData[start:]))
+			if err != nil {
 				return addParameterContext(err, i)
 			}
 		}

@@ -161,6 +161,9 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))
 	}
 	p.context.Parameters = p.context.Parameters[:len(plan.ParameterTypes)]
+	if err := p.convertEnumParameters(plan.ParameterTypes); err != nil {
+		return nil, err
+	}
 	if prepared.innerQuery == nil {
 		p.counters = p.findCounters(prepared, plan.Compiled)
 		if err = prepared.cached.AppendLiterals(plan, &p.context); err != nil {

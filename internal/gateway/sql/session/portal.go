@@ -32,8 +32,10 @@ type portal struct {
 	// number orders the portals of a session by the time of their opening.
 	number uint64
 	// context starts with the parameterCount parameters of the client, whose bytes are in parameterData.
-	context         expr.Context
-	parameterCount  int
+	context        expr.Context
+	parameterCount int
+	// parameterTypes has the types by which a client's parameters were parsed.
+	parameterTypes  []types.Type
 	parameterData   []byte
 	parameterMemory exec.Reservation
 	resultFormats   []types.Format

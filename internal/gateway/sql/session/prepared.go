@@ -161,6 +161,9 @@ func getResultColumns(statement *planner.Statement) []planner.ResultColumn {
 // getPlan returns the plan of the statement's query under the transaction's catalog.
 func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) (plan *cachedPlan, err error) {
 	schema, err := s.transaction.GetCatalog(s.getContext())
+	if err == nil {
+		err = prepared.resolveDeclaredTypes(schema)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -175,15 +178,15 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	if err != nil || !prepared.isDescribed || plan.Compiled.id == prepared.describedPlanID {
 		return plan, err
 	}
-	if !slices.Equal(plan.ParameterTypes, prepared.parameterTypes) || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
+	if !slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf) || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
 		return nil, errResultTypeChanged
 	}
-	prepared.describedPlanID = plan.Compiled.id
+	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes
 	return plan, nil
 }
 
 func haveSameTypes(left, right []planner.ResultColumn) bool {
-	return slices.EqualFunc(left, right, func(a, b planner.ResultColumn) bool { return a.Type == b.Type && a.Name == b.Name })
+	return slices.EqualFunc(left, right, func(a, b planner.ResultColumn) bool { return a.Type.IsVersionOf(b.Type) && a.Name == b.Name })
 }
 
 func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalog, memory expr.Memory) (*cachedPlan, error) {

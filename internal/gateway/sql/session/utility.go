@@ -2,6 +2,7 @@ package session
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -146,8 +147,12 @@ func (p *portal) prepareQuery(text string, node *pg.PrepareStmt) error {
 		return err
 	}
 	prepared := &preparedStatement{text: text, isQuery: true, cached: parsed[0]}
+	schema, err := p.transaction.GetCatalog(p.getContext())
+	if err != nil {
+		return err
+	}
 	for _, typeName := range node.Argtypes {
-		parameterType, err := planner.BindType(typeName.GetTypeName())
+		parameterType, err := planner.BindType(schema, typeName.GetTypeName())
 		if err != nil {
 			return err
 		}
@@ -176,11 +181,18 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	case len(node.Params) != len(target.parameterTypes):
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
 	}
+	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) {
+		// Planning brings the types up to date.
+		if _, err := p.statements.getPlan(target, &p.planMemory); err != nil {
+			return nil, err
+		}
+	}
 	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes)
 	if err != nil {
 		return nil, err
 	}
 	p.context.Parameters, p.parameterCount = arguments, len(arguments)
+	p.parameterTypes = target.parameterTypes
 	return target, nil
 }
 

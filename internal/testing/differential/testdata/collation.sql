@@ -24,8 +24,8 @@ SELECT plain COLLATE "C" = bytes COLLATE "C", length(plain COLLATE "C") = length
 SELECT CASE WHEN plain COLLATE "C" > 'a' THEN plain COLLATE "POSIX" END, (SELECT 'a' COLLATE "C") = 'a' COLLATE "POSIX" FROM labels;
 SELECT 'a'::bpchar, ' a'::bpchar = 'a', 'a '::text = 'a'::bpchar, 'a '::varchar = 'a'::bpchar::text, nullif('a'::bpchar, 'b'), 'a'::bpchar || ' ';
 SELECT a.id FROM labels a JOIN (SELECT DISTINCT plain::varchar FROM labels) b ON a.plain = b.plain WHERE a.plain = 'é'::bpchar;
-SELECT 'a '::bpchar; -- unsupported
-SELECT (plain || ' ')::bpchar FROM labels; -- unsupported
-SELECT 'a '::varchar = 'a'::bpchar; -- unsupported
-SELECT 'a'::bpchar = ANY ('{"a "}'::varchar[]); -- unsupported
+SELECT 'a '::bpchar;
+SELECT (plain || ' ')::bpchar FROM labels;
+SELECT 'a '::varchar = 'a'::bpchar;
+SELECT 'a'::bpchar = ANY ('{"a "}'::varchar[]);
 DROP TABLE labels;

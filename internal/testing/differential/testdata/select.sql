@@ -141,12 +141,12 @@ SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM people; -- unsupport
 SELECT people FROM people; -- unsupported
 SELECT name SIMILAR TO 'A%' FROM people; -- unsupported
 SELECT name COLLATE "en_US" FROM people; -- unsupported
-SELECT to_char(born, 'YYYY') FROM people; -- unsupported
+SELECT to_char(born, 'YYYY') FROM people;
 SELECT '{}'::xml; -- unsupported
 SELECT time '12:00'; -- unsupported
-SELECT 'a'::char(3); -- unsupported
+SELECT 'a'::char(3);
 SELECT '{{1},{2}}'::int[]; -- unsupported
-SELECT ARRAY[1] || 2; -- unsupported
+SELECT ARRAY[1] || 2;
 SELECT ln(2.0); -- unsupported
 
 -- The bounds are longer than any stored key.

@@ -63,6 +63,6 @@ COMMIT
 SELECT * FROM items ORDER BY id
 SELECT * FROM restocks
 
-CREATE TABLE refused (tags text[]); -- unsupported
+CREATE TABLE refused (tags text[][]); -- unsupported
 MERGE INTO items USING restocks ON false WHEN MATCHED THEN DELETE; -- unsupported
 DROP TABLE items, restocks

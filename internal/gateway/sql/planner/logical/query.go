@@ -108,7 +108,7 @@ func (t *Table) ListPrimaryKey() []*expr.Column {
 // one row has given values in them. With allowsNull the values may be NULL.
 func (t *Table) HasUniqueKey(isFixed func(position int) bool, allowsNull bool) bool {
 	for i, index := range t.Indexes {
-		isCovered := (i == 0 || index.Unique) && index.State == catalog.IndexPublic
+		isCovered := (i == 0 || index.Unique && index.IsPlain()) && index.State == catalog.IndexPublic
 		for _, key := range index.KeyColumns {
 			isCovered = isCovered && isFixed(key.Position) && (!allowsNull || t.Columns[key.Position].NotNull)
 		}
@@ -168,7 +168,7 @@ func (q *Query) CollectSlots(read, written *SlotSet) {
 func (r *Relation) CollectSlots(read, written *SlotSet) {
 	switch {
 	case r.Table != nil:
-		for position := range r.Table.Columns {
+		for position := range r.Table.GetSlotCount() {
 			written.Add(r.Table.FirstSlot + position)
 		}
 	case r.Query != nil:

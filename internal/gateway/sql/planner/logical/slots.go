@@ -28,7 +28,8 @@ func (s *Slots) Add(name string, dataType types.Type) *expr.Column {
 // AddTable allocates a slot for each column of descriptor.
 func (s *Slots) AddTable(descriptor *catalog.Table, alias string) *Table {
 	table := &Table{Table: descriptor, Alias: alias, FirstSlot: len(s.Names)}
-	for _, column := range descriptor.Columns {
+	for position := range table.GetSlotCount() {
+		column := descriptor.GetIndexedColumn(position)
 		s.Names = append(s.Names, alias+"."+column.Name)
 		s.Types = append(s.Types, column.Type)
 	}

@@ -34,7 +34,11 @@ type accessPath struct {
 
 // tableFacts is what the conditions on a table say about its rows, whichever index is read.
 type tableFacts struct {
-	node       *joinNode
+	node *joinNode
+	// table is that of node, or that of view if the facts are adapted to a partial or expression index.
+	table      *logical.Table
+	view       *indexView
+	orderSlots logical.Renaming
 	predicates []span.Predicate
 	// fixed has the positions of the columns with a single value.
 	fixed       logical.SlotSet
@@ -50,9 +54,15 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 		if index.State != catalog.IndexPublic {
 			continue
 		}
-		skipping = append(skipping, g.listSkipChoices(facts, index)...)
-		for _, scan := range span.Derive(node.Table, index.Layout, facts.predicates) {
-			if choices := g.listScanChoices(facts, index, scan); scan.IsConstrained() {
+		if index.IsPlain() {
+			skipping = append(skipping, g.listSkipChoices(facts, index)...)
+		}
+		facts, index := g.adaptToIndex(facts, index)
+		if facts == nil {
+			continue
+		}
+		for _, scan := range span.Derive(facts.table, index.Layout, facts.predicates) {
+			if choices := g.listScanChoices(facts, index, scan); g.isNarrowed(facts, scan) {
 				constrained = append(constrained, choices...)
 			} else {
 				unconstrained = append(unconstrained, choices...)
@@ -79,7 +89,7 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 }
 
 func (g *joinGraph) collectTableFacts(node *joinNode, conditions, implied []expr.Expr) *tableFacts {
-	facts := &tableFacts{node: node, predicates: g.analyzeConditions(node, conditions)}
+	facts := &tableFacts{node: node, table: node.Table, predicates: g.analyzeConditions(node, conditions)}
 	var fixedNotNull logical.SlotSet
 	for i := range facts.predicates {
 		if position, mayBeNull, ok := facts.predicates[i].GetFixedColumn(); ok {
@@ -116,7 +126,7 @@ func (o *optimizer) getMinMatchCount() float64 {
 
 // listScanChoices returns the directions and merges of scan that can matter to the query.
 func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, scan *span.Scan) []*joinChoice {
-	table := facts.node.Table
+	table := facts.table
 	base := accessPath{table: table, index: index, spans: scan.Builder, needsFetch: !isCovered(table, index, g.readSlots)}
 	for _, condition := range scan.Residual {
 		if isCovered(table, index, logical.GetInputSlots(condition)) {
@@ -194,7 +204,7 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 	own, tableRowCount := facts.node.outputs, estimateRowCount(path.table)
 	entryCount := 0.0
 	for _, conditions := range scan.Terms {
-		entryCount += tableRowCount * g.estimateSelectivity(conditions, own)
+		entryCount += tableRowCount * g.estimateSelectivity(conditions, own) * g.estimateIndexedFraction(facts, conditions)
 	}
 	entryCount = min(entryCount, tableRowCount)
 	result := estimate{cost: cost{once: stageCost, startup: spanCost + getDeviceCost(path.table, path.index)}, rowCount: min(facts.rowCount, max(entryCount, 1))}
@@ -203,7 +213,7 @@ func (g *joinGraph) estimateScan(facts *tableFacts, path *accessPath, scan *span
 	}
 	path.entryCount = entryCount
 	result.total = result.startup*float64(scan.SpanCount) + entryCount*getEntryCost(path.table, path.index)
-	if !scan.IsConstrained() {
+	if !g.isNarrowed(facts, scan) {
 		if !isKnownLarge(path.table) {
 			result.total *= fullScanRiskFactor
 		}
@@ -265,7 +275,7 @@ func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 		}
 		known.Add(column.Column)
 		result.keys = append(result.keys, orderKey{
-			slot:       table.FirstSlot + column.Column,
+			slot:       f.orderSlots.GetSlot(table.FirstSlot + column.Column),
 			descending: column.IsDescending != path.isReverse,
 			nullsFirst: column.NullsFirst != path.isReverse,
 			isNotNull:  f.isNotNull(column.Column),
@@ -279,7 +289,7 @@ func (f *tableFacts) deriveOrdering(path *accessPath) ordering {
 }
 
 func (f *tableFacts) isNotNull(position int) bool {
-	return f.node.Table.Columns[position].NotNull ||
+	return f.table.Columns[position].NotNull ||
 		slices.ContainsFunc(f.predicates, func(p span.Predicate) bool { return !p.IsImplied && p.RejectsNull(position) })
 }
 

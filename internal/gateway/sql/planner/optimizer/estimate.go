@@ -111,9 +111,9 @@ func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) 
 	return max(count, 1)
 }
 
-// findLeadingIndex returns the first of indexes that starts with the column at position, or -1.
+// findLeadingIndex returns the first plain one of indexes that starts with the column at position, or -1.
 func findLeadingIndex(indexes []*catalog.Index, position int) int {
-	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position })
+	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return index.KeyColumns[0].Position == position && index.IsPlain() })
 }
 
 // estimateDemand returns the number of rows that the LIMIT and OFFSET of query consume.

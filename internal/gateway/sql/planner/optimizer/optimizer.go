@@ -51,6 +51,7 @@ type optimizer struct {
 	valuesOfArray map[int]*columnValues
 	// unorderedGroupings has the steps that may emit their groups in any order.
 	unorderedGroupings map[*plan.Aggregate]bool
+	indexViews         map[indexViewKey]*indexView
 	// avoidsBuffers is set while the plan is sought that runs if the cheapest exceeds the memory budget.
 	avoidsBuffers bool
 }
@@ -86,7 +87,7 @@ type planKey struct {
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
 	o := &optimizer{
 		options: options, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
-		unorderedGroupings: map[*plan.Aggregate]bool{},
+		unorderedGroupings: map[*plan.Aggregate]bool{}, indexViews: map[indexViewKey]*indexView{},
 	}
 	o.readSlots.Add(output...)
 	o.adoptQuery(query)
@@ -175,5 +176,5 @@ func (o *optimizer) findColumn(slot int) (*logical.Table, int) {
 			return table, position
 		}
 	}
-	return nil, 0
+	return o.findComputedColumn(slot)
 }

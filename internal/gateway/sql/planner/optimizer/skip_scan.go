@@ -41,7 +41,7 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 		return values
 	}
 	valueCount := g.estimateDistinctCount(column.Slot)
-	if !hasStatistics(table) || g.usage.isSkipScan || findLeadingIndex(table.Indexes, position) < 0 ||
+	if !hasStatistics(table) || g.usage.isSkipScan || findLeadingIndex(table.Indexes, position) < 0 || table.Columns[position].Type.IsArray ||
 		valueCount > min(maxSkippedValueCount, estimateRowCount(table)/minRowsPerSkippedValue) {
 		return nil
 	}

@@ -56,7 +56,7 @@ func newTable(t testing.TB, node *pg.CreateStmt) *catalog.Table {
 		if definition == nil {
 			continue
 		}
-		columnType, err := planner.BindType(definition.TypeName)
+		columnType, err := planner.BindType(nil, definition.TypeName)
 		require.NoError(t, err)
 		table.Columns = append(table.Columns, catalog.Column{Name: definition.Colname, Type: columnType})
 		column := &table.Columns[len(table.Columns)-1]

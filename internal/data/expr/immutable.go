@@ -1,0 +1,69 @@
+package expr
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/types"
+)
+
+// zoneFunctions are registered as stable, but read the session's time zone only for a timestamptz.
+var zoneFunctions = []string{"+", "-", "extract", "date_part", "date_trunc"}
+
+// IsImmutable reports whether root depends only on its columns, as the expressions of an index must.
+func IsImmutable(root Expr) bool {
+	return !containsNode(root, func(node Expr) bool {
+		switch node := node.(type) {
+		case *Column, *Constant, *ArrayConstructor, *And, *Or, *Not, *NullTest, *Like, *Coalesce:
+			return false
+		case *Comparison, *RowComparison, *Quantified:
+			return convertsTimeZone(node.Operands())
+		case *Case:
+			return node.Operand != nil && convertsTimeZone(append([]Expr{node.Operand}, node.Conditions...))
+		case *Call:
+			return !node.isImmutable()
+		}
+		return true
+	})
+}
+
+func hasTimeZone(operand Expr) bool { return operand.Type().Kind == types.KindTimestampTZ }
+
+// convertsTimeZone reports whether comparing operands converts a local time.
+func convertsTimeZone(operands []Expr) bool {
+	return slices.ContainsFunc(operands, hasTimeZone) &&
+		slices.ContainsFunc(operands, func(operand Expr) bool { return operand.Type().Element().IsDateTime() && !hasTimeZone(operand) })
+}
+
+func (c *Call) isImmutable() bool {
+	switch f, count := c.function, len(c.Arguments); {
+	case f.volatility != stable:
+		return f.volatility == immutable
+	case f.name == distinctTestName || f.name == "NULLIF":
+		return !convertsTimeZone(c.Arguments)
+	case f.name == "timezone" || f.name == "date_trunc" && count == 3:
+		return true
+	case f.syntax == castSyntax:
+		return c.Arguments[0].Type().IsDateTime() && f.result.IsDateTime() && !convertsTimeZone([]Expr{c, c.Arguments[0]})
+	default:
+		return slices.Contains(zoneFunctions, f.name) && !slices.ContainsFunc(c.Arguments, hasTimeZone)
+	}
+}
+
+// ListSessionLiterals evaluates the quoted literals of root that depend on the session, such as a timestamptz
+// without a zone. It maps the text of each to one that does not.
+func ListSessionLiterals(ctx *Context, root Expr) map[string]string {
+	replacements := map[string]string{}
+	Walk(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		if !isCall || call.function.syntax != castSyntax || !call.Type().IsDateTime() {
+			return true
+		}
+		if literal, isConstant := call.Arguments[0].(*Constant); isConstant && literal.DataType == types.Unknown {
+			if value, err := call.Eval(ctx, nil); err == nil {
+				replacements[literal.Value.Text()] = types.FormatText(call.Type(), value)
+			}
+		}
+		return true
+	})
+	return replacements
+}

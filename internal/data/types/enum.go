@@ -1,0 +1,142 @@
+package types
+
+import (
+	"encoding/json"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"weak"
+
+	"github.com/jackc/pgerrcode"
+)
+
+// Enum is one version of an enum type.
+type Enum struct {
+	OID      uint32 `json:"oid"`
+	ArrayOID uint32 `json:"array_oid"`
+	Schema   string `json:"schema"`
+	Name     string `json:"name"`
+	// SQLName is the name as SQL text, with quotes and a schema if it needs them.
+	SQLName string `json:"sql_name"`
+	// Members is in the order of the type.
+	Members []EnumMember `json:"members"`
+}
+
+// EnumMember is a value of an enum. Its Datum is Key: a short text that sorts as the member does, and that no
+// change of the type alters. So adding or renaming a label rewrites no row, and stores need no labels.
+type EnumMember struct {
+	Key   string `json:"key"`
+	Label string `json:"label"`
+}
+
+// enumVersion is the single instance of all equal Enum values, which keeps Type comparable with ==.
+type enumVersion struct {
+	Enum
+	keyByLabel map[string]string
+}
+
+var enumVersions = struct {
+	sync.Mutex
+	byDefinition map[string]weak.Pointer[enumVersion]
+}{byDefinition: map[string]weak.Pointer[enumVersion]{}}
+
+// NewEnumType returns the type that enum defines. The caller must not modify enum.Members afterwards.
+func NewEnumType(enum Enum) Type {
+	encoded, _ := json.Marshal(enum) // It has only numbers and strings.
+	definition := string(encoded)
+	enumVersions.Lock()
+	defer enumVersions.Unlock()
+	version := enumVersions.byDefinition[definition].Value()
+	if version == nil {
+		version = &enumVersion{Enum: enum, keyByLabel: map[string]string{}}
+		for _, member := range enum.Members {
+			version.keyByLabel[member.Label] = member.Key
+		}
+		enumVersions.byDefinition[definition] = weak.Make(version)
+		runtime.AddCleanup(version, forgetEnumVersion, definition)
+	}
+	return Type{Kind: KindEnum, enum: version}
+}
+
+func forgetEnumVersion(definition string) {
+	enumVersions.Lock()
+	defer enumVersions.Unlock()
+	if enumVersions.byDefinition[definition].Value() == nil {
+		delete(enumVersions.byDefinition, definition)
+	}
+}
+
+// GetEnum returns the definition of t or of its elements, which must not be modified, or nil if that is no enum.
+func (t Type) GetEnum() *Enum {
+	if t.enum == nil {
+		return nil
+	}
+	return &t.enum.Enum
+}
+
+// GetPhysicalType returns the built-in type that has the representation and the order of t.
+func (t Type) GetPhysicalType() Type {
+	if t.enum == nil {
+		return t
+	}
+	return Type{Kind: KindText, IsArray: t.IsArray}
+}
+
+// IsVersionOf reports whether t equals other, or differs from it only by a change of their enum.
+func (t Type) IsVersionOf(other Type) bool {
+	return t == other || t.enum != nil && t.OID() == other.OID()
+}
+
+// FindLabel returns the index of label in Members, or -1.
+func (e *Enum) FindLabel(label string) int {
+	return slices.IndexFunc(e.Members, func(member EnumMember) bool { return member.Label == label })
+}
+
+// InsertLabel replaces Members by a copy that has label at index.
+func (e *Enum) InsertLabel(index int, label string) {
+	var lowerKey, upperKey string
+	if index > 0 {
+		lowerKey = e.Members[index-1].Key
+	}
+	if index < len(e.Members) {
+		upperKey = e.Members[index].Key
+	}
+	e.Members = slices.Insert(slices.Clone(e.Members), index, EnumMember{Key: chooseKeyBetween(lowerKey, upperKey), Label: label})
+}
+
+// chooseKeyBetween treats an empty bound as absent. No key ends with minDigit, so another fits below each.
+func chooseKeyBetween(lowerKey, upperKey string) string {
+	const minDigit, maxDigit = '!', '~'
+	var key []byte
+	for index := 0; ; index++ {
+		digit, limit := byte(minDigit), byte(maxDigit+1)
+		if index < len(lowerKey) {
+			digit = lowerKey[index]
+		}
+		if index < len(upperKey) && upperKey[:index] == string(key) {
+			limit = upperKey[index]
+		}
+		if digit+1 < limit {
+			return string(append(key, digit+1))
+		}
+		key = append(key, digit)
+	}
+}
+
+func (e *enumVersion) appendLabel(buffer []byte, value Datum, _ *Environment) []byte {
+	index, isFound := slices.BinarySearchFunc(e.Members, value.Text(), func(member EnumMember, key string) int { return strings.Compare(member.Key, key) })
+	if !isFound {
+		panic("enum " + e.SQLName + " has no member with key " + value.Text())
+	}
+	return append(buffer, e.Members[index].Label...)
+}
+
+func (e *enumVersion) parseLabel(data []byte, _ *Environment) (Datum, error) {
+	key, isFound := e.keyByLabel[string(data)]
+	if !isFound {
+		name := strings.ReplaceAll(e.SQLName, "%", "%%")
+		return Null, newInputError(pgerrcode.InvalidTextRepresentation, "invalid input value for enum "+name+": %s", data)
+	}
+	return NewText(key), nil
+}

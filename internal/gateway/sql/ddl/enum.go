@@ -1,0 +1,179 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// maxEnumLabelCount bounds an enum, whose definition is repeated for each column of that type.
+const maxEnumLabelCount = 1000
+
+func (s *statement) createEnum(node *pg.CreateEnumStmt) error {
+	name, err := convertObjectName(pg.MakeListNode(node.TypeName))
+	if err != nil {
+		return err
+	}
+	var enum types.Enum
+	for index, label := range listNames(node.Vals) {
+		if err := checkNewLabel(&enum, label); err != nil {
+			return err
+		}
+		enum.InsertLabel(index, label)
+	}
+	object, err := s.newObject(catalog.KindType, name)
+	if err != nil {
+		return err
+	}
+	object.EnumMembers = enum.Members
+	s.replaceObject(nil, object)
+	return nil
+}
+
+func checkNewLabel(enum *types.Enum, label string) error {
+	switch {
+	case len(label) > maxNameBytes:
+		return sqlerror.Newf(pgerrcode.InvalidName, "an enum label has %d bytes, but can have at most %d", len(label), maxNameBytes)
+	case enum.FindLabel(label) >= 0:
+		return sqlerror.Newf(pgerrcode.DuplicateObject, `enum label "%s" already exists`, label)
+	case len(enum.Members) >= maxEnumLabelCount:
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "an enum can have at most %d labels", maxEnumLabelCount)
+	}
+	return nil
+}
+
+func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
+	entry, err := s.resolveEntry(catalog.KindType, pg.MakeListNode(node.TypeName))
+	if err != nil {
+		return err
+	}
+	object := entry.(*catalog.Object)
+	enum := *object.GetEnumType().GetEnum()
+	if err := checkNewLabel(&enum, node.NewVal); err != nil {
+		return s.skipOrFail(err, node.SkipIfNewValExists && sqlerror.HasCode(err, pgerrcode.DuplicateObject))
+	}
+	existingLabel := cmp.Or(node.OldVal, node.NewValNeighbor)
+	switch index := enum.FindLabel(existingLabel); {
+	case existingLabel == "" && (index >= 0 && index < len(enum.Members)-1 || !node.NewValIsAfter):
+		// The syntax tree does not distinguish the empty label from none.
+		return sqlerror.NewUnsupported("ALTER TYPE that names the empty label, or that adds a label without a neighbor to a type that has it,")
+	case existingLabel == "":
+		enum.InsertLabel(len(enum.Members), node.NewVal)
+	case index < 0:
+		return sqlerror.Newf(pgerrcode.InvalidParameterValue, `"%s" is not an existing enum label`, existingLabel)
+	case node.OldVal != "":
+		enum.Members = slices.Clone(enum.Members)
+		enum.Members[index].Label = node.NewVal
+	case node.NewValIsAfter:
+		enum.InsertLabel(index+1, node.NewVal)
+	default:
+		enum.InsertLabel(index, node.NewVal)
+	}
+	next := object.Clone()
+	next.EnumMembers = enum.Members
+	if err := s.replaceEnum(object, next); err != nil || node.OldVal == "" {
+		return err
+	}
+	return s.renameLabel(next, node.OldVal, node.NewVal)
+}
+
+// replaceEnum records a new version of an enum, and of the tables and views that have a copy of it. A transaction that
+// knows only the old version can go on writing, because the stored values keep their meaning.
+func (s *statement) replaceEnum(previous, next *catalog.Object) error {
+	oldEnum := previous.GetEnumType().GetEnum()
+	s.replaceObject(previous, next)
+	for _, entry := range s.schema.ListEntries() {
+		if !slices.Contains(catalog.ListReferencedIDs(entry), next.ID) {
+			continue
+		}
+		changed := catalog.CloneEntry(entry)
+		catalog.ReplaceEnums(changed, map[uint32]types.Type{oldEnum.OID: next.GetEnumType()})
+		if table, isTable := changed.(*catalog.Table); isTable && previous.GetKey() != next.GetKey() {
+			if err := renameType(table, oldEnum, next); err != nil {
+				return err
+			}
+		}
+		s.replaceEntry(entry, changed)
+	}
+	return nil
+}
+
+func renameType(table *catalog.Table, oldEnum *types.Enum, next *catalog.Object) error {
+	parts := []*pg.Node{pg.MakeStrNode(next.Schema), pg.MakeStrNode(next.Name)}
+	if next.Schema == "" {
+		parts = parts[1:]
+	}
+	return table.EditSyntax(func(node *pg.Node) {
+		if name := node.GetTypeCast().GetTypeName(); catalog.IsEnumName(name, oldEnum) {
+			name.Names = parts
+		}
+	})
+}
+
+// renameLabel follows the renaming of a label of enum in the SQL text of tables and views.
+func (s *statement) renameLabel(enum *catalog.Object, oldLabel, newLabel string) error {
+	for _, table := range s.schema.ListTables() {
+		if slices.Contains(catalog.ListReferencedIDs(table), enum.ID) {
+			next := table.Clone()
+			if err := planner.RenameLabelInTable(next, oldLabel, newLabel); err != nil {
+				return err
+			}
+			s.replaceEntry(table, next)
+		}
+	}
+	// A view is bound with those that it reads, so it can be rewritten only after them.
+	for pending := s.schema.ListObjects(catalog.KindView); len(pending) > 0; {
+		var failure error
+		remaining := slices.DeleteFunc(slices.Clone(pending), func(view *catalog.Object) bool {
+			next := view.Clone()
+			err := planner.RenameLabelInView(s.schema, next, oldLabel, newLabel)
+			if err == nil && next.View.Query != view.View.Query {
+				s.replaceObject(view, next)
+			}
+			failure = cmp.Or(failure, err)
+			return err == nil
+		})
+		if len(remaining) == len(pending) {
+			return failure
+		}
+		pending = remaining
+	}
+	return nil
+}
+
+// matchRestoredEnum verifies that the values of an enum in a backup mean the same in an existing one.
+func matchRestoredEnum(saved, existing *catalog.Object) error {
+	for _, member := range saved.EnumMembers {
+		if !slices.Contains(existing.EnumMembers, member) {
+			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `label "%s" of type "%s" differs from that in the backup`, member.Label, saved.Name).
+				WithHint("Rename the existing type, so that the restore creates its own.")
+		}
+	}
+	return nil
+}
+
+// listEnumOIDs returns the OIDs of the enums by their indexes in r.objects.
+func (r *restoredCatalog) listEnumOIDs() map[int]uint32 {
+	oids := map[int]uint32{}
+	for index, change := range r.objects {
+		if change.working.Kind == catalog.KindType {
+			oids[index] = change.working.GetEnumType().OID()
+		}
+	}
+	return oids
+}
+
+// convertEnumDefault turns a label that is the default of column into text if the column no longer has that enum.
+func convertEnumDefault(column *catalog.Column, oldType types.Type) {
+	if literal, isCast := strings.CutSuffix(column.Default, "'::"+oldType.String()); isCast && column.TypeID != catalog.GetTypeID(oldType) {
+		column.Default = literal + "'::" + oldType.GetPhysicalType().String()
+	}
+}

@@ -1,0 +1,92 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+)
+
+// newIndex returns the index that node declares, and the names of its columns for a default name.
+func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *catalog.Index, names []string, err error) {
+	index = &catalog.Index{Name: node.Idxname, Unique: node.Unique}
+	for _, element := range node.IndexParams {
+		key, name, err := s.newKeyColumn(table, element.GetIndexElem())
+		if err != nil {
+			return nil, nil, err
+		}
+		names = append(names, name)
+		// A repeated column changes neither order nor uniqueness.
+		isSameColumn := func(other catalog.KeyColumn) bool {
+			return other.Expression == key.Expression && other.Position == key.Position
+		}
+		if !slices.ContainsFunc(index.KeyColumns, isSameColumn) {
+			index.KeyColumns = append(index.KeyColumns, key)
+		}
+	}
+	for _, element := range node.IndexIncludingParams {
+		if element.GetIndexElem().Expr != nil {
+			return nil, nil, sqlerror.NewUnsupported("an expression in INCLUDE")
+		}
+		names = append(names, element.GetIndexElem().Name)
+	}
+	index.IncludeColumns, err = findColumns(table, names[len(node.IndexParams):])
+	if err == nil && node.WhereClause != nil {
+		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true)
+	}
+	return index, names, err
+}
+
+func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem) (key catalog.KeyColumn, name string, err error) {
+	node := cmp.Or(element.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, -1))
+	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false)
+	if err != nil {
+		return key, "", err
+	}
+	if position, isColumn := key.Expression.Tree.GetColumn(); isColumn {
+		key = catalog.KeyColumn{Position: position}
+	}
+	key.Descending = element.Ordering == pg.SortByDir_SORTBY_DESC
+	key.NullsFirst = element.NullsOrdering == pg.SortByNulls_SORTBY_NULLS_FIRST ||
+		key.Descending && element.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_LAST
+	return key, planner.GetIndexKeyName(node), checkOperatorClass(element.Opclass, table.GetKeyType(key))
+}
+
+// hasIndexExpressionOn reports whether an expression of index reads the column at position.
+func hasIndexExpressionOn(index *catalog.Index, position int) bool {
+	return slices.Contains(index.Layout.Computation.ListColumns(), position)
+}
+
+// redefineIndexExpressions binds the expressions that read a column again, after a change of its type.
+func (s *statement) redefineIndexExpressions(table *catalog.Table, position int) (err error) {
+	for _, index := range table.Indexes {
+		if err != nil || !hasIndexExpressionOn(index, position) {
+			continue
+		}
+		err = index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
+			node, err := parser.ParseExpression(expression.Text)
+			if err != nil {
+				return err
+			}
+			redefined, err := planner.DefineIndexExpression(s.evaluation, node, table, isPredicate)
+			if err == nil {
+				*expression = *redefined
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// keepsIndexEntries reports whether the indexes' expressions give the same values after the column at position
+// has been widened to next. Arithmetic depends on the width of a number, and case mapping on the collation.
+func keepsIndexEntries(table *catalog.Table, position int, next *catalog.Column) bool {
+	previous := &table.Columns[position]
+	return previous.Collation == next.Collation && (previous.Type.Kind == next.Type.Kind || next.Type.Element().IsText()) ||
+		!slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return hasIndexExpressionOn(index, position) })
+}

@@ -1,0 +1,75 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+// bindIndexExpression binds the predicate or a key of an index on table. Slot i is the table's column i.
+func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate bool) (expr.Expr, error) {
+	b, s := newTableBinder(table)
+	if isPredicate {
+		return b.bindPredicate(s.withClause("index predicates"), node, "WHERE")
+	}
+	value, err := b.bindExpression(s.withClause("index expressions"), node)
+	if err != nil {
+		return nil, err
+	}
+	return expr.ResolveUnknown(value)
+}
+
+// newTableBinder returns a binder and a scope for an expression that is part of the definition of table.
+func newTableBinder(table *catalog.Table) (*binder, *scope) {
+	b, s := newBinder(nil, Options{}), newScope(nil)
+	b.columnTypes = table.ListColumnTypes()
+	s.sources = []*source{newTableSource(b.addTable(table, table.Name))}
+	return b, s
+}
+
+// DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
+// depends on the session gets the value that it has in ctx.
+func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool) (*catalog.IndexExpression, error) {
+	node = proto.CloneOf(node)
+	value, err := bindIndexExpression(node, table, isPredicate)
+	if err != nil {
+		return nil, err
+	}
+	replacements := expr.ListSessionLiterals(ctx, value)
+	syntaxtree.Walk(node, func(node *pg.Node) bool {
+		if literal := node.GetAConst().GetSval(); literal != nil {
+			literal.Sval = cmp.Or(replacements[literal.Sval], literal.Sval)
+		}
+		return true
+	})
+	value, err = bindIndexExpression(node, table, isPredicate)
+	if err != nil {
+		return nil, err
+	}
+	if !expr.IsImmutable(value) {
+		return nil, sqlerror.New(pgerrcode.InvalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+	}
+	result := &catalog.IndexExpression{}
+	result.Tree, err = expr.Store(value, table.ListColumnTypes())
+	if err != nil {
+		return nil, err
+	}
+	result.Text, err = parser.FormatExpression(node)
+	return result, err
+}
+
+// GetIndexKeyName returns what a key contributes to the default name of its index.
+func GetIndexKeyName(node *pg.Node) string {
+	if name, _ := new(binder).deriveColumnName(node); name != anonymousColumnName {
+		return name
+	}
+	return "expr"
+}

@@ -1,0 +1,90 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// BindType resolves a type name with its modifiers. schema may be nil if the type is built in.
+func BindType(schema *catalog.Catalog, name *pg.TypeName) (types.Type, error) {
+	return newBinder(schema, Options{}).bindType(name)
+}
+
+func (b *binder) bindType(name *pg.TypeName) (types.Type, error) {
+	if name.Setof || name.PctType || len(name.ArrayBounds) > 1 {
+		return types.Unknown, newUnsupportedError(name.Location, "SETOF, %TYPE or a multidimensional array type")
+	}
+	modifiers := make([]int32, len(name.Typmods))
+	for i, node := range name.Typmods {
+		integer := node.GetAConst().GetIval()
+		if integer == nil {
+			return types.Unknown, newError(name.Location, pgerrcode.SyntaxError, "type modifiers must be integer constants")
+		}
+		modifiers[i] = integer.Ival
+	}
+	result, err := b.lookupType(name, modifiers)
+	if err != nil {
+		return types.Unknown, addPosition(err, name.Location)
+	}
+	result.IsArray = len(name.ArrayBounds) > 0
+	return result, nil
+}
+
+func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, error) {
+	typeName, mayBeBuiltIn := getBuiltInName(name.Names)
+	if _, err := types.LookupName(typeName, nil); mayBeBuiltIn && err == nil {
+		return types.LookupName(typeName, modifiers)
+	}
+	switch enum := b.findEnum(name); {
+	case enum != types.Unknown && len(modifiers) > 0:
+		return enum, sqlerror.Newf(pgerrcode.SyntaxError, `type modifier is not allowed for type "%s"`, enum)
+	case enum != types.Unknown:
+		return enum, nil
+	case mayBeBuiltIn && slices.Contains(unsupportedTypes, typeName):
+		return enum, sqlerror.NewUnsupported(`type "` + typeName + `"`)
+	}
+	err := catalog.KindType.NewUndefinedError(typeName)
+	if b.catalog == nil {
+		err = err.WithHint("A constraint, an index or a default can name only the enum types of its columns.")
+	}
+	return types.Unknown, err
+}
+
+// unsupportedTypes are built into PostgreSQL. They get 0A000, where a misspelled name gets 42704.
+var unsupportedTypes = strings.Fields(`time timetz money inet cidr macaddr macaddr8 bit varbit xml tsvector tsquery jsonpath record
+	point line lseg box path polygon circle int4range int8range numrange tsrange tstzrange daterange pg_lsn xid xid8 tid
+	regclass regtype regproc regprocedure regoper regconfig regnamespace regrole`)
+
+// findEnum returns Unknown if name stands for no enum.
+func (b *binder) findEnum(name *pg.TypeName) types.Type {
+	if b.catalog == nil {
+		for _, columnType := range b.columnTypes {
+			if catalog.IsEnumName(name, columnType.GetEnum()) {
+				return columnType.Element()
+			}
+		}
+		return types.Unknown
+	}
+	var object *catalog.Object
+	if b.stored != nil && !b.stored.isBeingDefined {
+		object = b.catalog.FindRecordedType(name.Names, b.stored.dependencies)
+	} else if len(name.Names) <= 2 {
+		parts := append([]*pg.Node{nil}, name.Names...)
+		object = b.catalog.ResolveObject(catalog.KindType, parts[len(parts)-2].GetString_().GetSval(), getLastString(parts))
+	}
+	if object == nil {
+		return types.Unknown
+	}
+	if b.stored != nil && b.stored.isBeingDefined {
+		name.Names = []*pg.Node{pg.MakeStrNode(object.GetSchemaName()), pg.MakeStrNode(object.Name)}
+		b.stored.addDependency(object)
+	}
+	return object.GetEnumType()
+}

@@ -1,0 +1,74 @@
+CREATE TYPE stage AS ENUM ('new', 'paid', 'it''s sent', 'NULL');
+CREATE TYPE stage AS ENUM ('a');
+CREATE TYPE "Size" AS ENUM ();
+ALTER TYPE "Size" ADD VALUE 'new';
+CREATE TABLE packets (id int PRIMARY KEY, state stage NOT NULL DEFAULT 'new', seen stage[] DEFAULT '{new}', size "Size" DEFAULT 'new'::public."Size", note text DEFAULT 'new', code char(3) DEFAULT 'a', CHECK (state <> 'new'::stage OR note <> 'paid'));
+CREATE TABLE stage_names (state stage PRIMARY KEY, title text);
+CREATE TABLE refused_stages (state missing);
+CREATE TABLE refused_stages (state stage DEFAULT 'lost');
+CREATE INDEX ON packets (state DESC, id);
+CREATE INDEX ON packets (id) WHERE state IN ('new', 'paid');
+CREATE VIEW new_packets AS SELECT id, state, 'paid'::stage AS next FROM packets WHERE state = 'new' AND note = 'new' AND size = 'new';
+INSERT INTO packets (id, state) SELECT n, (enum_range(NULL::stage))[1 + n % 4] FROM generate_series(1, 20) n;
+INSERT INTO packets (id, state) VALUES (21, 'paid'), (22, 'new');
+INSERT INTO packets (id, state, seen) VALUES (23, $1, $2) RETURNING *; -- parameters: paid|{"it's sent",NULL,"NULL"}
+INSERT INTO packets (id, state) VALUES (24, 'lost');
+INSERT INTO packets (id, state) VALUES (24, 'new'::text);
+INSERT INTO packets (id, note) VALUES (24, 'paid');
+INSERT INTO stage_names SELECT s, upper(s::text) FROM unnest(enum_range(NULL::stage)) s;
+ALTER TABLE packets ADD FOREIGN KEY (state) REFERENCES stage_names;
+DELETE FROM stage_names WHERE state = 'paid';
+SELECT id FROM packets WHERE state = size;
+SELECT id FROM packets WHERE state = note;
+SELECT id FROM packets WHERE state LIKE 'n%';
+SELECT coalesce(state, size) FROM packets;
+SELECT 1::stage;
+SELECT state, id FROM packets WHERE state > 'new' ORDER BY state DESC, id LIMIT 8;
+SELECT id FROM packets WHERE state = ANY ($1) AND seen @> $2 ORDER BY id; -- parameters: {new,paid}|{new}
+SELECT id FROM packets WHERE state IN ('paid', 'NULL') AND state::text > 'a' AND note::stage < state;
+SELECT state, title, count(*), min(state), array_agg(state), to_jsonb(state), state || '!', concat(state) FROM packets JOIN stage_names USING (state) GROUP BY 1, 2 ORDER BY 1;
+SELECT min(state), max(state), count(DISTINCT state), enum_first(NULL::stage), enum_last('new'::stage) FROM packets;
+SELECT id, row_to_json(p), seen::text[], array_remove(seen, 'new') || state, greatest(state, 'paid'), rank() OVER (PARTITION BY state ORDER BY id) FROM packets p;
+
+-- Labels
+PREPARE list_packets (stage) AS SELECT id, state FROM packets WHERE state = $1;
+EXECUTE list_packets ('paid');
+ALTER TYPE stage ADD VALUE 'packed' AFTER 'paid';
+ALTER TYPE stage ADD VALUE 'draft' BEFORE 'new';
+ALTER TYPE stage ADD VALUE 'picked' BEFORE 'packed';
+ALTER TYPE stage ADD VALUE 'paid';
+ALTER TYPE stage ADD VALUE IF NOT EXISTS 'paid';
+ALTER TYPE stage ADD VALUE 'a' AFTER 'lost';
+ALTER TYPE stage RENAME VALUE 'lost' TO 'a';
+BEGIN;
+ALTER TYPE stage ADD VALUE 'lost';
+ROLLBACK;
+INSERT INTO stage_names VALUES ('draft'), ('picked'), ('packed');
+UPDATE packets SET state = (ARRAY['packed', 'draft', 'picked']::stage[])[id] WHERE id <= 3;
+EXECUTE list_packets ('picked');
+SELECT state, count(*) FROM packets GROUP BY 1 ORDER BY 1 DESC;
+ALTER TYPE stage RENAME VALUE 'new' TO 'open';
+ALTER TYPE stage RENAME TO phase;
+INSERT INTO packets (id) VALUES (30) RETURNING *;
+INSERT INTO packets (id, note) VALUES (31, 'paid');
+EXECUTE list_packets ('new');
+EXECUTE list_packets ('open');
+DEALLOCATE list_packets;
+SELECT * FROM new_packets;
+SELECT enumlabel::text FROM pg_enum WHERE enumtypid = 'phase'::regtype ORDER BY enumsortorder;
+SELECT typname::text, typtype::text, typcategory::text, format_type(oid, NULL) FROM pg_type WHERE typname IN ('phase', '_Size');
+SELECT column_name::text, data_type::text, udt_schema::text, udt_name::text, column_default::text, character_maximum_length::int FROM information_schema.columns WHERE table_name = 'packets';
+
+-- Other types
+DROP TYPE phase;
+DROP VIEW new_packets;
+ALTER TABLE packets ALTER size DROP DEFAULT, ALTER size TYPE phase USING replace(size::text, 'new', 'draft')::phase;
+DROP TYPE "Size";
+ALTER TABLE packets ADD COLUMN previous phase DEFAULT 'picked', ALTER size TYPE text, ALTER code TYPE char(5), ALTER seen TYPE text[];
+INSERT INTO packets (id) VALUES (32);
+SELECT * FROM packets WHERE previous = 'picked';
+DROP TABLE stage_names CASCADE;
+ALTER TABLE packets ALTER seen DROP DEFAULT;
+DROP TYPE phase CASCADE;
+SELECT * FROM packets;
+DROP TABLE packets;
