@@ -69,13 +69,15 @@ var clientKinds = []clientKind{
 	{"loader", []action{replaceBatchAction}, 4 * time.Second, 0},
 	{"importer", []action{importAction}, 2 * time.Second, 0},
 	{"archiver", []action{backupAction}, 4 * time.Second, 0},
+	{"cashier", []action{appendReceiptAction, appendReceiptAction, countReceiptsAction}, 80 * time.Millisecond, 1},
+	{"rewriter", []action{rewriteTableAction}, 3 * time.Second, 0},
 	{"migrator", []action{indexAction, indexAction, addColumnAction}, 8 * time.Second, 0},
 }
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction}
-	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction, competeAction}
+	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction, rewriteTableAction, appendReceiptAction}
+	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction, competeAction, countReceiptsAction}
 )
 
 // load holds what the clients of a run share.
@@ -89,6 +91,7 @@ type load struct {
 	// hasFilledDisks is nil for an external cluster, whose disks may be full at any time.
 	hasFilledDisks *atomic.Bool
 	claimCount     atomic.Int64
+	receiptCount   atomic.Int64
 	// committedBatch is at most one behind the version of the bulk stream.
 	committedBatch atomic.Int64
 }

@@ -27,6 +27,7 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_parents", "CREATE TABLE chaos_parents (id bigint PRIMARY KEY)", keySpace},
 	{"chaos_references", "CREATE TABLE chaos_references (id bigint PRIMARY KEY, parent_id bigint NOT NULL REFERENCES chaos_parents ON DELETE CASCADE)", keySpace},
 	{"chaos_guarded", "CREATE TABLE chaos_guarded (id bigint PRIMARY KEY, client_count bigint NOT NULL, server_count bigint NOT NULL)", keySpace},
+	{"chaos_receipts", "CREATE TABLE chaos_receipts (id bigserial PRIMARY KEY)", keySpace},
 	// It starts in one range, which is long enough for a scan to need several steps.
 	{"chaos_feeds", "CREATE TABLE chaos_feeds (feed_id bigint, position bigint, PRIMARY KEY (feed_id, position))", keySpace},
 }
