@@ -156,7 +156,7 @@ func newUnavailableError(lastErr error) error {
 
 // runOnStores runs the tasks of all stores, a few at a time for each, until one fails.
 func runOnStores[Task any](ctx context.Context, tasksByAddress map[string][]Task, run func(ctx context.Context, address string, task Task) error) error {
-	const requestsPerStore = 6
+	const requestsPerStore = 10
 	group, ctx := errgroup.WithContext(ctx)
 	for address, tasks := range tasksByAddress {
 		var startedCount atomic.Int64

@@ -81,7 +81,7 @@ func (s *Service) buildPartition(ctx context.Context, request *bulkpb.BuildReque
 	output := s.newExtentWriter(ctx)
 	defer output.close()
 	output.addSpans(request.Spans...)
-	err = s.workers.run(ctx, func(buffer *sortedrun.Buffer) error {
+	err = s.workers.runWithBuffer(ctx, func(buffer *sortedrun.Buffer) error {
 		sorter := sortedrun.NewSorter(buffer, runs.directory)
 		defer sorter.Close()
 		return build.writeSegments(sorter, output)

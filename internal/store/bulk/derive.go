@@ -122,7 +122,7 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 		}
 		return err
 	}
-	err = s.workers.run(ctx, func(*sortedrun.Buffer) error { return s.scanSource(ctx, request.Source, addEntry) })
+	err = s.workers.run(ctx, func() error { return s.scanSource(ctx, request.Source, addEntry) })
 	for sampled := range sample.All() {
 		reply.Sample.Keys = append(reply.Sample.Keys, sampled.key)
 		reply.Sample.Weights = append(reply.Sample.Weights, sampled.sizeBytes*reply.EntryCount/uint64(sample.Len()))
@@ -140,7 +140,7 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 		return nil, err
 	}
 	var part *bulkpb.Part
-	err = s.workers.run(ctx, func(buffer *sortedrun.Buffer) error {
+	err = s.workers.runWithBuffer(ctx, func(buffer *sortedrun.Buffer) error {
 		sender := job.NewSender(ctx, s.Node, plan, buffer)
 		defer sender.Close()
 		err := s.scanSource(ctx, request.Source, func(key, value []byte) error {

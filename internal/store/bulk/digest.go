@@ -9,7 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
-	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 // digestEntries digests what a query would read, so it does not depend on where a replica keeps it (I19).
@@ -42,7 +41,7 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 		}
 		return nil
 	}
-	return reply, s.workers.run(ctx, func(*sortedrun.Buffer) error { return s.scanSource(ctx, request.Source, addEntry) })
+	return reply, s.workers.run(ctx, func() error { return s.scanSource(ctx, request.Source, addEntry) })
 }
 
 // digestLayout reads no segment file. Two replicas with intact files and the same result have the same entries.

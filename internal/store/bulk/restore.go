@@ -10,7 +10,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
-	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
 // backupFile is the last file that a restore has read for one purpose.
@@ -112,7 +111,7 @@ func (r *restore) rewriteExtent(ctx context.Context, extent *bulkpb.BackupExtent
 		return err
 	}
 	r.output.addSpans(backup.MoveSpan(extent.Start, extent.End, r.indexID))
-	return r.workers.run(ctx, func(*sortedrun.Buffer) error { return r.mergeEntries(hasBase, hasDelta) })
+	return r.workers.run(ctx, func() error { return r.mergeEntries(hasBase, hasDelta) })
 }
 
 func (r *restore) mergeEntries(hasBase, hasDelta bool) (err error) {

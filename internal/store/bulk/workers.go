@@ -9,14 +9,17 @@ import (
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
-const maxWorkerCount = 4
+// Of at most maxWorkerCount workers, maxBufferCount can sort.
+const maxWorkerCount, maxBufferCount = 8, 4
 
 // workerPool bounds the tasks that use a core and sort memory. It keeps their buffers while tasks keep
 // coming, because fresh memory costs a page fault for every 50 entries.
 type workerPool struct {
 	bufferBytes int
 	store       *Store
-	// idle has the buffer of each idle worker, or nil.
+	// busy has an element for each running task.
+	busy chan struct{}
+	// idle has the unused buffers. They are nil until they are needed.
 	idle    chan *sortedrun.Buffer
 	wasUsed atomic.Bool
 }
@@ -24,15 +27,29 @@ type workerPool struct {
 // newWorkerPool leaves half of the cores to queries.
 func newWorkerPool(store *Store) *workerPool {
 	memoryBytes := store.SortMemoryBytes
-	workerCount := max(min(machine.GetCoreCount()/2, memoryBytes/job.SortMemoryBytes, maxWorkerCount), 1)
-	p := &workerPool{bufferBytes: min(memoryBytes, job.SortMemoryBytes), store: store, idle: make(chan *sortedrun.Buffer, workerCount)}
-	for range workerCount {
+	workerCount := max(min(machine.GetCoreCount()/2, maxWorkerCount), 1)
+	bufferCount := max(min(workerCount, memoryBytes/job.SortMemoryBytes, maxBufferCount), 1)
+	p := &workerPool{
+		bufferBytes: min(memoryBytes, job.SortMemoryBytes), store: store,
+		busy: make(chan struct{}, workerCount), idle: make(chan *sortedrun.Buffer, bufferCount),
+	}
+	for range bufferCount {
 		p.idle <- nil
 	}
 	return p
 }
 
-func (p *workerPool) run(ctx context.Context, task func(*sortedrun.Buffer) error) (err error) {
+func (p *workerPool) run(ctx context.Context, task func() error) error {
+	select {
+	case p.busy <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-p.busy }()
+	return task()
+}
+
+func (p *workerPool) runWithBuffer(ctx context.Context, task func(*sortedrun.Buffer) error) (err error) {
 	var buffer *sortedrun.Buffer
 	select {
 	case buffer = <-p.idle:
@@ -53,7 +70,7 @@ func (p *workerPool) run(ctx context.Context, task func(*sortedrun.Buffer) error
 			buffer.UseHugePages()
 		}
 	}
-	return task(buffer)
+	return p.run(ctx, func() error { return task(buffer) })
 }
 
 // releaseIdleMemory frees the idle buffers, unless a task has ended since the last call.
