@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -141,7 +140,7 @@ func TestBadBackupIsRefusedByName(t *testing.T) {
 func TestS3(t *testing.T) {
 	bucketURL, secretKey := clustertest.StartS3(t)
 	c := sqltest.StartCluster(t)
-	client := loadShop(t, c.DSNs[0])
+	client := sqltest.Connect(t, c.DSNs[0])
 
 	bucket, err := objectstore.OpenLocation(bucketURL)
 	require.NoError(t, err)
@@ -154,17 +153,18 @@ func TestS3(t *testing.T) {
 	_, err = importer.Run(t.Context(), importOptions, input)
 	require.NoError(t, err)
 
-	expected := client.MustRun(contentQuery)
 	options := Options{DSN: c.DSNs[0], Location: bucketURL + "/backups"}
 	result, err := Write(t.Context(), options)
 	require.NoError(t, err)
 	require.Positive(t, result.ByteCount)
-	// Background merges and range changes replace files for a while after the load.
-	for deadline := time.Now().Add(sqltest.Timeout); result.ByteCount > 0; {
-		require.True(t, time.Now().Before(deadline), "a backup of unchanged rows still writes %d bytes", result.ByteCount)
-		result, err = Write(t.Context(), options)
-		require.NoError(t, err)
-	}
+	// Inserted rows, such as the shop's settings, come afterwards: a store soon merges them, which replaces files.
+	result, err = Write(t.Context(), options)
+	require.NoError(t, err)
+	require.Zero(t, result.ByteCount)
+
+	expected := loadShop(t, c.DSNs[0]).MustRun(contentQuery)
+	_, err = Write(t.Context(), options)
+	require.NoError(t, err)
 	client.MustRun("DROP TABLE customers, products, orders, line_items, shop_settings, notes")
 	_, err = Restore(t.Context(), options, Selection{})
 	require.NoError(t, err)
