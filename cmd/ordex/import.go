@@ -97,6 +97,9 @@ func runImport(command *cobra.Command, options importer.Options, files []string)
 	if err != nil {
 		return err
 	}
+	for _, name := range input.EmptyFileNames {
+		command.PrintErrf("Warning: %s has no rows.\n", name)
+	}
 	if options.ShardCount > 1 {
 		command.PrintErrf("The import proceeds when all %d shards are running.\n", options.ShardCount)
 	}

@@ -49,7 +49,8 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 		return nil
 	}
 	name := c.newJobTableName()
-	_, err := c.execute(ctx, fmt.Sprintf("CREATE TABLE %s (id bigint PRIMARY KEY, number bigint UNIQUE) WITH (split_count = 6, split_min = 0, split_max = %d)", name, keySpace))
+	_, err := c.execute(ctx, fmt.Sprintf(`CREATE TABLE %s (id bigint PRIMARY KEY REFERENCES %[1]s, number bigint UNIQUE)
+		WITH (split_count = 6, split_min = 0, split_max = %d)`, name, keySpace))
 	if err != nil {
 		return err
 	}

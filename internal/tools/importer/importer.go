@@ -88,6 +88,8 @@ type Input struct {
 	GetSample func() []byte
 	RowCount  int64
 	Parts     []Part
+	// EmptyFileNames lists the files without rows.
+	EmptyFileNames []string
 	// GetShard, unless nil, returns the input of any shard, all with the same part count. Clients then
 	// claim parts one at a time, so that a slow or lost client does not delay the others.
 	GetShard func(shardIndex int) Input

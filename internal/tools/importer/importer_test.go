@@ -119,6 +119,7 @@ func TestImport(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *cluster.Cluster){
 		"files": testFiles, "formats": testFormats, "defaults": testDefaults, "bad_input": testBadInput,
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
+		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -148,7 +149,7 @@ func testFiles(t *testing.T, c *cluster.Cluster) {
 	f.expectRows(160_000)
 	f.expect("INSERT INTO @ (category) VALUES (1) RETURNING id", "160000\nINSERT 0 1")
 	f.expect("INSERT INTO @ VALUES (77, 'new', 1)", "ERROR 23505")
-	require.ErrorContains(t, f.importContents(header), "not empty")
+	require.ErrorContains(t, f.importContents(header+formatRows(0, 1)), "not empty")
 }
 
 func testFormats(t *testing.T, c *cluster.Cluster) {
@@ -199,12 +200,13 @@ func testBadInput(t *testing.T, c *cluster.Cluster) {
 
 func testShards(t *testing.T, c *cluster.Cluster) {
 	f := newFixture(t, c, notesDefinition)
+	f.options.ShardCount = 3
 	var shards errgroup.Group
 	for index, content := range []string{formatRows(0, 100), "", formatRows(100, 5000)} {
 		input, err := f.scanContents(content)
 		require.NoError(t, err)
 		options := f.options
-		options.ShardIndex, options.ShardCount = index, 3
+		options.ShardIndex = index
 		shards.Go(func() error {
 			_, err := Run(t.Context(), options, input)
 			return err
@@ -287,4 +289,17 @@ func TestClientFinishesSharedInputOfLostClient(t *testing.T) {
 	require.ErrorIs(t, clients[1].Wait(), io.ErrClosedPipe)
 	require.NoError(t, clients[0].Wait())
 	f.expectRows(400)
+}
+
+func testEmptyFiles(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, notesDefinition)
+	f.setCopyOptions("format", "csv", "header", "true")
+	const header = "id,note,category\n"
+	require.ErrorContains(t, f.importContents("", header, header+"\n\n"), "there are no rows in")
+	input, err := f.scanContents("", header+formatRows(0, 10))
+	require.NoError(t, err)
+	require.Equal(t, []string{input.Parts[0].FileName}, input.EmptyFileNames)
+	_, err = Run(t.Context(), f.options, input)
+	require.NoError(t, err)
+	f.expectRows(10)
 }

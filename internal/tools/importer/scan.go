@@ -67,10 +67,17 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	input := Input{GetSample: func() []byte { return sample.format(config.IsBinary()) }}
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, options.Columns, options.CopyOptions)
-	for _, scan := range scans {
+	for index, scan := range scans {
+		if scan.rowCount == 0 {
+			input.EmptyFileNames = append(input.EmptyFileNames, files[index].name)
+		}
 		input.RowCount += scan.rowCount
 		input.Parts = append(input.Parts, scan.parts...)
 		fmt.Fprintln(fingerprint, scan.contentHash)
+	}
+	// Another shard may have the rows.
+	if input.RowCount == 0 && options.ShardCount <= 1 {
+		return Input{}, fmt.Errorf("nothing to import: there are no rows in %s", strings.Join(input.EmptyFileNames, ", "))
 	}
 	input.Fingerprint = fmt.Sprintf("%x", fingerprint.Sum(nil))
 	return input, nil
@@ -91,7 +98,7 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 	splitter := copyformat.NewSplitter(content, file.name, config, 2*encoding.MaxValueBytes)
 	partBytes := min(max(file.sizeBytes/partsPerFile, minPartBytes), maxPartBytes)
 	var partStart, lineOffset int64
-	for ; ; s.rowCount++ {
+	for {
 		row, err := splitter.ReadRow()
 		if errors.Is(err, io.EOF) {
 			break
@@ -103,6 +110,7 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		if len(row) == 0 {
 			continue
 		}
+		s.rowCount++
 		sample.offer(row)
 		if end, lineCount := splitter.GetPosition(); end-partStart >= partBytes && end < file.sizeBytes && !isCompressed {
 			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))

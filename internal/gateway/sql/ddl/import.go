@@ -48,9 +48,6 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "shard %d/%d with %d parts is invalid: an import has at most %d shards of %d parts",
 			shardIndex, shardCount, shard.PartCount, MaxImportShardCount, MaxImportPartCount)
 	}
-	if len(table.ForeignKeys) > 0 {
-		return 0, sqlerror.NewUnsupported("an import into a table with foreign keys").WithHint("Add them after the import, which validates them in one pass.")
-	}
 	var span keySpan
 	if starts := m.client.ListRangeStarts(table.GetPrimaryIndex().ID); len(starts) > precheckRangeCount {
 		span.end = starts[precheckRangeCount]

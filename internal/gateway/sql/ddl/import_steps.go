@@ -26,7 +26,7 @@ import (
 )
 
 // Advance takes the job to its next state, unless it waits for input.
-func (i *Import) Advance(ctx context.Context) error {
+func (i *Import) Advance(ctx context.Context, validate ImportValidator) error {
 	if _, err := i.job.Update(ctx, &metapb.UpdateJobRequest{}); err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (i *Import) Advance(ctx context.Context) error {
 	case job.StateLoading:
 		err = i.sealIfLoaded(ctx)
 	case job.StateBuilding:
-		err = i.buildAndPublish(ctx)
+		err = i.buildAndPublish(ctx, validate)
 	}
 	return i.job.FailUnlessTransient(ctx, err)
 }
@@ -92,7 +92,7 @@ func (i *Import) sealIfLoaded(ctx context.Context) error {
 	return err
 }
 
-func (i *Import) buildAndPublish(ctx context.Context) error {
+func (i *Import) buildAndPublish(ctx context.Context, validate ImportValidator) error {
 	seal := &bulkpb.Seal{}
 	if err := i.job.ReadItem(ctx, job.ItemSeal, 0, seal); err != nil {
 		return err
@@ -107,8 +107,14 @@ func (i *Import) buildAndPublish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	attemptCount := 0
 	err = i.manager.commitJobChange(ctx, i.job, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-		return i.buildPublication(ctx, reader, schema, seal.Parts)
+		change, err := i.buildPublication(ctx, reader, schema, seal.Parts)
+		if err != nil {
+			return nil, err
+		}
+		attemptCount++
+		return change, i.checkForeignKeys(ctx, validate, attemptCount)
 	})
 	if sqlerror.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState) {
 		return i.job.Fail(ctx, err)

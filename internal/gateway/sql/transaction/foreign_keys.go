@@ -60,6 +60,16 @@ func (t *Transaction) ValidateForeignKey(reference *catalog.Reference) error {
 	return foreignkey.Validate(foreignKeyHost{t}, reference)
 }
 
+// ValidateImportedTable is a ddl.ImportValidator. The transaction must have no other statement.
+func (t *Transaction) ValidateImportedTable(ctx context.Context, imported *catalog.Table) error {
+	t.ReleaseSnapshot()
+	defer t.ReleaseSnapshot()
+	if err := t.BeginSchemaChange(ctx, "an import"); err != nil {
+		return err
+	}
+	return t.schemaChanges.ValidateReplacement(imported)
+}
+
 // foreignKeyHost implements foreignkey.Host.
 type foreignKeyHost struct{ *Transaction }
 
