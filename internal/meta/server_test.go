@@ -164,7 +164,7 @@ func TestMirrorFollowsCatalogAndRanges(t *testing.T) {
 	require.NoError(t, early.EditRanges(c.newContext(), &metapb.EditRangesCommand{SplitKeys: [][]byte{statetest.NewKey(1, 20)}}))
 	for _, g := range []gateway{early, c.newGateway()} {
 		snapshot := g.DeferSnapshot()
-		g.SendDeferred()
+		g.SendDeferred(0)
 		view, err := snapshot.Wait(c.newContext())
 		require.NoError(t, err)
 		require.Equal(t, 3, view.Ranges.Len())

@@ -11,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
@@ -109,8 +110,10 @@ func (m *Mirror) RequestSnapshot() *Snapshot { return m.snapshots.request(true) 
 // DeferSnapshot is RequestSnapshot, but the call waits for SendDeferred or for a RequestSnapshot.
 func (m *Mirror) DeferSnapshot() *Snapshot { return m.snapshots.request(false) }
 
-// SendDeferred sends the call of the deferred snapshots, if there are any, as soon as none is in flight.
-func (m *Mirror) SendDeferred() { m.snapshots.sendDeferred() }
+// SendDeferred sends the call of the deferred snapshots as soon as none is in flight, if the first has waited for minAge.
+func (m *Mirror) SendDeferred(minAge time.Duration) {
+	m.snapshots.sendDeferred(monotonic.Now() - minAge)
+}
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}

@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
@@ -30,7 +31,13 @@ type Snapshot struct {
 	view     *View
 	err      error
 	pinCount atomic.Int32
+	// requestTime is that of the first caller.
+	requestTime monotonic.Instant
+	isDue       atomic.Bool
 }
+
+// IsDeferred reports whether the call still waits for Mirror.SendDeferred.
+func (s *Snapshot) IsDeferred() bool { return !s.isDue.Load() }
 
 // Done is closed when Wait would not block.
 func (s *Snapshot) Done() <-chan struct{} { return s.done }
@@ -72,7 +79,6 @@ type snapshotBatcher struct {
 	mutex sync.Mutex
 	// sent is the batch in flight and next the one that collects callers. Either may be nil.
 	sent, next *Snapshot
-	isNextDue  bool
 	// callCount counts batches sent, so that supervise sees progress without a clock on the hot path.
 	callCount uint64
 	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
@@ -96,11 +102,13 @@ func newSnapshotBatcher(client *Client, follower *feed.Follower) *snapshotBatche
 func (b *snapshotBatcher) request(isDue bool) *Snapshot {
 	b.mutex.Lock()
 	if b.next == nil {
-		b.next = &Snapshot{done: make(chan struct{})}
+		b.next = &Snapshot{done: make(chan struct{}), requestTime: monotonic.Now()}
 	}
 	snapshot := b.next
 	snapshot.pinCount.Add(1)
-	b.isNextDue = b.isNextDue || isDue
+	if isDue {
+		snapshot.isDue.Store(true)
+	}
 	if b.isClosed {
 		b.failAll(ErrClosed)
 	}
@@ -108,21 +116,22 @@ func (b *snapshotBatcher) request(isDue bool) *Snapshot {
 	return snapshot
 }
 
-func (b *snapshotBatcher) sendDeferred() {
+func (b *snapshotBatcher) sendDeferred(maxRequestTime monotonic.Instant) {
 	b.mutex.Lock()
-	b.isNextDue = b.next != nil
+	if b.next != nil && b.next.requestTime <= maxRequestTime {
+		b.next.isDue.Store(true)
+	}
 	b.sendNextAndUnlock()
 }
 
 // sendNextAndUnlock sends the next batch, if it is due and none is in flight.
 func (b *snapshotBatcher) sendNextAndUnlock() {
-	if b.sent != nil || !b.isNextDue {
+	if b.sent != nil || b.next == nil || b.next.IsDeferred() {
 		b.mutex.Unlock()
 		return
 	}
 	b.sent = b.next
 	b.next = nil
-	b.isNextDue = false
 	b.callCount++
 	if !b.isWatched {
 		b.isWatched = true
@@ -239,7 +248,7 @@ func (b *snapshotBatcher) getOldestPin() uint64 {
 // failAll fails the waiting batches, except one whose reply is being applied.
 func (b *snapshotBatcher) failAll(err error) {
 	failed := []*Snapshot{b.next}
-	b.next, b.isNextDue = nil, false
+	b.next = nil
 	if b.phase != phaseApplying {
 		failed, b.sent = append(failed, b.sent), nil
 		b.attempt++

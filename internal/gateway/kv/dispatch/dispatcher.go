@@ -76,10 +76,15 @@ func (d *Dispatcher) getQueue(isBulk bool) *readQueue {
 	return d.pageRequests
 }
 
-// SubmitPageRequests queues a copy of requests, which may be nil, and the deferred snapshot call.
-// lastRound belongs to the calling session.
+// SubmitPageRequests queues a copy of requests. lastRound belongs to the calling session.
 func (d *Dispatcher) SubmitPageRequests(lastRound *uint64, requests *RequestQueue) {
 	d.pageRequests.submit(lastRound, requests)
+}
+
+// RequireSnapshot schedules a flush that sends the deferred snapshot call. lastRound belongs to the calling session.
+func (d *Dispatcher) RequireSnapshot(lastRound *uint64) {
+	d.pageRequests.isSnapshotAwaited.Store(true)
+	d.pageRequests.submit(lastRound, nil)
 }
 
 // SubmitBulkRequests sends a copy of requests without pacing.

@@ -30,8 +30,7 @@ type monitor struct {
 	// hasActivity is set by every flush and cleared by every check.
 	hasActivity           atomic.Bool
 	hedgeDelayNanoseconds atomic.Int64
-	// serviceTimeNanoseconds is the median store's latency beyond its minimum, so it includes queueing in the link.
-	serviceTimeNanoseconds atomic.Int64
+	medianLatency         atomic.Pointer[storeLatency]
 	// answeredSendTime is about the latest instant at which a request was sent that has had its reply.
 	answeredSendTime atomic.Int64
 
@@ -44,6 +43,7 @@ type monitor struct {
 func newMonitor(dispatcher *Dispatcher) *monitor {
 	m := &monitor{dispatcher: dispatcher, wake: make(chan struct{}, 1)}
 	m.setHedgeDelay(0)
+	m.medianLatency.Store(&storeLatency{})
 	return m
 }
 

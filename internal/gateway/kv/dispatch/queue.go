@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
@@ -60,8 +61,8 @@ const (
 	snapshotWriteCount = 3
 	// writeCost is the CPU time of a write that wakes its receiver, without the receiver's.
 	writeCost = 30 * time.Microsecond
-	// rotationSnapshotInterval separates the snapshot calls during a rotation. They still return before a wide batch does.
-	rotationSnapshotInterval = 4 * time.Millisecond
+	// A snapshot call is held within these bounds or not at all. During a rotation it still returns before a wide batch does.
+	minSnapshotDelay, maxSnapshotDelay = 500 * time.Microsecond, 4 * time.Millisecond
 )
 
 // readQueue merges the read requests of concurrent queries into one write per connection, and their
@@ -72,9 +73,10 @@ type readQueue struct {
 	pacer            *pacer
 	queued, flushing RequestQueue
 	budget           repetitionBudget
-	// The remaining fields belong to the flush.
-	schedule         connectionSchedule
-	lastSnapshotTime monotonic.Instant
+	// isSnapshotAwaited reports that a session has nothing left to do but wait for the deferred snapshot call.
+	isSnapshotAwaited atomic.Bool
+	// schedule belongs to the flush.
+	schedule connectionSchedule
 }
 
 func newReadQueue(dispatcher *Dispatcher, fixedInterval time.Duration) *readQueue {
@@ -99,13 +101,10 @@ func (q *readQueue) flush(budget time.Duration) flushOutcome {
 	q.schedule.stage(&q.flushing)
 	readRequests.Add(float64(len(q.flushing.entries)))
 	q.flushing.Reset()
-	now, spacing := monotonic.Now(), getWriteSpacing(time.Duration(q.dispatcher.monitor.serviceTimeNanoseconds.Load()))
+	now, spacing := monotonic.Now(), getWriteSpacing(q.dispatcher.monitor.medianLatency.Load().serviceTime)
 	due, outcome := q.schedule.takeDueConnections(*q.dispatcher.connections.Load(), now, budget, spacing)
 	if q == q.dispatcher.pageRequests {
-		if !outcome.isRotating || now-q.lastSnapshotTime >= rotationSnapshotInterval {
-			q.lastSnapshotTime = now
-			q.dispatcher.Mirror.SendDeferred()
-		}
+		q.dispatcher.Mirror.SendDeferred(q.takeSnapshotDelay(outcome.isRotating))
 		recordPacingDelay(due, now)
 	}
 	for _, connection := range due {
@@ -117,6 +116,22 @@ func (q *readQueue) flush(budget time.Duration) flushOutcome {
 		q.dispatcher.monitor.activate()
 	}
 	return outcome
+}
+
+// takeSnapshotDelay returns how long the snapshot call waits for more queries. It costs more exchanges than a page
+// on few stores does, and can wait for a page's two stages if a round trip is short beside them, as it is from disk.
+func (q *readQueue) takeSnapshotDelay(isRotating bool) time.Duration {
+	if isRotating {
+		// Another flush follows, so isSnapshotAwaited is left for it.
+		return maxSnapshotDelay
+	}
+	isAwaited := q.isSnapshotAwaited.Swap(false)
+	latency := q.dispatcher.monitor.medianLatency.Load()
+	delay := 2 * (latency.serviceTime - snapshotWriteCount*latency.minRoundTrip)
+	if isAwaited || delay < minSnapshotDelay {
+		return 0
+	}
+	return min(delay, maxSnapshotDelay)
 }
 
 func recordPacingDelay(due []*StoreConnection, now monotonic.Instant) {

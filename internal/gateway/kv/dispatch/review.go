@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -25,12 +26,17 @@ const (
 	slowFactor = 1.9
 )
 
+// storeLatency divides a store's mean latency. serviceTime includes queueing in the link.
+type storeLatency struct{ minRoundTrip, serviceTime time.Duration }
+
+func (l storeLatency) getTotal() time.Duration { return l.minRoundTrip + l.serviceTime }
+
 // reviewState belongs to the monitor.
 type reviewState struct {
 	nextReviewTime monotonic.Instant
 	// hedgedCount is the number of requests that stalls have caught since the last review.
 	hedgedCount int
-	latencies   []time.Duration
+	latencies   []storeLatency
 	// The first dialedCount stores were dialed in advance, for totalBurstCount bursts.
 	dialedCount, totalBurstCount int
 }
@@ -38,8 +44,8 @@ type reviewState struct {
 // reviewStores compares the stores that have answered since the last review, and adapts the hedge delay.
 func (m *monitor) reviewStores(routes *route.Table, now monotonic.Instant) {
 	m.nextReviewTime = now + reviewInterval
-	medianLatency := m.findMedian(routes, func(s *StoreConnection) time.Duration { return s.latency })
-	m.serviceTimeNanoseconds.Store(int64(m.findMedian(routes, func(s *StoreConnection) time.Duration { return s.latency - s.minRoundTrip })))
+	m.updateMedianLatency(routes)
+	medianLatency := m.medianLatency.Load().getTotal()
 	maxLatency := max(time.Duration(slowFactor*float64(medianLatency)), m.dispatcher.minHedgeDelay/2)
 	var burstCount, replyCount, avoidedCount int
 	for _, store := range routes.Stores {
@@ -61,22 +67,21 @@ func (m *monitor) reviewStores(routes *route.Table, now monotonic.Instant) {
 	}
 }
 
-// findMedian returns the lower median, so that of two stores the slower is compared with the faster.
-func (m *monitor) findMedian(routes *route.Table, getLatency func(*StoreConnection) time.Duration) time.Duration {
+// updateMedianLatency takes the lower median, so that of two stores the slower is compared with the faster.
+func (m *monitor) updateMedianLatency(routes *route.Table) {
 	m.latencies = m.latencies[:0]
 	for _, store := range routes.Stores {
 		s := m.dispatcher.GetConnection(store, false)
 		s.mutex.Lock()
 		if s.burstCount > 0 && s.latency > 0 {
-			m.latencies = append(m.latencies, getLatency(s))
+			m.latencies = append(m.latencies, storeLatency{s.minRoundTrip, s.latency - s.minRoundTrip})
 		}
 		s.mutex.Unlock()
 	}
-	if len(m.latencies) == 0 {
-		return 0
+	if len(m.latencies) > 0 {
+		slices.SortFunc(m.latencies, func(a, b storeLatency) int { return cmp.Compare(a.getTotal(), b.getTotal()) })
+		m.medianLatency.Store(new(m.latencies[(len(m.latencies)-1)/2]))
 	}
-	slices.Sort(m.latencies)
-	return m.latencies[(len(m.latencies)-1)/2]
 }
 
 func (m *monitor) adaptHedgeDelay(burstCount, replyCount int, medianLatency time.Duration) {

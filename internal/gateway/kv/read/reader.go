@@ -8,7 +8,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
-	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 )
 
 // minWideRequestCount stores are unlikely to share one flush of a loaded gateway.
@@ -31,8 +30,6 @@ type Reader struct {
 	client   *Client
 	pin      *metaclient.Snapshot
 	snapshot Snapshot
-	// isSnapshotSubmitted reports that a flush will send the call of pin.
-	isSnapshotSubmitted bool
 
 	// wake is signaled when an active batch needs attention.
 	wake          chan struct{}
@@ -69,20 +66,15 @@ func (r *Reader) Begin(ctx context.Context) error {
 	return nil
 }
 
-// requestSnapshot joins the snapshot call of the page dispatcher's next flush.
+// requestSnapshot joins the snapshot call that the page dispatcher sends next.
 func (r *Reader) requestSnapshot() {
 	r.ReleaseSnapshot()
-	r.pin, r.isSnapshotSubmitted = r.client.Mirror.DeferSnapshot(), false
-}
-
-func (r *Reader) submitPageRequests(requests *dispatch.RequestQueue) {
-	r.isSnapshotSubmitted = true
-	r.client.dispatcher.SubmitPageRequests(&r.lastPageRound, requests)
+	r.pin = r.client.Mirror.DeferSnapshot()
 }
 
 func (r *Reader) waitForSnapshot(ctx context.Context) (*metaclient.View, error) {
-	if !r.isSnapshotSubmitted {
-		r.submitPageRequests(nil)
+	if r.pin.IsDeferred() {
+		r.client.dispatcher.RequireSnapshot(&r.lastPageRound)
 	}
 	select {
 	case <-r.pin.Done():

@@ -91,7 +91,7 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 		if requestCount > 0 && b.options.Bulk {
 			client.dispatcher.SubmitBulkRequests(&builder.output)
 		} else if requestCount > 0 {
-			b.reader.submitPageRequests(&builder.output)
+			client.dispatcher.SubmitPageRequests(&b.reader.lastPageRound, &builder.output)
 		}
 	}
 	builder.output.Reset()
