@@ -72,7 +72,8 @@ The gateways of the zone move within four hedge delays. What follows is a matter
 | 33 | 55% | 53 / 95 |
 | 28 | 5% | 32 / 62 |
 
-In the test with 96 stores and enough capacity, two seconds without a zone cost the old code 0.87 s of traffic, and cost the new under 0.1.
+In the test with 96 stores and enough capacity, two seconds without a zone cost the old code 0.87 s of traffic, and cost the new 0.04. Its frames are small, so it matters there
+how many late requests stop the writes to a store: 0.12 s with eight, 0.04 with four, 0.03 with two.
 
 ## 300 stores on one machine
 

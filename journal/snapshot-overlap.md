@@ -30,3 +30,17 @@ It buys latency, and no CPU under load. With 4,000 customers, 1 to 3% of the rea
 
 One timestamp per hash bucket looked precise enough. But a cached `history` page checks about 80 prefixes, and 3.9 to 5.6% of reads restarted.
 Remembering which prefix of a bucket was written last brought that to 1.4 to 2.5%.
+
+## Holding the call
+
+On three stores a page is two exchanges, and its snapshot call three. From disk the page takes ten times as long as the call, so the call
+now waits for about two store latencies, or until a query has nothing else to wait for. `peak` on 3 million orders and four cores, three alternating runs of 3 s:
+
+| Reads/s | Call | Gateway's socket writes per read | Meta's CPU per read, µs | `newest` p50, ms |
+| --: | --- | --- | --- | --- |
+| 300 | With the next flush | 5.7, 5.7, 5.3 | 221, 243, 204 | 2.2, 2.2, 1.8 |
+| | Held | 4.5, 5.0, 5.1 | 212, 218, 233 | 2.5, 2.4, 2.2 |
+| 800 | With the next flush | 2.7, 2.8, 2.6 | 118, 108, 125 | 5.2, 4.9, 5.5 |
+| | Held | 1.9, 2.2, 2.0 | 103, 86, 104 | 5.5, 4.1, 5.4 |
+
+With the gateway's part, that is 4% of all CPU at 800 reads/s, and nothing measurable at 300.

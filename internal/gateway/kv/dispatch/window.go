@@ -19,7 +19,7 @@ const (
 	// minWriteLimit keeps the rotation going while that window is full.
 	minWriteLimit = 2
 	// storeWindow unacknowledged requests stop the writes to a store. Fewer may all be long requests.
-	storeWindow = 8
+	storeWindow = 4
 )
 
 // sendWindow describes the unacknowledged requests of a connection: those after the last one that has had a reply.
