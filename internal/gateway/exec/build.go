@@ -40,6 +40,13 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 		if !step.Merge {
 			return q.buildLookup(p, input, s)
 		}
+	case *plan.HashJoin:
+		if step.FilterKeyCount > 0 {
+			return &intersection{
+				operator: input, query: q, stage: s, account: q.newAccount(s, memoryForRows),
+				buildKey: rowKey{columns: step.BuildKeys}, probeKey: rowKey{columns: step.ProbeKeys},
+			}
+		}
 	case *plan.Filter:
 		return &filter{operator: input, query: q, step: step}
 	case *plan.Project:

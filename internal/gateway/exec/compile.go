@@ -35,8 +35,9 @@ type stage struct {
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
 	outputSlots []int
 	// keptSlots lists the slots that an Aggregate, a HashJoin or a MergeUnion keeps of each row.
-	keptSlots []int
-	estimates lookupEstimates
+	keptSlots             []int
+	estimates             lookupEstimates
+	intersectionEstimates intersectionEstimates
 	// prefetchSource is the earlier lookup that starts the first reads of this one, or nil.
 	prefetchSource *stage
 }
@@ -95,6 +96,7 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			s.children = c.compileSteps(step.Steps, []int{c.writtenCount}, 0)
 		case *plan.HashJoin:
 			s.children = c.compileSteps(step.Build, []int{0}, 0)
+			s.intersectionEstimates.buildKeyCount.Store(int64(step.FilterKeyCount))
 		case *plan.SharedScan:
 			s.sharedStages = c.compileShared(step.Source)
 		}

@@ -52,6 +52,9 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 	case *plan.MergeUnion:
 		return "Merged Union: " + joinDescriptions(step.Keys, e.describeSortKey), nil
 	case *plan.HashJoin:
+		if step.FilterKeyCount > 0 {
+			return "Index Intersection: " + e.describeColumns(step.ProbeKeys), nil
+		}
 		if step.IsSorted {
 			return fmt.Sprintf("Merge Join: %s = %s", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
 		}

@@ -135,7 +135,13 @@ type HashJoin struct {
 	// IsSorted makes it a merge join: Build and the input both ascend in their one key, so only the
 	// rows of the current key are kept. Build starts again if the input's key falls.
 	IsSorted bool
+	// FilterKeyCount, unless 0, makes it an optional filter, and estimates the keys that Build reads. It then writes no
+	// slot, and may pass rows without a match, which a later step drops.
+	FilterKeyCount int
 }
+
+// MaxFilterKeyCount bounds HashJoin.FilterKeyCount.
+const MaxFilterKeyCount = 20_000
 
 // NestedKind says how a Nested combines an input row with the rows that its steps produce from it.
 type NestedKind uint8

@@ -198,7 +198,9 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 		if !state.choice.ordering.isSingleRow() && state.choice.path != nil {
 			p.distinctTable = state.choice.node.Table
 		}
+		start := len(p.steps)
 		p.emitJoin(state.choice, joined == 0)
+		p.addIntersection(g, state.choice, start)
 		joined = state.joined
 		if !state.choice.ordering.isSingleRow() && state.choice.path == nil {
 			p.distinctTable = nil
