@@ -109,6 +109,7 @@ func (s *server) awaitLeadership(ctx context.Context, _ *metapb.Empty) (*metapb.
 		reply.Term = s.replica.GetAppliedPosition().Term
 	}
 	reply.LeaderAddress = s.replica.GetLeader().Address
+	reply.IsLeaderSlow = s.replica.IsLeaderSlow()
 	return reply, nil
 }
 

@@ -116,7 +116,7 @@ func (c *configuration) buildConfState() *raftpb.ConfState {
 }
 
 func (h *Host) isResponsive(follower *peer) bool {
-	return h.tick.Load()-follower.contactTick.Load() < followerSilenceTicks
+	return h.tick.Load()-follower.contactTick.Load() < followerSilenceTicks+h.latencySlackTicks.Load()
 }
 
 // isReachable reacts to a dead process at once. A leader does not step down on

@@ -132,3 +132,24 @@ func TestLeaderKnowsTheLeastHeadroomOfLiveMembers(t *testing.T) {
 		c.start(fullest)
 	})
 }
+
+// Every member of an undersized meta is slow while it leads, and only then.
+func TestOverloadedMetaKeepsItsLeader(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(15 * time.Second)
+		var overloaded *machine
+		leaderCount, delay := 0, time.Duration(0)
+		for range 100 {
+			if leader := c.findLeaderMachine(0); leader != overloaded {
+				c.network.Heal()
+				overloaded, delay = leader, 0
+				leaderCount++
+			}
+			delay = min(delay+100*time.Millisecond, 1500*time.Millisecond)
+			c.network.Delay(overloaded.address, delay)
+			time.Sleep(time.Second)
+		}
+		assert.LessOrEqual(t, leaderCount, 2)
+		c.network.Heal()
+	})
+}

@@ -23,7 +23,7 @@ type election struct {
 }
 
 func (m *member) getLeaderSilenceTicks() int64 {
-	return m.host.tick.Load() - m.leaderContactTick.Load()
+	return m.host.tick.Load() - m.leaderContactTick.Load() - m.host.latencySlackTicks.Load()
 }
 
 func (m *member) handleTick() {
@@ -104,7 +104,7 @@ func (m *member) screenVoteRequest(request *raftpb.Message) bool {
 // usually means that the process has died. If it is alive, the pre-vote fails.
 func (m *member) handleLeaderDisconnect(nodeID uint32) {
 	if m.leading == nil && m.GetLeader().ID == nodeID {
-		m.leaderContactTick.Store(m.host.tick.Load() - electionTimeoutTicks)
+		m.leaderContactTick.Store(m.host.tick.Load() - electionTimeoutTicks - m.host.latencySlackTicks.Load())
 		m.forgetLeader()
 	}
 }

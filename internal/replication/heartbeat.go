@@ -79,9 +79,12 @@ func (h *Host) sendHeartbeats(batches map[link][]byte) {
 		if !current.isRaftLeader() || isIdle && idleTicks >= idleAfterTicks+idleIntervalTicks && h.tick.Load()%idleIntervalTicks != 0 {
 			continue
 		}
+		if replica.groupID == metaGroupID {
+			h.updateLatencySlack()
+		}
 		beat := heartbeat{
 			groupID: replica.groupID, leaderID: current.replicaID, term: current.term,
-			round: replica.reads.round.Load(), committed: replica.GetAppliedPosition(), isIdle: isIdle,
+			round: replica.reads.round.Load(), committed: replica.GetAppliedPosition(), isIdle: isIdle, latencySlackTicks: h.latencySlackTicks.Load(),
 		}
 		for _, follower := range current.configuration.peers {
 			beat.followerID = follower.replicaID

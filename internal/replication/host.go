@@ -105,10 +105,12 @@ type Host struct {
 	diskWarnings     rate.Sometimes
 	snapshotWarnings rate.Sometimes
 	latency          latencyTracker
-	isDraining       atomic.Bool
-	reportNeeded     chan struct{}
-	snapshotLimiter  *rate.Limiter
-	inbox            inbox
+	// latencySlackTicks extends the timeouts of meta's group. It is 0 in a store.
+	latencySlackTicks atomic.Int64
+	isDraining        atomic.Bool
+	reportNeeded      chan struct{}
+	snapshotLimiter   *rate.Limiter
+	inbox             inbox
 
 	loop
 }

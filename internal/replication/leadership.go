@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,8 @@ type leadership struct {
 	cancel         context.CancelFunc
 	// isEstablished is set once an entry of term is applied.
 	isEstablished bool
+	// Before tenureEndTime, the leader does not resign for its latency.
+	tenureEndTime time.Time
 	// proposalCount counts the proposals of this tick, and isBusy describes those of the last.
 	proposalCount int
 	isBusy        bool
@@ -48,7 +51,7 @@ func (m *member) newLeadership() *leadership {
 	_, lastIndex := m.log.GetLast()
 	l := &leadership{
 		term: m.term, inheritedIndex: lastIndex, caughtUpIndex: lastIndex, nextCaughtUpIndex: lastIndex,
-		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{},
+		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{}, tenureEndTime: time.Now().Add(m.getMinTenure()),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.host.ctx)
 	for _, follower := range m.configuration.peers {
@@ -112,9 +115,7 @@ func (m *member) handleLeaderTick() {
 		m.resign(m.canServe)
 	}
 	m.resignIfDiskIsSlow()
-	m.resign(func(follower *peer) bool {
-		return m.hasMoreSpace(follower) || m.host.latency.isMuchFaster(follower.node.ID) && m.canLeadWell(follower)
-	})
+	m.resign(func(follower *peer) bool { return m.hasMoreSpace(follower) || m.isFasterSuccessor(follower) })
 	m.transferToPreferredLeader()
 }
 

@@ -37,7 +37,7 @@ func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 	}
 	isPresent := map[uint32]bool{m.host.self.ID: true}
 	for _, other := range m.configuration.peers {
-		if m.host.tick.Load()-other.contactTick.Load() < absenceTicks {
+		if m.host.tick.Load()-other.contactTick.Load() < absenceTicks+m.host.latencySlackTicks.Load() {
 			isPresent[other.node.ID] = true
 		}
 	}

@@ -94,6 +94,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	}
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
+		r.host.latencySlackTicks.Store(beat.latencySlackTicks)
 		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load()
 		beat.diskLevel, beat.headroomBytes = r.host.getDiskLevel(), r.host.headroomBytes.Load()
 		beat.memoryPercent = r.host.getOwnMemoryPercent()

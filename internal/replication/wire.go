@@ -83,7 +83,8 @@ type heartbeat struct {
 	// committed is a committed position, or zero.
 	committed Position
 	// isIdle announces that the next heartbeat comes after idleIntervalTicks.
-	isIdle bool
+	isIdle            bool
+	latencySlackTicks int64
 	// The remaining fields are set by the follower, in the acknowledgment.
 	hasSlowDisk   bool
 	diskLevel     diskLevel
@@ -93,7 +94,7 @@ type heartbeat struct {
 
 func (b heartbeat) appendTo(buffer []byte) []byte {
 	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index,
-		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk), uint64(b.diskLevel), b.headroomBytes, uint64(b.memoryPercent))
+		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk), uint64(b.diskLevel), b.headroomBytes, uint64(b.memoryPercent), uint64(b.latencySlackTicks))
 }
 
 func readHeartbeat(reader *varint.Reader) heartbeat {
@@ -101,6 +102,6 @@ func readHeartbeat(reader *varint.Reader) heartbeat {
 		groupID: reader.ReadUint32(), leaderID: reader.ReadUint64(), followerID: reader.ReadUint64(), term: reader.ReadUint64(),
 		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()},
 		isIdle: reader.ReadUint64() != 0, hasSlowDisk: reader.ReadUint64() != 0, diskLevel: reader.ReadUint32(),
-		headroomBytes: reader.ReadUint64(), memoryPercent: reader.ReadUint32(),
+		headroomBytes: reader.ReadUint64(), memoryPercent: reader.ReadUint32(), latencySlackTicks: int64(reader.ReadUint32()),
 	}
 }

@@ -106,7 +106,7 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	if reply.Term > t.get().term {
 		t.replace(address, reply.Term)
 	}
-	if reply.Term == 0 && reply.LeaderAddress != "" {
+	if reply.Term == 0 && reply.LeaderAddress != "" && !reply.IsLeaderSlow {
 		t.node.SuggestRelay(reply.LeaderAddress, address)
 	}
 	// The configured list may be partial, or may predate the replacement of a member.

@@ -29,8 +29,8 @@ const (
 	gatewayIDCounter = "meta/gateway_id"
 	// sequenceBits is the number of low bits of a transaction ID; the gateway ID is above them.
 	sequenceBits = 40
-	// groupPollInterval paces OpenMirror while the cluster has no group.
-	groupPollInterval = 50 * time.Millisecond
+	// These intervals pace OpenMirror while the cluster has no group.
+	minGroupPollInterval, maxGroupPollInterval = 50 * time.Millisecond, time.Second
 	// unpinTimeout bounds the last call of a closing mirror.
 	unpinTimeout = 500 * time.Millisecond
 )
@@ -58,7 +58,7 @@ func (c *Client) OpenMirror(ctx context.Context, observer Observer) (*Mirror, er
 		return nil, fmt.Errorf("gateway ID %d does not fit in a transaction ID", gatewayID)
 	}
 	follower := feed.NewFollower(observer)
-	for attempt := 0; ; attempt++ {
+	for attempt, start := 0, time.Now(); ; attempt++ {
 		if err := c.UpdateFollower(ctx, follower); err != nil {
 			return nil, err
 		}
@@ -68,7 +68,7 @@ func (c *Client) OpenMirror(ctx context.Context, observer Observer) (*Mirror, er
 		if attempt%100 == 20 {
 			slog.Info("waiting for meta's --initial-stores to register", "store_count", len(follower.GetView().Topology.ListStores()))
 		}
-		time.Sleep(groupPollInterval)
+		time.Sleep(min(max(time.Since(start)/20, minGroupPollInterval), maxGroupPollInterval))
 	}
 	c.node.SetClusterID(transport.ClusterID(follower.GetClusterID()))
 

@@ -996,6 +996,8 @@ type LeaderReply struct {
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// leader_address is the member's belief, or empty.
 	LeaderAddress string `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	// is_leader_slow reports that the leader has answered this member late too, so a relay would only add to its load.
+	IsLeaderSlow  bool `protobuf:"varint,3,opt,name=is_leader_slow,json=isLeaderSlow,proto3" json:"is_leader_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1044,13 @@ func (x *LeaderReply) GetLeaderAddress() string {
 		return x.LeaderAddress
 	}
 	return ""
+}
+
+func (x *LeaderReply) GetIsLeaderSlow() bool {
+	if x != nil {
+		return x.IsLeaderSlow
+	}
+	return false
 }
 
 // MovesReply lists the unfinished moves.
@@ -1690,10 +1699,11 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\rTopologyReply\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x120\n" +
 	"\brequired\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\brequired\x12)\n" +
-	"\x06stores\x18\x03 \x03(\v2\x11.ordex.meta.StoreR\x06stores\"H\n" +
+	"\x06stores\x18\x03 \x03(\v2\x11.ordex.meta.StoreR\x06stores\"n\n" +
 	"\vLeaderReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
-	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"'\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12$\n" +
+	"\x0eis_leader_slow\x18\x03 \x01(\bR\fisLeaderSlow\"'\n" +
 	"\n" +
 	"MovesReply\x12\x19\n" +
 	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\xa6\x05\n" +
