@@ -45,6 +45,7 @@ type branch struct {
 	meter     keyMeter
 	rows      rowBuffer
 	heldBytes int
+	forecast
 }
 
 // competition is what the input rows of one plan.Alternatives learn for the later ones of the same execution.
@@ -68,10 +69,9 @@ type alternativesExpansion struct {
 	demand   demand
 	inputRow heldRow
 	branches []branch
-	// firstIndex is that of the branch with the head start.
-	firstIndex int
-	// sliceKeyCount is what a leading branch has been granted, beyond the head start.
-	sliceKeyCount, headStartKeyCount int
+	// leader is the branch with the least predicted cost.
+	leader            *branch
+	headStartKeyCount int
 	// winner is nil until it is known. Its held rows are emitted first, and emittedCount counts them.
 	winner       *branch
 	emittedCount int
@@ -83,7 +83,6 @@ func (a *alternativesExpansion) open(output demand) {
 
 func (a *alternativesExpansion) start() error {
 	a.inputRow.save(a.query.row)
-	a.sliceKeyCount = 0
 	a.winner, a.emittedCount = nil, 0
 	step := a.stage.step.(*plan.Alternatives)
 	if step.Condition != nil {
@@ -96,7 +95,7 @@ func (a *alternativesExpansion) start() error {
 			a.branches[i].state = branchDeferred
 		}
 	}
-	headStart := headStartKeyCount
+	headStart := max(headStartKeyCount-2*minSliceKeyCount*max(competitorCount-2, 0), headStartKeyCount/2)
 	if a.query.isConcurrent {
 		headStart = concurrentHeadStartKeyCount
 	}
@@ -104,8 +103,8 @@ func (a *alternativesExpansion) start() error {
 		headStart = min(headStart, maxRows)
 	}
 	a.headStartKeyCount = headStart
-	a.firstIndex = a.lastWinnerIndex
-	a.startBranch(a.firstIndex, max(headStart, 2*a.meanKeyCount))
+	a.leader = &a.branches[a.lastWinnerIndex]
+	a.startBranch(a.lastWinnerIndex, max(headStart, 2*a.meanKeyCount))
 	return nil
 }
 
@@ -201,10 +200,7 @@ func (a *alternativesExpansion) runRound(isRequired bool) (bool, error) {
 		}
 	}
 	q.awaitedPage = awaitedPage
-	if areAllExhausted {
-		a.grantKeys()
-	}
-	return areAllExhausted, nil
+	return areAllExhausted && a.grantKeys(), nil
 }
 
 // pullBranch holds the rows that b can produce without waiting, and reports whether it has won.

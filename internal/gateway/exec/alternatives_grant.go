@@ -1,127 +1,163 @@
 package exec
 
 import (
+	"cmp"
+	"math"
 	"slices"
-
-	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
+
+// No order of turns among many plans stays within a small factor of the best unless it knows how far each has to go.
+// So each branch derives two costs from its progress: a prediction, and a minimum that it cannot go below. The branch
+// with the least prediction leads, but never gets more than maxLeadFactor times the minimum of another. The others
+// advance only as far as that requires.
 
 const (
-	// minSliceKeyCount is the least number of keys by which the limit of a leading branch grows.
-	minSliceKeyCount = 48
-	// scanDelayDivisor gives the share of a table's size that the other branches examine before its scan starts.
-	scanDelayDivisor = 8
-	// Of many running branches, leaderCount get a whole slice, and all others together one more.
-	leaderCount = 2
-	// sliceDivisor gives the size of such a slice, as a share of all earlier ones. Until a branch finds a row,
-	// each gets a whole slice, of a smaller size.
-	sliceDivisor, equalSliceDivisor = 4, 12
+	// minSliceKeyCount is the least number of keys by which a limit grows.
+	minSliceKeyCount = 32
+	// firstSlicesKeyCount is divided between the branches that start after the head start.
+	firstSlicesKeyCount = 192
+
+	maxLeadFactor = 2.8
+	// The branches that hold the leader back advance far enough for its next limit to be limitGrowth times as high.
+	limitGrowth = 1.6
+	// maxLeaderGrowth bounds the factor by which the leader advances before it predicts its cost again, and
+	// predictionMargin that by which it exceeds its prediction.
+	maxLeaderGrowth, predictionMargin = 4, 1.25
+	// Every branch gets one key for maxShare keys of the leader, in case the keys of its span are too uneven for its minimum.
+	maxShare = 16
+
+	// Beyond its first fullCostKeyCount keys, a sequential scan pays one unit of cost for scannedKeysPerCost keys.
+	fullCostKeyCount, scannedKeysPerCost = 32 << 10, 8
 )
 
-// grantKeys starts the waiting branches and raises the limits. The growth is chosen so that the losers
-// together examine about three times the keys of the winner at most, if that was among the leaders.
-func (a *alternativesExpansion) grantKeys() {
+// forecast decides the next limit of a running branch. Its figures are costs.
+type forecast struct {
+	spent, minimum float64
+	// predicted is the cost of the branch's result, and total that of its whole input. Both may be infinite.
+	predicted, total float64
+	// leadFactor is maxLeadFactor, or more if too many branches would hold the leader back.
+	leadFactor  float64
+	isStreaming bool
+}
+
+func (m *keyMeter) convertToCost(keyCount float64) float64 {
+	if m.isSequential() && keyCount > fullCostKeyCount {
+		return fullCostKeyCount + (keyCount-fullCostKeyCount)/scannedKeysPerCost
+	}
+	return keyCount
+}
+
+func (m *keyMeter) convertToKeyCount(cost float64) int {
+	if m.isSequential() && cost > fullCostKeyCount {
+		return int(fullCostKeyCount + (cost-fullCostKeyCount)*scannedKeysPerCost)
+	}
+	return int(cost)
+}
+
+// updateForecast reports false if the forecast of b waits for a probe.
+func (a *alternativesExpansion) updateForecast(b *branch) bool {
+	p := progress{fraction: 1, passedRowCount: int64(b.rows.rowCount), neededRowCount: int64(a.demand.groupRows)}
+	b.pipeline.addProgress(&p)
+	spent := float64(max(b.meter.keyCount, minAllowance))
+	taskKeyCount := max(spent-p.keyCount-float64(b.meter.sharedKeyCount), 0)
+	total := max(p.totalKeyCount+float64(b.meter.sharedKeyCount)+(taskKeyCount+p.unfinishedTaskCount)/cmp.Or(p.taskFraction, 1), spent)
+	// The unread part of the driver's span may have no match.
+	minimum := max(p.driverKeyCount+(total-p.driverKeyCount)*cmp.Or(p.driverFraction, 1), spent)
+	if p.isUnknown {
+		total, minimum = math.Inf(1), spent
+	}
+	predicted, isStreaming := total, !p.isBlocking && p.neededRowCount > 0
+	if isStreaming {
+		minimum = spent
+		predicted = min(total, spent*float64(p.neededRowCount)/float64(p.passedRowCount))
+	}
+	m := &b.meter
+	b.forecast = forecast{
+		spent: m.convertToCost(spent), minimum: m.convertToCost(minimum), predicted: m.convertToCost(predicted), total: m.convertToCost(total),
+		leadFactor: maxLeadFactor, isStreaming: isStreaming,
+	}
+	return !p.isPending
+}
+
+// grantKeys starts the waiting branches, or raises the limits. It reports false if it has to wait for a probe.
+func (a *alternativesExpansion) grantKeys() bool {
+	var running []*branch
+	isReady := true
 	for i := range a.branches {
-		scannedCount := a.stage.step.(*plan.Alternatives).ScannedKeyCounts[i]
-		if a.branches[i].state == branchWaiting && a.sliceKeyCount >= scannedCount/scanDelayDivisor {
-			a.startBranch(i, 2*a.sliceKeyCount)
+		if b := &a.branches[i]; b.state == branchRunning {
+			running = append(running, b)
+			isReady = a.updateForecast(b) && isReady
 		}
 	}
-	if runningCount := a.countBranches(branchRunning); runningCount > leaderCount {
-		a.grantKeysByMatchRate(runningCount)
-	} else {
-		a.grantKeysToPair()
+	if waitingCount := a.countBranches(branchWaiting); waitingCount > 0 {
+		a.startWaitingBranches(max(min(firstSlicesKeyCount, a.headStartKeyCount/2)/waitingCount, minSliceKeyCount))
+		return true
+	}
+	if isReady {
+		a.raiseLimits(running)
+	}
+	return isReady
+}
+
+func (a *alternativesExpansion) startWaitingBranches(limitKeyCount int) {
+	for i := range a.branches {
+		if a.branches[i].state == branchWaiting {
+			a.startBranch(i, limitKeyCount)
+		}
+		a.branches[i].meter.isContested = true
 	}
 }
 
-func (a *alternativesExpansion) grantKeysToPair() {
-	divisor := 1
-	scan := a.findOnlyScan()
-	if scan != nil {
-		divisor = 2
-	}
-	grantedCount := max(max(a.sliceKeyCount, a.headStartKeyCount/2)/divisor, minSliceKeyCount)
-	if a.sliceKeyCount == 0 {
-		// The head start counts as the first slice of its branch.
-		a.branches[a.firstIndex].meter.limitKeyCount -= grantedCount
-	}
-	if scan != nil {
-		scan.meter.limitKeyCount += grantedCount
-	}
-	a.sliceKeyCount += grantedCount
-	for i := range a.branches {
-		a.branches[i].meter.limitKeyCount += grantedCount
-	}
-}
-
-// findOnlyScan returns the one of two running branches that reads sequentially, if the other does not. Its
-// keys are cheap, so it gets twice as many.
-func (a *alternativesExpansion) findOnlyScan() (scan *branch) {
-	if a.countBranches(branchRunning) != 2 || a.sliceKeyCount == 0 {
-		return nil
-	}
-	for i := range a.branches {
-		if b := &a.branches[i]; b.state == branchRunning && b.meter.isSequential() {
-			if scan != nil {
-				return nil
-			}
-			scan = b
+// raiseLeadFactors spares the branches that are unlikely to win, if there are too many for all to keep up. Streaming
+// branches pass through the same order, so the one with the smallest input is the first to reach the rows of the page.
+func raiseLeadFactors(running []*branch, leader *branch) {
+	leastTotal := math.Inf(1)
+	for _, b := range running {
+		if b.isStreaming {
+			leastTotal = min(leastTotal, b.total)
 		}
 	}
-	return scan
-}
-
-// grantKeysByMatchRate favors the branches that find the most rows per key. Those that sort must all find the
-// same rows, and so must those that stream, so each kind has a leader.
-func (a *alternativesExpansion) grantKeysByMatchRate(runningCount int) {
-	steps := a.stage.step.(*plan.Alternatives).Branches
-	first := a.findFastestBranch(func(int) bool { return true })
-	second := a.findFastestBranch(func(i int) bool { return hasBlockingSort(steps[i]) != hasBlockingSort(steps[first]) })
-	if second < 0 {
-		second = a.findFastestBranch(func(i int) bool { return i != first })
-	}
-	divisor := sliceDivisor
-	hasMatch := slices.ContainsFunc(a.branches, func(b branch) bool { return b.state == branchRunning && b.countMatches() > 0 })
-	if !hasMatch && runningCount > leaderCount+1 {
-		divisor = equalSliceDivisor
-	}
-	grantedCount := max(a.sliceKeyCount/divisor, a.headStartKeyCount/(3*(runningCount-1)), minSliceKeyCount)
-	isFirstSlice := a.sliceKeyCount == 0
-	a.sliceKeyCount += grantedCount
-	for i := range a.branches {
-		b, isLeader := &a.branches[i], i == first || i == second
-		switch keepsHeadStart := isLeader && b.countMatches() > 0 && !isFirstSlice; {
-		case i == a.firstIndex && b.meter.limitKeyCount > a.sliceKeyCount && !keepsHeadStart:
-			// It waits for the others to catch up.
-		case isLeader || isFirstSlice || !hasMatch:
-			b.meter.limitKeyCount += grantedCount
+	maxRatio := max(float64(len(running))/2-0.5, 1)
+	for _, b := range running {
+		switch {
+		case math.IsInf(b.total, 1):
+		case b.isStreaming:
+			b.leadFactor *= min(b.total/leastTotal, 2*maxRatio-1)
 		default:
-			b.meter.limitKeyCount += grantedCount / (runningCount - leaderCount)
+			b.leadFactor *= maxRatio
 		}
 	}
 }
 
-// findFastestBranch returns the index of the eligible running branch with the highest match rate, or -1.
-func (a *alternativesExpansion) findFastestBranch(isEligible func(index int) bool) int {
-	fastest := -1
-	for i := range a.branches {
-		if b := &a.branches[i]; b.state == branchRunning && isEligible(i) && (fastest < 0 || b.getMatchRate() > a.branches[fastest].getMatchRate()) {
-			fastest = i
-		}
-	}
-	return fastest
-}
-
-func (b *branch) countMatches() int { return max(b.rows.rowCount, b.meter.sortedRowCount) }
-
-// getMatchRate counts one more row than b has found, so that branches without any lead in turn.
-func (b *branch) getMatchRate() float64 {
-	return float64(b.countMatches()+1) / float64(b.meter.keyCount+minSliceKeyCount)
-}
-
-func hasBlockingSort(steps []plan.Step) bool {
-	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		sort, isSort := step.(*plan.Sort)
-		return isSort && sort.PresortedCount == 0
+func (a *alternativesExpansion) raiseLimits(running []*branch) {
+	a.leader = slices.MinFunc(running, func(left, right *branch) int {
+		return cmp.Or(cmp.Compare(left.predicted, right.predicted), cmp.Compare(left.spent, right.spent))
 	})
+	raiseLeadFactors(running, a.leader)
+	finalCost := predictionMargin * a.leader.predicted
+	leaderCost := min(finalCost, maxLeaderGrowth*a.leader.spent)
+	for _, b := range running {
+		if b != a.leader {
+			leaderCost = min(leaderCost, b.leadFactor*b.minimum)
+		}
+	}
+	nextLeaderCost := min(limitGrowth*max(leaderCost, a.leader.spent), finalCost)
+	isHeldBack := false
+	for _, b := range running {
+		switch cost := min(nextLeaderCost/b.leadFactor, maxLeaderGrowth*b.spent); {
+		case b == a.leader:
+		case cost > b.minimum:
+			b.raiseLimit(cost)
+			isHeldBack = true
+		case leaderCost/maxShare > b.spent+minSliceKeyCount:
+			b.raiseLimit(leaderCost / maxShare)
+		}
+	}
+	if leaderCost > a.leader.spent || !isHeldBack {
+		a.leader.raiseLimit(leaderCost)
+	}
+}
+
+func (b *branch) raiseLimit(cost float64) {
+	b.meter.limitKeyCount = max(b.meter.convertToKeyCount(cost), b.meter.keyCount+minSliceKeyCount)
 }

@@ -57,12 +57,15 @@ type concurrentExpand struct {
 	headIndex int
 	// rowTaskCount is the number of tasks that are not group ends.
 	rowTaskCount int
+	// takenRowCount counts those of all sets so far.
+	takenRowCount int
 	// taskLimit bounds the next set of tasks, and runLimit those from the head on that may run.
 	taskLimit, runLimit int
 }
 
 func (c *concurrentExpand) open(demand demand) {
 	c.demand = demand
+	c.takenRowCount = 0
 	c.taskLimit, c.runLimit = maxTaskCount, maxTaskCount
 	if demand.isLazy() {
 		c.taskLimit = min((c.depth+1)*demand.totalRows, maxTaskCount)
@@ -146,6 +149,7 @@ func (c *concurrentExpand) hasCapacityForTask() bool {
 func (c *concurrentExpand) appendTask(e event) error {
 	if e == eventRow {
 		c.rowTaskCount++
+		c.takenRowCount++
 	} else {
 		c.clearGroupSlots(c.query.row, e)
 	}

@@ -21,7 +21,7 @@ const (
 	// maxStridePageCount is the last reply of a span that is kept short for that.
 	maxStridePageCount = 3
 	// The bounds of the keys of a part whose reply is small. Between them it has an eighth of those read so far.
-	minPartKeyCount, maxPartKeyCount = 12 << 10, 128 << 10
+	minPartKeyCount, maxPartKeyCount = 6 << 10, 128 << 10
 	// maxSpreadStoreCount is the size of a cluster up to which one zone has too few stores for the parts of a span.
 	maxSpreadStoreCount = 3 * maxParallelPartCount
 )
@@ -34,8 +34,11 @@ func isSparseSpan(span *position) bool { return span.pageCount >= 2 && span.need
 func (l *lookup) recordStride(head *position) {
 	l.stride = keyStride{}
 	// A part that was a little too long is not divided again.
-	if head.backlog != nil || !head.hasMore || len(head.page.positions) > 1 || head.pageCount == 0 || l.sizer.isLazy || l.sizer.isConcurrent ||
-		l.sizer.firstRowLimit > 0 || l.query.meter.getAllowance(false) < maxParallelPartCount*minPartKeyCount/4 {
+	if head.backlog != nil || !head.hasMore || len(head.page.positions) > 1 || head.isStridePart && head.pageCount == 0 {
+		return
+	}
+	if l.sizer.isLazy || l.sizer.isConcurrent || l.sizer.firstRowLimit > 0 || l.sizer.keyCount < strideKeyCount/2 ||
+		l.query.meter.getAllowance(false) < maxParallelPartCount*minPartKeyCount/2 {
 		return
 	}
 	if keyCount := head.page.batch.Stats().KeysRead; keyCount >= minStrideKeyCount {
@@ -82,7 +85,7 @@ func (l *lookup) divideHead(head *position) (bool, error) {
 
 func (l *lookup) divideByStride(head *position, stride keyStride, maxPartCount int) (bool, error) {
 	maxBytes := l.getMaxPartBytes()
-	partKeyCount := min(max(l.examinedKeyCount/8, minPartKeyCount), maxPartKeyCount, maxBytes*3/4*stride.keyCount/max(stride.replyBytes, 1))
+	partKeyCount := min(max(l.examinedKeyCount/6, minPartKeyCount), maxPartKeyCount, maxBytes*3/4*stride.keyCount/max(stride.replyBytes, 1))
 	if partKeyCount < minStrideKeyCount/4 {
 		return false, nil
 	}

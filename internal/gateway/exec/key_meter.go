@@ -16,12 +16,14 @@ type keyMeter struct {
 	keyCount, limitKeyCount int
 	// reservedKeyCount is the part of keyCount that spans in flight may turn out not to need.
 	reservedKeyCount int
+	// sharedKeyCount is the part of keyCount that built tables, which all input rows use.
+	sharedKeyCount int
 	// seekCount is the number of points and spans that have been read.
 	seekCount int
-	// sortedRowCount is the number of rows that have entered a sort which waits for its whole input.
-	sortedRowCount int
 	// isExhausted reports that the meter has refused a required request.
 	isExhausted bool
+	// isContested reports that other branches have started.
+	isContested bool
 }
 
 // getAllowance returns the keys that a request may examine, or 0. Read-ahead gets half of what remains,
@@ -33,7 +35,7 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 		if !isRequired {
 			remainingCount = remainingCount/2 - minAllowance
 		} else if remainingCount < minSliceKeyCount {
-			remainingCount = min(remainingCount+m.reservedKeyCount, max(minSliceKeyCount, m.limitKeyCount/32))
+			remainingCount = min(remainingCount+m.reservedKeyCount*2/3, max(minSliceKeyCount, m.limitKeyCount/32))
 		}
 		if remainingCount < minAllowance || !isRequired && remainingCount < min(minSliceKeyCount, m.limitKeyCount/8) {
 			remainingCount = 0
@@ -53,3 +55,17 @@ func (m *keyMeter) charge(keyCount, reservedKeyCount int) {
 
 // isSequential reports whether the keys come from long spans, in which each costs a tenth of a point.
 func (m *keyMeter) isSequential() bool { return m.keyCount > 32*m.seekCount && m.seekCount > 0 }
+
+func (m *keyMeter) getKeyCount() int {
+	if m == nil {
+		return 0
+	}
+	return m.keyCount
+}
+
+// markShared counts the keys that were charged since keyCount was initialCount as shared.
+func (m *keyMeter) markShared(initialCount int) {
+	for addedCount := m.getKeyCount() - initialCount; m != nil; m = m.parent {
+		m.sharedKeyCount += addedCount
+	}
+}

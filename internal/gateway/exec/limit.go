@@ -22,6 +22,8 @@ type limit struct {
 	rowsToSkip       int64
 	rowsToEmit       int64
 	needsInputToSkip bool
+	// neededRowCount is the initial sum of rowsToSkip and rowsToEmit, or at least math.MaxInt32.
+	neededRowCount int64
 }
 
 func (l *limit) open(demand demand) {
@@ -63,6 +65,7 @@ func (l *limit) evaluateBounds() (err error) {
 		return err
 	}
 	l.rowsToEmit, err = l.evaluateBound(l.step.Count, math.MaxInt64, "LIMIT", pgerrcode.InvalidRowCountInLimitClause)
+	l.neededRowCount = min(l.rowsToSkip, math.MaxInt32) + min(l.rowsToEmit, math.MaxInt32)
 	return err
 }
 

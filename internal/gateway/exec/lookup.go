@@ -22,6 +22,9 @@ type lookup struct {
 	scratch        []byte
 	// stride is that of the head's last reply, if the head can be divided by it.
 	stride keyStride
+	// extent is that of the last long span of a competing plan, or nil.
+	extent          *spanExtent
+	emittedRowCount int
 	// prefetchTargets is emptied by the first rows of an execution, and refilled from allPrefetchTargets.
 	prefetchTargets, allPrefetchTargets []*lookup
 	prefetched                          prefetchedReads
@@ -65,6 +68,7 @@ func (l *lookup) next(isRequired bool) (event, error) {
 		}
 	}
 	row := l.query.row
+	l.emittedRowCount++
 	l.window.chunks[0].rows.restoreRow(l.cursorRowIndex, row)
 	if partial := l.step.Partial; partial != nil {
 		row[partial.Slot] = l.cursor.takePartial()
@@ -105,6 +109,9 @@ func (l *lookup) finishHead(head *position) {
 
 // takeHeadReply moves the oldest reply of the head into the cursor.
 func (l *lookup) takeHeadReply(head *position) error {
+	if l.query.meter != nil && head.end != nil && (head.hasMore || head.backlog != nil) && !l.sizer.isConcurrent {
+		l.recordLongSpan(head)
+	}
 	l.recordStride(head)
 	mayReadAhead := head.hasMore && head.backlog == nil && l.stride.keyCount == 0 && l.sizer.mayReadAhead(head)
 	l.cursorRowIndex = int(head.rowIndex)
@@ -285,6 +292,10 @@ func (l *lookup) discardReadAhead() {
 func (l *lookup) close() {
 	l.dropPrefetchedReads()
 	l.cursor.close(l.fetcher)
+	if l.extent != nil {
+		l.releaseProbes()
+	}
+	l.extent, l.emittedRowCount = nil, 0
 	roundTrip, maxRetainedCount := l.query.longestWait, maxRetainedElements
 	if l.sizer.isConcurrent {
 		roundTrip, maxRetainedCount = sharedRoundTripTime, maxRetainedTaskPositions

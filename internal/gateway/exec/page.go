@@ -225,10 +225,7 @@ func (f *fetcher) freePage(p *page) {
 		// A span without entries costs a seek, like an absent point.
 		stats.KeysRead = max(stats.KeysRead, b.itemCount-stats.CacheHits)
 	}
-	f.query.keyCount += stats.KeysRead
-	if f.profile != nil {
-		f.profile.addBatch(stats)
-	}
+	f.recordBatch(stats)
 	b.Release()
 	b.readBatch = nil
 	f.account.release(b.reservedBytes)
@@ -236,10 +233,17 @@ func (f *fetcher) freePage(p *page) {
 	f.freeBatches.put(b)
 }
 
+func (f *fetcher) recordBatch(stats kv.Stats) {
+	f.query.keyCount += stats.KeysRead
+	if f.profile != nil {
+		f.profile.addBatch(stats)
+	}
+}
+
 // findEqualPoint returns an earlier position of p with the point of that at index, or -1. It may miss one.
 func (f *fetcher) findEqualPoint(p *page, index int) int {
 	// The entries of an index refer to different rows.
-	if len(p.positions) < minSharingPositions || f.step.MustExist {
+	if len(p.positions) < minSharingPositions && (p.meter == nil || p.sizer.keyCount == 0) || f.step.MustExist {
 		return -1
 	}
 	if f.lastPositions == nil {

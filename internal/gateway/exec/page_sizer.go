@@ -147,14 +147,7 @@ func (s *pageSizer) getContinuationLimit() int {
 
 // isBelowDemand reports whether the replies of a ready span have fewer rows than it is expected to give.
 func (s *pageSizer) isBelowDemand(span *position) bool {
-	if s.firstRowLimit == 0 {
-		return true
-	}
-	entryCount := countEntries(span.data)
-	for reply := span.backlog; reply != nil; reply = reply.next {
-		entryCount += countEntries(reply.data)
-	}
-	return entryCount < s.firstRowLimit
+	return s.firstRowLimit == 0 || span.countHeldEntries() < s.firstRowLimit
 }
 
 // mayReadAhead reports whether the next page of a ready span should start before its reply is consumed.

@@ -45,6 +45,7 @@ func (q *Query) drainShared(p *pipeline, isRequired bool, addRow func() error) (
 	}
 	defer func(wasConcurrent bool) { q.isConcurrent = wasConcurrent }(q.isConcurrent)
 	q.isConcurrent = false
+	defer q.meter.markShared(q.meter.getKeyCount())
 	if !p.isOpen {
 		p.open(demand{})
 	}

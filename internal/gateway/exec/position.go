@@ -81,6 +81,22 @@ func (p *position) needsOwnPage() bool {
 	return p.pageCount > 0 || p.isStridePart || p.stallCount == maxStallCount
 }
 
+func (p *position) hasUnreadKeys() bool {
+	return p.state <= positionRequested || p.state == positionReady && p.hasMore
+}
+
+// countHeldEntries returns the entries of the replies that nothing has taken yet.
+func (p *position) countHeldEntries() int {
+	if p.end == nil && p.state == positionReady {
+		return 1
+	}
+	entryCount := countEntries(p.data)
+	for reply := p.backlog; reply != nil; reply = reply.next {
+		entryCount += countEntries(reply.data)
+	}
+	return entryCount
+}
+
 // getResumeBound returns the bound of span that moves as the span is read.
 func (f *fetcher) getResumeBound(span *position) *[]byte {
 	if f.step.Reverse {

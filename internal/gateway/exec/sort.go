@@ -59,9 +59,6 @@ func (s *sorter) open(output demand) demand {
 }
 
 func (s *sorter) add() error {
-	if meter := s.query.meter; meter != nil && !s.isPresorted {
-		meter.sortedRowCount++
-	}
 	if s.isTruncated && s.compareWithRow(s.rows.getRow(s.rowLimit-1)) >= 0 {
 		return nil
 	}

@@ -24,13 +24,13 @@ const strideCarryBytes = 2
 
 // measureStride returns the stride of a reply that moved a bound from one key to another.
 func measureStride(from, to []byte, keyCount, replyBytes int) keyStride {
-	// Numbers of different widths have different tags. The resume key of a reverse scan has one more byte.
-	if max(len(from)-len(to), len(to)-len(from)) > 1 || encoding.GetPrefixLength(from) != encoding.GetPrefixLength(to) {
-		return keyStride{keyCount: keyCount}
-	}
 	offset := 0
 	for offset < min(len(from), len(to)) && from[offset] == to[offset] {
 		offset++
+	}
+	// Numbers of different widths have different tags.
+	if offset == min(len(from), len(to)) || encoding.GetPrefixLength(from) != encoding.GetPrefixLength(to) {
+		return keyStride{keyCount: keyCount}
 	}
 	offset = max(offset-strideCarryBytes, 0)
 	first, second := readKeyNumber(from, offset), readKeyNumber(to, offset)

@@ -39,6 +39,8 @@ type window struct {
 	chunks     []*chunk
 	freeChunks freeList[chunk]
 	packer     chunkPacker
+	// positionCount counts the points and spans of all input rows so far.
+	positionCount int
 }
 
 func (w *window) getPositionsFromHead() []position {
@@ -59,6 +61,7 @@ func (w *window) appendEvent(c *chunk, e event) error {
 		if err := w.appendPositions(c, rowIndex); err != nil || len(c.positions) == positionCount {
 			return err
 		}
+		w.positionCount += len(c.positions) - positionCount
 	} else {
 		w.clearGroupSlots(row, e)
 		c.positions = append(c.positions, position{state: positionGroupEnd, groupEnd: e, rowIndex: rowIndex})
@@ -163,6 +166,7 @@ func (w *window) close(maxRetainedCount int) {
 	w.skipToGroupEnd(-1)
 	w.account.release(w.packer.unpackingBytes)
 	w.packer = chunkPacker{}
+	w.positionCount = 0
 	// A page query needs one chunk, and a second for its prefetched positions.
 	w.freeChunks.truncate(2)
 	for _, c := range w.freeChunks {

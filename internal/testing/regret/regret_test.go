@@ -38,6 +38,7 @@ import (
 var (
 	seedFlag       = flag.Uint64("seed", 1, "seed of the first query")
 	queryCountFlag = flag.Uint64("queries", 150, "number of queries")
+	seedListFlag   = flag.String("seeds", "", "seeds of further queries, separated by spaces")
 )
 
 const (
@@ -229,12 +230,25 @@ func TestPagesReadFewKeysWhateverTheStatistics(t *testing.T) {
 	for _, seed := range regressionSeeds {
 		f.checkQuery(seed)
 	}
-	keyCount, changeCount := 0, 0
-	for seed := *seedFlag; seed < *seedFlag+*queryCountFlag; seed++ {
+	keyCount, changeCount, roundTripCount := 0, 0, 0
+	for _, seed := range listSeeds(t) {
 		summary := f.checkQuery(seed)
 		keyCount += summary.KeyCount
+		roundTripCount += summary.RoundTripCount
 		changeCount += min(summary.PlanChangeCount, 1)
 	}
-	t.Logf("%d queries read %d keys; %d changed their plan", *queryCountFlag, keyCount, changeCount)
+	t.Logf("%d queries read %d keys in %d round trips; %d changed their plan", len(listSeeds(t)), keyCount, roundTripCount, changeCount)
 	require.GreaterOrEqual(t, changeCount, int(*queryCountFlag/50), "too few estimates were wrong")
+}
+
+func listSeeds(t *testing.T) (seeds []uint64) {
+	for offset := range *queryCountFlag {
+		seeds = append(seeds, *seedFlag+offset)
+	}
+	for field := range strings.FieldsSeq(*seedListFlag) {
+		seed, err := strconv.ParseUint(field, 10, 64)
+		require.NoError(t, err)
+		seeds = append(seeds, seed)
+	}
+	return seeds
 }

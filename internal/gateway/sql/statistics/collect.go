@@ -20,6 +20,9 @@ import (
 const (
 	// maxScannedRowCount is the number of rows after which no further range is read.
 	maxScannedRowCount = 1_000_000
+	// A few ranges differ too much in size to stand for each other, so up to maxWholeRangeCount ranges with
+	// maxWholeRowCount rows are all read.
+	maxWholeRangeCount, maxWholeRowCount = 32, 8_000_000
 	// maxDescribedColumnCount is the number of leading columns that get common values and a histogram
 	// without being in a key. It bounds the size of a table's descriptor.
 	maxDescribedColumnCount = 48
@@ -48,7 +51,7 @@ func Collect(ctx context.Context, client *kv.Client, pool *exec.MemoryPool, read
 			return nil, err
 		}
 		readRangeCount++
-		if rows.estimateScannedCount() >= maxScannedRowCount {
+		if scannedCount := rows.estimateScannedCount(); scannedCount >= maxWholeRowCount || scannedCount >= maxScannedRowCount && rangeCount > maxWholeRangeCount {
 			break
 		}
 	}

@@ -51,16 +51,6 @@ func (p *queryPlan) findFullScan() (largest *logical.Table) {
 	return largest
 }
 
-// findBlockingScan returns the table that the plan reads whole before its first row, or nil.
-func (p *queryPlan) findBlockingScan() *logical.Table {
-	sort := p.findSort()
-	isBlocking := sort != nil && sort.PresortedCount == 0
-	if driver := p.joins.driver; isBlocking && driver != nil && driver.path != nil && driver.isFullScan {
-		return driver.path.table
-	}
-	return nil
-}
-
 // hasChoice reports whether matches holds for one of the joins of the plan.
 func (p *queryPlan) hasChoice(matches func(*joinChoice) bool) bool {
 	for state := p.joins; state.choice != nil; state = state.previous {
@@ -234,11 +224,8 @@ func (p *pipeline) emitAlternatives(best *queryPlan) {
 	p.addFilter(slices.DeleteFunc(best.graph.listInitialConditions(), func(condition expr.Expr) bool {
 		return !expr.HasColumn(condition) || logical.GetInputSlots(condition).Intersects(written)
 	}))
-	step := &plan.Alternatives{ScannedKeyCounts: map[int]int{}}
-	for index, competitor := range append([]*queryPlan{best}, best.alternatives...) {
-		if table := competitor.findBlockingScan(); table != nil && isKnownLarge(table) {
-			step.ScannedKeyCounts[index] = int(estimateRowCount(table))
-		}
+	step := &plan.Alternatives{}
+	for _, competitor := range append([]*queryPlan{best}, best.alternatives...) {
 		branch := p.newBranch(best)
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())
