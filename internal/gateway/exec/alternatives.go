@@ -15,7 +15,7 @@ import (
 
 const (
 	// headStartKeyCount is how many keys the preferred branch examines before the others start. It covers an
-	// ordinary page. Concurrent input rows get less, since each would waste it.
+	// ordinary page. Concurrent input rows get less, since each would waste it. So does a part of a plan that was not preferred.
 	headStartKeyCount, concurrentHeadStartKeyCount = 768, 96
 )
 
@@ -96,7 +96,7 @@ func (a *alternativesExpansion) start() error {
 		}
 	}
 	headStart := max(headStartKeyCount-2*minSliceKeyCount*max(competitorCount-2, 0), headStartKeyCount/2)
-	if a.query.isConcurrent {
+	if meter := a.query.meter; a.query.isConcurrent || meter != nil && meter.isContested {
 		headStart = concurrentHeadStartKeyCount
 	}
 	if maxRows := a.query.options.MaxBatchRows; maxRows > 0 {

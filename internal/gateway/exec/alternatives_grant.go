@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
 // No order of turns among many plans stays within a small factor of the best unless it knows how far each has to go.
 // So each branch derives two costs from its progress: a prediction, and a minimum that it cannot go below. The branch
-// with the least prediction leads, but never gets more than maxLeadFactor times the minimum of another. The others
+// with the least predicted remainder leads, but never gets more than maxLeadFactor times the minimum of another. The others
 // advance only as far as that requires.
 
 const (
@@ -17,7 +19,12 @@ const (
 	// firstSlicesKeyCount is divided between the branches that start after the head start.
 	firstSlicesKeyCount = 192
 
+	// A scan of a large table starts after the leader has read 1/scanDelayDivisor of its size, or maxScanDelayKeyCount keys.
+	scanDelayDivisor, maxScanDelayKeyCount = 8, 4096
+
 	maxLeadFactor = 2.8
+	// maxFollowerShare bounds the cost of all branches that keep up with the leader, relative to its own.
+	maxFollowerShare = 1.2
 	// The branches that hold the leader back advance far enough for its next limit to be limitGrowth times as high.
 	limitGrowth = 1.6
 	// maxLeaderGrowth bounds the factor by which the leader advances before it predicts its cost again, and
@@ -89,8 +96,7 @@ func (a *alternativesExpansion) grantKeys() bool {
 			isReady = a.updateForecast(b) && isReady
 		}
 	}
-	if waitingCount := a.countBranches(branchWaiting); waitingCount > 0 {
-		a.startWaitingBranches(max(min(firstSlicesKeyCount, a.headStartKeyCount/2)/waitingCount, minSliceKeyCount))
+	if a.startWaitingBranches(len(running) > 0) {
 		return true
 	}
 	if isReady {
@@ -99,13 +105,18 @@ func (a *alternativesExpansion) grantKeys() bool {
 	return isReady
 }
 
-func (a *alternativesExpansion) startWaitingBranches(limitKeyCount int) {
+// startWaitingBranches reports whether it started any.
+func (a *alternativesExpansion) startWaitingBranches(mayDelayScans bool) (hasStarted bool) {
+	limitKeyCount := max(min(firstSlicesKeyCount, a.headStartKeyCount/2)/max(a.countBranches(branchWaiting), 1), minSliceKeyCount)
 	for i := range a.branches {
-		if a.branches[i].state == branchWaiting {
+		delay := min(a.stage.step.(*plan.Alternatives).ScannedKeyCounts[i]/scanDelayDivisor, maxScanDelayKeyCount)
+		if a.branches[i].state == branchWaiting && (!mayDelayScans || a.leader.meter.keyCount >= delay) {
 			a.startBranch(i, limitKeyCount)
+			hasStarted = true
 		}
 		a.branches[i].meter.isContested = true
 	}
+	return hasStarted
 }
 
 // raiseLeadFactors spares the branches that are unlikely to win, if there are too many for all to keep up. Streaming
@@ -118,6 +129,7 @@ func raiseLeadFactors(running []*branch, leader *branch) {
 		}
 	}
 	maxRatio := max(float64(len(running))/2-0.5, 1)
+	followerShare := 0.0
 	for _, b := range running {
 		switch {
 		case math.IsInf(b.total, 1):
@@ -126,12 +138,18 @@ func raiseLeadFactors(running []*branch, leader *branch) {
 		default:
 			b.leadFactor *= maxRatio
 		}
+		if b != leader && b.leadFactor*b.minimum < predictionMargin*leader.predicted {
+			followerShare += 1 / b.leadFactor
+		}
+	}
+	for _, b := range running {
+		b.leadFactor *= max(followerShare/maxFollowerShare, 1)
 	}
 }
 
 func (a *alternativesExpansion) raiseLimits(running []*branch) {
 	a.leader = slices.MinFunc(running, func(left, right *branch) int {
-		return cmp.Or(cmp.Compare(left.predicted, right.predicted), cmp.Compare(left.spent, right.spent))
+		return cmp.Or(cmp.Compare(left.predicted-left.spent, right.predicted-right.spent), cmp.Compare(left.spent, right.spent))
 	})
 	raiseLeadFactors(running, a.leader)
 	finalCost := predictionMargin * a.leader.predicted
@@ -144,10 +162,10 @@ func (a *alternativesExpansion) raiseLimits(running []*branch) {
 	nextLeaderCost := min(limitGrowth*max(leaderCost, a.leader.spent), finalCost)
 	isHeldBack := false
 	for _, b := range running {
-		switch cost := min(nextLeaderCost/b.leadFactor, maxLeaderGrowth*b.spent); {
+		switch cost := nextLeaderCost / b.leadFactor; {
 		case b == a.leader:
 		case cost > b.minimum:
-			b.raiseLimit(cost)
+			b.raiseLimit(min(cost, maxLeaderGrowth*b.spent))
 			isHeldBack = true
 		case leaderCost/maxShare > b.spent+minSliceKeyCount:
 			b.raiseLimit(leaderCost / maxShare)

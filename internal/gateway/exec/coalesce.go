@@ -74,9 +74,12 @@ func (f *fetcher) tryCoalesce(p *page, sizer *pageSizer) bool {
 		return false
 	}
 	maxWidth := maxKeysPerPosition * len(p.positions)
-	if (sizer.isLazy || p.meter != nil) && f.examinedKeyCount < maxLazyKeyCount {
-		// The keys between the positions would count against the plan.
-		maxWidth = len(p.positions) - p.spanCount
+	if f.examinedKeyCount < bulkThresholdKeyCount {
+		// A short query should not read many keys that it does not need (I25).
+		if p.spanCount > 0 && sizer.firstRowLimit > 0 && sizer.firstRowLimit < maxEntriesPerKey {
+			return false
+		}
+		maxWidth = len(p.positions) + len(p.positions)/4
 	}
 	least, greatest := findAdjacentBounds(p.positions, maxWidth)
 	if least == nil {

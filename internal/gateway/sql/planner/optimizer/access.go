@@ -44,6 +44,8 @@ type tableFacts struct {
 	fixed       logical.SlotSet
 	isSingleRow bool
 	rowCount    float64
+	// singleRowNodes may come before the table, and give one row each.
+	singleRowNodes relationSet
 }
 
 // listAccessChoices returns the ways to read a table.
@@ -75,7 +77,8 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 	// A needless scan costs the size of the table, so a condition that an index serves is only given up
 	// for an order, or if it gives none and is known to keep much of a large table.
 	hasUsefulOrder := func(choice *joinChoice) bool {
-		return g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful()
+		return g.scoreOrdering(singleRow.extend(choice.ordering, node.bit)).isUseful() ||
+			g.isPage() && g.scoreOrdering(ordering{isUnique: true, constant: facts.singleRowNodes}.extend(choice.ordering, node.bit)).isUseful()
 	}
 	isUnselective := isKnownLarge(node.Table) && !slices.ContainsFunc(constrained, func(choice *joinChoice) bool {
 		return choice.path.entryCount < minScannedFraction*estimateRowCount(node.Table) || hasUsefulOrder(choice) && !choice.path.mayFetchMuch() && !g.query.IsGrouped

@@ -51,6 +51,16 @@ func (p *queryPlan) findFullScan() (largest *logical.Table) {
 	return largest
 }
 
+// findBlockingScan returns the table that the plan reads whole before its first row, or nil.
+func (p *queryPlan) findBlockingScan() *logical.Table {
+	sort := p.findSort()
+	isBlocking := sort != nil && sort.PresortedCount == 0
+	if driver := p.joins.driver; isBlocking && driver != nil && driver.path != nil && driver.isFullScan {
+		return driver.path.table
+	}
+	return nil
+}
+
 // hasChoice reports whether matches holds for one of the joins of the plan.
 func (p *queryPlan) hasChoice(matches func(*joinChoice) bool) bool {
 	for state := p.joins; state.choice != nil; state = state.previous {
@@ -129,6 +139,16 @@ func (c *joinChoice) isCorrelatedRead() bool {
 	return c.path != nil && len(c.path.spans.GetInputSlots()) > 0
 }
 
+// keepTermDrivers drops the candidates for one term of an OR whose drivers do not depend on the term, unless none does.
+// Those compete in the enclosing query.
+func keepTermDrivers(candidates []*queryPlan, termSlots logical.SlotSet) []*queryPlan {
+	usesTerm := func(p *queryPlan) bool { return p.describeDriver().keySlots.Intersects(termSlots) }
+	if termSlots.IsEmpty() || !slices.ContainsFunc(candidates, usesTerm) {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(p *queryPlan) bool { return !usesTerm(p) })
+}
+
 // chooseAlternatives returns the plans among candidates that compete with best.
 func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives []*queryPlan) {
 	g := best.graph
@@ -142,13 +162,6 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 	// A ranking of groups is a report: every plan reads all matches, so a competitor would double its cost.
 	if g.query.IsGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().isOrdered() }) {
 		return nil
-	}
-	// The drivers that do not depend on the term compete in the enclosing query.
-	ignoresTerm := func(p *queryPlan) bool { return !p.describeDriver().keySlots.Intersects(g.query.TermSlots) }
-	if !g.query.TermSlots.IsEmpty() {
-		if own := slices.DeleteFunc(slices.Clone(candidates), ignoresTerm); len(own) > 0 {
-			candidates = own
-		}
 	}
 	maxRowCount := 0.0
 	for _, candidate := range candidates {
@@ -169,11 +182,15 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		}
 		chosen = slices.Concat(chosen[:1], slices.DeleteFunc(chosen[1:], facts.dominates), []driverFacts{facts})
 	}
-	if index := slices.IndexFunc(candidates, best.isScanOfDriver); len(chosen) == 1 && index >= 0 {
-		return candidates[index : index+1]
-	}
-	for _, facts := range limitCompetitors(chosen)[1:] {
+	chosen = limitCompetitors(chosen)
+	for _, facts := range chosen[1:] {
 		alternatives = append(alternatives, facts.plan)
+	}
+	for _, facts := range chosen {
+		index := slices.IndexFunc(candidates, facts.plan.isScanOfDriver)
+		if index > 0 && !slices.ContainsFunc(alternatives, facts.plan.isScanOfDriver) {
+			return append(alternatives, candidates[index])
+		}
 	}
 	return alternatives
 }
@@ -224,8 +241,11 @@ func (p *pipeline) emitAlternatives(best *queryPlan) {
 	p.addFilter(slices.DeleteFunc(best.graph.listInitialConditions(), func(condition expr.Expr) bool {
 		return !expr.HasColumn(condition) || logical.GetInputSlots(condition).Intersects(written)
 	}))
-	step := &plan.Alternatives{}
-	for _, competitor := range append([]*queryPlan{best}, best.alternatives...) {
+	step := &plan.Alternatives{ScannedKeyCounts: map[int]int{}}
+	for index, competitor := range append([]*queryPlan{best}, best.alternatives...) {
+		if table := competitor.findBlockingScan(); table != nil && isKnownLarge(table) {
+			step.ScannedKeyCounts[index] = int(estimateRowCount(table))
+		}
 		branch := p.newBranch(best)
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())

@@ -59,7 +59,11 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	var choices []*joinChoice
 	switch {
 	case node.Table != nil:
-		choices = g.listAccessChoices(g.collectTableFacts(node, conditions, g.listImpliedConditions(node, joined)))
+		facts := g.collectTableFacts(node, conditions, g.listImpliedConditions(node, joined))
+		if !key.isFirst {
+			facts.singleRowNodes = g.findSingleRowNodes()
+		}
+		choices = g.listAccessChoices(facts)
 	case node.Query != nil:
 		drivesPage := key.isFirst && g.isPage() && node.Join == plan.Inner
 		nodeUsage := usage{executionCount: inputCount, isRepeated: isRepeated, drivesPage: drivesPage, isInPage: g.isInPage()}

@@ -102,10 +102,12 @@ func (f driverFacts) getNarrowingSlots() logical.SlotSet {
 // may have a match, so the join itself is a filter.
 func (g *joinGraph) isChildTable(node *joinNode) bool {
 	return slices.ContainsFunc(g.nodes, func(parent *joinNode) bool {
-		return parent != node && parent.Table != nil && !slices.ContainsFunc(parent.Table.ListPrimaryKey(), func(key *expr.Column) bool {
-			return g.findEquivalent(key.Slot, node) == nil
-		})
+		return parent != node && parent.Table != nil && g.referencesTable(node, parent.Table)
 	})
+}
+
+func (g *joinGraph) referencesTable(node *joinNode, parent *logical.Table) bool {
+	return !slices.ContainsFunc(parent.ListPrimaryKey(), func(key *expr.Column) bool { return g.findEquivalent(key.Slot, node) == nil })
 }
 
 // dominates reports whether f reads about as few rows as other, or fewer, whatever the tables hold.
@@ -122,11 +124,16 @@ func (f driverFacts) dominates(other driverFacts) bool {
 		slots = other.keySlots
 	}
 	for slot := range slots.All() {
-		if !f.keySlots.Has(slot) && (f.table == nil || other.table == nil || !f.hasEquivalentKey(slot)) {
+		if !f.keySlots.Has(slot) && (f.table == nil || other.table == nil || !f.hasEquivalentKey(slot) || f.isChildOf(other)) {
 			return false
 		}
 	}
 	return f.orderLevel >= other.orderLevel && f.innerSlots.ContainsAll(other.innerSlots)
+}
+
+// isChildOf reports whether the table of f may have many rows for each row of the table of other.
+func (f driverFacts) isChildOf(other driverFacts) bool {
+	return f.plan.graph.referencesTable(f.plan.joins.driver.node, other.table)
 }
 
 func (f driverFacts) hasEquivalentKey(slot int) bool {

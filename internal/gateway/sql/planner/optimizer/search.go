@@ -105,6 +105,7 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 	if err != nil {
 		return nil, err
 	}
+	candidates = keepTermDrivers(candidates, query.TermSlots)
 	best := candidates[0].withAlternatives(chooseAlternatives(candidates[0], candidates))
 	best.addKeyRangeScan()
 	best.original = query

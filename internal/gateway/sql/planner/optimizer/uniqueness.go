@@ -81,3 +81,17 @@ func listEqualityPairs(condition expr.Expr) [][2]expr.Expr {
 	}
 	return [][2]expr.Expr{{comparison.Left, comparison.Right}, {comparison.Right, comparison.Left}}
 }
+
+// findSingleRowNodes returns the tables of which the conditions select at most one row, whatever the other relations have.
+func (g *joinGraph) findSingleRowNodes() (nodes relationSet) {
+	var unknown logical.SlotSet
+	for _, node := range g.nodes {
+		unknown.AddAll(node.outputs)
+	}
+	for _, node := range g.nodes {
+		if node.Table != nil && isDetermined(node.Relation, g.listConditions(node, 0), unknown) {
+			nodes |= node.bit
+		}
+	}
+	return nodes
+}
