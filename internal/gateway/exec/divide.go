@@ -85,9 +85,13 @@ func (l *lookup) divideHead(head *position) (bool, error) {
 
 func (l *lookup) divideByStride(head *position, stride keyStride, maxPartCount int) (bool, error) {
 	maxBytes := l.getMaxPartBytes()
-	partKeyCount := min(max(l.examinedKeyCount/6, minPartKeyCount), maxPartKeyCount, maxBytes*3/4*stride.keyCount/max(stride.replyBytes, 1))
-	if partKeyCount < minStrideKeyCount/4 {
-		return false, nil
+	partKeyCount := min(max(l.examinedKeyCount/6, minPartKeyCount), maxPartKeyCount)
+	if fittingCount := maxBytes * 3 / 4 * stride.keyCount / max(stride.replyBytes, 1); fittingCount < partKeyCount {
+		// With little memory, all parts together would hold no more than one page of the whole span.
+		if fittingCount < minStrideKeyCount/4 || maxParallelPartCount*maxBytes < 4*maxSpanPageBytes {
+			return false, nil
+		}
+		partKeyCount = fittingCount
 	}
 	l.partKeyCount = partKeyCount
 	l.partReplyBytes = min(2*stride.replyBytes*partKeyCount/stride.keyCount+minSpanPageBytes, maxBytes)
