@@ -4,12 +4,17 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	archive "ordex.invalid/ordex.git/internal/api/backup"
@@ -35,6 +40,7 @@ type Result struct {
 	// ByteCount is the size of the files that were written, without replicas.
 	TableCount, ByteCount uint64
 	Warnings              []string
+	omittedKeys           []archive.ForeignKey
 }
 
 // Write backs up all tables at one snapshot. It writes only the files that the location lacks.
@@ -52,7 +58,43 @@ type Selection struct {
 
 // Restore creates the tables of a backup.
 func Restore(ctx context.Context, options Options, selection Selection) (Result, error) {
-	return runJob(ctx, options, "restore", selection.BackupName, selection.TableName, selection.NewTableName)
+	result, err := runJob(ctx, options, "restore", selection.BackupName, selection.TableName, selection.NewTableName)
+	for _, key := range result.omittedKeys {
+		// With the key, a copy would block or follow the deletions of its parent.
+		reason := "the table has a new name"
+		if selection.NewTableName == "" {
+			keyErr := addForeignKey(ctx, options.DSN, key)
+			if code := sqlclient.GetSQLState(keyErr); code != pgerrcode.UndefinedTable && code != pgerrcode.InvalidSchemaName {
+				err = errors.Join(err, keyErr)
+				continue
+			}
+			reason = "the table that it refers to does not exist"
+		}
+		result.Warnings = append(result.Warnings, fmt.Sprintf("foreign key %q was not restored, because %s: %s", key.Name, reason, key.Definition))
+	}
+	return result, err
+}
+
+// addForeignKey uses two transactions, so that neither table's writers wait for the validation.
+func addForeignKey(ctx context.Context, dsn string, key archive.ForeignKey) error {
+	prefix, name := "ALTER TABLE "+pgx.Identifier(key.TableName).Sanitize(), pgx.Identifier{key.Name}.Sanitize()
+	statements := []string{prefix + " ADD CONSTRAINT " + name + " " + key.Definition}
+	if !key.IsNotValid {
+		statements = []string{statements[0] + " NOT VALID", prefix + " VALIDATE CONSTRAINT " + name}
+	}
+	connection, err := pgconn.Connect(ctx, dsn)
+	if err == nil {
+		defer connection.Close(ctx)
+	}
+	for _, statement := range statements {
+		if err == nil {
+			err = connection.Exec(ctx, statement).Close()
+		}
+		if err != nil {
+			return fmt.Errorf("the rows are restored, but %s failed: %w", statement, sqlclient.ExplainError(err))
+		}
+	}
+	return nil
 }
 
 func runJob(ctx context.Context, options Options, kind string, arguments ...string) (result Result, err error) {
@@ -100,7 +142,11 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 		options.OnProgress(stepCount, stepCount)
 	}
 	row := results[0].Rows[0]
-	return Result{string(row[0]), parseCount(row[1]), parseCount(row[2]), warnings}, nil
+	result = Result{Name: string(row[0]), TableCount: parseCount(row[1]), ByteCount: parseCount(row[2]), Warnings: warnings}
+	if kind == "restore" {
+		err = json.Unmarshal(row[3], &result.omittedKeys)
+	}
+	return result, err
 }
 
 // reportProgress reports all but the last step, and returns the step count if it has seen it.

@@ -74,6 +74,22 @@ func TestBackupAndRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, alone.Warnings, 1)
 	require.Contains(t, alone.Warnings[0], `foreign key "unused_id_fkey" was not restored`)
+
+	source.MustRun("DROP TABLE unused")
+	alone, err = Restore(t.Context(), sourceOptions, Selection{TableName: "unused"})
+	require.NoError(t, err)
+	require.Empty(t, alone.Warnings)
+	source.Expect("SELECT convalidated FROM pg_constraint WHERE conname = 'unused_id_fkey'", "t")
+	source.MustRun("INSERT INTO unused VALUES (1)")
+	_, err = Write(t.Context(), sourceOptions)
+	require.NoError(t, err)
+	source.MustRun("DROP TABLE unused; DELETE FROM debits WHERE id = 1")
+	_, err = Restore(t.Context(), sourceOptions, Selection{TableName: "unused"})
+	require.ErrorContains(t, err, "Key (id)=(1) is not present")
+	source.MustRun("DROP TABLE unused, debits")
+	alone, err = Restore(t.Context(), sourceOptions, Selection{TableName: "unused"})
+	require.NoError(t, err)
+	require.Len(t, alone.Warnings, 1)
 }
 
 func TestOnlyFullRestoreAppliesDatabaseSettings(t *testing.T) {

@@ -22,7 +22,7 @@ type BackupSummary struct {
 	// ByteCount is the size of the files that were written.
 	ByteCount uint64
 	// OmittedForeignKeys are the keys to other tables of a table that was restored alone.
-	OmittedForeignKeys []catalog.ForeignKey
+	OmittedForeignKeys []backup.ForeignKey
 }
 
 // BackUp writes all tables to an initialized location, at one snapshot.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -25,7 +26,7 @@ type restoredCatalog struct {
 	objects []objectChange
 	// isPartial reports that objects has only what one table needs.
 	isPartial   bool
-	omittedKeys []catalog.ForeignKey
+	omittedKeys []backup.ForeignKey
 	settings    map[string]string
 }
 
@@ -44,7 +45,14 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 		if !isFound {
 			return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
 		}
-		restored = &restoredCatalog{tables: []*catalog.Table{table}, isPartial: true, omittedKeys: keepOwnForeignKeys(table, cmp.Or(newTableName, table.Name))}
+		restored = &restoredCatalog{tables: []*catalog.Table{table}, isPartial: true}
+		for _, key := range keepOwnForeignKeys(table, cmp.Or(newTableName, table.Name)) {
+			reference := &catalog.Reference{ForeignKey: &key, Child: table}
+			reference.Parent, _ = saved.GetTable(key.ParentName)
+			restored.omittedKeys = append(restored.omittedKeys, backup.ForeignKey{
+				TableName: []string{table.GetSchemaName(), table.Name}, Name: key.Name, Definition: reference.FormatConstraint(saved), IsNotValid: key.IsNotValid,
+			})
+		}
 		requiredIDs = listRequiredIDs(saved, table)
 		if newTableName != "" {
 			renameRestoredTable(table, newTableName)

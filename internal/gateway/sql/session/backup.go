@@ -1,16 +1,17 @@
 package session
 
 import (
-	"fmt"
+	"encoding/json"
 	"maps"
 	"slices"
-
-	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-var backupColumnNames = []string{"backup_name", "table_count", "byte_count"}
+var (
+	backupColumnNames  = []string{"backup_name", "table_count", "byte_count"}
+	restoreColumnNames = slices.Concat(backupColumnNames, []string{"omitted_foreign_keys"})
+)
 
 // backUp takes a location.
 func (p *portal) backUp(arguments []types.Datum) ([][]string, error) {
@@ -25,10 +26,8 @@ func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range summary.OmittedForeignKeys {
-		p.sendWarning(pgerrcode.Warning, fmt.Sprintf(`foreign key "%s" was not restored, because its table was restored without "%s"; add it with ALTER TABLE`, key.Name, key.ParentName))
-	}
-	return formatRow(summary.Name, summary.TableCount, summary.ByteCount), err
+	omittedKeys, err := json.Marshal(summary.OmittedForeignKeys)
+	return formatRow(summary.Name, summary.TableCount, summary.ByteCount, string(omittedKeys)), err
 }
 
 func (p *portal) listJobs([]types.Datum) (rows [][]string, err error) {

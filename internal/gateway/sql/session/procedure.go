@@ -39,7 +39,7 @@ var procedures = map[string]procedure{
 	"ordex_claim_import_part": {parameterTypes: []types.Type{types.Int8}, columnNames: []string{"claim_number"}, run: (*portal).claimImportPart},
 	"ordex_advance_import":    {parameterTypes: []types.Type{types.Int8}, columnNames: []string{"job_id"}, run: (*portal).advanceImport},
 	"ordex_backup":            {parameterTypes: []types.Type{types.Text}, columnNames: backupColumnNames, run: (*portal).backUp},
-	"ordex_restore":           {parameterTypes: slices.Repeat([]types.Type{types.Text}, 4), columnNames: backupColumnNames, run: (*portal).restore},
+	"ordex_restore":           {parameterTypes: slices.Repeat([]types.Type{types.Text}, 4), columnNames: restoreColumnNames, run: (*portal).restore},
 	"ordex_list_database_settings": {
 		columnNames: []string{"name", "value"}, isReadOnly: true, isPublic: true,
 		run: (*portal).listDatabaseSettings,
