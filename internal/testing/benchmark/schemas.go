@@ -42,7 +42,7 @@ func (s *Suite) measureSchemasFromDisk(ctx context.Context) error {
 }
 
 func (s *Suite) compareSchemas(ctx context.Context, filter *regexp.Regexp, servers serverPair) error {
-	for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk", "documents"} {
+	for _, name := range []string{"tracker", "telemetry", "listings", "messaging", "helpdesk", "documents", "frameworks"} {
 		if err := s.measureSchema(ctx, name, filter, servers); err != nil {
 			return fmt.Errorf("schema %s: %w", name, err)
 		}

@@ -41,6 +41,7 @@ func checkOperatorClass(qualifiedName []*pg.Node, columnType types.Type) error {
 		return nil
 	}
 	switch name := listNames(qualifiedName)[len(qualifiedName)-1]; {
+	case name == catalog.GetOperatorClassName(columnType):
 	case name != "text_pattern_ops" && name != "varchar_pattern_ops":
 		return sqlerror.NewUnsupported("the operator class " + name)
 	case !columnType.IsText():

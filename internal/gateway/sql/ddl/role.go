@@ -93,7 +93,8 @@ func applyRoleOptions(role *catalog.Role, options []*pg.Node) (err error) {
 		case "inherit":
 			isSupported = isSet
 		case "createdb", "createrole", "isreplication", "bypassrls":
-			isSupported = !isSet
+			// They add nothing to a superuser, for which pg_dumpall sets them.
+			isSupported = !isSet || role.IsSuperuser
 		case "connectionlimit":
 			isSupported = option.Arg.GetInteger().GetIval() == -1
 		default:

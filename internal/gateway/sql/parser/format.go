@@ -16,17 +16,25 @@ import (
 // nested operation is wrapped in a call, whose random function name is then removed from the text.
 func FormatExpression(node *pg.Node) (string, error) {
 	root := proto.CloneOf(node)
+	wrapperName := "_" + strings.ToLower(rand.Text())
 	var operations []*pg.Node
+	var replacements []string
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
 		if node != root && isOperation(node) {
 			operations = append(operations, node)
+		}
+		// The deparser writes CURRENT_TIMESTAMP and its like in lower case, but clients compare defaults with PostgreSQL's text.
+		if function := node.GetSqlvalueFunction(); function != nil && function.Typmod < 0 {
+			keyword := strings.TrimPrefix(function.Op.String(), "SVFOP_")
+			placeholder := wrapperName + strings.ToLower(keyword) + "_"
+			node.Node = pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(placeholder)}, 0).Node
+			replacements = append(replacements, placeholder, keyword)
 		}
 		if array := node.GetAIndirection().GetArg(); array != nil && array.GetColumnRef() == nil {
 			operations = append(operations, array)
 		}
 		return true
 	})
-	wrapperName := "_" + strings.ToLower(rand.Text())
 	for _, operation := range operations {
 		operation.Node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(wrapperName)}, []*pg.Node{{Node: operation.Node}}, 0).Node
 	}
@@ -36,7 +44,7 @@ func FormatExpression(node *pg.Node) (string, error) {
 	}
 	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = root
 	text, err := pg.Deparse(tree)
-	return strings.ReplaceAll(strings.TrimPrefix(text, "SELECT "), wrapperName, ""), err
+	return strings.NewReplacer(append(replacements, wrapperName, "")...).Replace(strings.TrimPrefix(text, "SELECT ")), err
 }
 
 // isOperation reports whether the text of node has an operator outside any parentheses.

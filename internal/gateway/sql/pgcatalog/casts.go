@@ -147,19 +147,41 @@ func (o *Objects) NewOIDCast(typeName string, operand expr.Expr) (expr.Expr, err
 	return ConvertToOID(value), nil
 }
 
-func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
-	kind := identifierTypes[typeName]
-	call, err := expr.NewStableCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(values []types.Datum) (types.Datum, error) {
-		if oid, err := strconv.ParseUint(values[0].Text(), 10, 32); err == nil {
-			return newInt(uint32(oid)), nil
-		}
-		if oid := kind.findOID(o, values[0].Text()); oid != 0 {
-			return newInt(oid), nil
-		}
-		if isOptional || values[0].IsNull() {
+// NewArrayCast casts an array of names to one of an identifier type, which evaluates to the OIDs.
+func (o *Objects) NewArrayCast(typeName string, operand expr.Expr) (expr.Expr, error) {
+	return expr.NewStableCall(typeName, types.OID.Array(), []types.Type{types.Text.Array()}, []expr.Expr{operand}, func(values []types.Datum) (types.Datum, error) {
+		if values[0].IsNull() {
 			return types.Null, nil
 		}
-		return types.Null, sqlerror.Newf(kind.missingCode, `object "%s" does not exist`, values[0].Text())
+		var oids []types.Datum
+		for name := range values[0].Elements() {
+			oid, err := o.lookUpOID(typeName, name, false)
+			if err != nil {
+				return types.Null, err
+			}
+			oids = append(oids, oid)
+		}
+		return types.NewArray(oids), nil
+	})
+}
+
+func (o *Objects) lookUpOID(typeName string, name types.Datum, isOptional bool) (types.Datum, error) {
+	kind := identifierTypes[typeName]
+	if oid, err := strconv.ParseUint(name.Text(), 10, 32); err == nil {
+		return newInt(uint32(oid)), nil
+	}
+	if oid := kind.findOID(o, name.Text()); oid != 0 {
+		return newInt(oid), nil
+	}
+	if isOptional || name.IsNull() {
+		return types.Null, nil
+	}
+	return types.Null, sqlerror.Newf(kind.missingCode, `object "%s" does not exist`, name.Text())
+}
+
+func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
+	call, err := expr.NewStableCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(values []types.Datum) (types.Datum, error) {
+		return o.lookUpOID(typeName, values[0], isOptional)
 	})
 	if err != nil {
 		return nil, err

@@ -95,7 +95,8 @@ func describeIndex(o object) row {
 		"indexrelid": newInt(o.getOID()), "indrelid": newInt(o.getTableOID()),
 		"indnatts": newInt(len(o.listPositions())), "indnkeyatts": newInt(len(o.index.KeyColumns)),
 		"indisunique": types.NewBool(o.index.Unique), "indisprimary": types.NewBool(o.index == o.table.GetPrimaryIndex()),
-		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())), "indoption": newIntArray(options), "indclass": zeros, "indcollation": zeros,
+		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())), "indoption": newIntArray(options),
+		"indclass": newIntArray(o.listOperatorClassOIDs()), "indcollation": zeros,
 		"indexprs": newOptionalText(strings.Join(expressions, ", ")), "indpred": newOptionalText(o.index.FormatPredicate()),
 	}
 }

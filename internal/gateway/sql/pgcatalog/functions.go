@@ -28,6 +28,7 @@ var functions = map[string]function{
 	"pg_type_is_visible":         {types.Bool, []types.Type{types.OID}, isVisible},
 	"pg_collation_is_visible":    newConstantFunction(types.Bool, types.NewBool(true), types.OID),
 	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
+	"pg_tablespace_location":     newConstantFunction(types.Text, types.NewText(""), types.OID),
 	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
 	"pg_get_userbyid": {types.Text, []types.Type{types.OID}, func(objects *Objects, values []types.Datum) types.Datum {
 		return types.NewText(cmp.Or(getRoleName(objects.catalog, ConvertOIDToID(values[0].Int())), fmt.Sprintf("unknown (OID=%d)", values[0].Int())))

@@ -37,7 +37,8 @@ var standardRelations = map[string]*Relation{
 	"columns": newDependentTableRelation(standardTableColumns+`column_name text, ordinal_position int4, column_default text, is_nullable text, data_type text,
 		character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
 		collation_name text, domain_name text, udt_catalog text ordex, udt_schema text pg_catalog, udt_name text, is_identity text NO,
-		identity_generation text, identity_start text, identity_increment text, is_generated text NEVER, generation_expression text,
+		identity_generation text, identity_start text, identity_increment text, identity_minimum text, identity_maximum text, identity_cycle text NO,
+		is_generated text NEVER, generation_expression text,
 		is_updatable text YES`, listColumns, describeStandardColumn),
 	"table_constraints": newTableRelation(standardConstraintColumns+standardTableColumns+
 		"constraint_type text, is_deferrable text NO, initially_deferred text NO, enforced text YES", listConstraints, describeStandardConstraint),
@@ -70,6 +71,9 @@ func describeStandardColumn(objects *Objects, a attribute) row {
 	}
 	if column.Identity != catalog.IdentityNone && !column.SequenceObject.IsSerial {
 		result["is_identity"], result["identity_generation"] = newYesOrNo(true), types.NewText(column.Identity.String())
+		low, high := column.Sequence.GetBounds()
+		result["identity_minimum"], result["identity_maximum"] = types.NewText(fmt.Sprint(low)), types.NewText(fmt.Sprint(high))
+		result["identity_cycle"] = newYesOrNo(column.Sequence.Cycles)
 		result["identity_start"] = types.NewText(fmt.Sprint(column.Sequence.Start))
 		result["identity_increment"] = types.NewText(fmt.Sprint(column.Sequence.Increment))
 	}

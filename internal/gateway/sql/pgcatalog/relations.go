@@ -19,10 +19,9 @@ var relations = map[string]*Relation{
 	"pg_auth_members": membersRelation,
 	"pg_tablespace":   newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
 	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
-	// Every index column has the default operator class of its type.
-	"pg_opclass": newConstantRelation("oid oid 0, opcmethod oid 403, opcname text default_ops, opcnamespace oid 11, opcdefault bool t", row{}),
-	"pg_type":    typeRelation,
-	"pg_enum":    enumRelation,
+	"pg_opclass":      operatorClassesRelation,
+	"pg_type":         typeRelation,
+	"pg_enum":         enumRelation,
 	"pg_settings": newSessionRelation("name text, setting text",
 		func(ctx *expr.Context) ([][2]string, error) { return ctx.Session.(Source).ListSettings(), nil },
 		func(setting [2]string) row {
@@ -65,6 +64,10 @@ var relations = map[string]*Relation{
 			return row{"definition": formatView(o, []types.Datum{newInt(view.getOID())})}
 		}),
 	"pg_statio_all_tables": newTableRelation("*relid oid $oid, schemaname text $schema, *relname text $name", selectKinds(catalog.KindTable), describeByProperties),
+	"pg_stat_user_indexes": newTableRelation("*relid oid $oid, *indexrelid oid, schemaname text $schema, *relname text $name, *indexrelname text",
+		listIndexes, func(o object) row {
+			return row{"indexrelid": newInt(o.getOID()), "indexrelname": types.NewText(o.getName())}
+		}),
 	"pg_indexes": newTableRelation("schemaname text $schema, *tablename text $name, *indexname text, indexdef text", listIndexes, func(o object) row {
 		return row{"indexname": types.NewText(o.getName()), "indexdef": types.NewText(o.table.FormatIndex(o.index))}
 	}),
@@ -83,6 +86,8 @@ var relations = map[string]*Relation{
 	"pg_inherits":      newConstantRelation("inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
 	"pg_matviews": newConstantRelation(
 		"schemaname text, matviewname text, matviewowner text, tablespace text, hasindexes bool, ispopulated bool, definition text"),
+	"pg_policies": newConstantRelation(
+		"schemaname text, tablename text, policyname text, permissive text, roles text[], cmd text, qual text, with_check text"),
 	"pg_policy": newConstantRelation(
 		"oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text"),
 	"pg_publication": newConstantRelation(

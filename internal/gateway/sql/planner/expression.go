@@ -171,8 +171,11 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func
 }
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
-	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) && len(node.TypeName.ArrayBounds) == 0 {
+	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) {
 		return b.bindSystemCall(s, []*pg.Node{node.Arg}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+			if len(node.TypeName.ArrayBounds) > 0 {
+				return objects.NewArrayCast(name, arguments[0])
+			}
 			return objects.NewCast(name, arguments[0])
 		})
 	}

@@ -64,7 +64,9 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
 		return call, err
 	}
-	if left[0] != nil {
+	if name == "||" {
+		left[0], right[0] = pgcatalog.ConvertToName(left[0]), pgcatalog.ConvertToName(right[0])
+	} else if left[0] != nil {
 		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
 	}
 	return newOperation(name, left, right)
