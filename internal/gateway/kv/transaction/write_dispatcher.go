@@ -14,6 +14,8 @@ const (
 	maxWriteDelay = 10 * time.Millisecond
 	// returnTimeout is how long sessions that have just been answered are expected to send their next write.
 	returnTimeout = 2 * time.Millisecond
+	// fullBatchCount writes are sent at once, so that the gateway and the stores work in parallel.
+	fullBatchCount = 32
 )
 
 // writePhase indexes writeDispatcher.queues.
@@ -104,6 +106,8 @@ func (d *writeDispatcher) getDeadline(now monotonic.Instant) monotonic.Instant {
 func (d *writeDispatcher) getDueTime(phase writePhase, now monotonic.Instant) monotonic.Instant {
 	queue := &d.queues[phase]
 	switch {
+	case d.fixedInterval == 0 && len(queue.sends) >= fullBatchCount:
+		return now
 	case d.fixedInterval != 0 || queue.waitingCount > len(queue.sends) || phase == phaseCommit && d.queues[phasePrepare].waitingCount > 0:
 		return queue.deadline
 	case d.returningCount > 0:
