@@ -29,9 +29,11 @@ type peerHealth struct {
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
 	hasSlowDisk    atomic.Bool
-	diskLevel      atomic.Uint32
-	headroomBytes  atomic.Uint64
-	memoryPercent  atomic.Uint32
+	// hasReportedDisk is false until the first acknowledgment of a period of leadership.
+	hasReportedDisk atomic.Bool
+	diskLevel       atomic.Uint32
+	headroomBytes   atomic.Uint64
+	memoryPercent   atomic.Uint32
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is

@@ -59,6 +59,25 @@ func TestGroupLacksSpaceOnlyWithoutAQuorumOfFreeDisks(t *testing.T) {
 	})
 }
 
+func TestNewLeaderOfFullDisksNeverAssumesSpace(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		stores := c.listStores()
+		c.crash(stores...)
+		for _, store := range stores {
+			store.disk.usedPercent.Store(96)
+		}
+		c.start(stores...)
+		for findLeader(stores, 1) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		leader := getReplica(c.findLeaderMachine(1), 1)
+		assert.True(t, leader.AwaitsDiskReports() || leader.LacksSpace())
+		time.Sleep(time.Second)
+		assert.False(t, leader.AwaitsDiskReports())
+		assert.True(t, leader.LacksSpace())
+	})
+}
+
 func TestExhaustedFollowerGetsEntriesOnlyIfAQuorumNeedsIt(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		followers := c.listFollowers(1)

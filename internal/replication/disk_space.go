@@ -44,6 +44,14 @@ func (h *Host) updateDiskLevel() {
 	}
 }
 
+// AwaitsDiskReports reports whether a new leader, whose own disk is at its reserve, cannot yet answer LacksSpace.
+func (r *Replica) AwaitsDiskReports() bool {
+	current := r.getStatus()
+	return r.host.getDiskLevel() != diskHasSpace && current.isRaftLeader() && slices.ContainsFunc(current.configuration.peers, func(voter *peer) bool {
+		return !voter.isLearner && !voter.hasReportedDisk.Load() && r.host.isResponsive(voter)
+	})
+}
+
 // LacksSpace reports, on a leader, whether every quorum of the group includes a disk at its reserve. Commands
 // that add data must then be refused.
 func (r *Replica) LacksSpace() bool {

@@ -57,6 +57,7 @@ func (m *member) newLeadership() *leadership {
 	for _, follower := range m.configuration.peers {
 		follower.contactTick.Store(m.host.tick.Load())
 		follower.hasLog.Store(false)
+		follower.hasReportedDisk.Store(false)
 	}
 	return l
 }

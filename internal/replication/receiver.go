@@ -119,6 +119,7 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	follower.contactTick.Store(r.host.tick.Load() + ack.getSlackTicks())
 	follower.diskLevel.Store(ack.diskLevel)
 	follower.headroomBytes.Store(ack.headroomBytes)
+	follower.hasReportedDisk.Store(true)
 	follower.memoryPercent.Store(ack.memoryPercent)
 	follower.hasSlowDisk.Store(ack.hasSlowDisk)
 	if follower.isDisconnected.Swap(false) {

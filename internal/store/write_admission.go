@@ -34,7 +34,7 @@ type writeConditions struct {
 	needsInsertCheck          bool
 }
 
-// admitWrite returns the conditions of a request to a leader, or errLacksSpace.
+// admitWrite returns the conditions of a request to a leader, or why it is refused.
 func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	conditions := writeConditions{needsCapacity: len(request) >= bulkWriteBytes || w.kind == mvcc.CommandResolve && w.group.IsResolving()}
 	if w.kind != mvcc.CommandPrepare {
@@ -44,6 +44,9 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	needsSpace := addsData(writes)
 	if needsSpace && w.replica.LacksSpace() {
 		return conditions, errLacksSpace
+	}
+	if needsSpace && w.replica.AwaitsDiskReports() {
+		return conditions, replication.ErrOverloaded
 	}
 	conditions.needsInsertCheck = w.group.NeedsInsertCheck(writes)
 	conditions.yieldsToResolutions = len(request) >= yieldingWriteBytes && w.group.IsResolving()
