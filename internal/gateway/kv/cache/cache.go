@@ -29,6 +29,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 )
 
 const (
@@ -46,10 +48,10 @@ const (
 	positionMask = 1<<positionBits - 1
 	// An entry is its timestamp, its variant, three uint16 lengths, the start key, the end key and the value.
 	entryHeaderBytes = 8 + 8 + 3*2
-	// minEntryBytes is the least space of an entry, which a prefetch may read without knowing its size.
-	minEntryBytes  = 64
-	stripeCount    = 256
-	cacheLineBytes = 64
+	// prefetchedEntryBytes covers a typical entry, whose size a prefetch does not know.
+	prefetchedEntryBytes = 144
+	stripeCount          = 256
+	cacheLineBytes       = 64
 	// Entries are aligned, which frees the low bits of a position.
 	alignmentBits   = 4
 	alignmentMask   = 1<<alignmentBits - 1
@@ -139,28 +141,20 @@ func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash
 // PrefetchCount is the number of lookups that Prefetch overlaps.
 const PrefetchCount = 32
 
-// Prefetch loads the buckets and entries of later Gets into the CPU cache. Each pass has loads that
-// depend on no branch, so their misses overlap. The result keeps the loads from being removed.
-//
-//go:noinline
-func (c *Cache) Prefetch(hashes []Hash) (checksum byte) {
+// Prefetch loads the buckets and entries of later Gets into the CPU cache, so that their misses overlap.
+func (c *Cache) Prefetch(hashes []Hash) {
 	for _, hash := range hashes {
-		c.getBucket(hash.PrefixHash).lastWrite.Load()
+		prefetch.Value(c.getBucket(hash.PrefixHash))
 	}
-	entries := make([]*[minEntryBytes]byte, 0, PrefetchCount)
 	for _, hash := range hashes {
 		b := c.getBucket(hash.PrefixHash)
 		for i := range b.slots {
 			if entry := c.findEntry(b.slots[i].Load(), hash); entry != nil {
-				entries = append(entries, (*[minEntryBytes]byte)(entry))
+				prefetch.Slice(entry[:min(len(entry), prefetchedEntryBytes)])
 				break
 			}
 		}
 	}
-	for _, entry := range entries {
-		checksum += entry[0] + entry[minEntryBytes-1]
-	}
-	return checksum
 }
 
 // findEntry returns the log from the position in slot on, or nil if the slot is of another hash or the entry was evicted.
@@ -242,7 +236,7 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 	if c.Get(key, math.MaxUint64) != nil || !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
 		return
 	}
-	position, entry := c.allocate((max(entryBytes, minEntryBytes) + alignmentMask) &^ alignmentMask)
+	position, entry := c.allocate((entryBytes + alignmentMask) &^ alignmentMask)
 	entry = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entry, timestamp), key.Variant)
 	for _, length := range [...]int{len(key.Start), len(key.End), valueBytes} {
 		entry = binary.LittleEndian.AppendUint16(entry, uint16(length))

@@ -181,7 +181,10 @@ func truncateKey(key []byte) []byte { return key[:min(len(key), storepb.MaxKeyBy
 func (b *Batch) AddPoint(key []byte) {
 	startOffset := int32(len(b.keys))
 	b.keys = append(b.keys, truncateKey(key)...)
-	b.items = append(b.items, item{startOffset: startOffset, endOffset: int32(len(b.keys))})
+	// Filling the new element avoids building and copying a temporary.
+	b.items = append(b.items, item{})
+	added := &b.items[len(b.items)-1]
+	added.startOffset, added.endOffset = startOffset, int32(len(b.keys))
 }
 
 // AddSpan adds a copy of [start, end), which lies within one index. rowLimit 0 means none.

@@ -11,3 +11,5 @@ func (b *Batch) ListAddresses() (addresses []string) {
 func (r *Reader) CountActiveBatches() int { return len(r.activeBatches) }
 
 func (r *Reader) GetCacheMissCount() int { return r.cacheMissCount }
+
+func (r *Reader) IsTentative() bool { return r.isTentative }

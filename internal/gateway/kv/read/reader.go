@@ -44,6 +44,7 @@ type Reader struct {
 	lastPageRound uint64
 	// cacheHitCount and cacheMissCount are published once per query.
 	cacheHitCount, cacheMissCount int
+	cacheScore                    int
 
 	tentativeState
 
@@ -107,11 +108,7 @@ func (r *Reader) ReleaseSnapshot() {
 	r.hasCompletion = false
 	r.isTentative, r.isInvalidated = false, false
 	r.examinedKeyCount, r.hasHitWorkLimit = 0, false
-	if r.cacheHitCount+r.cacheMissCount > 0 {
-		cacheHits.Add(float64(r.cacheHitCount))
-		cacheMisses.Add(float64(r.cacheMissCount))
-		r.cacheHitCount, r.cacheMissCount = 0, 0
-	}
+	r.recordCacheOutcome()
 }
 
 // Snapshot returns the snapshot of the last Begin. The next Begin overwrites it.

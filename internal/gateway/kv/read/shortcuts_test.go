@@ -29,6 +29,7 @@ func TestShortcuts(t *testing.T) {
 	f.client = kvtest.OpenClient(t, f.cluster, nil, kv.Config{})
 	t.Run("CacheFollowsCommits", f.testCacheFollowsCommits)
 	t.Run("TentativeReadsAreChecked", f.testTentativeReadsAreChecked)
+	t.Run("CachedQueriesWaitForTheSnapshotFirst", f.testCachedQueriesWaitForTheSnapshotFirst)
 	t.Run("ReadsSeeAcknowledgedWrites", f.testReadsSeeAcknowledgedWrites)
 }
 
@@ -115,6 +116,23 @@ func (f shortcutFixture) testTentativeReadsAreChecked(t *testing.T) {
 		return err
 	})
 	require.NoError(t, err)
+}
+
+func (f shortcutFixture) testCachedQueriesWaitForTheSnapshotFirst(t *testing.T) {
+	index := kvtest.CreateIndex(t, f.client)
+	reader := kvtest.BeginReader(t, f.client)
+	runQueries := func(getRow func(number int) int) (wasTentative bool) {
+		for number := range 40 {
+			require.NoError(t, reader.BeginTentative(t.Context()))
+			wasTentative = reader.IsTentative()
+			require.NoError(t, reader.Confirm(t.Context()))
+			_, err := kvtest.ReadValues(t.Context(), reader, index.MakeKey(getRow(number)))
+			require.NoError(t, err)
+		}
+		return wasTentative
+	}
+	require.False(t, runQueries(func(int) int { return 0 }))
+	require.True(t, runQueries(func(number int) int { return number % 2 * number }), "half of the queries miss")
 }
 
 func (f shortcutFixture) testReadsSeeAcknowledgedWrites(t *testing.T) {

@@ -11,6 +11,15 @@ import (
 // maxTentativeItemCount bounds the reads that a restart would waste, and the list that records them.
 const maxTentativeItemCount = 512
 
+const (
+	// A query that the cache answered whole adds 1 to its reader's cacheScore, and any other subtracts cacheMissPenalty.
+	cacheMissPenalty = 3
+	maxCacheScore    = 32
+	// From highCacheScore on, there is rarely a round trip to overlap with the snapshot call. A query that waited
+	// for that halfway would lose its state from the CPU's caches (journal/cached-cost.md).
+	highCacheScore = maxCacheScore / 2
+)
+
 // ErrTentativeReadsInvalid means that the catalog or something that was read changed between the
 // tentative timestamp and the snapshot. Confirm returns it, and so may a batch before that.
 var ErrTentativeReadsInvalid = errors.New("a commit overtook the reads at the tentative timestamp")
@@ -39,13 +48,28 @@ type tentativeRead struct {
 func (r *Reader) BeginTentative(ctx context.Context) error {
 	view := r.client.Mirror.GetLatestView()
 	// A session is likely to read what it has just written.
-	if r.client.config.DisableTentativeReads || view.Timestamp < r.lastCommitTimestamp {
+	if r.client.config.DisableTentativeReads || view.Timestamp < r.lastCommitTimestamp || r.cacheScore >= highCacheScore {
 		return r.Begin(ctx)
 	}
 	r.requestSnapshot()
 	r.setSnapshot(view)
 	r.tentativeState = tentativeState{isTentative: true, tentativeReads: r.tentativeReads[:0]}
 	return nil
+}
+
+// recordCacheOutcome ends the cache statistics of a query.
+func (r *Reader) recordCacheOutcome() {
+	switch {
+	case r.cacheMissCount > 0:
+		r.cacheScore = max(r.cacheScore-cacheMissPenalty, 0)
+		cacheMisses.Add(float64(r.cacheMissCount))
+	case r.cacheHitCount > 0:
+		r.cacheScore = min(r.cacheScore+1, maxCacheScore)
+	default:
+		return
+	}
+	cacheHits.Add(float64(r.cacheHitCount))
+	r.cacheHitCount, r.cacheMissCount = 0, 0
 }
 
 // Confirm waits for the snapshot of BeginTentative. After ErrTentativeReadsInvalid the reader has that
