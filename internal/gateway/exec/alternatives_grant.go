@@ -65,7 +65,7 @@ func (m *keyMeter) convertToKeyCount(cost float64) int {
 func (a *alternativesExpansion) updateForecast(b *branch) bool {
 	p := progress{fraction: 1, passedRowCount: int64(b.rows.rowCount), neededRowCount: int64(a.demand.groupRows)}
 	b.pipeline.addProgress(&p)
-	spent := float64(max(b.meter.keyCount, minAllowance))
+	spent := float64(max(b.meter.keyCount-b.meter.reservedKeyCount, minAllowance))
 	taskKeyCount := max(spent-p.keyCount-float64(b.meter.sharedKeyCount), 0)
 	total := max(p.totalKeyCount+float64(b.meter.sharedKeyCount)+(taskKeyCount+p.unfinishedTaskCount)/cmp.Or(p.taskFraction, 1), spent)
 	// The unread part of the driver's span may have no match.
@@ -171,11 +171,15 @@ func (a *alternativesExpansion) raiseLimits(running []*branch) {
 			b.raiseLimit(leaderCost / maxShare)
 		}
 	}
+	if isHeldBack && leaderCost < a.leader.minimum {
+		// It cannot finish within this limit, so it only keeps up.
+		leaderCost /= maxLeadFactor
+	}
 	if leaderCost > a.leader.spent || !isHeldBack {
 		a.leader.raiseLimit(leaderCost)
 	}
 }
 
 func (b *branch) raiseLimit(cost float64) {
-	b.meter.limitKeyCount = max(b.meter.convertToKeyCount(cost), b.meter.keyCount+minSliceKeyCount)
+	b.meter.limitKeyCount = max(b.meter.convertToKeyCount(cost)+b.meter.reservedKeyCount, b.meter.keyCount+minSliceKeyCount)
 }

@@ -211,7 +211,7 @@ func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	p.sizer.keyCount += keyCount
 	if p.meter != nil {
 		p.meter.seekCount += len(p.positions)
-		p.meter.charge(keyCount-p.chargedKeyCount, len(p.positions)-p.chargedKeyCount)
+		p.meter.charge(keyCount-len(p.positions)-p.reservedKeyCount, -p.reservedKeyCount)
 	}
 	// One page may have used the cap of another, so only their sum is known to be unused.
 	b.unusedBytes += p.capBytes - dataBytes

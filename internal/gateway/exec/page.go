@@ -35,9 +35,9 @@ type page struct {
 	isCoalesced    bool
 	keyLength      int
 	firstKeyNumber uint64
-	// meter, unless it is nil, is charged with chargedKeyCount keys until the reply tells the real number.
-	meter           *keyMeter
-	chargedKeyCount int
+	// meter, unless it is nil, is charged with reservedKeyCount keys more than the positions until the reply tells the real number.
+	meter            *keyMeter
+	reservedKeyCount int
 	// roundTripNumber is 1 + the roundTripCount of the query, or of its task, when it was requested.
 	roundTripNumber int
 }
@@ -115,8 +115,11 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 	if q.meter != nil {
 		spanKeyLimit := max(maxKeyCount/len(p.positions), minSpanKeyLimit)
 		b.options.SpanKeyLimit = max(b.options.SpanKeyLimit, spanKeyLimit)
-		p.meter, p.chargedKeyCount = q.meter, len(p.positions)+p.spanCount*(spanKeyLimit-1)
-		p.meter.charge(p.chargedKeyCount, p.chargedKeyCount-len(p.positions))
+		if rowLimit := sizer.getRowLimit(p.positions[0]); rowLimit > 0 && !hasStoreFilter(f.step) {
+			spanKeyLimit = min(spanKeyLimit, rowLimit)
+		}
+		p.meter, p.reservedKeyCount = q.meter, p.spanCount*(spanKeyLimit-1)
+		p.meter.charge(len(p.positions)+p.reservedKeyCount, p.reservedKeyCount)
 	}
 	if len(p.positions) == 1 && !isShared {
 		f.limitLongSpan(p.positions[0], &b.options)
@@ -211,6 +214,10 @@ func (f *fetcher) releasePage(p *page) {
 
 func (f *fetcher) freePage(p *page) {
 	b := p.batch
+	if p.isInFlight {
+		// A page that was skipped will never tell its keys.
+		p.meter.charge(-p.reservedKeyCount, -p.reservedKeyCount)
+	}
 	p.batch, p.isInFlight = nil, false
 	f.freePages.put(p)
 	b.pageCount--

@@ -46,9 +46,14 @@ func (l *lookup) addProgress(p *progress) {
 	if positionCount == 0 || p.fraction == 0 {
 		return
 	}
-	unreadCount, heldRowCount := l.measureWindow(p)
-	readFraction := max(positionCount-unreadCount, 0) / positionCount
+	unreadCount, heldRowCount, longSpan := l.measureWindow()
 	keyCount := float64(l.sizer.keyCount)
+	readFraction := max(positionCount-unreadCount, 0) / positionCount
+	if longSpan != nil {
+		readFraction *= keyCount / (keyCount + l.estimateUnreadKeys(longSpan, p))
+	} else if positionCount == 1 && unreadCount > 0 && keyCount > 0 {
+		p.isUnknown = true
+	}
 	p.keyCount += keyCount
 	if readFraction > 0 {
 		p.totalKeyCount += keyCount / readFraction / p.fraction
@@ -65,9 +70,9 @@ func (l *lookup) addProgress(p *progress) {
 }
 
 // measureWindow returns the positions that remain to be read, and the entries that are read but not emitted.
-func (l *lookup) measureWindow(p *progress) (unreadCount float64, heldRowCount int) {
+// The span of l.extent counts as read. If it is not, longSpan is its first unread part.
+func (l *lookup) measureWindow() (unreadCount float64, heldRowCount int, longSpan *position) {
 	heldRowCount = countEntries(l.cursor.remaining)
-	hasLongSpan := false
 	for _, c := range l.window.chunks {
 		for i := c.headIndex; i < len(c.positions); i++ {
 			member := &c.positions[i]
@@ -75,23 +80,18 @@ func (l *lookup) measureWindow(p *progress) (unreadCount float64, heldRowCount i
 			switch {
 			case !member.hasUnreadKeys():
 			case l.extent.contains(member) && l.window.positionCount <= maxProbedPositionCount && !l.sizer.isConcurrent:
-				// The later ones are its parts.
-				if !hasLongSpan {
-					unreadCount += 1 - l.measureLongSpan(member, p)
-				}
-				hasLongSpan = true
+				longSpan = cmp.Or(longSpan, member)
 			case member.pageCount > 0 || member.state == positionReady:
 				unreadCount += 0.5
-				p.isUnknown = p.isUnknown || l.window.positionCount == 1
 			default:
 				unreadCount++
 			}
 		}
 	}
-	return unreadCount, heldRowCount
+	return unreadCount, heldRowCount, longSpan
 }
 
-func (l *lookup) measureLongSpan(span *position, p *progress) (readFraction float64) {
+func (l *lookup) estimateUnreadKeys(span *position, p *progress) float64 {
 	if !l.pollProbes() {
 		p.isPending = true
 	}
@@ -99,12 +99,16 @@ func (l *lookup) measureLongSpan(span *position, p *progress) (readFraction floa
 	if span.state == positionReady {
 		bound = span.resumeKey
 	}
-	readFraction = l.extent.getReadFraction(bound, l.step.Reverse)
+	readFraction := l.extent.getReadFraction(bound, l.step.Reverse)
 	p.isUnknown = p.isUnknown || readFraction == 0
-	return readFraction
+	return max(float64(l.sizer.keyCount-l.extent.initialKeyCount)*(1/cmp.Or(readFraction, 1)-1), 1)
 }
 
 func (c *concurrentExpand) addProgress(p *progress) {
+	if c.takenRowCount == 1 && c.headIndex < len(c.tasks) && c.tasks[c.headIndex].expansion != nil {
+		addProgressOf(c.tasks[c.headIndex].expansion, p)
+		return
+	}
 	unfinishedCount := 0
 	for i := c.headIndex; i < len(c.tasks); i++ {
 		if t := &c.tasks[i]; t.event == eventRow && !t.isFinished {

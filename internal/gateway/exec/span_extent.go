@@ -19,6 +19,8 @@ type spanExtent struct {
 	probes    [2]readBatch
 	keys      [2][]byte
 	isStarted bool
+	// initialKeyCount is what the lookup had examined before the span.
+	initialKeyCount int
 }
 
 // recordLongSpan precedes the first move of a bound of span.
@@ -30,6 +32,9 @@ func (l *lookup) recordLongSpan(span *position) {
 	}
 	l.releaseProbes()
 	*l.extent = spanExtent{start: bytes.Clone(span.start), end: bytes.Clone(span.end)}
+	if span.state == positionReady && span.backlog == nil {
+		l.extent.initialKeyCount = max(l.sizer.keyCount-span.page.batch.Stats().KeysRead, 0)
+	}
 	if span.backlog != nil && l.step.Reverse {
 		l.extent.end = bytes.Clone(span.backlog.bound)
 	} else if span.backlog != nil {
