@@ -81,7 +81,9 @@ func (s *Suite) startDiskOrdex(ctx context.Context, directory string) (err error
 }
 
 func (s *Suite) startDiskPostgres(ctx context.Context, directory string) (err error) {
-	s.postgres, err = s.startPostgresInDirectory(ctx, directory, s.getDiskPostgresBytes()/4, "max_wal_size=2GB", "maintenance_work_mem=1GB")
+	// io_method=io_uring locks memory for every possible connection.
+	maxConnections := fmt.Sprint("max_connections=", 4*s.ConnectionCount+32)
+	s.postgres, err = s.startPostgresInDirectory(ctx, directory, s.getDiskPostgresBytes()/4, "max_wal_size=2GB", "maintenance_work_mem=1GB", maxConnections)
 	if err == nil {
 		err = s.loadDiskShopOnce(ctx, s.postgres, directory)
 	}

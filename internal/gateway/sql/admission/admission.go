@@ -23,6 +23,11 @@ const (
 	latencyTolerance = 1.25
 	increaseFactor   = 1.15
 	decreaseFactor   = 0.75
+	// Slow queries queue even at that floor. So it sinks, to at least 1/maxFloorReduction of it, while their mean
+	// latency exceeds targetLatency and the throughput keeps minThroughputShare of that before the enforcement.
+	targetLatency      = 9 * time.Millisecond
+	minThroughputShare = 0.8
+	maxFloorReduction  = 8
 	// Refusals prolong the enforcement only above one per refusalRatio admissions.
 	refusalRatio = 8
 )
@@ -50,6 +55,10 @@ type Controller struct {
 	exceededCount       int
 	enforcedUntilWindow int64
 	enforcedLimit       float64
+	// floor is the least enforcedLimit.
+	floor float64
+	// saturatedCount is the mean number of successes of the last windows without enforcement.
+	saturatedCount float64
 	// floorLatency is the lowest mean latency of a window since enforcedLimit was last at its floor.
 	floorLatency float64
 }
@@ -118,7 +127,9 @@ func (c *Controller) advanceWindow(now time.Duration) {
 	if c.window < c.enforcedUntilWindow {
 		c.adjustEnforcedLimit()
 	} else {
-		c.enforcedLimit = float64(c.limit / floorDivisor)
+		c.floor = float64(c.limit / floorDivisor)
+		c.enforcedLimit = c.floor
+		c.saturatedCount += (float64(totals.succeededCount) - c.saturatedCount) / 2
 	}
 	c.exceededCount++
 	if !isAdjacent || c.limit == 0 || totals.latencySum <= time.Duration(c.limit)*windowDuration {
@@ -139,13 +150,28 @@ func (c *Controller) adjustEnforcedLimit() {
 	if c.current.succeededCount == 0 || c.current.latencySum > time.Duration(c.limit)*windowDuration {
 		return
 	}
-	floor, latency := float64(c.limit/floorDivisor), float64(c.current.latencySum)/float64(c.current.succeededCount)
-	if c.enforcedLimit == floor || latency < c.floorLatency {
+	latency := float64(c.current.latencySum) / float64(c.current.succeededCount)
+	isAtFloor := c.enforcedLimit == c.floor
+	if isAtFloor || latency < c.floorLatency {
 		c.floorLatency = latency
+	}
+	if isAtFloor && c.adjustFloor(latency) {
+		c.enforcedLimit = c.floor
+		return
 	}
 	factor := increaseFactor
 	if latency > latencyTolerance*c.floorLatency {
 		factor = decreaseFactor
 	}
-	c.enforcedLimit = min(max(c.enforcedLimit*factor, floor), float64(c.limit))
+	c.enforcedLimit = min(max(c.enforcedLimit*factor, c.floor), float64(c.limit))
+}
+
+// adjustFloor follows a window at the floor, and reports whether the floor is below its initial value.
+func (c *Controller) adjustFloor(latency float64) (isLowered bool) {
+	initialFloor, factor := float64(c.limit/floorDivisor), increaseFactor
+	if latency > float64(targetLatency) && float64(c.current.succeededCount) >= minThroughputShare*c.saturatedCount {
+		factor = max(float64(targetLatency)/latency, decreaseFactor)
+	}
+	c.floor = min(max(c.floor*factor, initialFloor/maxFloorReduction), initialFloor)
+	return c.floor < initialFloor
 }

@@ -74,3 +74,21 @@ func TestAdmission(t *testing.T) {
 	g.run(waitingLoad)
 	requireNoRefusal(g, waitingLoad, "the enforcement ends with the overload")
 }
+
+func TestFloorSinksForSlowQueries(t *testing.T) {
+	const limit = 512
+	// The server answers 2,000 queries a second, so the initial floor is a queue of 32 ms.
+	load := simulatedLoad{duration: 5 * time.Second, serviceTime: 10 * arrivalInterval, waitTime: time.Millisecond}
+	g := newSimulatedGateway(limit)
+	for range 3 {
+		g.run(load)
+	}
+	refusedFraction, maxLatency := g.run(load)
+	require.InDelta(t, 0.9, refusedFraction, 0.005, "the server stays busy")
+	require.Less(t, maxLatency, 13*time.Millisecond)
+
+	load.waitTime = 25 * time.Millisecond
+	g.run(load)
+	refusedFraction, _ = g.run(load)
+	require.Less(t, refusedFraction, 0.93, "a latency that no limit can lower costs a bounded part of the throughput")
+}
