@@ -5,14 +5,15 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
 
+const maxTemplateBytes = 1 << 10
+
 func (r registry) addFormattingFunctions() {
 	for _, t := range timestampTypes {
 		r.addStable("to_char", types.Text, func(ctx *Context, values arguments) (types.Datum, error) {
 			if !datetime.IsFinite(values[0].Int()) || values[1].Text() == "" {
 				return types.Null, nil
 			}
-			// No pattern is shorter than a third of its output.
-			if err := ctx.reserveValue(3 * int64(len(values[1].Text()))); err != nil {
+			if err := checkSize(int64(len(values[1].Text())), maxTemplateBytes); err != nil {
 				return types.Null, err
 			}
 			text, err := datetime.FormatTemplate(values[0].Int(), t == types.TimestampTZ, ctx.Location, values[1].Text())

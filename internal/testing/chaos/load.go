@@ -60,6 +60,7 @@ var clientKinds = []clientKind{
 	{"counter", []action{incrementAction, claimAction}, 40 * time.Millisecond, 1},
 	{"locker", []action{incrementGuardedAction}, 40 * time.Millisecond, 1},
 	{"referrer", []action{changeReferenceAction, changeReferenceAction, findOrphansAction}, 20 * time.Millisecond, 1},
+	{"mirror", []action{changeAmountAction, changeAmountAction, compareMirrorAction}, 60 * time.Millisecond, 1},
 	{"plan_changer", []action{competeAction}, 100 * time.Millisecond, 1},
 	{"scanner", []action{scanAction, scanAction, scanAction, scanAction, scanAction, sortAction}, 400 * time.Millisecond, 1},
 	{"auditor", []action{transactionAction, readBatchAction, readBatchAction}, 500 * time.Millisecond, 1},
@@ -71,13 +72,15 @@ var clientKinds = []clientKind{
 	{"archiver", []action{backupAction}, 4 * time.Second, 0},
 	{"cashier", []action{appendReceiptAction, appendReceiptAction, countReceiptsAction}, 80 * time.Millisecond, 1},
 	{"rewriter", []action{rewriteTableAction}, 3 * time.Second, 0},
+	{"column_migrator", []action{retypeAction, dropColumnAction, buildUniqueIndexAction}, 2 * time.Second, 0},
 	{"migrator", []action{indexAction, indexAction, addColumnAction}, 8 * time.Second, 0},
 }
 
 // After the faults, all of these must succeed on every gateway: the writes, and then the reads.
 var (
-	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction, rewriteTableAction, appendReceiptAction}
-	finalReads  = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction, competeAction, countReceiptsAction}
+	finalWrites = []action{changeReferenceAction, advanceAction, advanceLockedAction, incrementAction, claimAction, advanceFeedsAction, replaceBatchAction, indexAction, importAction, backupAction, rewriteTableAction, appendReceiptAction,
+		changeAmountAction, retypeAction, dropColumnAction, buildUniqueIndexAction}
+	finalReads = []action{findOrphansAction, pageAction, mergeAction, transactionAction, readBatchAction, readFeedsAction, readClaimsAction, scanAction, exportAction, sortAction, competeAction, countReceiptsAction, compareMirrorAction}
 )
 
 // load holds what the clients of a run share.

@@ -28,6 +28,9 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_references", "CREATE TABLE chaos_references (id bigint PRIMARY KEY, parent_id bigint NOT NULL REFERENCES chaos_parents ON DELETE CASCADE)", keySpace},
 	{"chaos_guarded", "CREATE TABLE chaos_guarded (id bigint PRIMARY KEY, client_count bigint NOT NULL, server_count bigint NOT NULL)", keySpace},
 	{"chaos_receipts", "CREATE TABLE chaos_receipts (id bigserial PRIMARY KEY)", keySpace},
+	{"chaos_mirror", "CREATE TABLE chaos_mirror (id bigint PRIMARY KEY, amount bigint NOT NULL)", keySpace},
+	{"chaos_migrated", "CREATE TABLE chaos_migrated (id bigint PRIMARY KEY, amount integer NOT NULL)", keySpace},
+	{"", "CREATE INDEX chaos_even_amounts ON chaos_migrated ((amount::bigint % 7)) INCLUDE (amount) WHERE amount::bigint % 2 = 0", 8},
 	// It starts in one range, which is long enough for a scan to need several steps.
 	{"chaos_feeds", "CREATE TABLE chaos_feeds (feed_id bigint, position bigint, PRIMARY KEY (feed_id, position))", keySpace},
 }
@@ -60,7 +63,8 @@ func (c *client) createSchema(ctx context.Context) error {
 			sql = descendingKeys.Replace(sql)
 		}
 		if c.isOrdex {
-			sql += fmt.Sprintf(" WITH (split_count = 8, split_min = 0, split_max = %d)", r.maxKey)
+			head, _, _ := strings.Cut(sql, " WHERE ")
+			sql = fmt.Sprintf("%s WITH (split_count = 8, split_min = 0, split_max = %d)%s", head, r.maxKey, sql[len(head):])
 		}
 		if _, err := c.execute(ctx, sql); err != nil {
 			return fmt.Errorf("%s: %w", sql, err)

@@ -107,7 +107,7 @@ func (s *schemaSource) generateSubquery(outer []column, depth int) *relation {
 	result := &relation{alias: s.newAlias()}
 	var items []string
 	addItem := func(c column, isKey bool) { items = append(items, c.name+" AS "+result.addColumn(c.dataType, isKey)) }
-	prefix, suffix := "", ""
+	prefix, suffix, rankCondition := "", "", ""
 	switch choice := s.random.IntN(10); {
 	case choice < 2:
 		groups, aggregates, clause := s.generateGrouping(inner)
@@ -131,16 +131,33 @@ func (s *schemaSource) generateSubquery(outer []column, depth int) *relation {
 		if first := s.generateOrder(inner)[0]; s.decide(15) {
 			prefix = "DISTINCT ON (" + first.name + ") "
 			suffix = " ORDER BY " + first.name + first.options + ", " + s.generateTotalOrder(inner)
+		} else if s.decide(20) {
+			addItem(column{name: fmt.Sprintf("row_number() OVER (%s ORDER BY %s)", s.generatePartition(inner), s.generateTotalOrder(inner)), dataType: findTypes("int8")[0]}, false)
+			rankCondition = fmt.Sprintf("x%d %s %d", len(items)-1, pick(s.source, "<=", "<=", "<", "=", ">"), s.values.IntN(4))
 		} else if s.decide(65) {
 			suffix = " ORDER BY " + s.generateTotalOrder(inner) + s.generateLimit()
 		}
 	}
 	text := fmt.Sprintf("SELECT %s%s FROM %s%s%s", prefix, strings.Join(items, ", "), inner.text, where, suffix)
+	if rankCondition != "" {
+		text = "SELECT * FROM (" + text + ") ranked WHERE " + rankCondition
+	}
 	if s.decide(15) {
 		text = "WITH w AS (" + text + ") SELECT * FROM w"
 	}
 	result.text = "(" + text + ") " + result.alias
 	return result
+}
+
+// generatePartition returns a PARTITION BY clause, usually on the start of an index, or none.
+func (s *schemaSource) generatePartition(r *relation) string {
+	switch {
+	case len(r.indexes) > 0 && s.decide(70):
+		return "PARTITION BY " + pick(s.source, r.indexes...)[0].getKey(r.columns).name
+	case s.decide(70):
+		return "PARTITION BY " + pick(s.source, r.columns...).name + ", " + pick(s.source, r.columns...).name
+	}
+	return ""
 }
 
 // generateFrom returns a join of joinCount + 1 relations and a WHERE clause, which may refer to outer.

@@ -96,6 +96,13 @@ var triggers = []struct {
 	{"elements of arrays", func(f fixture) {
 		f.runText(20, "SELECT count(*) FROM unnest(string_to_array(repeat(',', 4000000), ','))")
 	}},
+	{"array functions and padding", func(f fixture) {
+		const array = "string_to_array(repeat(',', 500000), ',')"
+		f.runText(20, "SELECT cardinality("+array+"::char(4000)[])")
+		f.runText(20, "SELECT cardinality(array_replace("+array+", '', repeat('x', 4000)))")
+		f.runText(20, "SELECT "+array+" @> "+array+", length(array_to_string("+array+", '', ''))")
+		f.runText(20, "SELECT cardinality(('{' || repeat('a,', 500000) || 'a}')::char(4000)[])")
+	}},
 	{"regular expressions", func(f fixture) {
 		f.runText(20, "SELECT 'a' ~ (repeat('a{255}', 600) || n || '#') FROM generate_series(1, 4) n")
 	}},

@@ -14,7 +14,7 @@ import (
 // ColumnTypes lists the types that a table column can have.
 var ColumnTypes = []types.Type{
 	types.Bool, types.Int2, types.Int4, types.Int8, types.Numeric, types.Float4, types.Float8, types.Text,
-	types.Bytea, types.Date, types.Timestamp, types.TimestampTZ, types.Interval, types.UUID,
+	types.Bytea, types.Date, types.Timestamp, types.TimestampTZ, types.Interval, types.UUID, types.Bpchar,
 }
 
 // MustParse returns the value with a text format, and panics if there is none.
@@ -69,7 +69,7 @@ func DrawValue(t *rapid.T, dataType types.Type) types.Datum {
 		return types.NewFloat(float64(rapid.Float32().Draw(t, "float")))
 	case types.KindFloat8:
 		return types.NewFloat(rapid.Float64().Draw(t, "float"))
-	case types.KindText:
+	case types.KindText, types.KindBpchar:
 		return types.NewText(rapid.StringOfN(rapid.SampledFrom([]rune("ab\x01\n\r\\\"',;.N{ %é\ufeff\U0010ffff")), 0, 5, -1).Draw(t, "text"))
 	case types.KindBytea:
 		return types.NewBytes(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 'a', 0xfe, 0xff}), 0, 4).Draw(t, "bytes"))

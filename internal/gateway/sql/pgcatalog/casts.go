@@ -33,10 +33,24 @@ var (
 		"regtype": {findTypeOID, func(objects *Objects, oid int64) string {
 			return formatType(objects, []types.Datum{newInt(oid), types.Null}).Text()
 		}, pgerrcode.UndefinedObject},
+		"regproc":      functionIdentifierType,
+		"regprocedure": functionIdentifierType,
 		"regnamespace": newNamedIdentifierType(catalog.KindSchema, map[int64]string{systemSchemaOID: SchemaName}),
 		"regrole":      newNamedIdentifierType(catalog.KindRole, nil),
 	}
 )
+
+// functionNames has the function by which clients recognize the array types in pg_type.
+var functionNames = map[int64]string{750: "array_in"}
+
+var functionIdentifierType = identifierType{
+	findOID: func(_ *Objects, signature string) int64 {
+		name, _, _ := strings.Cut(strings.TrimPrefix(signature, SchemaName+"."), "(")
+		return findKey(functionNames, name)
+	},
+	findName:    func(_ *Objects, oid int64) string { return functionNames[oid] },
+	missingCode: pgerrcode.UndefinedFunction,
+}
 
 // newNamedIdentifierType returns the identifier type of a kind outside schemas.
 func newNamedIdentifierType(kind catalog.Kind, builtInNames map[int64]string) identifierType {
@@ -191,10 +205,14 @@ func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool)
 
 // ConvertToOID returns the OID of an identifier, and any other value unchanged.
 func ConvertToOID(value expr.Expr) expr.Expr {
-	if id, isIdentifier := value.(*identifier); isIdentifier && id.Type() == types.Text {
+	id, isIdentifier := value.(*identifier)
+	switch {
+	case !isIdentifier:
+		return value
+	case id.Type() == types.Text:
 		return id.Operands()[0]
 	}
-	return value
+	return id.Expr
 }
 
 // ConvertToName returns the name of an identifier, and any other value unchanged.
@@ -207,6 +225,9 @@ func ConvertToName(value expr.Expr) expr.Expr {
 
 // ConvertForComparison returns value in the form that compares with other.
 func ConvertForComparison(value, other expr.Expr) expr.Expr {
+	if id, isIdentifier := value.(*identifier); isIdentifier && strings.HasPrefix(id.typeName, "regproc") && other.Type().IsText() {
+		return ConvertToName(value) // The catalogs give functions by name.
+	}
 	if other.Type().IsText() || other.Type() == types.Unknown {
 		return value
 	}

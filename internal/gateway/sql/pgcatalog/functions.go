@@ -154,7 +154,11 @@ func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
 	case "":
 		return types.Null
 	case "c":
-		return types.NewText(found.table.FindCheck(found.name).FormatConstraint())
+		check := *found.table.FindCheck(found.name)
+		if isPretty := values[1].Bool(); !isPretty {
+			check.Expression = "(" + check.Expression + ")" // Frameworks match the two parentheses.
+		}
+		return types.NewText(check.FormatConstraint())
 	case "f":
 		key := found.table.references[int(found.oid-found.table.firstCheckOID)-len(found.table.Checks)]
 		return types.NewText(key.FormatConstraint(objects.catalog))

@@ -78,6 +78,10 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) 
 		return b.bindArray(s, node.AArrayExpr, types.Unknown)
 	case *pg.Node_AIndirection:
 		return b.bindSubscript(s, node.AIndirection)
+	case *pg.Node_JsonObjectConstructor:
+		return b.bindJSONObject(s, node.JsonObjectConstructor)
+	case *pg.Node_JsonArrayConstructor:
+		return b.bindJSONArray(s, node.JsonArrayConstructor)
 	case *pg.Node_CollateClause:
 		return b.bindCollation(s, node.CollateClause)
 	case *pg.Node_SubLink:

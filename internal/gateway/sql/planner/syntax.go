@@ -175,6 +175,10 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 		}
 	case *pg.Node_AArrayExpr:
 		return "array", true
+	case *pg.Node_JsonObjectConstructor:
+		return "json_object", true
+	case *pg.Node_JsonArrayConstructor:
+		return "json_array", true
 	case *pg.Node_CoalesceExpr:
 		return "coalesce", true
 	case *pg.Node_MinMaxExpr:

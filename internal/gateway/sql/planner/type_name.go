@@ -60,7 +60,7 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 // unsupportedTypes are built into PostgreSQL. They get 0A000, where a misspelled name gets 42704.
 var unsupportedTypes = strings.Fields(`time timetz money inet cidr macaddr macaddr8 bit varbit xml tsvector tsquery jsonpath record
 	point line lseg box path polygon circle int4range int8range numrange tsrange tstzrange daterange pg_lsn xid xid8 tid
-	regclass regtype regproc regprocedure regoper regconfig regnamespace regrole`)
+	regclass regtype regoper regconfig regnamespace regrole`)
 
 // findEnum returns Unknown if name stands for no enum.
 func (b *binder) findEnum(name *pg.TypeName) types.Type {

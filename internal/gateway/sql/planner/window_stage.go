@@ -93,8 +93,14 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 		renaming[slot] = column.Slot
 		fields, scan.Slots = append(fields, field), append(scan.Slots, column.Slot)
 	}
+	ranking := &logical.Ranking{Slot: first.Slot}
+	if len(calls) == 1 && first.Name == "row_number" {
+		partitions.Ranking = ranking
+	}
 	for i, key := range first.order {
-		first.order[i].Value = b.slots.GetColumn(partitions, key.Value)
+		column := b.slots.GetColumn(partitions, key.Value)
+		first.order[i].Value = column
+		ranking.Order = append(ranking.Order, plan.SortKey{Column: logical.ConvertColumn(column), Descending: key.Descending, NullsFirst: key.NullsFirst})
 		scan.OrderKeys = append(scan.OrderKeys, plan.Column{Slot: len(fields), Type: key.Value.Type()})
 		fields = append(fields, first.order[i].Value)
 	}

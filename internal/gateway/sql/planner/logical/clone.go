@@ -63,6 +63,9 @@ func (r Renaming) CopyQuery(query *Query) *Query {
 		return definition
 	})
 	result.Order = r.ApplyToOrder(query.Order)
+	if ranking := query.Ranking; ranking != nil {
+		result.Ranking = &Ranking{Slot: r.GetSlot(ranking.Slot), Order: r.ApplyToOrder(ranking.Order), Limit: ranking.Limit}
+	}
 	result.Aggregates = r.ApplyToCalls(query.Aggregates)
 	return &result
 }

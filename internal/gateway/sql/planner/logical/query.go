@@ -41,8 +41,19 @@ type Query struct {
 	UnionColumns []int
 	// IsMaterialized keeps an expression of the parent from being evaluated on a row that the query drops.
 	IsMaterialized bool
+	// Ranking is set if the groups are the partitions of a window whose only function is row_number.
+	Ranking *Ranking
 	// TermSlots is set in the copy of a page that one term of an OR selects. It has the columns that the term reads.
 	TermSlots SlotSet
+}
+
+// Ranking describes the row_number of a window. It is immutable.
+type Ranking struct {
+	// Slot has the number in the parent query.
+	Slot  int
+	Order []plan.SortKey
+	// Limit, unless nil, is the greatest number that the parent's conditions can accept.
+	Limit expr.Expr
 }
 
 // Definition gives a slot the value of an expression.

@@ -35,6 +35,7 @@ func (o *optimizer) normalize(query *logical.Query) {
 			i = -1
 		}
 	}
+	limitRankings(query)
 }
 
 // simplifyExistenceTest drops the clauses that cannot change whether query has a row.

@@ -11,7 +11,7 @@ import (
 // listRewrites returns queries that give the same rows as that of best, and may have a cheaper plan.
 func (best *queryPlan) listRewrites() []*logical.Query {
 	g := best.graph
-	rewrites := []*logical.Query{g.rewriteExtremes(best.getRank()), g.rewriteUnionLimit(), g.rewriteFirstOfGroups()}
+	rewrites := []*logical.Query{g.rewriteExtremes(best.getRank()), g.rewriteUnionLimit(), g.rewriteFirstOfGroups(), g.rewriteFirstOfPartitions()}
 	hasDriver := slices.ContainsFunc(g.nodes, func(node *joinNode) bool { return node.IsDriver })
 	for _, node := range g.nodes {
 		rewrites = append(rewrites, g.rewriteEarlyGrouping(node))

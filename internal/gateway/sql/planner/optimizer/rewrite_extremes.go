@@ -84,11 +84,9 @@ func (g *joinGraph) rewriteFirstOfGroups() *logical.Query {
 	if array == nil {
 		return nil
 	}
-	functions := &setfunction.Group{}
-	value := functions.Add(g.slots, setfunction.NewUnnest(array))
-	values := &logical.Query{Relations: []*logical.Relation{functions.NewRelation()}, DistinctKeys: []plan.Column{logical.ConvertColumn(value)}}
+	values, value := g.newDistinctElements(array)
 	first := &logical.Query{Relations: []*logical.Relation{node.Relation}, Conditions: append(conditions, newEquality(node.Table.GetColumn(position), value))}
-	result := g.withRelations(node, &logical.Relation{Query: values, IsDriver: true}, &logical.Relation{Query: first})
+	result := g.withRelations(node, values, &logical.Relation{Query: first})
 	if len(query.Aggregates) > 0 {
 		extremes, renaming := g.slots.Clone(first)
 		extremes.IsGrouped, extremes.Aggregates = true, renaming.ApplyToCalls(query.Aggregates)
@@ -102,6 +100,14 @@ func (g *joinGraph) rewriteFirstOfGroups() *logical.Query {
 	first.Limit = newCount(1)
 	removeGrouping(result)
 	return result
+}
+
+// newDistinctElements returns a driver with a row for each distinct element of array, and the column of that.
+func (o *optimizer) newDistinctElements(array expr.Expr) (*logical.Relation, *expr.Column) {
+	functions := &setfunction.Group{}
+	value := functions.Add(o.slots, setfunction.NewUnnest(array))
+	values := &logical.Query{Relations: []*logical.Relation{functions.NewRelation()}, DistinctKeys: []plan.Column{logical.ConvertColumn(value)}}
+	return &logical.Relation{Query: values, IsDriver: true}, value
 }
 
 // findGroupValues returns an array with all values that the column at position has in the rows of the query, or

@@ -1,0 +1,62 @@
+package logical_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// TestProverAgreesWithEvaluation tries every pair of some conditions on every row of a small domain.
+func TestProverAgreesWithEvaluation(t *testing.T) {
+	texts := []string{"a IS NULL", "a IS NOT NULL", "b", "NOT b", "b = true", "b IS NOT NULL", "a + 1 > 2", "a + 2 > 2", "a = 2 OR b", "a = 2 OR a = 4", "a > 2 AND NOT b"}
+	for _, operator := range []string{"=", "<>", "<", "<=", ">", ">="} {
+		for _, value := range []string{"2", "4::int8", "2.5", "NULL", "ANY ('{2,4}')", "ALL ('{2,4}')", "ANY ('{2,NULL}')", "ALL ('{2,NULL}')", "ANY ('{}')", "ALL ('{}')"} {
+			texts = append(texts, "a "+operator+" "+value)
+		}
+		texts = append(texts, "2 "+operator+" a", "NOT (a "+operator+" ANY ('{2}'))")
+	}
+	table := &catalog.Table{Name: "t", Columns: []catalog.Column{{Name: "a", Type: types.Int4}, {Name: "b", Type: types.Bool}}}
+	conditions := map[string]expr.Expr{}
+	for _, text := range texts {
+		node, err := parser.ParseExpression(text)
+		require.NoError(t, err)
+		conditions[text], err = planner.BindCheck(node, table)
+		require.NoError(t, err)
+	}
+	isProven := func(known, goal string) bool {
+		return logical.ConstantProver.Implies(expr.SplitConjunction(conditions[known]), conditions[goal])
+	}
+	isTrue := func(text string, row []types.Datum) bool {
+		value, err := conditions[text].Eval(&expr.Context{}, row)
+		require.NoError(t, err)
+		return value.Bool()
+	}
+	var rows [][]types.Datum
+	for _, b := range []types.Datum{types.Null, types.NewBool(false), types.NewBool(true)} {
+		rows = append(rows, []types.Datum{types.Null, b})
+		for a := range int64(6) {
+			rows = append(rows, []types.Datum{types.NewInt(a), b})
+		}
+	}
+	for _, known := range texts {
+		require.True(t, isProven(known, known), known)
+		for _, goal := range texts {
+			hasCounterexample := slices.ContainsFunc(rows, func(row []types.Datum) bool { return isTrue(known, row) && !isTrue(goal, row) })
+			require.False(t, hasCounterexample && isProven(known, goal), "%s does not imply %s", known, goal)
+		}
+	}
+	for _, pair := range [][2]string{
+		{"a = 2", "a = ANY ('{2,4}')"}, {"a = ANY ('{2,4}')", "a >= 2"}, {"a > 2", "a <> 2"}, {"2 > a", "a <= 4::int8"},
+		{"a + 1 > 2", "a IS NOT NULL"}, {"b = true", "b"}, {"a = 2 OR a = 4", "a >= 2"}, {"b", "a = 2 OR b"},
+	} {
+		require.True(t, isProven(pair[0], pair[1]), "%s implies %s", pair[0], pair[1])
+	}
+}
