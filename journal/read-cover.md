@@ -51,6 +51,20 @@ the next. So the model is too hard on overloaded stores, which in it neither ref
 The first two rows are the design. A store's backlog is then in the gateway, where it costs no exchange and can be withdrawn.
 With the real code, 15 gateways reach 28 / 46 ms, and 70 for `history`. Each reads about 116 stores.
 
+## On machines
+
+Measured: one 8-core gateway and 300 stores, ten to a one-core machine, at 4,000 reads/s. Each figure is one run of 12 s from a cold start of the gateway.
+
+| Policy | `newest` p50, ms | p99 |
+| --- | --: | --: |
+| Old | 31.5 | 90 |
+| New, with up to 56 late stores | 24.7 | 68 |
+| 48; 110 | 26.1; 27.0 | 74; 68 |
+
+Later runs at 5,000 reads/s followed the gateway's steal time more than their settings. Round trips were 3 ms at p50 and 22 at p99, so stalls mattered more than in
+the model, and load less. Fitted to that, the model prefers hedging 3% of the requests (p99 41 ms) to 1.2% (46), which costs saturated stores 3 ms. A delay of at least three
+times the median store's latency separates the two cases: 42 ms with stalls, and 46 against 47 under load.
+
 ## Wrong guesses
 
 - **Few copysets looked necessary**, since one slow store then has one or two substitutes and not four. With one copyset per store the model collapsed:

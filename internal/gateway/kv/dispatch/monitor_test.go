@@ -88,7 +88,7 @@ func TestHedgeDelayFindsTheTailOfTheLatencies(t *testing.T) {
 		m.hedgedCount = max(int(burstCount*requestsPerBurst*(25*time.Millisecond-m.getHedgeDelay())/(250*time.Millisecond)), 0)
 		m.adaptHedgeDelay(burstCount, burstCount*requestsPerBurst, medianLatency)
 	}
-	require.InEpsilon(t, 22*time.Millisecond, m.getHedgeDelay(), 0.02)
+	require.InEpsilon(t, 22500*time.Microsecond, m.getHedgeDelay(), 0.02)
 	m.hedgedCount = burstCount * requestsPerBurst
 	m.adaptHedgeDelay(burstCount, burstCount*requestsPerBurst, medianLatency)
 	require.Less(t, m.getHedgeDelay(), 28*time.Millisecond, "one mass failure has a bounded effect")

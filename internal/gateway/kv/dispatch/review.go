@@ -12,16 +12,17 @@ import (
 
 const (
 	reviewInterval = 100 * time.Millisecond
-	// Each burst of hedges more or less than hedgeFraction allows changes the hedge delay by hedgeDelayStep, up to
+	// Each burst of hedges more or less than their share changes the hedge delay by hedgeDelayStep, up to
 	// maxStepCount times in a review, so that the loss of a zone barely moves it.
 	hedgeDelayStep = 0.02
 	maxStepCount   = 10
 	// The hedge delay stays within these multiples of the median store's latency.
-	minHedgeFactor, maxHedgeFactor = 2, 8
+	minHedgeFactor, maxHedgeFactor = 3, 8
 	// burstsPerDial bursts of replies justify a connection to one more store that no read has chosen yet.
 	burstsPerDial = 32
-	// hedgeFraction is the share of the requests that should be hedged.
-	hedgeFraction = 0.012
+	// The share of the requests that may be hedged grows with the stores in use, since a page waits for the slowest.
+	minHedgeFraction, hedgeFractionPerStore = 0.01, 0.0002
+	maxHedgeFraction                        = 0.03
 	// A store is slow if its latency exceeds that of the median store by slowFactor, and half of the least hedge delay.
 	slowFactor = 1.9
 )
@@ -85,6 +86,7 @@ func (m *monitor) updateMedianLatency(routes *route.Table) {
 }
 
 func (m *monitor) adaptHedgeDelay(burstCount, replyCount int, medianLatency time.Duration) {
+	hedgeFraction := min(minHedgeFraction+hedgeFractionPerStore*float64(len(m.latencies)), maxHedgeFraction)
 	excess := float64(m.hedgedCount)/float64(max(replyCount, 1)) - hedgeFraction
 	stepCount := min(max(excess*float64(burstCount), -maxStepCount), maxStepCount)
 	m.hedgedCount = 0
