@@ -9,7 +9,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/data/types/jsonvalue"
 )
 
 const rowToJSONName = "row_to_json"
@@ -24,13 +23,6 @@ func getJSONType(functionName string) types.Type {
 		return types.JSONB
 	}
 	return types.JSON
-}
-
-// jsonLayout is the punctuation of a constructor, in which PostgreSQL's differ.
-type jsonLayout struct {
-	prefix, separator, suffix string
-	// colon is set if keys and values alternate.
-	colon string
 }
 
 var jsonLayouts = map[string]jsonLayout{
@@ -96,55 +88,12 @@ func isJSONRow(operand Expr) bool {
 	return isCall && call.function.name == rowToJSONName
 }
 
-// newCall returns the call that converts operands to JSON, and parses the whole text as a value of result.
-func (l jsonLayout) newCall(name string, result types.Type, operands []Expr) (Expr, error) {
-	operands, err := resolveUnknowns(operands)
-	if err != nil {
-		return nil, err
-	}
-	operandTypes, parse := getTypes(operands), types.GetInputFunc(result, types.TextFormat)
-	evaluate := func(ctx *Context, values []types.Datum) (_ types.Datum, err error) {
-		text, separator := []byte(l.prefix), ""
-		for i, value := range values {
-			text = append(text, separator...)
-			if l.colon != "" && i%2 == 0 {
-				text, err = appendJSONKey(text, operandTypes[i], value, &ctx.Environment)
-				separator = l.colon
-			} else {
-				text, separator = types.AppendJSON(text, operandTypes[i], value, &ctx.Environment), l.separator
-			}
-			if err == nil {
-				err = ctx.reserveValue(int64(len(text)))
-			}
-			if err != nil {
-				return types.Null, err
-			}
-		}
-		return parse(append(text, l.suffix...), &ctx.Environment)
-	}
-	return (&function{name: name, result: result, volatility: stable, acceptsNull: true, evaluateList: evaluate}).newCall(operands...), nil
-}
-
 func resolveUnknowns(operands []Expr) (resolved []Expr, err error) {
 	resolved = make([]Expr, len(operands))
 	for i := 0; i < len(operands) && err == nil; i++ {
 		resolved[i], err = ResolveUnknown(operands[i])
 	}
 	return resolved, err
-}
-
-func appendJSONKey(buffer []byte, t types.Type, key types.Datum, environment *types.Environment) ([]byte, error) {
-	switch {
-	case key.IsNull():
-		return nil, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "null value not allowed for object key")
-	case t.IsArray || t.IsJSON():
-		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "key value must be scalar, not array, composite, or json")
-	}
-	text := types.AppendJSON(nil, t, key, environment)
-	if jsonvalue.Value(text).GetKind() == jsonvalue.String {
-		return append(buffer, text...), nil
-	}
-	return jsonvalue.AppendString(buffer, text), nil
 }
 
 // newJSONAggregate resolves an aggregate whose accumulator gets the text of each member.
@@ -161,9 +110,13 @@ func newJSONAggregate(aggregate *Aggregate) (_ *Aggregate, err error) {
 		return nil, err
 	}
 	aggregate.result = getJSONType(aggregate.Name)
-	aggregate.Argument, err = jsonLayout{colon: layout.colon}.newCall("json_member", types.Text, aggregate.arguments)
+	memberType, parse := types.Text, types.GetInputFunc(aggregate.result, types.TextFormat)
+	if layout.colon == "" {
+		memberType, parse = aggregate.result, adoptJSON
+	}
+	aggregate.Argument, err = jsonLayout{colon: layout.colon}.newCall("json_member", memberType, aggregate.arguments)
 	first := aggregate.arguments[0]
-	format := &jsonCollectionFormat{layout, types.GetInputFunc(aggregate.result, types.TextFormat), first.Type().IsArray || isJSONRow(first)}
+	format := &jsonCollectionFormat{layout, parse, first.Type().IsArray || isJSONRow(first)}
 	aggregate.newAccumulator = func() Accumulator { return &jsonCollector{jsonCollectionFormat: format} }
 	return aggregate, err
 }

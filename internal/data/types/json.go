@@ -78,6 +78,27 @@ func AppendJSON(buffer []byte, t Type, value Datum, environment *Environment) []
 	return jsonvalue.AppendString(buffer, text)
 }
 
+// AppendJSONB is AppendJSON with a normalized result.
+func AppendJSONB(buffer []byte, t Type, value Datum, environment *Environment) (_ []byte, err error) {
+	switch {
+	case t.IsArray && !value.IsNull():
+		buffer = append(buffer, '[')
+		separator := ""
+		for element := range value.Elements() {
+			buffer, err = AppendJSONB(append(buffer, separator...), t.Element(), element, environment)
+			if err != nil {
+				return nil, err
+			}
+			separator = ", "
+		}
+		return append(buffer, ']'), nil
+	case t == JSON || t.IsFloat():
+		normalized, err := jsonvalue.Normalize(AppendJSON(nil, t, value, environment))
+		return append(buffer, normalized...), err
+	}
+	return AppendJSON(buffer, t, value, environment), nil
+}
+
 // convertToXSD puts a T before the time of a printed timestamp, and minutes in its offset.
 func convertToXSD(text []byte, hasOffset bool) []byte {
 	text = bytes.Replace(text, []byte(" "), []byte("T"), 1)

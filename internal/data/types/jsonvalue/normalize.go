@@ -65,6 +65,11 @@ func appendSeparator(buffer []byte) []byte {
 	return append(buffer, ", "...)
 }
 
+// CompareKeys gives the order of the keys of a normalized object.
+func CompareKeys(left, right []byte) int {
+	return cmp.Or(len(left)-len(right), bytes.Compare(left, right))
+}
+
 func (v Value) appendNormalizedObject(buffer []byte, maxBytes int) (_ []byte, err error) {
 	type field struct {
 		name  []byte
@@ -78,7 +83,7 @@ func (v Value) appendNormalizedObject(buffer []byte, maxBytes int) (_ []byte, er
 		}
 		fields = append(fields, field{name, value})
 	}
-	slices.SortStableFunc(fields, func(a, b field) int { return cmp.Or(len(a.name)-len(b.name), bytes.Compare(a.name, b.name)) })
+	slices.SortStableFunc(fields, func(a, b field) int { return CompareKeys(a.name, b.name) })
 	buffer = append(buffer, '{')
 	for i, current := range fields {
 		if i+1 < len(fields) && bytes.Equal(current.name, fields[i+1].name) {

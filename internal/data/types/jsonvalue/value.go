@@ -47,11 +47,22 @@ const (
 
 // Validate returns an error unless text is one JSON value.
 func Validate(text []byte) error {
-	if _, depth := measureValue(Trim(text)); depth > maxDepth {
-		return sqlerror.Newf(pgerrcode.StatementTooComplex, "JSON value is nested more than %d levels deep", maxDepth)
+	if err := CheckDepth(text); err != nil {
+		return err
 	}
 	if !json.Valid(text) {
 		return newSyntaxError(json.Unmarshal(text, new(json.RawMessage)).Error())
+	}
+	return nil
+}
+
+// CheckDepth is the part of Validate that text needs which was assembled from valid values.
+func CheckDepth(text []byte) error {
+	if len(text) <= maxDepth || bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) <= maxDepth {
+		return nil
+	}
+	if _, depth := measureValue(Trim(text)); depth > maxDepth {
+		return sqlerror.Newf(pgerrcode.StatementTooComplex, "JSON value is nested more than %d levels deep", maxDepth)
 	}
 	return nil
 }
@@ -107,7 +118,9 @@ func measureValue(text []byte) (length, greatestDepth int) {
 
 // cutValue returns the next value inside a container, or an empty one at its end.
 func cutValue(text []byte) (value Value, rest []byte) {
-	text = bytes.TrimLeft(text, ",:"+spaceCharacters)
+	for len(text) > 0 && (text[0] <= ' ' || text[0] == ',' || text[0] == ':') {
+		text = text[1:]
+	}
 	length, _ := measureValue(text)
 	return text[:length:length], text[length:]
 }

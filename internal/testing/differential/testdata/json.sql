@@ -48,3 +48,7 @@ SELECT jsonb_pretty(body) FROM documents; -- unsupported
 ALTER TABLE documents ALTER raw TYPE jsonb, ADD extra jsonb DEFAULT '{"a":1}';
 SELECT * FROM documents WHERE raw = body;
 DROP TABLE documents;
+SELECT jsonb_build_object('bb', 1e20::float8, 'a', ARRAY['x', NULL, 'y"'], 'c', '{"z": 1,  "y":[1,2]}'::json, 'a', ARRAY[1e-7::real], '', ARRAY[]::int[], 'ab', 1.50);
+SELECT jsonb_build_object(10, 'a', 9, 'b', true, ARRAY[1, 2]), jsonb_build_array('NaN'::float8, ARRAY['[1,2]'::json], NULL::json, 'a'::char(3));
+SELECT jsonb_build_object('', 1, NULL::text, 2);
+SELECT jsonb_agg(v), jsonb_agg(ARRAY[n, n]), jsonb_agg(n * 1e30::float8), json_agg(v) FROM (VALUES (1, '{"b":1,"a":2}'::json), (2, NULL)) t (n, v);
