@@ -44,3 +44,6 @@ now waits for about two store latencies, or until a query has nothing else to wa
 | | Held | 1.9, 2.2, 2.0 | 103, 86, 104 | 5.5, 4.1, 5.4 |
 
 With the gateway's part, that is 4% of all CPU at 800 reads/s, and nothing measurable at 300.
+
+The pacer still counted the call as three writes of every flush, and so held each stage for up to 2 ms, which raised the concurrency that it went by. Without that,
+on a busier machine at 800 reads/s, p50 was 1.9, 2.9 and 6.1 ms against 6.9, 11.0 and 11.6. A read cost 980, 1,070 and 1,360 µs against 1,100, 1,230 and 1,250.

@@ -105,6 +105,11 @@ func (q *readQueue) flush(budget time.Duration) flushOutcome {
 	due, outcome := q.schedule.takeDueConnections(*q.dispatcher.connections.Load(), now, budget, spacing)
 	if q == q.dispatcher.pageRequests {
 		q.dispatcher.Mirror.SendDeferred(q.takeSnapshotDelay(outcome.isRotating))
+		outcome.spacing += snapshotWriteCount * spacing
+		// A call that is held is shared without pacing.
+		if q.getSnapshotDelay() == 0 {
+			outcome.cost += snapshotWriteCount * writeCost
+		}
 		recordPacingDelay(due, now)
 	}
 	for _, connection := range due {
@@ -118,20 +123,28 @@ func (q *readQueue) flush(budget time.Duration) flushOutcome {
 	return outcome
 }
 
-// takeSnapshotDelay returns how long the snapshot call waits for more queries. It costs more exchanges than a page
+// getSnapshotDelay returns how long the snapshot call waits for more queries. It costs more exchanges than a page
 // on few stores does, and can wait for a page's two stages if a round trip is short beside them, as it is from disk.
+func (q *readQueue) getSnapshotDelay() time.Duration {
+	latency := q.dispatcher.monitor.medianLatency.Load()
+	delay := 2 * (latency.serviceTime - snapshotWriteCount*latency.minRoundTrip)
+	if delay < minSnapshotDelay {
+		return 0
+	}
+	return min(delay, maxSnapshotDelay)
+}
+
+// takeSnapshotDelay is getSnapshotDelay for one flush.
 func (q *readQueue) takeSnapshotDelay(isRotating bool) time.Duration {
 	if isRotating {
 		// Another flush follows, so isSnapshotAwaited is left for it.
 		return maxSnapshotDelay
 	}
 	isAwaited := q.isSnapshotAwaited.Swap(false)
-	latency := q.dispatcher.monitor.medianLatency.Load()
-	delay := 2 * (latency.serviceTime - snapshotWriteCount*latency.minRoundTrip)
-	if isAwaited || delay < minSnapshotDelay {
+	if isAwaited {
 		return 0
 	}
-	return min(delay, maxSnapshotDelay)
+	return q.getSnapshotDelay()
 }
 
 func recordPacingDelay(due []*StoreConnection, now monotonic.Instant) {

@@ -105,7 +105,7 @@ func (s *connectionSchedule) takeDueConnections(all []connectionPair, now monoto
 		s.due = append(s.due, connection)
 		return true
 	})
-	writeCount, hasRemainder := time.Duration(len(s.due)+snapshotWriteCount), len(s.connections) > 0
+	writeCount, hasRemainder := time.Duration(len(s.due)), len(s.connections) > 0
 	return s.due, flushOutcome{
 		cost: writeCount * writeCost, spacing: writeCount * spacing, hasRemainder: hasRemainder,
 		isRotating: hasRemainder && time.Duration(stagedCount)*spacing > maxPacingInterval,
