@@ -22,11 +22,11 @@ const (
 	// A scan of a large table starts after the leader has read 1/scanDelayDivisor of its size, or maxScanDelayKeyCount keys.
 	scanDelayDivisor, maxScanDelayKeyCount = 8, 4096
 
-	maxLeadFactor = 2.8
+	maxLeadFactor = 2.4
 	// maxFollowerShare bounds the cost of all branches that keep up with the leader, relative to its own.
 	maxFollowerShare = 1.2
 	// The branches that hold the leader back advance far enough for its next limit to be limitGrowth times as high.
-	limitGrowth = 1.6
+	limitGrowth = 1.5
 	// maxLeaderGrowth bounds the factor by which the leader advances before it predicts its cost again, and
 	// predictionMargin that by which it exceeds its prediction.
 	maxLeaderGrowth, predictionMargin = 4, 1.25
@@ -46,6 +46,9 @@ type forecast struct {
 	leadFactor  float64
 	isStreaming bool
 }
+
+// getRemainder adds a third of the spent cost to what is predicted to remain, since predictions tend to be too low.
+func (f forecast) getRemainder() float64 { return f.predicted - f.spent*2/3 }
 
 func (m *keyMeter) convertToCost(keyCount float64) float64 {
 	if m.isSequential() && keyCount > fullCostKeyCount {
@@ -70,6 +73,7 @@ func (a *alternativesExpansion) updateForecast(b *branch) bool {
 	total := max(p.totalKeyCount+float64(b.meter.sharedKeyCount)+(taskKeyCount+p.unfinishedTaskCount)/cmp.Or(p.taskFraction, 1), spent)
 	// The unread part of the driver's span may have no match.
 	minimum := max(p.driverKeyCount+(total-p.driverKeyCount)*cmp.Or(p.driverFraction, 1), spent)
+	minimum = min(minimum, p.driverKeyCount+2*spent)
 	if p.isUnknown {
 		total, minimum = math.Inf(1), spent
 	}
@@ -149,7 +153,7 @@ func raiseLeadFactors(running []*branch, leader *branch) {
 
 func (a *alternativesExpansion) raiseLimits(running []*branch) {
 	a.leader = slices.MinFunc(running, func(left, right *branch) int {
-		return cmp.Or(cmp.Compare(left.predicted-left.spent, right.predicted-right.spent), cmp.Compare(left.spent, right.spent))
+		return cmp.Or(cmp.Compare(left.getRemainder(), right.getRemainder()), cmp.Compare(left.spent, right.spent))
 	})
 	raiseLeadFactors(running, a.leader)
 	finalCost := predictionMargin * a.leader.predicted

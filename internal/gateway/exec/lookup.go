@@ -109,9 +109,7 @@ func (l *lookup) finishHead(head *position) {
 
 // takeHeadReply moves the oldest reply of the head into the cursor.
 func (l *lookup) takeHeadReply(head *position) error {
-	if l.query.meter != nil && head.end != nil && (head.hasMore || head.backlog != nil) && !l.sizer.isConcurrent {
-		l.recordLongSpan(head)
-	}
+	l.extent = l.trackExtent(l.extent, head)
 	l.recordStride(head)
 	mayReadAhead := head.hasMore && head.backlog == nil && l.stride.keyCount == 0 && l.sizer.mayReadAhead(head)
 	l.cursorRowIndex = int(head.rowIndex)
@@ -292,9 +290,7 @@ func (l *lookup) discardReadAhead() {
 func (l *lookup) close() {
 	l.dropPrefetchedReads()
 	l.cursor.close(l.fetcher)
-	if l.extent != nil {
-		l.releaseProbes()
-	}
+	l.extent.releaseProbes()
 	l.extent, l.emittedRowCount = nil, 0
 	roundTrip, maxRetainedCount := l.query.longestWait, maxRetainedElements
 	if l.sizer.isConcurrent {

@@ -19,6 +19,8 @@ type mergeExpansion struct {
 	spans       plan.Spans
 	positions   []position
 	cursors     []cursor
+	// extents has those of the spans of a competing plan, if it has so few.
+	extents [8]*spanExtent
 	// order is a heap of the indexes of the cursors that have an entry.
 	order []int
 	// starved lists the spans whose next entry must be known before another can be emitted.
@@ -121,6 +123,9 @@ func (m *mergeExpansion) feedSpan(index int, isRequired bool) (isWaiting bool, e
 		hasProgress := true
 		switch {
 		case span.state == positionReady || span.backlog != nil:
+			if len(m.positions) <= len(m.extents) {
+				m.extents[index] = m.trackExtent(m.extents[index], span)
+			}
 			c.take(m.fetcher, span)
 		case span.state == positionUnrequested:
 			hasProgress, err = m.requestSpan(index, isRequired)
@@ -174,6 +179,10 @@ func (m *mergeExpansion) stop() {
 		m.cursors[i].close(m.fetcher)
 		m.skip(&m.positions[i])
 	}
+	for _, extent := range m.extents {
+		extent.releaseProbes()
+	}
+	clear(m.extents[:])
 	m.spanAccount.releaseAll()
 	if cap(m.spans.List) > maxRetainedElements {
 		m.spans = plan.Spans{}

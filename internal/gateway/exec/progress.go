@@ -26,6 +26,13 @@ type progress struct {
 	isPending bool
 }
 
+func (p *progress) recordReadFraction(readFraction float64) {
+	if p.driverFraction == 0 && readFraction < 1 {
+		p.driverKeyCount, p.driverFraction = p.totalKeyCount, readFraction
+	}
+	p.fraction *= readFraction
+}
+
 // progressReporter is an operator or an expansion that holds rows back or reads keys.
 type progressReporter interface{ addProgress(p *progress) }
 
@@ -50,7 +57,9 @@ func (l *lookup) addProgress(p *progress) {
 	keyCount := float64(l.sizer.keyCount)
 	readFraction := max(positionCount-unreadCount, 0) / positionCount
 	if longSpan != nil {
-		readFraction *= keyCount / (keyCount + l.estimateUnreadKeys(longSpan, p))
+		// A long span says little about the other positions.
+		longKeyCount := min(float64(l.extent.keyCount), keyCount)
+		readFraction = keyCount / ((keyCount-longKeyCount)/max(readFraction, 1/positionCount) + unreadCount + longKeyCount + l.extent.estimateUnreadKeys(longSpan, p))
 	} else if positionCount == 1 && unreadCount > 0 && keyCount > 0 {
 		p.isUnknown = true
 	}
@@ -60,10 +69,7 @@ func (l *lookup) addProgress(p *progress) {
 	} else {
 		p.totalKeyCount += positionCount / p.fraction
 	}
-	if p.driverFraction == 0 && readFraction < 1 {
-		p.driverKeyCount, p.driverFraction = p.totalKeyCount, readFraction
-	}
-	p.fraction *= readFraction
+	p.recordReadFraction(readFraction)
 	if heldRowCount > 0 {
 		p.fraction *= float64(l.emittedRowCount) / float64(l.emittedRowCount+heldRowCount)
 	}
@@ -89,19 +95,6 @@ func (l *lookup) measureWindow() (unreadCount float64, heldRowCount int, longSpa
 		}
 	}
 	return unreadCount, heldRowCount, longSpan
-}
-
-func (l *lookup) estimateUnreadKeys(span *position, p *progress) float64 {
-	if !l.pollProbes() {
-		p.isPending = true
-	}
-	bound := *l.getResumeBound(span)
-	if span.state == positionReady {
-		bound = span.resumeKey
-	}
-	readFraction := l.extent.getReadFraction(bound, l.step.Reverse)
-	p.isUnknown = p.isUnknown || readFraction == 0
-	return max(float64(l.sizer.keyCount-l.extent.initialKeyCount)*(1/cmp.Or(readFraction, 1)-1), 1)
 }
 
 func (c *concurrentExpand) addProgress(p *progress) {
@@ -150,17 +143,23 @@ func (x *expand) addProgress(p *progress) {
 	}
 }
 
-// addProgress knows the size of a merge only once it has read all spans.
 func (m *mergeExpansion) addProgress(p *progress) {
-	heldRowCount := len(m.order)
+	heldRowCount, unreadKeyCount := len(m.order), 0.0
 	for i := range m.positions {
 		span := &m.positions[i]
 		heldRowCount += span.countHeldEntries() + countEntries(m.cursors[i].remaining)
-		p.isUnknown = p.isUnknown || span.hasUnreadKeys()
+		switch {
+		case !span.hasUnreadKeys():
+		case i < len(m.extents) && m.extents[i] != nil:
+			unreadKeyCount += m.extents[i].estimateUnreadKeys(span, p)
+		default:
+			p.isUnknown = true
+		}
 	}
 	keyCount := float64(m.sizer.keyCount)
 	p.keyCount += keyCount
-	p.totalKeyCount += keyCount
+	p.totalKeyCount += keyCount + unreadKeyCount
+	p.recordReadFraction((keyCount + 1) / (keyCount + 1 + unreadKeyCount))
 	p.fraction *= max(1-float64(heldRowCount)/(keyCount+1), 0)
 }
 

@@ -14,62 +14,74 @@ const extentProbeBytes = 4 << 10
 // spanExtent finds the first and the last key of a long span of a competing plan. The position of the scan between
 // them tells how much is left, at the cost of two keys and with no statistics.
 type spanExtent struct {
+	fetcher    *fetcher
 	start, end []byte
 	// probes read the least and the greatest key into keys. A key stays empty if its probe finds none.
 	probes    [2]readBatch
 	keys      [2][]byte
 	isStarted bool
-	// initialKeyCount is what the lookup had examined before the span.
-	initialKeyCount int
+	// keyCount is the number of keys of the replies that a cursor has taken.
+	keyCount int
 }
 
-// recordLongSpan precedes the first move of a bound of span.
-func (l *lookup) recordLongSpan(span *position) {
-	if l.extent == nil {
-		l.extent = &spanExtent{}
-	} else if l.extent.contains(span) {
-		return
+// trackExtent precedes the move of the oldest reply of span into a cursor. It returns extent, which may be nil, or
+// replaces it if span is another long one.
+func (f *fetcher) trackExtent(extent *spanExtent, span *position) *spanExtent {
+	if f.query.meter == nil || f.query.isConcurrent || span.end == nil {
+		return extent
 	}
-	l.releaseProbes()
-	*l.extent = spanExtent{start: bytes.Clone(span.start), end: bytes.Clone(span.end)}
-	if span.state == positionReady && span.backlog == nil {
-		l.extent.initialKeyCount = max(l.sizer.keyCount-span.page.batch.Stats().KeysRead, 0)
+	reply := partialReply{data: span.data, page: span.page, bound: *f.getResumeBound(span)}
+	if span.backlog != nil {
+		reply = *span.backlog
 	}
-	if span.backlog != nil && l.step.Reverse {
-		l.extent.end = bytes.Clone(span.backlog.bound)
-	} else if span.backlog != nil {
-		l.extent.start = bytes.Clone(span.backlog.bound)
+	if !extent.contains(span) {
+		if !span.hasMore && span.backlog == nil {
+			return extent
+		}
+		extent.releaseProbes()
+		whole := position{start: span.start, end: span.end}
+		*f.getResumeBound(&whole) = reply.bound
+		extent = &spanExtent{fetcher: f, start: bytes.Clone(whole.start), end: bytes.Clone(whole.end)}
 	}
-	if l.query.meter.isContested && l.window.positionCount == 1 {
+	extent.keyCount += max(countEntries(reply.data), reply.page.batch.Stats().KeysRead/reply.page.batch.itemCount)
+	if f.query.meter.isContested && reply.page.batch.itemCount == 1 {
 		// The probes share the round trip of the next stage.
-		l.pollProbes()
+		extent.pollProbes()
 	}
+	return extent
 }
 
 func (e *spanExtent) contains(span *position) bool {
 	return e != nil && span.end != nil && bytes.Compare(e.start, span.start) <= 0 && bytes.Compare(span.end, e.end) <= 0
 }
 
+func (e *spanExtent) startProbes() {
+	f := e.fetcher
+	if e.isStarted || !f.account.hasCapacity(len(e.probes)*extentProbeBytes) {
+		return
+	}
+	e.isStarted = true
+	for i := range e.probes {
+		f.account.add(extentProbeBytes)
+		e.probes[i] = f.query.storage.newBatch(1)
+		e.probes[i].AddSpan(e.start, e.end, 1)
+		e.probes[i].Start(kv.ReadOptions{Reverse: i == 1, MaxBytes: extentProbeBytes, SpanKeyLimit: minSliceKeyCount})
+	}
+}
+
 // pollProbes starts the probes if there is memory for them, and reports whether none is in flight. A failed probe
 // finds no key: the error recurs if the query needs that part of the span.
-func (l *lookup) pollProbes() (isDone bool) {
-	e := l.extent
-	if !e.isStarted && l.account.hasCapacity(len(e.probes)*extentProbeBytes) {
-		e.isStarted = true
-		for i := range e.probes {
-			l.account.add(extentProbeBytes)
-			e.probes[i] = l.query.storage.newBatch(1)
-			e.probes[i].AddSpan(e.start, e.end, 1)
-			e.probes[i].Start(kv.ReadOptions{Reverse: i == 1, MaxBytes: extentProbeBytes, SpanKeyLimit: minSliceKeyCount})
-		}
-	}
-	isDone = true
+func (e *spanExtent) pollProbes() (isDone bool) {
+	e.startProbes()
 	for i, probe := range e.probes {
 		if probe == nil {
 			continue
 		}
 		hasReply, err := probe.Poll()
-		if hasReply && err == nil {
+		if !hasReply {
+			return false
+		}
+		if err == nil {
 			result := probe.GetResult(0)
 			key, _, _ := readwire.NextEntry(result.Data)
 			if key == nil {
@@ -78,32 +90,33 @@ func (l *lookup) pollProbes() (isDone bool) {
 			}
 			e.keys[i] = bytes.Clone(key)
 		}
-		isDone = isDone && hasReply
 	}
-	if isDone {
-		l.releaseProbes()
-	}
-	return isDone
+	e.releaseProbes()
+	return true
 }
 
-func (l *lookup) releaseProbes() {
-	for i, probe := range l.extent.probes {
-		if probe != nil {
-			l.recordBatch(probe.Stats())
-			probe.Release()
-			l.account.release(extentProbeBytes)
-			l.extent.probes[i] = nil
-		}
+func (e *spanExtent) releaseProbes() {
+	if e == nil || e.probes[0] == nil {
+		return
 	}
+	for _, probe := range e.probes {
+		e.fetcher.recordBatch(probe.Stats())
+		probe.Release()
+		e.fetcher.account.release(extentProbeBytes)
+	}
+	clear(e.probes[:])
 }
 
-// getReadFraction returns the part of the span that lies before bound in scan order, or 0 if that is unknown.
-func (e *spanExtent) getReadFraction(bound []byte, isReverse bool) float64 {
-	switch {
-	case len(e.keys[0]) == 0 || len(e.keys[1]) == 0:
-		return 0
-	case isReverse:
-		return encoding.InterpolateKey(e.keys[1], e.keys[0], bound)
+// estimateUnreadKeys returns the keys from span, which is the first unread part of the extent, to its end.
+func (e *spanExtent) estimateUnreadKeys(span *position, p *progress) float64 {
+	p.isPending = !e.pollProbes() || p.isPending
+	first, last := e.keys[0], e.keys[1]
+	if e.fetcher.step.Reverse {
+		first, last = last, first
 	}
-	return encoding.InterpolateKey(e.keys[0], e.keys[1], bound)
+	if len(first) == 0 || len(last) == 0 {
+		p.isUnknown = true
+		return 1
+	}
+	return max(float64(e.keyCount)*(1/encoding.InterpolateKey(first, last, *e.fetcher.getResumeBound(span))-1), 1)
 }

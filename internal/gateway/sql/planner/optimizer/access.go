@@ -104,7 +104,7 @@ func (g *joinGraph) collectTableFacts(node *joinNode, conditions, implied []expr
 	}
 	facts.isSingleRow = node.Table.HasUniqueKey(fixedNotNull.Has, false)
 	facts.predicates = append(facts.predicates, g.analyzeImplied(node, implied...)...)
-	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(conditions, node.outputs), g.getMinMatchCount())
+	facts.rowCount = max(estimateRowCount(node.Table)*g.estimateSelectivity(g.omitBoundsOfJoinKeys(node, conditions), node.outputs), g.getMinMatchCount())
 	outerSlots := logical.GetInputSlots(conditions...)
 	outerSlots.RemoveAll(node.outputs)
 	if facts.isSingleRow {

@@ -125,3 +125,22 @@ func (i implication) truncateRows(comparison *expr.RowComparison) expr.Expr {
 	}
 	return requireBuilt(expr.NewRowComparison(operator, comparison.Left[:count], comparison.Right[:count]))
 }
+
+// omitBoundsOfJoinKeys leaves out the conditions on a column of node that a join also sets to the primary key of an
+// earlier table. They have narrowed the read of that table, so their selectivity must not count again.
+func (g *joinGraph) omitBoundsOfJoinKeys(node *joinNode, conditions []expr.Expr) []expr.Expr {
+	var joinKeys logical.SlotSet
+	for _, condition := range conditions {
+		for _, pair := range listEqualityPairs(condition) {
+			slot, isOwn := findOwnSlot(node.outputs, pair[0])
+			if other, isColumn := pair[1].(*expr.Column); isOwn && isColumn && g.dependencies[other.Slot]&^node.bit != 0 {
+				if table, position := g.findColumn(other.Slot); table != nil && findLeadingIndex(table.Indexes, position) == 0 {
+					joinKeys.Add(slot)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition expr.Expr) bool {
+		return listEqualityPairs(condition) == nil && logical.GetInputSlots(condition).Intersects(joinKeys)
+	})
+}
