@@ -40,13 +40,13 @@ type Accumulator interface {
 
 var (
 	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg string_agg json_agg jsonb_agg json_object_agg jsonb_object_agg")
-	unsupportedAggregates = strings.Fields(`stddev stddev_pop
-		stddev_samp variance var_pop var_samp percentile_cont percentile_disc mode bit_and bit_or any_value corr`)
+	varianceAggregates    = strings.Fields("stddev stddev_pop stddev_samp variance var_pop var_samp")
+	unsupportedAggregates = strings.Fields("bit_and bit_or any_value corr")
 )
 
 // IsAggregate reports whether name is an aggregate function.
 func IsAggregate(name string) bool {
-	return slices.Contains(supportedAggregates, name) || slices.Contains(unsupportedAggregates, name)
+	return slices.Contains(supportedAggregates, name) || slices.Contains(varianceAggregates, name) || slices.Contains(unsupportedAggregates, name)
 }
 
 // NewAggregate resolves an aggregate function. arguments is empty for count(*). The caller
@@ -90,6 +90,10 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 	switch {
 	case name == "count":
 		aggregate.newAccumulator = func() Accumulator { return &counter{} }
+	case slices.Contains(varianceAggregates, name):
+		aggregate.result, aggregate.newAccumulator = resolveVariance(name, argumentType)
+	case name == DistributionName:
+		aggregate.result, aggregate.newAccumulator = resolveDistribution(argumentType)
 	case name == "sum" || name == "avg":
 		aggregate.result, aggregate.newAccumulator = resolveSum(argumentType, name == "avg")
 	case name == "array_agg" && argumentType.IsArray:

@@ -23,15 +23,14 @@ type PartialAccumulator interface {
 // sum of floats depends on the order of its additions.
 func (a *Aggregate) GetPartialName() string {
 	switch a.Name {
-	case "array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg":
-		return ""
+	case "count", "min", "max", "bool_and", "bool_or", "every":
+		return a.Name
 	case "sum", "avg":
 		if argument := a.arguments[0].Type().Base(); argument.IsInteger() || argument == types.Numeric || argument == types.Interval {
 			return "sum"
 		}
-		return ""
 	}
-	return a.Name
+	return ""
 }
 
 // IgnoresDuplicates reports whether adding a value again leaves the result equal.

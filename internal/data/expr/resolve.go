@@ -19,6 +19,7 @@ var builtins = func() registry {
 	result.addIntegerFunctions()
 	result.addFloatFunctions()
 	result.addNumericFunctions()
+	result.addHistogramFunctions()
 	result.addTextFunctions()
 	result.addRegexOperators(false)
 	result.addByteaFunctions()
@@ -58,7 +59,7 @@ func (r registry) addFunction(names string, template function) {
 var unsupportedFunctions = strings.Fields(`to_date to_number format generate_series unnest
 	regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
 	similar_to_escape quote_literal quote_nullable to_hex
-	to_tsvector to_tsquery width_bucket sin cos tan cbrt
+	to_tsvector to_tsquery sin cos tan cbrt
 	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof
 	txid_current`)
 

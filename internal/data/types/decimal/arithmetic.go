@@ -323,13 +323,17 @@ var ErrNegativeRoot = sqlerror.New(pgerrcode.InvalidArgumentForPowerFunction, "c
 
 // Sqrt returns the square root of n with at least 16 significant digits.
 func (n Number) Sqrt() (Number, error) {
+	return n.SqrtWithScale(min(max(minSignificantDigits-(n.getWeight()*digitWidth/2+1), n.Scale()), maxResultScale))
+}
+
+// SqrtWithScale returns the square root with scale decimal places.
+func (n Number) SqrtWithScale(scale int) (Number, error) {
 	if n.Sign() < 0 {
 		return nil, ErrNegativeRoot
 	}
 	if !n.IsFinite() {
 		return n, nil
 	}
-	scale := min(max(minSignificantDigits-(n.getWeight()*digitWidth/2+1), n.Scale()), maxResultScale)
 	var root scaledInteger
 	root.set(n)
 	root.round(2*(scale+1), TowardZero)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -16,8 +17,6 @@ import (
 // one, and returns its slot.
 func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
 	switch {
-	case node.AggWithinGroup:
-		return nil, newUnsupportedError(node.Location, "WITHIN GROUP")
 	case node.AggDistinct && len(node.Args) > 0 && s.findWholeRow(node.Args[0]) != nil:
 		return nil, newUnsupportedError(node.Location, "DISTINCT with a whole-row reference")
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
@@ -72,6 +71,25 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	s.query.Aggregates = append(s.query.Aggregates, call)
 	s.ownSlots.Add(call.Slot)
 	return column, nil
+}
+
+// bindOrderedSetAggregate binds a percentile or a mode as a function of the group's distribution, which they can share.
+func (b *binder) bindOrderedSetAggregate(s *scope, node *pg.FuncCall, name string) (expr.Expr, error) {
+	switch {
+	case !expr.IsOrderedSetAggregate(name) || node.Over != nil:
+		return nil, newUnsupportedError(node.Location, "WITHIN GROUP for "+name+", or with OVER,")
+	case !node.AggWithinGroup || len(node.AggOrder) != 1:
+		return nil, newError(node.Location, pgerrcode.WrongObjectType, "WITHIN GROUP with one key is required for ordered-set aggregate %s", name)
+	}
+	key := node.AggOrder[0].GetSortBy()
+	isDescending, _, directionError := getSortDirection(key)
+	arguments, argumentError := b.bindExpressions(s, node.Args)
+	call := &pg.FuncCall{Args: []*pg.Node{key.Node}, AggFilter: node.AggFilter, Location: node.Location}
+	distribution, err := b.bindAggregate(s, call, expr.DistributionName)
+	if err := cmp.Or(directionError, argumentError, err); err != nil {
+		return nil, err
+	}
+	return expr.NewOrderedSetCall(name, distribution, arguments, isDescending)
 }
 
 // bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
@@ -201,7 +219,7 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 // isFunctionallyDependent reports whether slot is of a table in FROM whose primary key is grouped.
 func (c groupChecker) isFunctionallyDependent(slot int) bool {
 	table := c.origins[slot].table
-	return table != nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
+	return table != nil && c.level.groupingSets == nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
 		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !hasKey(c.level.query.GroupKeys, key.Slot) })
 }
 

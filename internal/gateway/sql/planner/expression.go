@@ -89,6 +89,8 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) 
 			return b.bindArraySubquery(s, node.SubLink)
 		}
 		return b.bindSubquery(s, node.SubLink, false, false)
+	case *pg.Node_GroupingFunc:
+		return b.bindGroupingCall(s, node.GroupingFunc)
 	case *pg.Node_SetToDefault:
 		return nil, sqlerror.New(pgerrcode.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -253,6 +255,8 @@ func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Exp
 func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error) {
 	name, _ := getBuiltInName(node.Funcname)
 	switch {
+	case node.AggWithinGroup || expr.IsOrderedSetAggregate(name):
+		return b.bindOrderedSetAggregate(s, node, name)
 	case node.Over != nil:
 		return b.bindWindowCall(s, node, name)
 	case window.IsFunction(name):

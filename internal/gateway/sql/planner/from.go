@@ -51,11 +51,14 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) ([]*source, error) {
 		item, err = b.bindRelationName(s, typed.RangeVar)
 		alias = typed.RangeVar.Alias
 	case *pg.Node_RangeSubselect:
-		outer := s
+		outer, bindSubquery := s, b.bindDerivedTable
 		if !typed.RangeSubselect.Lateral {
 			outer = s.withSources(nil)
 		}
-		item, err = b.bindDerivedTable(s, outer.withClause("FROM clause of their own query level"), typed.RangeSubselect.Subquery.GetSelectStmt())
+		if !typed.RangeSubselect.Lateral && s.derivedTables != nil {
+			bindSubquery = b.bindFullJoinInput
+		}
+		item, err = bindSubquery(s, outer.withClause("FROM clause of their own query level"), typed.RangeSubselect.Subquery.GetSelectStmt())
 		alias = typed.RangeSubselect.Alias
 	case *pg.Node_RangeFunction:
 		item, err = b.bindFunctionTable(s, typed.RangeFunction)
@@ -151,7 +154,7 @@ func (b *binder) bindJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 		inner = &logical.Query{}
 		leftScope = s.withBlock(inner)
 	default:
-		return nil, newUnsupportedError(noLocation, "FULL JOIN")
+		return b.bindFullJoin(s, node)
 	}
 	left, err := b.bindFromItem(leftScope, node.Larg)
 	if err != nil {

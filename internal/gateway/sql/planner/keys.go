@@ -39,7 +39,7 @@ func (b *binder) bindKeyClauses(result *boundSelect, node *pg.SelectStmt) error 
 			query.Order = append(query.Order, key)
 		}
 	}
-	if err := k.bindGroupKeys(node.GroupClause); err != nil {
+	if err := k.bindGroupKeys(node); err != nil {
 		return err
 	}
 	if err := k.bindDistinct(node); err != nil {
@@ -93,27 +93,32 @@ func getSortDirection(node *pg.SortBy) (isDescending, nullsFirst bool, err error
 	return isDescending, node.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || isDescending && node.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST, nil
 }
 
-func (k *keyBinder) bindGroupKeys(nodes []*pg.Node) error {
-	query := k.scope.query
-	for _, node := range nodes {
-		if row := node.GetRowExpr(); row != nil && row.RowFormat == pg.CoercionForm_COERCE_IMPLICIT_CAST {
-			if err := k.bindGroupKeys(row.Args); err != nil {
-				return err
-			}
-			continue
-		}
-		column, err := k.bindKey(k.scope.withClause("GROUP BY"), node, "GROUP BY")
-		if err != nil {
-			return err
-		}
-		for _, call := range query.Aggregates {
-			if logical.GetInputSlots(k.scope.expandSlot(column)).Has(call.Slot) {
-				return newError(getLocation(node), pgerrcode.GroupingError, "aggregate functions are not allowed in GROUP BY")
-			}
-		}
-		query.IsGrouped, query.GroupKeys = true, appendKey(query.GroupKeys, column)
+func (k *keyBinder) bindGroupKeys(node *pg.SelectStmt) error {
+	sets, err := k.bindGroupingElements(node.GroupClause)
+	if node.GroupDistinct {
+		slices.SortFunc(sets, slices.Compare)
+		sets = slices.CompactFunc(sets, slices.Equal)
 	}
-	return nil
+	if len(sets) > 1 {
+		k.scope.groupingSets = sets
+	}
+	k.scope.query.IsGrouped = k.scope.query.IsGrouped || len(node.GroupClause) > 0
+	return err
+}
+
+func (k *keyBinder) bindGroupKey(node *pg.Node) (*expr.Column, error) {
+	query := k.scope.query
+	column, err := k.bindKey(k.scope.withClause("GROUP BY"), node, "GROUP BY")
+	if err != nil {
+		return nil, err
+	}
+	slots := logical.GetInputSlots(k.scope.expandSlot(column))
+	if slices.ContainsFunc(query.Aggregates, func(call plan.AggregateCall) bool { return slots.Has(call.Slot) }) ||
+		slices.ContainsFunc(k.scope.groupingCalls, func(call groupingCall) bool { return slots.Has(call.result.Slot) }) {
+		return nil, newError(getLocation(node), pgerrcode.GroupingError, "aggregate functions are not allowed in GROUP BY")
+	}
+	query.GroupKeys = appendKey(query.GroupKeys, column)
+	return column, nil
 }
 
 func (k *keyBinder) bindDistinct(node *pg.SelectStmt) error {

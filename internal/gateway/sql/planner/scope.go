@@ -35,6 +35,11 @@ type level struct {
 	windowDefinitions []*pg.Node
 	windowCalls       []*windowCall
 	windowSlots       logical.SlotSet
+	// groupingSets has the keys of each set, if there is a ROLLUP, a CUBE or GROUPING SETS.
+	groupingSets  []logical.SlotSet
+	groupingCalls []groupingCall
+	// derivedTables is set for the halves of a full join, which share it.
+	derivedTables map[*pg.SelectStmt]*reusableQuery
 }
 
 // scope is what an expression can refer to. The with methods return changed copies.
@@ -67,8 +72,8 @@ type source struct {
 	// schemaName is set if name is that of a table, which its schema can qualify.
 	schemaName string
 	// isNullable marks the inner side of an outer join.
-	isNullable bool
-	isFunction bool
+	isNullable                bool
+	isFunction, isFullyJoined bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
 	outerJoin *logical.Query
 }

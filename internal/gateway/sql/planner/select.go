@@ -123,6 +123,9 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err := b.checkGrouping(result); err != nil {
 		return nil, err
 	}
+	if err := b.expandGroupingSets(result); err != nil {
+		return nil, err
+	}
 	if err := b.addWindowStages(result, node); err != nil {
 		return nil, err
 	}

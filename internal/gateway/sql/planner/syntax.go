@@ -37,8 +37,6 @@ func addPosition(err error, location int32) error {
 
 // unsupportedConstructs has the SQL names of the kinds of node that users are likely to meet.
 var unsupportedConstructs = map[protoreflect.Name]string{
-	"GroupingSet":      "GROUPING SETS, ROLLUP or CUBE",
-	"GroupingFunc":     "GROUPING",
 	"RowExpr":          "a row constructor outside a comparison",
 	"RangeTableSample": "TABLESAMPLE",
 	"RangeTableFunc":   "XMLTABLE",
@@ -146,6 +144,8 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		return getLastString(node.ColumnRef.Fields), true
+	case *pg.Node_GroupingFunc:
+		return "grouping", true
 	case *pg.Node_AIndirection:
 		return b.deriveColumnName(node.AIndirection.Arg)
 	case *pg.Node_CollateClause:

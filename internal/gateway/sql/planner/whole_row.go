@@ -60,6 +60,9 @@ func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
 	}
 	b.expressionCount += len(operands)
 	row, err := expr.NewJSONRow(operands)
+	if item.isFullyJoined {
+		return nil, newUnsupportedError(noLocation, "a whole-row reference to a side of a FULL JOIN")
+	}
 	if err != nil || item.outerJoin == nil {
 		return row, err
 	}

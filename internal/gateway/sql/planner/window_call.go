@@ -66,7 +66,7 @@ func (b *binder) bindWindowCall(s *scope, node *pg.FuncCall, name string) (expr.
 		return nil, sqlerror.New(pgerrcode.WindowingError, "window function calls cannot be nested")
 	}
 	for _, other := range s.windowCalls {
-		if other.Name == name && other.Frame == call.Frame && other.hasSameWindow(call) &&
+		if other.Name == name && other.Frame.HasSameBounds(call.Frame) && other.hasSameWindow(call) &&
 			slices.EqualFunc(other.Arguments, call.Arguments, expr.AreEqual) && !logical.IsVolatile(call.Arguments...) {
 			return expr.NewColumn(other.Slot, name, call.Type), nil
 		}
@@ -114,7 +114,7 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) erro
 		}
 		call.order = append(call.order, key)
 	}
-	return b.bindFrame(s, definition, call.Call)
+	return b.bindFrame(s, definition, call)
 }
 
 // resolveWindow returns node with the clauses that it inherits. name is set for OVER name, which inherits the frame too.
@@ -148,6 +148,7 @@ func resolveWindow(node *pg.WindowDef, name string, definitions []*pg.Node) (*pg
 const (
 	frameIsDeclared       = 0x1
 	frameCountsRows       = 0x4
+	frameCountsGroups     = 0x8
 	frameStartIsUnbounded = 0x20
 	frameEndIsUnbounded   = 0x100
 	frameStartPrecedes    = 0x800
@@ -155,27 +156,71 @@ const (
 	frameExclusions       = 0x38000
 )
 
-func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *window.Call) error {
+func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error {
 	hasOption := func(mask int32) bool { return node.FrameOptions&mask != 0 }
-	if hasOption(frameExclusions) || !hasOption(frameCountsRows) && (node.StartOffset != nil || node.EndOffset != nil) {
-		return sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset in RANGE or GROUPS")
+	if hasOption(frameExclusions) || hasOption(frameCountsGroups) && (node.StartOffset != nil || node.EndOffset != nil) {
+		return sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset in GROUPS")
 	}
-	bindBound := func(offsetNode *pg.Node, unboundedMask, precedingMask int32) (window.Bound, error) {
+	var compareKeys [2]types.Comparator
+	bindBound := func(side int, offsetNode *pg.Node, unboundedMask, precedingMask int32) (window.Bound, error) {
 		switch {
 		case hasOption(unboundedMask):
 			return window.Unbounded, nil
 		case offsetNode == nil:
 			return window.CurrentRow, nil
 		}
+		bound := window.Following
+		if hasOption(precedingMask) {
+			bound = window.Preceding
+		}
+		if !hasOption(frameCountsRows) {
+			var err error
+			compareKeys[side], err = b.bindRangeOffset(s, offsetNode, call, bound)
+			return bound, err
+		}
 		offset, err := b.bindLimit(s, offsetNode, "ROWS")
 		call.Arguments = append(call.Arguments, cmp.Or[expr.Expr](offset, expr.NewConstant(types.Null, types.Int8)))
-		if hasOption(precedingMask) {
-			return window.Preceding, err
-		}
-		return window.Following, err
+		return bound, err
 	}
-	start, startError := bindBound(node.StartOffset, frameStartIsUnbounded, frameStartPrecedes)
-	end, endError := bindBound(node.EndOffset, frameEndIsUnbounded, frameEndPrecedes)
-	call.Frame = window.Frame{Start: start, End: end, HasPeers: !hasOption(frameCountsRows)}
+	start, startError := bindBound(0, node.StartOffset, frameStartIsUnbounded, frameStartPrecedes)
+	end, endError := bindBound(1, node.EndOffset, frameEndIsUnbounded, frameEndPrecedes)
+	call.Frame = window.Frame{Start: start, End: end, HasPeers: !hasOption(frameCountsRows), CompareKeys: compareKeys}
 	return cmp.Or(startError, endError)
+}
+
+// bindRangeOffset adds the sort key and its value at the bound to the arguments of call, and returns their order.
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, bound window.Bound) (types.Comparator, error) {
+	if len(call.order) != 1 {
+		return nil, sqlerror.New(pgerrcode.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
+	}
+	key, operator := call.order[0], "+"
+	if bound == window.Preceding != key.Descending {
+		operator = "-"
+	}
+	offsetType := key.Value.Type().Base()
+	if offsetType.IsInteger() {
+		offsetType = types.Int8
+	} else if offsetType.IsDateTime() {
+		offsetType = types.Interval
+	}
+	offset, err := b.bindExpression(s.withClause("window RANGE"), node)
+	if err != nil {
+		return nil, err
+	}
+	if expr.HasColumn(offset) {
+		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
+	}
+	offset, err = expr.NewCast(offset, offsetType, expr.Implicit)
+	if err == nil {
+		offset, err = expr.NewOperator(operator, key.Value, offset)
+	}
+	if err != nil {
+		return nil, sqlerror.NewUnsupported("RANGE with this offset for a key of type " + key.Value.Type().String())
+	}
+	values, err := expr.UnifyTypes("RANGE", []expr.Expr{key.Value, offset})
+	call.Arguments = append(call.Arguments, values...)
+	compare := types.GetComparator(offset.Type())
+	return func(left, right types.Datum) int {
+		return types.CompareInOrder(compare, left, right, key.Descending, key.NullsFirst)
+	}, err
 }

@@ -144,14 +144,18 @@ func (s *boundSelect) renameSlots(renaming logical.Renaming) {
 		s.targets[i].value = renaming.Apply(item.value)
 	}
 	*s.query = *renaming.CopyQuery(s.query)
+	s.rewriteWindowInputs(renaming.Apply)
+}
+
+func (s *boundSelect) rewriteWindowInputs(rewrite func(expr.Expr) expr.Expr) {
 	for _, call := range s.windowCalls {
 		for _, values := range [][]expr.Expr{call.Arguments, call.partitionKeys} {
 			for i, value := range values {
-				values[i] = renaming.Apply(value)
+				values[i] = rewrite(value)
 			}
 		}
 		for i, key := range call.order {
-			call.order[i].Value = renaming.Apply(key.Value)
+			call.order[i].Value = rewrite(key.Value)
 		}
 	}
 }

@@ -127,17 +127,17 @@ SELECT DISTINCT ON (city) id FROM people ORDER BY id
 SELECT * FROM people WHERE id = 1 FOR UPDATE
 
 -- Constructs that are refused
-SELECT * FROM people FULL JOIN visits USING (id); -- unsupported
+SELECT * FROM people FULL JOIN visits USING (id);
 SELECT id FROM people INTERSECT SELECT id FROM visits;
 SELECT id FROM people EXCEPT SELECT id FROM visits;
 SELECT row_number() OVER () FROM people;
-SELECT city FROM people GROUP BY ROLLUP (city); -- unsupported
+SELECT city FROM people GROUP BY ROLLUP (city);
 WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r;
 WITH gone AS (DELETE FROM people RETURNING id) SELECT * FROM gone; -- unsupported
 SELECT id FROM people ORDER BY city FETCH FIRST 1 ROW WITH TIES; -- unsupported
 SELECT * FROM people FOR UPDATE SKIP LOCKED;
 SELECT * FROM people TABLESAMPLE SYSTEM (1); -- unsupported
-SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM people; -- unsupported
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM people;
 SELECT people FROM people; -- unsupported
 SELECT name SIMILAR TO 'A%' FROM people; -- unsupported
 SELECT name COLLATE "en_US" FROM people; -- unsupported

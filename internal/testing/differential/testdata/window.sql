@@ -41,7 +41,7 @@ SELECT row_number() FROM bills;
 SELECT abs(id) OVER () FROM bills;
 SELECT lag(id, note) OVER () FROM bills;
 SELECT rank() OVER w FROM bills;
-SELECT sum(id) OVER (ORDER BY id RANGE 2 PRECEDING) FROM bills; -- unsupported
+SELECT sum(id) OVER (ORDER BY id RANGE 2 PRECEDING) FROM bills;
 SELECT sum(id) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE TIES) FROM bills; -- unsupported
 SELECT payer, rank() OVER (PARTITION BY payer ORDER BY id) FROM bills ORDER BY 1 DESC, 2 LIMIT 5 OFFSET 41;
 SELECT payer, count(*) OVER (PARTITION BY payer) FROM bills ORDER BY payer LIMIT 5 OFFSET 40;

@@ -3,7 +3,6 @@ package window
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -53,9 +52,10 @@ func NewCall(name string, arguments []expr.Expr, filter expr.Expr) (call *Call, 
 		}
 	case filter != nil:
 		err = sqlerror.NewUnsupported("FILTER for a window function that is not an aggregate")
-	case name == "nth_value" || name == "ntile":
-		err = sqlerror.NewUnsupported("function " + name)
-	case count == 1 && strings.HasSuffix(name, "_value"), count >= 1 && count <= 3 && (name == "lag" || name == "lead"):
+	case count == 1 && name == "ntile":
+		err = call.resolveValueFunction([]expr.Expr{expr.NewConstant(types.Null, types.Int4), arguments[0]})
+	case count == 1 && (name == "first_value" || name == "last_value"), count == 2 && name == "nth_value",
+		count >= 1 && count <= 3 && (name == "lag" || name == "lead"):
 		err = call.resolveValueFunction(arguments)
 	case count > 0 || call.Type == types.Unknown:
 		err = setfunction.NewCallError(pgerrcode.UndefinedFunction, name, arguments, "does not exist")
@@ -80,7 +80,7 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 }
 
 func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (types.Datum, error) {
-	start, end, err := c.Frame.getBounds(p, p.getRow(p.index)[c.FirstField:][:len(c.Arguments)])
+	start, end, err := c.Frame.getBounds(p, p.getRow(p.index)[:c.FirstField+len(c.Arguments)])
 	if err != nil {
 		return types.Null, err
 	}
@@ -95,6 +95,10 @@ func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (typ
 		return types.NewFloat(float64(p.peerStart) / float64(max(p.rowCount-1, 1))), nil
 	case "cume_dist":
 		return types.NewFloat(float64(p.peerEnd) / float64(p.rowCount)), nil
+	case "ntile":
+		return findTile(p, p.getRow(0)[c.FirstField+1])
+	case "nth_value":
+		return c.getNthValue(p, start, end)
 	case "lag":
 		return c.getShiftedValue(p, -1), nil
 	case "lead":
@@ -109,6 +113,32 @@ func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (typ
 		return p.getRow(start)[c.FirstField], nil
 	}
 	return p.getRow(end - 1)[c.FirstField], nil
+}
+
+// findTile gives the first tiles one more row than the others.
+func findTile(p *partition, tileCount types.Datum) (types.Datum, error) {
+	switch {
+	case tileCount.IsNull():
+		return types.Null, nil
+	case tileCount.Int() <= 0:
+		return types.Null, sqlerror.New(pgerrcode.InvalidArgumentForNtileFunction, "argument of ntile must be greater than zero")
+	}
+	size, largeCount := p.rowCount/int(tileCount.Int()), p.rowCount%int(tileCount.Int())
+	if p.index < largeCount*(size+1) {
+		return types.NewInt(int64(p.index/(size+1) + 1)), nil
+	}
+	return types.NewInt(int64((p.index-largeCount)/size + 1)), nil
+}
+
+func (c *Call) getNthValue(p *partition, start, end int) (types.Datum, error) {
+	switch number := p.getRow(p.index)[c.FirstField+1]; {
+	case !number.IsNull() && number.Int() <= 0:
+		return types.Null, sqlerror.New(pgerrcode.InvalidArgumentForNthValueFunction, "argument of nth_value must be greater than zero")
+	case number.IsNull() || number.Int() > int64(end-start):
+		return types.Null, nil
+	default:
+		return p.getRow(start + int(number.Int()) - 1)[c.FirstField], nil
+	}
 }
 
 func (c *Call) getShiftedValue(p *partition, direction int) types.Datum {

@@ -2,6 +2,7 @@ package window
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/jackc/pgerrcode"
 
@@ -24,9 +25,12 @@ const (
 type Frame struct {
 	Start, End Bound
 	HasPeers   bool
+	// With HasPeers, an offset takes two arguments: the sort key, and the key at the bound. CompareKeys has their order, by side.
+	CompareKeys [2]types.Comparator
 }
 
-// getBounds returns the index of the first row of the frame, and the index after its last. arguments end with the offsets.
+// getBounds returns the index of the first row of the frame, and the index after its last. arguments are the fields of the
+// current row up to the last offset.
 func (f Frame) getBounds(p *partition, arguments []types.Datum) (start, end int, err error) {
 	bounds, indexes := [2]Bound{f.Start, f.End}, [2]int{p.index, p.index + 1}
 	if f.HasPeers {
@@ -39,14 +43,44 @@ func (f Frame) getBounds(p *partition, arguments []types.Datum) (start, end int,
 		case Preceding, Following:
 			offset := arguments[len(arguments)-1]
 			arguments = arguments[:len(arguments)-1]
+			if f.HasPeers {
+				indexes[side], err = f.findRangeBound(p, side, len(arguments)-1, offset)
+				arguments = arguments[:len(arguments)-1]
+				if err != nil {
+					return 0, 0, err
+				}
+				continue
+			}
 			if offset.IsNull() {
-				return 0, 0, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "frame offset must not be null")
+				return 0, 0, errNullOffset
 			}
 			if offset.Int() < 0 {
-				return 0, 0, sqlerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
+				return 0, 0, errNegativeOffset
 			}
 			indexes[side] += int(bound) * min(int(offset.Int()), p.rowCount)
 		}
 	}
 	return max(indexes[0], 0), min(indexes[1], p.rowCount), nil
+}
+
+var (
+	errNullOffset     = sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "frame offset must not be null")
+	errNegativeOffset = sqlerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
+)
+
+// findRangeBound returns the index of the first row whose field keyField is at bound or, for side 1, beyond it.
+func (f Frame) findRangeBound(p *partition, side, keyField int, bound types.Datum) (int, error) {
+	compare, key := f.CompareKeys[side], p.getRow(p.index)[keyField]
+	switch {
+	case bound.IsNull() && !key.IsNull():
+		return 0, errNullOffset
+	case compare(bound, key)*int([2]Bound{f.Start, f.End}[side]) < 0:
+		return 0, errNegativeOffset
+	}
+	return sort.Search(p.rowCount, func(index int) bool { return compare(p.getRow(index)[keyField], bound) >= side }), nil
+}
+
+// HasSameBounds reports whether two frames are equal if their arguments are.
+func (f Frame) HasSameBounds(other Frame) bool {
+	return f.Start == other.Start && f.End == other.End && f.HasPeers == other.HasPeers
 }

@@ -1,0 +1,90 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// bindFullJoin binds the join twice: as a left join, and as the rows of its right side that have no match.
+func (b *binder) bindFullJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
+	derivedTables := s.derivedTables
+	if derivedTables == nil {
+		derivedTables = map[*pg.SelectStmt]*reusableQuery{}
+	}
+	var branches []logical.Branch
+	var sources []*source
+	for _, joinType := range []pg.JoinType{pg.JoinType_JOIN_LEFT, pg.JoinType_JOIN_RIGHT} {
+		branch, inner := logical.Branch{Query: &logical.Query{}}, *s
+		inner.level, inner.block = &level{query: branch.Query, derivedTables: derivedTables}, branch.Query
+		b.queryCount += queriesPerFullJoin
+		var err error
+		sources, err = b.bindJoin(&inner, &pg.JoinExpr{
+			Jointype: joinType, IsNatural: node.IsNatural, Larg: node.Larg, Rarg: node.Rarg,
+			UsingClause: node.UsingClause, JoinUsingAlias: node.JoinUsingAlias, Quals: node.Quals, Alias: node.Alias,
+		})
+		if err := cmp.Or(err, b.checkComplexity()); err != nil {
+			return nil, err
+		}
+		for _, item := range sources {
+			branch.Outputs = append(branch.Outputs, listValues(item.columns)...)
+		}
+		branches = append(branches, branch)
+	}
+	unmatched := branches[1].Query
+	if !unmatched.IsDeterministic() {
+		return nil, newUnsupportedError(noLocation, "FULL JOIN with a volatile function, a LIMIT or an ordered aggregate outside its subqueries in FROM")
+	}
+	unmatched.Relations[len(unmatched.Relations)-1].Join = plan.Anti
+	return b.uniteSources(s, sources, branches)
+}
+
+// queriesPerFullJoin is what each half counts toward maxQueryCount, since a chain of full joins doubles with each.
+const queriesPerFullJoin = 16
+
+// uniteSources adds the union of branches to s. It returns copies of sources, whose columns the branches output, that read it.
+func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Branch) ([]*source, error) {
+	var names []string
+	for _, item := range sources {
+		for _, column := range item.columns {
+			names = append(names, column.name)
+		}
+	}
+	union, columns, err := b.slots.AddUnionAll(branches, names)
+	for i := 0; i < len(columns) && err == nil; i++ {
+		err = b.mergeCollations(columns[i], []expr.Expr{branches[0].Outputs[i], branches[1].Outputs[i]})
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: union})
+	var united []*source
+	for _, item := range sources {
+		result := &source{name: item.name, schemaName: item.schemaName, needsQualifier: item.needsQualifier, isNullable: true, isFullyJoined: true}
+		for _, column := range item.columns {
+			result.columns = append(result.columns, target{name: column.name, value: columns[0]})
+			columns = columns[1:]
+		}
+		s.register(result)
+		united = append(united, result)
+	}
+	return united, nil
+}
+
+// bindFullJoinInput binds a subquery in FROM of a full join, whose halves must see the same rows.
+func (b *binder) bindFullJoinInput(s, outer *scope, node *pg.SelectStmt) (*source, error) {
+	if s.derivedTables[node] == nil {
+		s.derivedTables[node] = &reusableQuery{name: "input of full join", definition: node, outer: outer}
+	}
+	use, err := b.bindUse(s.derivedTables[node])
+	if err != nil {
+		return nil, err
+	}
+	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})
+	return &source{columns: slices.Clone(use.targets)}, nil
+}
