@@ -80,7 +80,7 @@ func (t Type) GetPhysicalType() Type {
 	if t.enum == nil {
 		return t
 	}
-	return Type{Kind: KindText, IsArray: t.IsArray}
+	return Type{Kind: KindText, shape: shape{IsArray: t.IsArray}}
 }
 
 // IsVersionOf reports whether t equals other, or differs from it only by a change of their enum.

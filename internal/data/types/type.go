@@ -46,14 +46,19 @@ const (
 // Type is a SQL type. It is comparable with ==. The zero value is Unknown.
 type Type struct {
 	// Kind is the kind of the type, or of its elements if IsArray is set.
-	Kind    Kind
-	IsArray bool
-	// IsVector marks an int2vector or oidvector of the catalogs: an array that starts at 0 and prints with spaces.
-	IsVector bool
+	Kind Kind
+	shape
 	// modifier is PostgreSQL's type modifier plus one, so that zero means none.
 	modifier int32
 	// enum is set if Kind is KindEnum.
 	enum *enumVersion
+}
+
+// shape keeps Type within four fields. The compiler passes a larger struct through memory, which slows every key and row.
+type shape struct {
+	IsArray bool
+	// IsVector marks an int2vector or oidvector of the catalogs: an array that starts at 0 and prints with spaces.
+	IsVector bool
 }
 
 // The types without modifiers. Unknown is the type of a quoted literal, NULL or a parameter before
@@ -135,7 +140,7 @@ func LookupOID(oid uint32, modifier int32) (result Type, ok bool) {
 	}
 	for kind, info := range kinds[:KindEnum] {
 		if oid == info.oid || oid == info.arrayOID {
-			return Type{Kind: Kind(kind), IsArray: oid == info.arrayOID, modifier: modifier + 1}, true
+			return Type{Kind: Kind(kind), shape: shape{IsArray: oid == info.arrayOID}, modifier: modifier + 1}, true
 		}
 	}
 	return Unknown, false
@@ -282,14 +287,14 @@ func (t Type) GetMaxLength() int {
 }
 
 // Base returns t without its modifier.
-func (t Type) Base() Type { return Type{Kind: t.Kind, IsArray: t.IsArray, enum: t.enum} }
+func (t Type) Base() Type { return Type{Kind: t.Kind, shape: shape{IsArray: t.IsArray}, enum: t.enum} }
 
 // Element returns the type of the elements of the array type t.
 func (t Type) Element() Type { return Type{Kind: t.Kind, modifier: t.modifier, enum: t.enum} }
 
 // Array returns the type of arrays of t.
 func (t Type) Array() Type {
-	return Type{Kind: t.Kind, IsArray: true, modifier: t.modifier, enum: t.enum}
+	return Type{Kind: t.Kind, shape: shape{IsArray: true}, modifier: t.modifier, enum: t.enum}
 }
 
 func (t Type) isBetween(first, last Kind) bool {
