@@ -20,6 +20,7 @@ const (
 	filterBitsPerKey = 16
 	// intersectionSmoothing is the inverse of the weight of one execution in the estimates.
 	intersectionSmoothing = 8
+	hashMultiplier        = 0x9e3779b97f4a7c15
 )
 
 // intersectionEstimates are moving averages over the executions of a step.
@@ -86,8 +87,14 @@ func (x *intersection) next(isRequired bool) (event, error) {
 }
 
 func (x *intersection) locateKey(key *rowKey) (word *uint64, mask uint64) {
-	hash := xxhash.Sum64(key.encode(x.query.row))
-	return &x.words[hash>>32&uint64(len(x.words)-1)], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
+	var hash uint64
+	if first := &key.columns[0]; len(key.columns) == 1 && first.Type.IsInteger() {
+		high, low := bits.Mul64(uint64(x.query.row[first.Slot].Int())^hashMultiplier, hashMultiplier)
+		hash = (high ^ low) * hashMultiplier
+	} else {
+		hash = xxhash.Sum64(key.encode(x.query.row))
+	}
+	return &x.words[hash>>24&uint64(len(x.words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
 }
 
 func (x *intersection) startBuildIfUseful() {

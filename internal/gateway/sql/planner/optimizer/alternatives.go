@@ -247,6 +247,7 @@ func (p *pipeline) emitAlternatives(best *queryPlan) {
 			step.ScannedKeyCounts[index] = int(estimateRowCount(table))
 		}
 		branch := p.newBranch(best)
+		branch.isCompetitor = index > 0
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())
 	}

@@ -53,6 +53,8 @@ type pipeline struct {
 	// valueArrays has the arrays of the skip scans that a root has. isRepeated marks a root that can run several times.
 	valueArrays logical.SlotSet
 	isRepeated  bool
+	// isCompetitor marks the root of a competing plan that is not the preferred one.
+	isCompetitor bool
 	// distinctTable, unless nil, contributes another row to each row that reaches the end of steps.
 	distinctTable *logical.Table
 	// rowCount estimates the rows that reach the end of steps, over all executions.

@@ -33,7 +33,7 @@ func (g *joinGraph) findIntersectedPath(node *joinNode, path *accessPath) (best 
 
 // buildIntersection returns a step that drops the entries of choice whose primary keys another index lacks, or nil.
 func (p *pipeline) buildIntersection(g *joinGraph, choice *joinChoice) *plan.HashJoin {
-	if g.usage.isRepeated || p.root.isRepeated || g.effort >= thoroughEffort {
+	if g.usage.isRepeated || p.root.isRepeated || p.root.isCompetitor || g.effort >= thoroughEffort {
 		return nil
 	}
 	other := g.findIntersectedPath(choice.node, choice.path)
