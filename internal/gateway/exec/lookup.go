@@ -218,7 +218,9 @@ func (l *lookup) hasCapacityForPage() bool {
 
 func (l *lookup) extendWindow() bool {
 	l.window.packLastChunk(min(efficientChunkPositions, l.sizer.maxPositionLimit))
-	return !l.input.isEnded && len(l.window.chunks) < maxWindowChunks && l.hasCapacityForPage() && l.addChunk(false)
+	chunkCount := len(l.window.chunks)
+	return !l.input.isEnded && chunkCount < maxWindowChunks && l.hasCapacityForPage() &&
+		(chunkCount < shallowWindowChunks || l.query.hasWaitedFor(minDeepWindowWaitShare)) && l.addChunk(false)
 }
 
 // addChunk appends the events that the input has ready to the window, and reports whether there

@@ -17,6 +17,8 @@ import (
 const (
 	// minPackingBytes is the least read-ahead in which packing gains more than the memory that unpacking needs.
 	minPackingBytes = 1 << 20
+	// minPackingWaitShare exceeds the tenth of a query's CPU time that packing costs.
+	minPackingWaitShare = 0.25
 	// batchItemBytes covers one item of a kv.Batch without its key, and its element of page.itemIndexes.
 	batchItemBytes = 80
 	// unpackedPositionBytes covers a position and its element of page.positions.
@@ -84,8 +86,7 @@ func (w *window) packLastChunk(minPositionCount int) {
 	if len(w.chunks) == 1 || len(c.positions) < minPositionCount || c.isDivided || c.headIndex > 0 || !w.mayPack() {
 		return
 	}
-	// Packing costs a tenth of the gateway's CPU time.
-	if !w.query.isLatencyBound() && w.query.options.MaxBatchRows == 0 {
+	if !w.query.hasWaitedFor(minPackingWaitShare) && w.query.options.MaxBatchRows == 0 {
 		return
 	}
 	p := findOnlyPage(c)

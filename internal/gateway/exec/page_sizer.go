@@ -18,6 +18,8 @@ const (
 	sharedRoundTripTime = 10 * time.Microsecond
 	// maxLazyKeyCount is the number of keys after which a lookup reads ahead even under a LIMIT.
 	maxLazyKeyCount = 48 << 10
+	// A learned first page above largePageRowCount has a small margin, and is followed by a smaller page.
+	largePageRowCount = 256
 	// minConcurrentPageSize is the least first page of a concurrent task that filters its rows.
 	minConcurrentPageSize = 4
 	// The bounds of the share of executions that need a second page, and its value when no read had to wait.
@@ -48,7 +50,9 @@ func (e *lookupEstimates) learnDemand(outcome *pageSizer, roundTrip time.Duratio
 		rate := cachedShortfallRate
 		if roundTrip > 0 {
 			wastedTime := demandGrowth * float64(outcome.firstRowLimit) * float64(rowReadTime)
-			rate = min(max(wastedTime/float64(2*roundTrip), minShortfallRate), maxShortfallRate)
+			// Under load, the margin of a large page is what makes round trips slow.
+			minRate := max(float64(outcome.firstRowLimit-largePageRowCount)/largePageRowCount, minShortfallRate)
+			rate = min(max(wastedTime/float64(2*roundTrip), minRate), maxShortfallRate)
 		}
 		e.demandFactor.Store(int64(max(factor/(1+demandGrowth*rate/(1-rate)), demandUnit)))
 	}
@@ -120,12 +124,20 @@ func (s *pageSizer) getMinPageSize(pageCount int) int {
 	return 8 << (min(pageCount, maxPageCount) + min(pageCount, fastPageCount))
 }
 
+func (s *pageSizer) hasLargeLearnedPage() bool {
+	return s.isLazy && s.firstRowLimit > largePageRowCount && s.demandFactor > 4*demandUnit && s.demandFactor < maxDemandFactor/2
+}
+
 // getRowLimit returns the row limit of the next page of span, or 0.
 func (s *pageSizer) getRowLimit(span *position) int {
 	if s.firstRowLimit == 0 {
 		return s.maxRowLimit
 	}
-	rowLimit := max(s.firstRowLimit<<span.pageCount, s.getMinPageSize(int(span.pageCount)))
+	rowLimit := s.firstRowLimit << span.pageCount
+	if span.pageCount > 0 && s.hasLargeLearnedPage() {
+		rowLimit /= 4
+	}
+	rowLimit = max(rowLimit, s.getMinPageSize(int(span.pageCount)))
 	return min(rowLimit, cmp.Or(s.maxRowLimit, rowLimit))
 }
 
@@ -133,6 +145,9 @@ func (s *pageSizer) getRowLimit(span *position) int {
 // usually just too short.
 func (s *pageSizer) getPositionLimit() int {
 	doubledLimit := s.firstPositionLimit << min(max(s.requiredPageCount-1, 0), maxPageCount)
+	if s.requiredPageCount > 0 && s.hasLargeLearnedPage() {
+		doubledLimit /= 3
+	}
 	return min(max(doubledLimit, s.getMinPageSize(s.requiredPageCount)), s.maxPositionLimit)
 }
 

@@ -186,9 +186,9 @@ func (q *Query) wait() error {
 	return err
 }
 
-// isLatencyBound reports whether the query has spent a quarter of its time waiting for replies.
-func (q *Query) isLatencyBound() bool {
-	return 4*q.waitTime >= time.Since(clockOrigin)-q.firstWaitStart
+// hasWaitedFor reports whether the query has spent that share of its time, or more, waiting for replies.
+func (q *Query) hasWaitedFor(share float64) bool {
+	return float64(q.waitTime) >= share*float64(time.Since(clockOrigin)-q.firstWaitStart)
 }
 
 func (q *Query) isAwaitingPage() bool { return q.awaitedPage != nil && q.awaitedPage.isInFlight }

@@ -12,6 +12,10 @@ const (
 	// From efficientChunkPositions on, a request costs little per key, and smaller chunks keep the window fuller.
 	efficientChunkPositions = 256
 	maxWindowChunks         = 64
+	// A query that waits for less than minDeepWindowWaitShare of its time has windows of shallowWindowChunks, which
+	// stay in the CPU's caches.
+	shallowWindowChunks    = 4
+	minDeepWindowWaitShare = 0.03
 )
 
 // chunk is a run of consecutive input events and their positions. It is immutable in length once

@@ -100,6 +100,10 @@ type addressedCommit struct {
 // collectCommits finds the recent commits of members. It omits those after the view, whose prepares the
 // request does not require: a replica of an earlier epoch may have another entry at such an index.
 func (r *requestBuilder) collectCommits(members []member) {
+	if r.batch.options.Bulk {
+		// Its items have no prefix hashes.
+		return
+	}
 	recent, now := r.batch.reader.client.recentCommits, monotonic.Now()
 	recent.mutex.RLock()
 	defer recent.mutex.RUnlock()
