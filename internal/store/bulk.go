@@ -21,7 +21,7 @@ func (s *server) serveBulkJobs(ctx context.Context) (stop func()) {
 		RunDirectory: filepath.Join(s.config.DataDirectory, runDirectory),
 		Node:         s.node, Meta: s.meta, Files: s.files, OpenSnapshot: s.openSnapshot,
 		SortMemoryBytes: int(cmp.Or(s.config.MemoryLimitBytes, machine.GetMemoryBytes()) / sortMemoryDivisor),
-		Pause:           s.db.PauseBackgroundWork, IsServing: s.db.IsServing, CheckSpace: s.copier.CheckSpace,
+		Pause:           s.db.PauseJob, IsServing: s.db.IsServing, CheckSpace: s.copier.CheckSpace,
 	})
 	ctx, stop = context.WithCancel(ctx)
 	s.tasks.Go(func() { service.RunCleanup(ctx) })

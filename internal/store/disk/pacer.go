@@ -44,12 +44,13 @@ type pacer struct {
 	// waitingWriterCount is the number of writers that wait for flushes or compactions.
 	waitingWriterCount atomic.Int32
 
-	sharedMutex sync.Mutex
-	shared      TaskPacer
+	sharedMutex, jobMutex sync.Mutex
+	shared, jobs          TaskPacer
 }
 
 func (db *DB) startPacer() {
 	db.pacer.shared = db.NewTaskPacer()
+	db.pacer.jobs = TaskPacer{pacer: &db.pacer}
 	db.pacer.copyLimiter = rate.NewLimiter(rate.Limit(servingCopyBytesPerSecond*machine.GetCoreCount()), optionalCopyWeight*maxCopyBytes)
 }
 
@@ -114,6 +115,17 @@ func (db *DB) PauseBackgroundWork() {
 	db.pacer.sharedMutex.Lock()
 	defer db.pacer.sharedMutex.Unlock()
 	db.pacer.shared.PauseIfDue()
+}
+
+// PauseJob is PauseBackgroundWork for bulk jobs. Their many goroutines delay queries on several cores too.
+func (db *DB) PauseJob() {
+	if machine.GetCoreCount() == 1 || !db.pacer.isServing() {
+		db.PauseBackgroundWork()
+		return
+	}
+	db.pacer.jobMutex.Lock()
+	defer db.pacer.jobMutex.Unlock()
+	db.pacer.jobs.PauseIfDue()
 }
 
 // PauseIfDue sleeps if the task has used its slice.
