@@ -50,7 +50,8 @@ func (c *Conn) appendCall(method Method, request []byte, callback func([]byte, e
 
 func (c *Conn) appendPendingCall(method Method, request []byte) (pending *PendingCall, err error) {
 	pending = &PendingCall{conn: c, done: make(chan struct{})}
-	if pending.id, err = c.appendCall(method, request, pending.finish); err != nil {
+	pending.id, err = c.appendCall(method, request, pending.finish)
+	if err != nil {
 		return nil, err
 	}
 	return pending, nil

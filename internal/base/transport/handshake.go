@@ -150,7 +150,8 @@ func (n *Node) exchangeHellos(
 	if _, err := l.stream.Write(local.encode()); err != nil {
 		return nil, fmt.Errorf("sending the handshake (do both nodes use the same --certs-dir?): %w", err)
 	}
-	if l.remote, err = readHello(l.stream); err != nil {
+	l.remote, err = readHello(l.stream)
+	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(checkClusterID(local.clusterID, l.remote.clusterID), checkVersions(local.versions, l.remote.versions)); err != nil {

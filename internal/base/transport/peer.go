@@ -61,7 +61,8 @@ func (p *Peer) GetConn() (*Conn, error) {
 
 func (p *Peer) connect(c *Conn) {
 	l, err := p.node.dial(c.ctx, p.address, p.class, 0)
-	if err = p.recordDial(err); err != nil {
+	err = p.recordDial(err)
+	if err != nil {
 		c.cancel(err)
 		c.failCalls(err)
 		return
@@ -148,7 +149,8 @@ func (p *Peer) CallProto(ctx context.Context, method Method, request, reply prot
 	if err != nil {
 		return err
 	}
-	if encoded, err = p.Call(ctx, method, encoded); err != nil {
+	encoded, err = p.Call(ctx, method, encoded)
+	if err != nil {
 		return err
 	}
 	return proto.Unmarshal(encoded, reply)

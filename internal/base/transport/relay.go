@@ -166,7 +166,8 @@ func (n *Node) openRelay(ctx context.Context, address, relayAddress string) (net
 	}
 	stream := n.newStream(ctx, l)
 	defer stream.stopWatching()
-	if err = stream.Send([]byte(address)); err == nil {
+	err = stream.Send([]byte(address))
+	if err == nil {
 		_, err = stream.Receive()
 	}
 	if err != nil {

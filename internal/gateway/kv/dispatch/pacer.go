@@ -32,7 +32,7 @@ type pacedQueue interface {
 
 // flushOutcome describes one flush.
 type flushOutcome struct {
-	// cost is the CPU time of the writes, and spacing the time that the network and the CPU budget need for them.
+	// cost is the CPU time of the writes, and spacing the time that the rate limit allots to them.
 	cost, spacing time.Duration
 	// hasRemainder asks for another flush.
 	hasRemainder bool
@@ -47,7 +47,7 @@ type flushOutcome struct {
 // The interval is what their separate flushes would cost, and ends early once nearly all of them are queued.
 // A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load raises
 // the interval to its maximum. A flush that has waited gets the time since the last one as its budget, which
-// holds the rate of writes below a ceiling. See journal/pacing.md.
+// holds the rate of writes below a ceiling. See journal/pacing.md and journal/read-cover.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
 type pacer struct {
