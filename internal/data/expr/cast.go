@@ -118,12 +118,23 @@ func assignType(operand Expr, target types.Type) (Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !target.Element().IsDateTime() ||
-			!target.IsArray && !datetime.DependsOnSession(operand.Value.Text(), target == types.TimestampTZ) {
+		if !dependsOnSession(operand.Value, target) {
 			return NewConstant(value, target), nil
 		}
 	}
 	return newInputCast(target).newCall(operand, target), nil
+}
+
+// dependsOnSession reports whether the value of a valid literal depends on the time zone or the clock.
+func dependsOnSession(literal types.Datum, target types.Type) bool {
+	if !target.IsArray {
+		return target.IsDateTime() && !literal.IsNull() && datetime.DependsOnSession(literal.Text(), target == types.TimestampTZ)
+	}
+	if !target.Element().IsDateTime() {
+		return false
+	}
+	texts, _ := types.ParseText(types.Text.Array(), literal.Text(), nil)
+	return slices.ContainsFunc(types.AppendElements(nil, texts), func(text types.Datum) bool { return dependsOnSession(text, target.Element()) })
 }
 
 func castAll(operands []Expr, target types.Type, castContext CastContext) ([]Expr, error) {

@@ -6,6 +6,8 @@ CREATE TABLE orders (id int PRIMARY KEY, customer_id int NOT NULL, number int NO
     created_at timestamptz NOT NULL, deleted_at timestamptz);
 CREATE INDEX ON orders (customer_id, number);
 CREATE TABLE line_items (order_id int, product_id int, price numeric(8, 2) NOT NULL, PRIMARY KEY (order_id, product_id));
+CREATE UNIQUE INDEX ON customers (lower(email));
+CREATE INDEX ON orders (created_at) WHERE status = 'new';
 CREATE VIEW paid_orders AS SELECT * FROM orders WHERE status <> 'new';
 INSERT INTO customers SELECT i, 'customer' || i || '@example.com' FROM generate_series(0, 4999) i;
 INSERT INTO products SELECT i, 'Product ' || i, i % 50, ARRAY['tag' || i % 7, 'tag' || i % 11] FROM generate_series(0, 19999) i;
@@ -75,3 +77,32 @@ LEFT OUTER JOIN line_items AS i ON o.id = i.order_id ORDER BY o.number DESC, i.p
 
 -- ActiveRecord page: SELECT id, 20, 20 FROM customers
 SELECT orders.* FROM orders WHERE orders.customer_id = $1 ORDER BY orders.number DESC LIMIT $2 OFFSET $3;
+
+-- ActiveRecord keys of an eager load: SELECT id, 20, 0 FROM customers
+SELECT DISTINCT orders.number AS alias_0, orders.id FROM orders LEFT OUTER JOIN line_items ON line_items.order_id = orders.id
+LEFT OUTER JOIN products ON products.id = line_items.product_id WHERE orders.customer_id = $1 ORDER BY orders.number DESC LIMIT $2 OFFSET $3;
+
+-- ActiveRecord page of a partial index: SELECT 'new', created_at, 20 FROM orders WHERE id % 37 = 0
+SELECT orders.* FROM orders WHERE orders.status = $1 AND orders.created_at >= $2 ORDER BY orders.created_at ASC LIMIT $3;
+
+-- Django customer by email: SELECT email FROM customers
+SELECT id, email FROM customers WHERE LOWER(email) = $1 LIMIT 21;
+
+-- Django count of a paginator: SELECT id FROM customers
+SELECT COUNT(*) AS "__count" FROM orders WHERE customer_id = $1;
+
+-- Django array subquery: SELECT id FROM customers
+SELECT orders.number, ARRAY(SELECT JSON_OBJECT((('name')::text) VALUE U2.name, (('price')::text) VALUE U0.price RETURNING JSONB) FROM line_items U0
+    INNER JOIN products U2 ON (U0.product_id = U2.id) WHERE U0.order_id = (orders.id) ORDER BY U0.price ASC)
+FROM orders WHERE orders.customer_id = $1 ORDER BY orders.number DESC LIMIT 20;
+
+-- SQLAlchemy subquery load: SELECT id, 1180000, 20 FROM customers
+SELECT i.order_id, i.product_id, i.price, o.id, p.id, p.name, p.stock, p.tags FROM (SELECT id FROM orders
+    WHERE $1::INTEGER = customer_id AND number < $2::INTEGER ORDER BY number DESC LIMIT $3::INTEGER) AS o
+JOIN line_items i ON o.id = i.order_id LEFT OUTER JOIN products AS p ON p.id = i.product_id ORDER BY i.price, i.order_id;
+
+-- asyncpg history by email: SELECT upper(email), 1180000 FROM customers
+SELECT o.number, o.status, o.created_at, l.items FROM customers c JOIN orders o ON o.customer_id = c.id,
+LATERAL (SELECT jsonb_agg(jsonb_build_object('name', name, 'price', price) ORDER BY product_id) AS items
+    FROM line_items JOIN products p ON p.id = product_id WHERE order_id = o.id) l
+WHERE lower(c.email) = lower($1) AND o.number < $2 ORDER BY o.number DESC LIMIT 20;
