@@ -5,14 +5,14 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
 const (
 	// minSharingPositions is the least page in which looking for repeated points pays.
 	minSharingPositions = 96
+	// maxBusyWaitShare is the share of its time that a query may wait while its goroutine limits its speed.
+	maxBusyWaitShare = 0.3
 	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
 	bulkThresholdBytes = 2 << 20
 	// bulkThresholdKeyCount is the same for the keys of one lookup.
@@ -156,6 +156,7 @@ func (f *fetcher) getBatch(itemCount int, isShared bool) *batch {
 
 func (b *batch) start() {
 	b.isStarted = true
+	b.options.IsCallerBusy = b.options.Bulk && !b.fetcher.query.hasWaitedFor(maxBusyWaitShare)
 	b.Start(b.options)
 }
 
@@ -257,7 +258,8 @@ func (f *fetcher) findEqualPoint(p *page, index int) int {
 		f.lastPositions = new([2 * maxChunkPositions]uint16)
 	}
 	key := p.positions[index].start
-	last := &f.lastPositions[xxhash.Sum64(key)%uint64(len(f.lastPositions))]
+	_, number := splitKeyNumber(key)
+	last := &f.lastPositions[number*hashMultiplier>>48%uint64(len(f.lastPositions))]
 	// The element may be left from another page, so it is only a candidate.
 	if earlier := int(*last); earlier < index && p.positions[earlier].end == nil && bytes.Equal(p.positions[earlier].start, key) {
 		return earlier

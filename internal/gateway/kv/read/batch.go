@@ -36,6 +36,8 @@ type Options struct {
 	SpanKeyLimit int
 	// Bulk sends the batch on connections that do not delay page queries.
 	Bulk bool
+	// IsCallerBusy lets another goroutine send a large bulk batch, which costs more CPU time in all.
+	IsCallerBusy bool
 	// SpreadNumber, unless 0, picks the replica in any zone, so that batches with consecutive numbers run in parallel.
 	SpreadNumber int
 }
@@ -108,7 +110,8 @@ const (
 	batchDone
 )
 
-// Batch is a set of points and spans that are read in parallel. Other goroutines touch only its inbox.
+// Batch is a set of points and spans that are read in parallel. Apart from its first
+// send, other goroutines touch only its inbox.
 type Batch struct {
 	inbox dispatch.Inbox
 	batchFields
@@ -130,6 +133,10 @@ type batchFields struct {
 	sequence      uint32
 	// validationError is written before dispatch.EventValidated is delivered.
 	validationError *error
+	// backgroundSend is nil unless trySendInBackground has taken the batch.
+	backgroundSend chan struct{}
+	// isExpensive is the reader's hasHitWorkLimit at Start.
+	isExpensive bool
 
 	keys    []byte
 	items   []item
@@ -213,6 +220,7 @@ func (b *Batch) Start(options Options) {
 	options.Bulk = options.Bulk || b.reader.hasHitWorkLimit && len(options.Program) > 0 ||
 		b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
 	b.options = options
+	b.isExpensive = b.reader.hasHitWorkLimit
 	b.state = batchDeferred
 	b.unsettledCount = len(b.items)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
@@ -234,6 +242,9 @@ func (b *Batch) startReading() {
 		if !b.items[index].isSettled {
 			b.unsent = append(b.unsent, int32(index))
 		}
+	}
+	if b.trySendInBackground() {
+		return
 	}
 	if len(b.unsent) > 0 {
 		b.sendUnsent(attemptFirst)
@@ -278,10 +289,14 @@ func (b *Batch) setResume(it *item, key []byte, neededBytes int) {
 }
 
 // Stats returns the counters of the batch.
-func (b *Batch) Stats() Stats { return b.stats }
+func (b *Batch) Stats() Stats {
+	b.joinBackgroundSend()
+	return b.stats
+}
 
 // Release returns the batch to the pool. It is legal at any time; late replies are dropped.
 func (b *Batch) Release() {
+	b.joinBackgroundSend()
 	if b.state != batchBuilding && b.state != batchDone {
 		b.reader.deactivate(b)
 		b.inbox.Close()
@@ -304,7 +319,9 @@ func (b *Batch) Release() {
 
 // finish ends the batch, with an error or with every item settled.
 func (b *Batch) finish(err error) {
-	if b.state != batchDone {
+	if b.backgroundSend != nil {
+		b.err = err
+	} else if b.state != batchDone {
 		b.state = batchDone
 		b.err = err
 		b.retryTime = 0

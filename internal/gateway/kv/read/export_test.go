@@ -13,3 +13,5 @@ func (r *Reader) CountActiveBatches() int { return len(r.activeBatches) }
 func (r *Reader) GetCacheMissCount() int { return r.cacheMissCount }
 
 func (r *Reader) IsTentative() bool { return r.isTentative }
+
+func (b *Batch) IsSentInBackground() bool { return b.backgroundSend != nil }

@@ -74,7 +74,7 @@ func (b *Batch) promoteIfScattered() {
 
 // isScattered reports whether the batch gives each of many stores little work.
 func (b *Batch) isScattered() bool {
-	if len(b.requests) < minWideRequestCount || b.reader.hasHitWorkLimit || findOnlyPrefix(b.GetItem(0)) == nil {
+	if len(b.requests) < minWideRequestCount || b.isExpensive || findOnlyPrefix(b.GetItem(0)) == nil {
 		return false
 	}
 	var largestCount int

@@ -28,8 +28,9 @@ func TestOnlyScatteredBatchesArePromoted(t *testing.T) {
 		"large replies":      {storeCount: 100, itemsPerStore: 2, itemBytes: 100_000},
 		"expensive programs": {storeCount: 100, itemsPerStore: 20, itemBytes: 50, hasHitWorkLimit: true},
 	} {
-		reader := &Reader{client: &Client{promotions: newPromotionLimiter()}, hasHitWorkLimit: test.hasHitWorkLimit}
+		reader := &Reader{client: &Client{promotions: newPromotionLimiter()}}
 		b := reader.NewBatch(1)
+		b.isExpensive = test.hasHitWorkLimit
 		if test.end == nil {
 			b.AddPoint(makeKey(1))
 		} else {

@@ -61,6 +61,7 @@ func TestReads(t *testing.T) {
 	t.Run("OverloadIsPushedBack", f.testOverloadIsPushedBack)
 	t.Run("BusyStoreIsNotAskedTwice", f.testBusyStoreIsNotAskedTwice)
 	t.Run("AbandonedRequestsAreCancelled", f.testAbandonedRequestsAreCancelled)
+	t.Run("BackgroundSends", f.testBackgroundSends)
 	t.Run("LateRepliesAreDropped", f.testLateRepliesAreDropped)
 }
 

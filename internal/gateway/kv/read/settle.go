@@ -21,6 +21,7 @@ const (
 
 // advance handles the events that have arrived and sends the retries that are due.
 func (b *Batch) advance() {
+	b.joinBackgroundSend()
 	hasEvents := b.inbox.IsReady()
 	if hasEvents {
 		b.handleEvents()
