@@ -75,7 +75,7 @@ type Cache struct {
 	// Frames are taken from memory in order, so that only the used part of it is resident.
 	memory     []byte
 	frameCount atomic.Uint32
-	// growth is nil if there are several cores.
+	// growth is nil if there are several cores or the cache is small.
 	growth *growthPacer
 }
 
@@ -93,7 +93,7 @@ func New(size int64) (*Cache, error) {
 		return nil, errors.Join(err, machine.UnmapMemory(memory))
 	}
 	c := &Cache{sets: unsafe.Slice((*set)(unsafe.Pointer(&setMemory[0])), setCount), setMemory: setMemory, memory: memory}
-	if machine.GetCoreCount() == 1 {
+	if machine.GetCoreCount() == 1 && size > maxUnpacedBytes {
 		c.growth = &growthPacer{}
 	}
 	return c, nil
@@ -219,7 +219,7 @@ func (c *Cache) putUnit(k key, data []byte, access Access) {
 }
 
 func (c *Cache) addWayLocked(k key, data []byte, isScan bool) {
-	if c.growth != nil && c.frameCount.Load() >= unpacedFrameCount {
+	if c.growth != nil {
 		start := monotonic.Now()
 		if !c.growth.mayGrow(start) {
 			return

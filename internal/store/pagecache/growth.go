@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// The first unpacedFrameCount frames are filled at any rate.
-	unpacedFrameCount = 8 << 10
-	// Later ones get 1/growthTimeShare of the time, of which maxGrowthBurst can be saved up.
+	// A cache of up to maxUnpacedBytes fills at any rate.
+	maxUnpacedBytes = 32 << 20
+	// A larger one gets 1/growthTimeShare of the time, of which maxGrowthBurst can be saved up.
 	growthTimeShare = 10
 	maxGrowthBurst  = time.Millisecond
 )
