@@ -122,7 +122,8 @@ func BenchmarkDecodePage(b *testing.B) {
 	request, reply := AppendGroup(AppendHeader(nil, &testHeader), Group{1, 2, 3}), AppendReplyHeader(nil, 1)
 	var entries []byte
 	for range rowCount {
-		request, reply, entries = AppendPoint(request, key), AppendComplete(reply, row), AppendEntry(entries, key, nil)
+		request, reply = AppendPoint(request, key), AppendComplete(reply, row)
+		entries = AppendEntry(entries, key, nil)
 	}
 	var (
 		requestReader RequestReader

@@ -180,7 +180,7 @@ func (r *RequestReader) Next(item *Item) bool {
 		return false
 	}
 	tag := input.ReadFixed8()
-	item.Start, item.End, item.RowLimit = input.ReadBytes(), nil, 0
+	*item = Item{Start: input.ReadBytes()}
 	if tag == tagSpan {
 		item.End = input.ReadBytes()
 		item.RowLimit = readCount(input)

@@ -67,7 +67,10 @@ func (c *Cursor) Open(db *DB, view View) {
 		// Pebble refuses only invalid options.
 		panic(err)
 	}
-	c.db, c.iterator, c.hasBounds, c.err, c.probed, c.seekDebt = db, iterator, false, nil, c.probed[:0], 0
+	c.db, c.iterator = db, iterator
+	c.hasBounds = false
+	c.err = nil
+	c.probed, c.seekDebt = c.probed[:0], 0
 }
 
 // IsOpen reports whether the cursor has a view.

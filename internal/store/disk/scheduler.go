@@ -71,7 +71,8 @@ func (s *scheduler) getThrottleSublevels() int32 {
 }
 
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
-	s.db, s.wake, s.stop = db, make(chan struct{}, 1), make(chan struct{})
+	s.db = db
+	s.wake, s.stop = make(chan struct{}, 1), make(chan struct{})
 	s.granter.Go(s.grantWaitingCompactions)
 }
 

@@ -106,10 +106,12 @@ func (r *Replacement) receive(stream io.Reader) error {
 			return nil
 		}
 		var err error
-		if key, err = readField(reader, key); err != nil {
+		key, err = readField(reader, key)
+		if err != nil {
 			return err
 		}
-		if value, err = readField(reader, value); err != nil {
+		value, err = readField(reader, value)
+		if err != nil {
 			return err
 		}
 		if !isValidKey(key) || !bytes.HasPrefix(key, groupPrefix) {

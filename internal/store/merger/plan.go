@@ -15,7 +15,10 @@ import (
 
 const (
 	// The least gains of the package comment.
-	busyGain, tombstoneGain, idleGain, overBudgetGain = 0.5, 0.05, 0.05, 0.01
+	busyGain       = 0.5
+	tombstoneGain  = 0.05
+	idleGain       = 0.05
+	overBudgetGain = 0.01
 	// An extent that is being written is merged only for this fraction of the file size, or for minTombstoneCount deletions.
 	busyFileShare     = 4
 	minTombstoneCount = 1000

@@ -16,7 +16,8 @@ func (s *Service) FindSettledKeys(list *layout.List, keys [][]byte) ([][]byte, e
 	defer keyFinders.Put(f)
 	defer f.pages.clearPages()
 	f.service, f.list = s, list
-	f.pageFile, f.waiting, f.found = nil, nil, nil
+	f.pageFile = nil
+	f.waiting, f.found = nil, nil
 	for _, key := range keys {
 		if err := f.addKey(key); err != nil {
 			return nil, err
