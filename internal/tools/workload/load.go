@@ -108,7 +108,12 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 		err = session.executeOnce(ctx, "VACUUM (FREEZE, ANALYZE) customers, products, orders, line_items")
 	}
 	if err == nil && (isOnlyShard || !options.DeferIndexes) {
-		err = session.executeOnce(ctx, formatLoadedShardInsert(l.options.Shard))
+		loadedShard := l.options.Shard
+		if stored.batchSize == 0 {
+			// An import has published the rows of all shards, also of those whose machine is gone.
+			loadedShard = Shard{Count: 1}
+		}
+		err = session.executeOnce(ctx, formatLoadedShardInsert(loadedShard))
 	}
 	return result, err
 }
