@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -44,8 +43,6 @@ func (h *Host) runLoop() {
 		case <-h.inbox.wakeUp:
 		case <-h.ctx.Done():
 		}
-		// Other runnable goroutines may be about to propose, and would otherwise need a second round.
-		runtime.Gosched()
 		h.turn <- struct{}{}
 		for h.runIteration() {
 		}
