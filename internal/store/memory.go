@@ -21,7 +21,8 @@ const (
 	// unmanagedBytes is set aside for the binary and the allocator of Pebble.
 	unmanagedBytes = 40 << 20
 	// The heap gets a third of the limit up to fullHeapBytes, or an eighth if that is more.
-	fullHeapBytes = 512 << 20
+	fullHeapBytes     = 512 << 20
+	maxHeapSlackBytes = 48 << 20
 	// The block cache gets a quarter of the caches up to fullBlockCacheBytes, which holds the whole
 	// delta, or an eighth if that is more.
 	fullBlockCacheBytes = 256 << 20
@@ -70,7 +71,9 @@ func (m memoryPlan) getIntentBytes() int64 { return m.heapBytes / 4 }
 
 // getRuntimeBytes leaves a part of the heap's share for the blocks that cursors pin outside Pebble's cache,
 // and for what the runtime allocates beyond its limit while a collection runs.
-func (m memoryPlan) getRuntimeBytes() int64 { return m.heapBytes - m.heapBytes/6 }
+func (m memoryPlan) getRuntimeBytes() int64 {
+	return m.heapBytes - min(m.heapBytes/6, maxHeapSlackBytes)
+}
 
 // limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
 // objects alone come close to that, it raises the limit, since collecting without pause would free nothing.

@@ -6,10 +6,9 @@ package parser
 #include <malloc.h>
 #endif
 
-// By default glibc gives each thread an arena, and after one large parse lets each keep up to 64 MiB.
+// By default glibc keeps up to 64 MiB of free memory after one large parse.
 static void limitRetainedMemory(void) {
 #ifdef __GLIBC__
-	mallopt(M_ARENA_MAX, 4);
 	mallopt(M_MMAP_THRESHOLD, 128 << 10);
 	mallopt(M_TRIM_THRESHOLD, 1 << 20);
 #endif
