@@ -82,6 +82,8 @@ type List struct {
 	extents []Extent
 	// endHeads has the head of each End but the last, so that a search touches few CPU cache lines.
 	endHeads []keyHead
+	// blockHeads has the last of each whole block of endHeads.
+	blockHeads []keyHead
 }
 
 // NewList returns a list of the sorted, disjoint extents that have files. Nothing is known of its delta.

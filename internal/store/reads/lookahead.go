@@ -83,6 +83,9 @@ func (l *lookahead) releaseItems() {
 func (l *lookahead) locateItems(cache *pagecache.Cache, isReverse bool) {
 	items := l.items
 	for i := range items {
+		items[i].view.GetList().PrefetchKey(items[i].Start)
+	}
+	for i := range items {
 		items[i].findExtent(isReverse)
 		prefetch.Value(items[i].extent)
 	}
