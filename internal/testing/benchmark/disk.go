@@ -97,7 +97,7 @@ func (c *diskComparison) selectIOMethod(ctx context.Context, title string, trial
 			return err
 		}
 		fmt.Fprintf(c.Progress, "%s, io_method=%s: %s\n", title, method, sample)
-		if cost := CPUPerQuery.Get(sample); cost < leastCost {
+		if cost := cpuWithKernel.Get(sample); cost < leastCost {
 			bestMethod, leastCost = method, cost
 		}
 	}
@@ -127,7 +127,7 @@ func (c *diskComparison) compareAtSaturation(ctx context.Context) (rate float64,
 		if err != nil {
 			return 0, err
 		}
-		for _, metric := range []Metric{CPUPerQuery, QueryRate, deviceKibibytes} {
+		for _, metric := range []Metric{cpuWithKernel, CPUPerQuery, QueryRate, deviceKibibytes} {
 			c.Report.Add(title, metric, series...)
 		}
 		rate, _ = summarize(series[1], QueryRate)
@@ -142,7 +142,7 @@ func (c *diskComparison) compareAtRates(ctx context.Context, saturatingRate floa
 		if !c.filter.MatchString(title) {
 			continue
 		}
-		err := c.Compare(ctx, title, []Metric{CPUPerQuery, TailLatency},
+		err := c.Compare(ctx, title, []Metric{cpuWithKernel, CPUPerQuery, TailLatency},
 			c.newMixTrial(c.ordex.Name, c.ordex, options), c.newMixTrial(c.postgres.Name, c.postgres, options))
 		if err != nil {
 			return err
@@ -165,5 +165,5 @@ func (c *diskComparison) compareBitmapPage(ctx context.Context) error {
 	if err := c.selectIOMethod(ctx, title, trial); err != nil {
 		return err
 	}
-	return c.Compare(ctx, title, []Metric{CPUPerQuery}, c.newSaturatingTrial(c.ordex.Name, c.ordex, "newest"), trial)
+	return c.Compare(ctx, title, []Metric{cpuWithKernel, CPUPerQuery}, c.newSaturatingTrial(c.ordex.Name, c.ordex, "newest"), trial)
 }

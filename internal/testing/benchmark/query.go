@@ -62,7 +62,7 @@ func (s *Suite) newLoopTrial(name string, server *Server, connectionCount int, p
 		err := errors.Join(group.Wait(), meter.err)
 		rate := float64(latencies.TotalCount()) / s.Duration.Seconds()
 		return Sample{
-			Rate: rate, Goodput: rate, BusyCores: meter.busyCores,
+			Rate: rate, Goodput: rate, BusyCores: meter.busyCores, KernelCores: meter.kernelCores,
 			P50: float64(latencies.ValueAtQuantile(50)) / 1000, P99: float64(latencies.ValueAtQuantile(99)) / 1000,
 		}, err
 	}}

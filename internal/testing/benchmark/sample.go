@@ -20,6 +20,8 @@ type Sample struct {
 	Goodput float64
 	// BusyCores is the servers' CPU time per second.
 	BusyCores float64
+	// KernelCores is that of the whole machine's kernel threads for I/O and memory.
+	KernelCores float64
 	// DeviceKibibyteRate is what the whole machine read from its devices per second.
 	DeviceKibibyteRate float64
 	// P50 and P99 are in milliseconds. For a mix they are those of its newest query.
@@ -64,6 +66,8 @@ type cpuMeter struct {
 	startCPU                                 time.Duration
 	busyCores                                float64
 	startDeviceKibibytes, deviceKibibyteRate float64
+	startKernelTimes                         kernelTimes
+	kernelCores                              float64
 	err                                      error
 }
 
@@ -84,11 +88,13 @@ func (m *cpuMeter) readDeviceKibibytes() (kibibytes float64) {
 func (m *cpuMeter) start() {
 	m.startCPU, m.startTime = m.readCPU(), time.Now()
 	m.startDeviceKibibytes = m.readDeviceKibibytes()
+	m.startKernelTimes = readKernelTimes()
 }
 
 func (m *cpuMeter) stop() {
 	m.deviceKibibyteRate = (m.readDeviceKibibytes() - m.startDeviceKibibytes) / time.Since(m.startTime).Seconds()
 	m.busyCores = (m.readCPU() - m.startCPU).Seconds() / time.Since(m.startTime).Seconds()
+	m.kernelCores = readKernelTimes().getIncrease(m.startKernelTimes).Seconds() / time.Since(m.startTime).Seconds()
 }
 
 // runMix runs the shop driver. A wrong answer is an error.
@@ -101,7 +107,7 @@ func (s *Suite) runMix(ctx context.Context, server *Server, options workload.Run
 	if err != nil {
 		return Sample{}, err
 	}
-	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
+	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, KernelCores: meter.kernelCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
 	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
 		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
 	}
