@@ -40,7 +40,7 @@ Checkouts of one stock row per second, through pgbench, one run on a busy machin
 | 16 | 41 | 108 | 722 |
 | 256 | 13 | 90 | 272 |
 
-On an idle machine Ordex stays 5 to 8 times below PostgreSQL ([figures](../docs/internals/commits.md#cost-of-small-transactions)). A turn is
+On an idle machine Ordex stayed 5 to 8 times below PostgreSQL ([later figures](../docs/internals/commits.md#cost-of-small-transactions)). A turn is
 a snapshot, a read and two replicated `fsync`s, against one local `fsync`. Committing several queued updates of a row together is untried.
 
 ## CPU of small transactions

@@ -71,6 +71,17 @@ A timer costs an idle Go process about four context switches, and a message one.
 [shared instants](idle-cost.md). Together with the adaptive `GOMAXPROCS`, the nine processes went from 65, 65 and 63 ms of CPU a second to 51, 47 and 44.
 The rest is mostly meta's heartbeats and the pings, whose rates set the time of a failover.
 
+## Result
+
+`ordex bench writes`, medians of three runs, without the kernel workers. The first session preceded the limit of 32.
+
+| A checkout's CPU, clients | 8 | 64 | 256 |
+| --- | --- | --- | --- |
+| Against PostgreSQL, two sessions | 2.63, 3.00 | 1.44, 1.37 | 1.02, 1.06 |
+| Against `cdcf252` | 0.41, 0.46 | 0.51, 0.73 | 0.92, 0.97 |
+
+16 clients commit 152 to 156 checkouts of one stock row a second, against 157 to 166 at `12b8fb4`.
+
 ## Not kept, or not built
 
 - Yielding the processor before a round, so that other goroutines propose first, saved no fsync: 0.94 per commit against 0.93.
