@@ -16,6 +16,14 @@ first reads or writes. A script of only schema changes costs one commit.
 | Write the entries as ordinary writes, and refuse the commit if the table was written since the snapshot | Chosen inside transactions. Meta keeps one timestamp per table. The same check gave `ADD CHECK` and `SET NOT NULL`. It fails with 40001 on a busy table. |
 | Online build | Chosen for `CREATE INDEX` as a transaction of its own. |
 
+## A table lock after all
+
+Migration tools wrap every migration in a transaction, so on a table with 100 writes a second the chosen option never committed. Advisory
+locks have since removed the objection to a marker, because meta releases those of a dead gateway. A migration now takes one on the table, sets
+a write fence in meta, and moves to a later snapshot. Writers that see the fence wait for the lock in shared mode, and others take no lock. Meta refuses
+writers that began before the fence, since it cannot tell when they have all ended. The fence keeps the table's version, which the migration's own
+changes and savepoints refer to. The check at the commit stays, so a lost lock costs a retry and never a row.
+
 ## Uniqueness in the online build
 
 The backfill writes beneath newer versions, so a store cannot see that a row inserted during the build has the key of a

@@ -126,6 +126,26 @@ var triggers = []struct {
 			return err
 		})
 	}},
+	{"held cursors", func(f fixture) {
+		f.runClients(20, func(client *sqltest.Client, index int) (err error) {
+			write := []string{"", "INSERT INTO sink VALUES (1); "}[index%2]
+			for i := 0; err == nil; i++ {
+				err = client.Exec(f.Context(), fmt.Sprintf("%sDECLARE c%d CURSOR WITH HOLD FOR SELECT id, repeat('x', 2000) FROM pages LIMIT 2000; MOVE c%[2]d", write, i)).Close()
+			}
+			return err
+		})
+	}},
+	{"expanding views", func(f fixture) {
+		f.reader.MustRun("CREATE VIEW v0 AS SELECT " + joinNumbered(100, "length(current_user)", " + ") + " AS c; " +
+			joinNumbered(8, "CREATE VIEW v@+1 AS SELECT (TABLE v@) + (TABLE v@)", "; "))
+		f.reader.Expect("TABLE v8", "128000")
+		f.runText(100, "SELECT pg_sleep(0.5) AS c#, * FROM v8")
+		f.runText(100, "BEGIN; CREATE VIEW w# AS TABLE v8; ROLLBACK")
+	}},
+	{"statement statistics", func(f fixture) {
+		f.reader.MustRun(joinNumbered(1000, "SELECT /* "+strings.Repeat("x", 1000)+" */ 1 AS c@", ";"))
+		require.Positive(f, f.runText(200, "SELECT count(*) FROM pg_stat_statements"))
+	}},
 	{"settings of savepoints", func(f fixture) {
 		f.runClients(20, func(client *sqltest.Client, _ int) error {
 			err := client.Exec(f.Context(), "BEGIN").Close()

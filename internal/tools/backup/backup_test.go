@@ -196,3 +196,21 @@ func TestS3(t *testing.T) {
 		return err
 	}))
 }
+
+func TestRestoredTableKeepsSharedSequences(t *testing.T) {
+	t.Parallel()
+	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}
+	client := sqltest.Connect(t, options.DSN)
+	client.MustRun(`CREATE SCHEMA books; CREATE TABLE books.debits (id serial);
+		CREATE TABLE books.credits (id serial, shared int DEFAULT nextval('books.debits_id_seq'), own int);
+		ALTER TABLE books.credits ALTER own SET DEFAULT currval('books.credits_id_seq')`)
+	_, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), options, Selection{TableName: "books.credits", NewTableName: "copy"})
+	require.NoError(t, err)
+	client.Expect("SELECT nextval('books.debits_id_seq'); INSERT INTO books.copy DEFAULT VALUES RETURNING *", "1\n1|2|1\nINSERT 0 1")
+	client.MustRun("DROP TABLE books.copy, books.credits, books.debits; DROP SCHEMA books")
+	_, err = Restore(t.Context(), options, Selection{TableName: "books.credits"})
+	require.NoError(t, err)
+	client.Expect("INSERT INTO books.credits DEFAULT VALUES RETURNING *", "1|1|1\nINSERT 0 1")
+}

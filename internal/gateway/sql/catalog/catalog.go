@@ -56,32 +56,73 @@ type contents struct {
 func New(version uint64, tables []*Table, objects ...*Object) *Catalog {
 	c := &Catalog{Version: version, contents: &contents{byID: map[uint32]Entry{}, columnSequences: map[uint32]Entry{}, byKey: map[string]Entry{}}}
 	for _, object := range slices.Concat(builtInObjects, objects) {
-		c.byID[object.ID] = object
-	}
-	for _, object := range c.ListObjects() {
-		c.byKey[object.GetKey()] = object
+		c.remove(object.ID)
+		c.add(object)
 	}
 	for _, table := range tables {
-		c.byID[table.ID] = table
-		for _, fullName := range table.ListRelationNames() {
-			c.byKey[fullName] = table
+		c.add(table)
+	}
+	return c.complete(tables)
+}
+
+// WithEntry returns the catalog at version, in which entry, which may be nil, replaces the one with the ID.
+func (c *Catalog) WithEntry(version uint64, id uint32, entry Entry) *Catalog {
+	c = &Catalog{Version: version, contents: &contents{byID: maps.Clone(c.byID), columnSequences: maps.Clone(c.columnSequences), byKey: maps.Clone(c.byKey)}}
+	c.remove(id)
+	if entry != nil {
+		c.add(entry)
+	}
+	var children []*Table
+	for _, candidate := range c.byID {
+		if table, isTable := candidate.(*Table); isTable && len(table.ForeignKeys) > 0 {
+			children = append(children, table)
 		}
 	}
-	for _, table := range tables {
-		c.addSequences(table)
-	}
-	for _, table := range tables {
-		c.byKey[table.GetKey()] = table // A table from before sequences had names may have the name of one.
-	}
+	slices.SortFunc(children, func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
+	return c.complete(children)
+}
+
+// complete follows the last add. tables has at least those with foreign keys.
+func (c *Catalog) complete(tables []*Table) *Catalog {
 	c.collectReferences(tables)
 	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
 	return c
 }
 
-func (c *Catalog) addSequences(table *Table) {
-	for _, sequence := range table.ListSequenceObjects() {
-		c.columnSequences[sequence.ID] = sequence
-		c.byKey[sequence.GetKey()] = sequence
+func (c *contents) add(entry Entry) {
+	c.byID[entry.GetID()] = entry
+	if table, isTable := entry.(*Table); isTable {
+		for _, sequence := range table.ListSequenceObjects() {
+			c.columnSequences[sequence.ID] = sequence
+			// A relation from before sequences had names keeps its name.
+			c.byKey[sequence.GetKey()] = cmp.Or[Entry](c.byKey[sequence.GetKey()], sequence)
+		}
+		for _, fullName := range table.listIndexNames() {
+			c.byKey[fullName] = table
+		}
+	}
+	if entry.GetKey() != "" {
+		c.byKey[entry.GetKey()] = entry
+	}
+}
+
+func (c *contents) remove(id uint32) {
+	removed := c.byID[id]
+	if removed == nil {
+		return
+	}
+	delete(c.byID, id)
+	delete(c.byKey, removed.GetKey())
+	if table, isTable := removed.(*Table); isTable {
+		for _, sequence := range table.ListSequenceObjects() {
+			if c.byKey[sequence.GetKey()] == c.columnSequences[sequence.ID] {
+				delete(c.byKey, sequence.GetKey())
+			}
+			delete(c.columnSequences, sequence.ID)
+		}
+		for _, fullName := range table.listIndexNames() {
+			delete(c.byKey, fullName)
+		}
 	}
 }
 

@@ -153,10 +153,14 @@ func ListReferencedIDs(entry Entry) (ids []uint32) {
 
 // ListRelationNames returns the full names that t and its parts take.
 func (t *Table) ListRelationNames() []string {
-	names := []string{t.GetKey()}
+	names := append([]string{t.GetKey()}, t.listIndexNames()...)
 	for _, sequence := range t.ListSequenceObjects() {
 		names = append(names, sequence.GetKey())
 	}
+	return names
+}
+
+func (t *Table) listIndexNames() (names []string) {
 	for _, index := range t.Indexes {
 		if index.State == IndexPublic {
 			names = append(names, JoinName(t.Schema, index.Name))

@@ -41,7 +41,7 @@ func (t *Transaction) replaceObject(previous, next *catalog.Object) {
 		next = &catalog.Object{ID: id, Version: previous.Version, Kind: previous.Kind, IsDropped: true}
 	}
 	if next == nil {
-		t.removeEntry(previous)
+		t.setEntry(id, nil)
 	} else {
 		t.putEntry(next)
 	}
@@ -65,17 +65,12 @@ func (t *Transaction) replaceEntry(previous, next catalog.Entry) {
 	}
 }
 
-// newPrivateCatalog returns a catalog whose version no other has, so that cached plans do not mix them.
-func (t *Transaction) newPrivateCatalog(entries []catalog.Entry) *catalog.Catalog {
-	return t.host.ApplySearchPath(catalog.NewFromEntries(1<<63|t.manager.privateVersionCount.Add(1), entries))
-}
+// newPrivateVersion returns a catalog version that no other has, so that cached plans do not mix them.
+func (t *Transaction) newPrivateVersion() uint64 { return 1<<63 | t.manager.privateVersionCount.Add(1) }
 
-func (t *Transaction) listOtherEntries(entry catalog.Entry) []catalog.Entry {
-	return slices.DeleteFunc(t.schema.ListEntries(), func(other catalog.Entry) bool { return other.GetID() == entry.GetID() })
-}
-
-func (t *Transaction) removeEntry(entry catalog.Entry) {
-	t.schema = t.newPrivateCatalog(t.listOtherEntries(entry))
+// setEntry changes the private catalog. entry is nil to remove the one with the ID.
+func (t *Transaction) setEntry(id uint32, entry catalog.Entry) {
+	t.schema = t.host.ApplySearchPath(t.schema.WithEntry(t.newPrivateVersion(), id, entry))
 }
 
 // putEntry adds or replaces an entry of the private catalog. Each entry that it newly needs gets a new version, so
@@ -85,7 +80,7 @@ func (t *Transaction) putEntry(entry catalog.Entry) {
 	if previous := t.schema.GetEntry(entry.GetID()); previous != nil {
 		previousIDs = listRequiredIDs(t.schema, previous)
 	}
-	t.schema = t.newPrivateCatalog(append(t.listOtherEntries(entry), entry))
+	t.setEntry(entry.GetID(), entry)
 	for _, id := range listRequiredIDs(t.schema, entry) {
 		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && !catalog.IsBuiltIn(id) {
 			t.replaceEntry(required, catalog.CloneEntry(required))

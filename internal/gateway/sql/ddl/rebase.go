@@ -8,6 +8,9 @@ import (
 
 // Rebase moves the uncommitted changes onto committed, the catalog of a later snapshot, and returns the result.
 func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, error) {
+	if committed.Version == t.baseVersion {
+		return t.schema, nil
+	}
 	var replaced, added []catalog.Entry
 	for _, change := range t.changes {
 		replaced, added = appendEntry(replaced, change.committed), appendEntry(added, change.working)
@@ -28,9 +31,10 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	// The commit reports a name that another transaction has taken.
 	entries := slices.DeleteFunc(committed.ListEntries(), func(entry catalog.Entry) bool { return replacedIDs[entry.GetID()] || addedKeys[entry.GetKey()] })
 	// An unchanged catalog keeps its version, and so its cached plans.
-	if rebased := t.newPrivateCatalog(append(entries, added...)); !slices.Equal(rebased.ListEntries(), t.schema.ListEntries()) {
-		t.schema = rebased
+	if rebased := catalog.NewFromEntries(t.newPrivateVersion(), append(entries, added...)); !slices.Equal(rebased.ListEntries(), t.schema.ListEntries()) {
+		t.schema = t.host.ApplySearchPath(rebased)
 	}
+	t.baseVersion = committed.Version
 	return t.schema, nil
 }
 

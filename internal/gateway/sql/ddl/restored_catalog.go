@@ -69,7 +69,7 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 	slices.Sort(requiredIDs)
 	for _, id := range slices.Compact(requiredIDs) {
 		object := saved.GetObject(id)
-		if object == nil {
+		if object == nil || object.IsInTable && object.Dependencies[0].ID == restored.tables[0].ID {
 			continue
 		}
 		if restored.isPartial {
@@ -141,6 +141,7 @@ func (r *restoredCatalog) matchExistingNames(schema *catalog.Catalog) (map[uint3
 			return nil, saved.Kind.NewDuplicateError(saved.Name)
 		}
 	}
+	r.objects = slices.DeleteFunc(r.objects, func(change objectChange) bool { return change.committed != nil && change.committed.IsInTable })
 	return existingIDs, nil
 }
 
@@ -173,7 +174,8 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 	}
 	for _, entry := range entries {
 		for _, sequence := range listSequences(entry) {
-			replacedIDs = append(replacedIDs, &sequence.CounterID)
+			// A sequence may have the ID of its counter. References then follow the sequence, which is renumbered later.
+			replacedIDs = slices.Insert(replacedIDs, 0, &sequence.CounterID)
 		}
 	}
 	for _, table := range restored.tables {

@@ -14,6 +14,7 @@ type Savepoint struct {
 	changes             map[uint32]*pendingChange
 	objectChanges       map[uint32]objectChange
 	scanTimestamps      map[uint32]uint64
+	baseVersion         uint64
 	droppedCounterCount int
 	settings            *metapb.DatabaseSettings
 }
@@ -24,7 +25,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 		return nil, err
 	}
 	return &Savepoint{
-		schema: t.schema, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
+		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings, scanTimestamps: maps.Clone(t.scanTimestamps),
 	}, nil
 }
@@ -32,7 +33,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
-	t.settings = savepoint.settings
+	t.settings, t.baseVersion = savepoint.settings, savepoint.baseVersion
 	t.scanTimestamps = maps.Clone(savepoint.scanTimestamps)
 	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)

@@ -54,6 +54,8 @@ type Transaction struct {
 	schema        *catalog.Catalog
 	changes       map[uint32]*pendingChange
 	objectChanges map[uint32]objectChange
+	// baseVersion is that of the committed catalog from which schema derives.
+	baseVersion uint64
 	// unstagedSplitKeys has an entry for each new index that has no ranges yet.
 	unstagedSplitKeys map[uint32][][]byte
 	stagingTables     []*catalog.Table
@@ -83,7 +85,7 @@ type pendingChange struct {
 // Begin returns an empty set of changes to schema, the catalog of the host's snapshot.
 func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 	return &Transaction{
-		manager: m, host: host, schema: schema,
+		manager: m, host: host, schema: schema, baseVersion: schema.Version,
 		changes: map[uint32]*pendingChange{}, objectChanges: map[uint32]objectChange{}, unstagedSplitKeys: map[uint32][][]byte{},
 		scanTimestamps: map[uint32]uint64{},
 	}
@@ -96,7 +98,7 @@ func (t *Transaction) GetCatalog() *catalog.Catalog { return t.schema }
 func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters bool) {
 	changed := cmp.Or(next, previous)
 	if next == nil {
-		t.removeEntry(previous)
+		t.setEntry(previous.ID, nil)
 	} else {
 		t.nameSequences(previous, next)
 		next.BuildLayouts()

@@ -19,7 +19,7 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	view, dependencies, err := planner.DefineView(s.schema, node.Query, listNames(node.Aliases))
+	view, dependencies, err := planner.DefineView(s.schema, node.Query, listNames(node.Aliases), s.evaluation.Memory)
 	if err != nil {
 		return err
 	}

@@ -131,8 +131,8 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 }
 
 // DefineView binds the query of a new view, whose first columns get columnNames.
-func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string) (*catalog.View, []catalog.Dependency, error) {
-	b := newBinder(schema, Options{})
+func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string, memory expr.Memory) (*catalog.View, []catalog.Dependency, error) {
+	b := newBinder(schema, Options{Memory: memory})
 	b.stored, query = &storedText{isBeingDefined: true}, proto.CloneOf(query)
 	bound, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	if err != nil {
@@ -155,7 +155,7 @@ func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string) (
 	}
 	if err == nil {
 		// A view that cannot be read from its stored form must not be created.
-		_, err = newBinder(schema, Options{}).bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
+		_, err = newBinder(schema, b.options).bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
 	}
 	return view, b.stored.dependencies, err
 }
