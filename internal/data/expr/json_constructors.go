@@ -116,7 +116,7 @@ func newJSONAggregate(aggregate *Aggregate) (_ *Aggregate, err error) {
 	}
 	aggregate.Argument, err = jsonLayout{colon: layout.colon}.newCall("json_member", memberType, aggregate.arguments)
 	first := aggregate.arguments[0]
-	format := &jsonCollectionFormat{layout, parse, first.Type().IsArray || isJSONRow(first)}
+	format := &jsonCollectionFormat{layout, parse, aggregate.result == types.JSON && (first.Type().IsArray || isJSONRow(first))}
 	aggregate.newAccumulator = func() Accumulator { return &jsonCollector{jsonCollectionFormat: format} }
 	return aggregate, err
 }

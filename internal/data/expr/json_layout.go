@@ -56,6 +56,8 @@ func (b *jsonBuilder) build(ctx *Context, values []types.Datum) (_ types.Datum, 
 		text = append(text, separator...)
 		separator = b.separator
 		switch {
+		case b.colon != "" && i%2 == 0 && b.isJSONB && values[i].IsNull():
+			err = sqlerror.Newf(pgerrcode.InvalidParameterValue, "argument %d: key must not be null", i+1)
 		case b.colon != "" && i%2 == 0:
 			text, err = appendJSONKey(text, b.operandTypes[i], values[i], &ctx.Environment)
 			separator = b.colon
