@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 	"ordex.invalid/ordex.git/internal/tools/workload"
@@ -29,7 +28,7 @@ Repeat an interrupted command to resume it.`,
 	var shard workload.Shard
 	flags := command.Flags()
 	registerDSNFlag(flags, &options.DSNs)
-	flags.StringVar(&options.Table, "table", "", "name of the table")
+	flags.StringVar(&options.Table, "table", "", "name of the table, unquoted; the part before a dot is its schema")
 	flags.StringSliceVar(&options.Columns, "columns", nil, "the columns of the files, in order; others get their defaults (default: all)")
 	flags.Var(&shard, "shard", "run the command on COUNT machines at once, each with its own INDEX and files")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel connections (default: one per core, at most 8 per --dsn)")
@@ -41,7 +40,6 @@ Repeat an interrupted command to resume it.`,
 		if *cancels == (len(files) > 0) {
 			return errors.New("expected either files or --cancel")
 		}
-		options.Table = strings.TrimPrefix(options.Table, catalog.PublicSchemaName+".")
 		if *cancels {
 			return cancelImport(command, options)
 		}

@@ -119,7 +119,7 @@ func TestImport(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *cluster.Cluster){
 		"files": testFiles, "formats": testFormats, "defaults": testDefaults, "bad_input": testBadInput,
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
-		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles,
+		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles, "schemas": testSchemas,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -174,6 +174,15 @@ func testDefaults(t *testing.T, c *cluster.Cluster) {
 	require.NoError(t, f.importContents("01.02.2024;caf\xe9\r\n;\r\n;"))
 	f.expect("INSERT INTO @ (name) VALUES ('new'); SELECT name, amount, day FROM @ ORDER BY number",
 		"INSERT 0 1\ncafé|1.50|2024-02-01\nNULL|1.50|NULL\nNULL|1.50|NULL\nnew|1.50|NULL")
+}
+
+func testSchemas(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, `CREATE SCHEMA audit; CREATE SEQUENCE audit.ids; CREATE TABLE audit.kinds (name text PRIMARY KEY); INSERT INTO audit.kinds VALUES ('a');
+		CREATE TABLE @ (kind text); CREATE TABLE audit.@ (id bigint PRIMARY KEY DEFAULT nextval('audit.ids'), kind text REFERENCES audit.kinds)`)
+	f.options.Table, f.options.Columns = "audit."+f.options.Table, []string{"kind"}
+	require.Equal(t, "23503", sqltest.GetCode(f.importContents("a\nb\n")))
+	require.NoError(t, f.importContents("a\na\n"))
+	f.expect("SELECT count(DISTINCT id) FROM @; TABLE schemas", "2")
 }
 
 func testBadInput(t *testing.T, c *cluster.Cluster) {

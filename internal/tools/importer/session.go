@@ -123,7 +123,7 @@ func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (
 func CheckTable(ctx context.Context, options Options) error {
 	checker := &session{dsns: options.DSNs}
 	defer checker.close()
-	_, err := checker.query(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteNames([]string{options.Table})))
+	_, err := checker.query(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteTable(options.Table)))
 	return sqlclient.ExplainError(err)
 }
 
@@ -140,7 +140,7 @@ func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
 
 // formatCopy returns a COPY into the job, with further options.
 func (i *importer) formatCopy(shardIndex int, format string, arguments ...any) string {
-	target := quoteNames([]string{i.Table})
+	target := quoteTable(i.Table)
 	if len(i.Columns) > 0 {
 		target += " (" + quoteNames(i.Columns) + ")"
 	}
@@ -154,6 +154,8 @@ func (i *importer) formatCopy(shardIndex int, format string, arguments ...any) s
 	}
 	return fmt.Sprintf("COPY %s FROM STDIN (%s)", target, strings.Join(options, ", "))
 }
+
+func quoteTable(name string) string { return pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize() }
 
 func quoteNames(names []string) string {
 	quoted := make([]string, len(names))

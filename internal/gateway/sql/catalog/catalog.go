@@ -55,9 +55,10 @@ type contents struct {
 // New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
 func New(version uint64, tables []*Table, objects ...*Object) *Catalog {
 	c := &Catalog{Version: version, contents: &contents{byID: map[uint32]Entry{}, columnSequences: map[uint32]Entry{}, byKey: map[string]Entry{}}}
-	for _, object := range slices.Concat(builtInObjects, objects) {
-		c.remove(object.ID)
-		c.add(object)
+	for _, object := range slices.Concat(objects, builtInObjects) {
+		if c.byID[object.ID] == nil {
+			c.add(object)
+		}
 	}
 	for _, table := range tables {
 		c.add(table)

@@ -123,8 +123,8 @@ func (p *portal) resolveTableArgument(name types.Datum) (*catalog.Table, error) 
 	if err != nil {
 		return nil, err
 	}
-	if table, isFullName := schema.GetTable(name.Text()); isFullName {
-		return table, nil
+	if schemaName, tableName, isQualified := strings.Cut(name.Text(), "."); isQualified {
+		return schema.ResolveTable(schemaName, tableName)
 	}
 	return schema.ResolveTable("", string(name.Bytes()))
 }
