@@ -86,6 +86,10 @@ The gateways of the zone move within four hedge delays. What follows is a matter
 | 33 | 55% | 53 / 95 |
 | 28 | 5% | 32 / 62 |
 
+The first version counted a rerouted request as an attempt. When both remaining replicas stalled, the lost store was then the only untried one, and
+over 1% of a second's pages were ones that had waited for the zone to return. Only the real code at full size showed that. The first repair, which sent
+such requests to the stalled stores at once, made the fleet collapse for good. Now they wait, and are offered to the other replicas every 50 ms.
+
 In the test with 96 stores and enough capacity, two seconds without a zone cost the old code 0.87 s of traffic, and cost the new 0.04. Its frames are small, so it matters there
 how many late requests stop the writes to a store: 0.12 s with eight, 0.04 with four, 0.03 with two.
 

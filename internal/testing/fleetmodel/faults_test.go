@@ -55,3 +55,16 @@ func TestGatewaysOfALostZoneMoveAtOnceAndEvenly(t *testing.T) {
 		require.InEpsilon(t, result.keyCountsByZone[1], result.keyCountsByZone[2], 0.1)
 	})
 }
+
+func TestStallsSendNoPageBackToALostZone(t *testing.T) {
+	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+		f.isolateStores(time.Second, func(index int) bool { return index%zoneCount == 0 })
+		for range 3 {
+			time.Sleep(100 * time.Millisecond)
+			// The first twelve stores share their groups, so these have no replica that answers.
+			f.isolateStores(60*time.Millisecond, func(index int) bool { return index%zoneCount != 0 && index < 12 })
+		}
+		result := f.measure(time.Second)
+		require.Less(t, result.maxPageLatency, 400*time.Millisecond, result)
+	})
+}

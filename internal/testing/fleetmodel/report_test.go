@@ -10,8 +10,8 @@ import (
 // report describes one interval. Figures of gateways and stores are those of the median one, unless named otherwise.
 type report struct {
 	// medians and tails, the 50th and 99th percentiles, are parallel to queryShapes.
-	medians, tails  []time.Duration
-	overallPageTail time.Duration
+	medians, tails                  []time.Duration
+	overallPageTail, maxPageLatency time.Duration
 	// lateSeconds is the traffic that was dropped or missed its limit.
 	lateSeconds float64
 	// repetitionRate is the hedges and retries per query.
@@ -69,6 +69,7 @@ func (f *fleet) measure(duration time.Duration) (r report) {
 		r.repetitionRate += float64(current.repeatedCount) / totalRate / duration.Seconds()
 	}
 	r.overallPageTail = getPercentile(pages, 99)
+	r.maxPageLatency = getPercentile(pages, 100)
 	r.frameRate = getMedian(f.gateways, func(g *gateway) (count int) {
 		for _, current := range f.stores {
 			count += g.sentFrameCounts[current.host]

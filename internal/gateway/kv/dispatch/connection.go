@@ -31,7 +31,7 @@ type StoreConnection struct {
 	window sendWindow
 	// hasPending lets the monitor skip an idle connection.
 	hasPending atomic.Bool
-	// needsRerouting tells the flush that the staged requests were routed before the store was avoided.
+	// needsRerouting tells the flush to withdraw the staged requests, if the store is still avoided.
 	needsRerouting atomic.Bool
 
 	mutex   sync.Mutex

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	probeInterval = 25 * time.Millisecond
+	probeInterval   = 25 * time.Millisecond
+	reofferInterval = 50 * time.Millisecond
 	// requiredProbeCount consecutive probes must be answered within the hedge delay to restore a store.
 	requiredProbeCount = 3
 	// maxStallTime is the longest silence that needs no recovery. Such stalls are common on shared machines.
@@ -38,8 +39,8 @@ const (
 // and does not show a cold cache or a busy disk, hence the slow start.
 type healthState struct {
 	// stallTime, unless 0, is when the current stall was found.
-	stallTime                 monotonic.Instant
-	nextProbeTime, resumeTime monotonic.Instant
+	stallTime                                  monotonic.Instant
+	nextProbeTime, nextReofferTime, resumeTime monotonic.Instant
 	// timelyProbeCount and slowReviewCount count consecutive events.
 	timelyProbeCount, slowReviewCount int
 }
@@ -60,10 +61,25 @@ func (s *StoreConnection) avoidStoreLocked(health route.Health, now monotonic.In
 	s.health.nextProbeTime = now + probeInterval
 }
 
+// recordSilenceLocked avoids the store, at first only as stalled. The other replicas of a request may
+// be stalled too, so its hedge or rerouting is offered again in every reofferInterval.
+func (s *StoreConnection) recordSilenceLocked(now monotonic.Instant) {
+	health := route.Slow
+	if s.store.Health.Load() == route.Healthy || now-s.health.stallTime < maxStallTime {
+		health = route.Stalled
+	}
+	s.avoidStoreLocked(health, now)
+	if now >= s.health.nextReofferTime {
+		s.health.nextReofferTime = now + reofferInterval
+		s.firstUnhedgedID = 0
+		s.needsRerouting.Store(true)
+	}
+}
+
 // endStallLocked follows every reply.
 func (s *StoreConnection) endStallLocked(now monotonic.Instant) {
 	if s.health.stallTime != 0 && now-s.health.stallTime < maxStallTime {
-		s.store.Health.CompareAndSwap(route.Slow, route.Healthy)
+		s.store.Health.CompareAndSwap(route.Stalled, route.Healthy)
 	}
 	s.health.stallTime = 0
 }

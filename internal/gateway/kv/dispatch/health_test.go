@@ -46,8 +46,8 @@ func TestOnlyALongSilenceNeedsRecovery(t *testing.T) {
 		now := time.Hour
 		s, _ := addTestConnection(newTestDispatcher(), 0, now)
 		for end := now + silence; now < end; now += minMonitorInterval {
-			s.avoidStoreLocked(route.Slow, now)
-			require.Equal(t, route.Slow, s.store.Health.Load())
+			s.recordSilenceLocked(now)
+			require.NotEqual(t, route.Healthy, s.store.Health.Load())
 		}
 		s.endStallLocked(now)
 		require.Equal(t, expected, s.store.Health.Load())

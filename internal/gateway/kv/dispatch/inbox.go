@@ -23,7 +23,9 @@ const (
 	EventReply EventKind = iota
 	// EventFailure means that the request will get no reply.
 	EventFailure
-	// EventOverdue permits a hedge. A reply or a failure still follows.
+	// EventWithdrawn means that the request was not sent, because its store has become avoided.
+	EventWithdrawn
+	// EventOverdue permits a hedge, and may be repeated. A reply or a failure still follows.
 	EventOverdue
 	// EventValidated means that the check of the batch's transaction has returned.
 	EventValidated

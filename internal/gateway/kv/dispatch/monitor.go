@@ -136,7 +136,7 @@ func (m *monitor) checkPending(s *StoreConnection, now monotonic.Instant) bool {
 		s.failPendingLocked()
 		s.conn.Close()
 	case silence >= maxSilence && m.tryBlameStore(s, silenceStart, now):
-		s.avoidStoreLocked(route.Slow, now)
+		s.recordSilenceLocked(now)
 		s.hedgeLocked(max(s.health.stallTime, now-maxSilence), nil)
 	case !s.isBulk:
 		s.hedgeLocked(overdueSendTime, &m.dispatcher.pageRequests.budget)

@@ -66,7 +66,7 @@ func (s *connectionSchedule) stage(queue *RequestQueue) {
 	}
 }
 
-// rerouteStaged returns the requests that wait for a newly avoided store to their batches. No work is repeated.
+// rerouteStaged returns the requests that wait for an avoided store to their batches. No work is repeated.
 func (s *connectionSchedule) rerouteStaged() {
 	s.connections = slices.DeleteFunc(s.connections, func(connection *StoreConnection) bool {
 		if !connection.needsRerouting.Load() {
@@ -78,7 +78,7 @@ func (s *connectionSchedule) rerouteStaged() {
 		}
 		reroutedRequests.Add(float64(len(connection.staged.handles)))
 		for _, handle := range connection.staged.handles {
-			handle.Deliver(EventFailure, nil)
+			handle.Deliver(EventWithdrawn, nil)
 		}
 		connection.staged.reset()
 		return true

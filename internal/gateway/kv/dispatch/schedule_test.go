@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
-	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // simulatedLink is a gateway's link to many stores in synctest's virtual time. It carries one write at
@@ -197,9 +196,12 @@ func TestBacklogWaitsForAReplyAndThenLeavesASilentStore(t *testing.T) {
 	busy, inbox := addTestConnection(nil, storeWindow, now-time.Second)
 	require.False(t, flushRequest(busy, inbox))
 	require.Zero(t, countEvents(inbox))
-	busy.avoidStoreLocked(route.Slow, now)
+	busy.recordSilenceLocked(now)
+	for range 2 {
+		require.False(t, flushRequest(busy, inbox))
+		require.Equal(t, 2, countEvents(inbox), "a request that was routed to a stalled store has no better replica")
+	}
+	busy.recordSilenceLocked(now + maxStallTime)
 	require.False(t, flushRequest(busy, inbox))
-	require.Equal(t, 2, countEvents(inbox))
-	require.False(t, flushRequest(busy, inbox))
-	require.Equal(t, 2, countEvents(inbox), "a request that was routed to an avoided store has no better replica")
+	require.Equal(t, 4, countEvents(inbox), "by now it may have one")
 }

@@ -46,9 +46,9 @@ func (s *StoreConnection) updateWindowLocked() {
 	s.hasPending.Store(s.pending.getLength() > 0)
 }
 
-// isLate reports whether at least requestCount requests are unacknowledged, and a reply was due before dueTime.
-func (w *sendWindow) isLate(requestCount int64, dueTime monotonic.Instant) bool {
-	return w.requestCount.Load() >= requestCount && monotonic.Instant(w.replyDueTime.Load()) < dueTime
+// isLate reports whether at least requestCount requests are unacknowledged, and a reply is due.
+func (w *sendWindow) isLate(requestCount int64, now monotonic.Instant) bool {
+	return w.requestCount.Load() >= requestCount && monotonic.Instant(w.replyDueTime.Load()) < now
 }
 
 func getWriteSpacing(serviceTime time.Duration) time.Duration {

@@ -14,11 +14,11 @@ import (
 // request is the part of a batch that one attempt sends to one store.
 type request struct {
 	// firstMember and lastMember delimit a linked list in Batch.members, in the order of the reply.
-	firstMember, lastMember int32
-	memberCount             int32
-	store                   *route.Store
-	timestamp               uint64
-	isAnswered, isRefused   bool
+	firstMember, lastMember           int32
+	memberCount                       int32
+	store                             *route.Store
+	timestamp                         uint64
+	isAnswered, isRefused, wasOverdue bool
 	// isPromoted marks bulk work that is sent as a page request.
 	isPromoted bool
 	// hasDuplicate reports that the request is a hedge or was hedged.

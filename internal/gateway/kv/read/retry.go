@@ -80,37 +80,37 @@ func (b *Batch) retryItem(itemIndex int32) {
 
 // handleFailure retries the items of a request that will get no reply. If a hedge has failed, its items
 // would be left to a store that is overdue, so they are hedged again.
-func (b *Batch) handleFailure(current *request) {
+func (b *Batch) handleFailure(requestIndex int32, isWithdrawn bool) {
+	current := &b.requests[requestIndex]
 	current.isAnswered = true
-	var overdueIndexes []int32
 	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
-		itemIndex := b.members[memberIndex].itemIndex
-		b.retryItem(itemIndex)
-		if b.items[itemIndex].inFlightCount > 0 {
-			overdueIndexes = append(overdueIndexes, itemIndex)
+		m := &b.members[memberIndex]
+		if isWithdrawn {
+			// A stalled store may still be the best of the replicas.
+			b.items[m.itemIndex].tried &^= m.replica.Mask
 		}
+		b.retryItem(m.itemIndex)
 	}
-	if len(overdueIndexes) > 0 && b.state == batchReading {
-		b.send(overdueIndexes, attemptHedge)
+	if current.hasDuplicate && b.state == batchReading {
+		b.hedge(requestIndex)
 	}
 }
 
-// hedge repeats the unsettled items of a request at replicas that they have not tried. While its store still
-// answers, only a fast replica is worth a hedge: if all are busy, a hedge would add to the queues that delay it (I18).
+// hedge repeats the unsettled items of a request that are still in flight, at better replicas that they have not tried.
 func (b *Batch) hedge(requestIndex int32) {
 	current := &b.requests[requestIndex]
-	if current.isAnswered {
-		return
-	}
 	current.hasDuplicate = true
-	isSilent := current.store.Health.Load() != route.Healthy
-	routes := b.reader.client.GetLatestTable()
+	health, routes := current.store.Health.Load(), b.reader.client.GetLatestTable()
 	itemIndexes := make([]int32, 0, current.memberCount)
 	for memberIndex := current.firstMember; memberIndex >= 0; memberIndex = b.members[memberIndex].next {
 		m := &b.members[memberIndex]
-		if isSilent || routes.GetGroup(m.groupID).HasFirstChoice(b.items[m.itemIndex].tried) {
+		it := &b.items[m.itemIndex]
+		// A repeated offer is for the items whose hedge was not possible or has failed.
+		needsHedge := it.inFlightCount == 1 || it.inFlightCount > 1 && !current.wasOverdue
+		if needsHedge && routes.GetGroup(m.groupID).HasHedgeTarget(it.tried, health) {
 			itemIndexes = append(itemIndexes, m.itemIndex)
 		}
 	}
+	current.wasOverdue = true
 	b.send(itemIndexes, attemptHedge)
 }

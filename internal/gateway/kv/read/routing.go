@@ -35,7 +35,7 @@ func (r *requestBuilder) routeItems(itemIndexes []int32) (unroutable []int32, fa
 			continue
 		}
 		added.replica = &group.Replicas[replicaIndex]
-		it.tried |= 1 << replicaIndex
+		it.tried |= added.replica.Mask
 		it.inFlightCount++
 		r.addMember(added.replica.Store, added)
 	}

@@ -64,7 +64,7 @@ func (b *Batch) handleEvents() {
 	clear(b.eventRuns)
 	// Hedges go last, since the reply to an overdue request may already be here.
 	for _, requestIndex := range overdue {
-		if b.state == batchReading {
+		if b.state == batchReading && !b.requests[requestIndex].isAnswered {
 			b.hedge(requestIndex)
 		}
 	}
@@ -102,8 +102,8 @@ func (b *Batch) handleEvent(e *dispatch.Event) {
 	switch e.Kind {
 	case dispatch.EventValidated:
 		b.finish(b.ownWrites.Fail(*b.validationError))
-	case dispatch.EventFailure:
-		b.handleFailure(&b.requests[e.RequestIndex])
+	case dispatch.EventFailure, dispatch.EventWithdrawn:
+		b.handleFailure(e.RequestIndex, e.Kind == dispatch.EventWithdrawn)
 	case dispatch.EventReply:
 		if err := b.handleReply(&b.requests[e.RequestIndex], e.Reply); err != nil {
 			b.finish(err)

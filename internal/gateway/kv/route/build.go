@@ -53,6 +53,7 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		for i := range route.Replicas {
 			link := links[storeIDs[i]]
 			route.Replicas[i].storeID, route.Replicas[i].Store = storeIDs[i], link
+			route.Replicas[i].Mask = 1 << i
 			route.Replicas[i].shareIndex = int32(len(table.GroupsByStore[link.Index]) % MaxShareCount)
 			table.GroupsByStore[link.Index] = append(table.GroupsByStore[link.Index], group)
 		}

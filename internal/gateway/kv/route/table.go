@@ -17,6 +17,8 @@ type Health = int32
 
 const (
 	Healthy Health = iota
+	// Stalled has only just fallen silent, and will probably answer soon.
+	Stalled
 	Slow
 	Unreachable
 )
@@ -45,7 +47,9 @@ func (s *Store) SetShareCount(count int32) { s.withheldShareCount.Store(MaxShare
 
 // Replica is one copy of a group.
 type Replica struct {
-	Store      *Store
+	Store *Store
+	// Mask is the set of this replica alone.
+	Mask       ReplicaSet
 	storeID    uint32
 	shareIndex int32
 	// avoidUntil is the instant until which the replica is a second choice, or 0.
@@ -102,10 +106,11 @@ func (g *Group) ChooseReplica(excluded ReplicaSet) int {
 	return best
 }
 
-// HasFirstChoice reports whether a replica outside excluded has no known problem.
-func (g *Group) HasFirstChoice(excluded ReplicaSet) bool {
+// HasHedgeTarget reports whether a replica outside excluded is worth a hedge, given the health of the overdue store.
+// If all are busy, a hedge would add to the queues that delay it (I18).
+func (g *Group) HasHedgeTarget(excluded ReplicaSet, overdue Health) bool {
 	index := g.ChooseReplica(excluded)
-	return index >= 0 && g.Replicas[index].getPenalty() == 0
+	return index >= 0 && (g.Replicas[index].getPenalty() == 0 || g.Replicas[index].Store.Health.Load() < overdue)
 }
 
 // ChooseSpreadReplica is ChooseReplica for a read that would saturate the nearest stores. keyHash picks
