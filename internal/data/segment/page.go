@@ -37,6 +37,7 @@ type Page struct {
 	data                     []byte
 	rowCount, keyStreamCount int
 	streams                  []streamReader
+	paddingLength            int
 
 	cells   []encoding.Cell
 	values  []int64
@@ -64,6 +65,7 @@ func (p *Page) Load(index *Index, data []byte) error {
 		*p = Page{}
 		return errMalformedPage
 	}
+	p.paddingLength = parser.Len()
 	return nil
 }
 

@@ -181,13 +181,13 @@ func (b *pageBuilder) fillPage(firstRow, rowCount, maxRowCount, capacity int) (f
 	}
 }
 
-// planPage returns the length, without padding, of a page of rowCount rows.
+// planPage returns the length, with the least padding, of a page of rowCount rows.
 func (b *pageBuilder) planPage(firstRow, rowCount int) int {
 	b.pageStreams = b.pageStreams[:0]
 	length := b.planColumns(b.keyColumns, firstRow, rowCount)
 	b.pageKeyStreamCount = len(b.pageStreams)
 	length += b.planColumns(b.valueColumns, firstRow, rowCount)
-	return getUvarintLength(uint64(len(b.pageStreams))) + length + pageTrailerLength
+	return getUvarintLength(uint64(len(b.pageStreams))) + length + indexIDReserve + pageTrailerLength
 }
 
 func (b *pageBuilder) planColumns(columns []column, firstRow, rowCount int) (length int) {

@@ -44,7 +44,7 @@ func (j Job) GetPlan(ctx context.Context) (*job.Plan, error) {
 
 // choosePartitionBytes prefers small partitions, which sort faster and in less memory, until a sender would have too many.
 func choosePartitionBytes(totalBytes float64) float64 {
-	const minBytes, maxCount = 24 << 20, 8192
+	const minBytes, maxCount = 16 << 20, 8192
 	return min(max(totalBytes/maxCount, minBytes), job.PartitionBytes)
 }
 

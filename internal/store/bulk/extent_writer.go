@@ -29,7 +29,7 @@ type extentWriter struct {
 	spans []*storepb.Span
 	start []byte
 
-	// file is nil between two files.
+	// file and writer are nil between two files.
 	file   *files.Writer
 	writer *segment.Writer
 	// uncheckedBytes is the size of the entries that file takes before its size is checked again.
@@ -48,11 +48,16 @@ type unsyncedFile struct {
 
 // newExtentWriter returns a writer whose files exist until it is closed.
 func (s *Service) newExtentWriter(ctx context.Context) *extentWriter {
-	writer, isReused := s.idleWriters.Get().(*segment.Writer)
-	if !isReused {
-		writer = segment.NewWriter(nil, segment.WriterOptions{Models: &s.Files.Models, Yield: s.Pause})
+	return &extentWriter{ctx: ctx, store: s}
+}
+
+// acquireWriter is called only when there are entries, since many requests wait for a worker or an attachment.
+func (w *extentWriter) acquireWriter() {
+	w.writer, _ = w.store.idleWriters.Get().(*segment.Writer)
+	if w.writer == nil {
+		w.writer = segment.NewWriter(nil, segment.WriterOptions{Models: &w.store.Files.Models, Yield: w.store.Pause})
 	}
-	return &extentWriter{ctx: ctx, store: s, writer: writer}
+	w.writer.Reset(w.file)
 }
 
 func (w *extentWriter) createFile() (*files.Writer, error) {
@@ -132,7 +137,7 @@ func (w *extentWriter) selectFile(key []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		w.writer.Reset(w.file)
+		w.acquireWriter()
 		w.openExtents = nil
 	}
 	w.uncheckedBytes = sizeCheckIntervalBytes
@@ -164,7 +169,8 @@ func (w *extentWriter) endFile() error {
 		return err
 	}
 	w.unsynced = append(w.unsynced, unsyncedFile{w.file, summary.Checksum})
-	w.file = nil
+	w.store.idleWriters.Put(w.writer)
+	w.file, w.writer = nil, nil
 	for _, extent := range w.openExtents {
 		extent.Checksum = summary.Checksum[:]
 	}
@@ -197,7 +203,6 @@ func (w *extentWriter) finish() error {
 }
 
 func (w *extentWriter) close() {
-	w.store.idleWriters.Put(w.writer)
 	if w.file != nil {
 		w.file.Abort()
 	}

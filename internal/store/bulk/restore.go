@@ -43,12 +43,21 @@ func (f *backupFile) seek(ctx context.Context, archive *backup.Archive, checksum
 	return f.entries.First(), f.entries.Err()
 }
 
+// movedFile is the last result of segment.ReplaceIndexID, since adjacent extents often share a file.
+type movedFile struct {
+	source   *segment.Index
+	content  []byte
+	checksum segment.Checksum
+	isCopied bool
+}
+
 // restore is one attempt at a bulkpb.RestoreRequest.
 type restore struct {
 	*Service
 	archive     *backup.Archive
 	indexID     uint32
 	base, delta backupFile
+	moved       movedFile
 	output      *extentWriter
 }
 
@@ -71,11 +80,9 @@ func (s *Service) restoreExtents(ctx context.Context, request *bulkpb.RestoreReq
 }
 
 func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExtent) error {
-	// reusedBytes has the share of each file that could be attached as it is.
+	// reusedBytes has the share of each file that needs no new pages.
 	reusedBytes := map[string]uint64{}
-	isUnchanged := func(extent *bulkpb.BackupExtent) bool {
-		return len(extent.DeltaChecksum) == 0 && encoding.GetIndexID(extent.Start) == r.indexID
-	}
+	isUnchanged := func(extent *bulkpb.BackupExtent) bool { return len(extent.DeltaChecksum) == 0 }
 	for _, extent := range extents {
 		if isUnchanged(extent) {
 			reusedBytes[string(extent.BaseChecksum)] += extent.SizeBytes
@@ -89,7 +96,7 @@ func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExt
 		switch {
 		case err != nil:
 		case isUnchanged(extent) && reusedBytes[string(extent.BaseChecksum)] > uint64(len(r.base.content))*3/4:
-			err = r.output.addFile(&storepb.Extent{Start: extent.Start, End: extent.End, Checksum: extent.BaseChecksum}, r.base.content)
+			err = r.copyExtent(ctx, extent)
 		default:
 			err = r.rewriteExtent(ctx, extent)
 		}
@@ -98,6 +105,23 @@ func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExt
 		}
 	}
 	return r.output.finish()
+}
+
+// copyExtent adds extent with all pages of its base file, which is loaded.
+func (r *restore) copyExtent(ctx context.Context, extent *bulkpb.BackupExtent) error {
+	if encoding.GetIndexID(extent.Start) == r.indexID {
+		return r.output.addFile(&storepb.Extent{Start: extent.Start, End: extent.End, Checksum: extent.BaseChecksum}, r.base.content)
+	}
+	moved := &r.moved
+	if moved.source != r.base.index {
+		moved.source = r.base.index
+		moved.content, moved.checksum, moved.isCopied = segment.ReplaceIndexID(moved.content, r.base.content, r.base.index, r.indexID, r.Pause)
+	}
+	if !moved.isCopied {
+		return r.rewriteExtent(ctx, extent)
+	}
+	span, checksum := backup.MoveSpan(extent.Start, extent.End, r.indexID), moved.checksum
+	return r.output.addFile(&storepb.Extent{Start: span.Start, End: span.End, Checksum: checksum[:]}, moved.content)
 }
 
 // rewriteExtent merges the files of extent, under the new index ID.
