@@ -39,6 +39,7 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.MetaAddresses) == 0 {
 		return errors.New("--meta is required")
 	}
+	memory.requestHugePages()
 	listener, err := machine.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

@@ -53,6 +53,15 @@ func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 	}, nil
 }
 
+// requestHugePages precedes the large allocations. Huge pages cover at most half of the limit, and nothing of a small
+// one, since they can keep memory resident that the runtime has released.
+func (m memoryPlan) requestHugePages() {
+	const minHeapBytes, maxHeapBytes = 768 << 20, 1536 << 20
+	if heapBytes := min(m.runtimeBytes/2, maxHeapBytes); heapBytes >= minHeapBytes && machine.GetCoreCount() > 1 {
+		machine.RequestHugeHeap(int(heapBytes))
+	}
+}
+
 // apply limits the runtime and exports the use of pool. It returns the function that undoes both.
 func (m memoryPlan) apply(pool *exec.MemoryPool) (undo func()) {
 	// The runtime overshoots its limit while a collection runs.
