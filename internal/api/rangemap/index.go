@@ -74,8 +74,20 @@ func (l *keyList) get(i int) []byte {
 
 // findLast returns the position of the last key at or before key, or 0 if there is none.
 func (l *keyList) findLast(key []byte, abbreviation uint64) int {
-	first := blockLength * findLastValue(l.blockStarts, abbreviation)
-	last := first + findLastValue(l.abbreviations[first:min(first+blockLength, len(l.abbreviations))], abbreviation)
+	return l.findLastFromBlock(l.findBlock(abbreviation), key, abbreviation)
+}
+
+// findBlock returns the first position of the last block that starts at or before abbreviation, or 0.
+func (l *keyList) findBlock(abbreviation uint64) int {
+	return blockLength * findLastValue(l.blockStarts, abbreviation)
+}
+
+func (l *keyList) getBlock(first int) []uint64 {
+	return l.abbreviations[first:min(first+blockLength, len(l.abbreviations))]
+}
+
+func (l *keyList) findLastFromBlock(first int, key []byte, abbreviation uint64) int {
+	last := first + findLastValue(l.getBlock(first), abbreviation)
 	if l.abbreviations[last] != abbreviation || bytes.Compare(l.get(last), key) <= 0 {
 		return last
 	}
@@ -107,11 +119,16 @@ func newIndex(indexID uint32, chunks []*chunk) *Index {
 	return index
 }
 
+func (x *Index) findChunk(key []byte, abbreviation uint64) int {
+	if len(x.chunks) == 1 {
+		return 0
+	}
+	return x.firstKeys.findLast(key, abbreviation)
+}
+
 func (x *Index) locate(key []byte) (chunkIndex, offset int) {
 	abbreviation := abbreviateKey(key)
-	if len(x.chunks) > 1 {
-		chunkIndex = x.firstKeys.findLast(key, abbreviation)
-	}
+	chunkIndex = x.findChunk(key, abbreviation)
 	return chunkIndex, x.chunks[chunkIndex].starts.findLast(key, abbreviation)
 }
 

@@ -107,8 +107,17 @@ func (r *requestBuilder) collectCommits(members []member) {
 	recent, now := r.batch.reader.client.recentCommits, monotonic.Now()
 	recent.mutex.RLock()
 	defer recent.mutex.RUnlock()
+	if len(recent.queue) == 0 {
+		return
+	}
+	hotCache, priorTimestamp := r.batch.reader.client.cache, recent.queue[0].Timestamp-1
 	for _, m := range members {
-		recent.visitLocked(r.batch.items[m.itemIndex].prefixHash, m.groupID, r.view.Timestamp, now, func(commit readwire.Commit) {
+		prefixHash := r.batch.items[m.itemIndex].prefixHash
+		// The lookup in the hot cache has just loaded what this reads, unlike the map.
+		if hotCache.IsUnchanged(r.indexID, prefixHash, priorTimestamp) {
+			continue
+		}
+		recent.visitLocked(prefixHash, m.groupID, r.view.Timestamp, now, func(commit readwire.Commit) {
 			r.commits = append(r.commits, addressedCommit{m.replica.Store, commit})
 		})
 	}

@@ -53,9 +53,10 @@ type requestBuilder struct {
 	// requestNumbers maps route.Store.index to 1 + the index of the store's request, or 0.
 	requestNumbers []int32
 	// located holds the items of the attempt with their groups.
-	located []member
-	commits []addressedCommit
-	output  dispatch.RequestQueue
+	located  []member
+	searches [32]rangemap.Search
+	commits  []addressedCommit
+	output   dispatch.RequestQueue
 }
 
 var requestBuilderPool = sync.Pool{New: newRequestBuilder}

@@ -16,9 +16,7 @@ const minSpreadItemsPerStore = 64
 // none, in the memory of itemIndexes, and the group of one of them.
 func (r *requestBuilder) routeItems(itemIndexes []int32) (unroutable []int32, failedGroupID uint32) {
 	r.located = r.located[:0]
-	for _, index := range itemIndexes {
-		r.locateItem(index)
-	}
+	r.locateItems(itemIndexes)
 	unroutable = itemIndexes[:0]
 	for _, added := range r.located {
 		it, group := &r.batch.items[added.itemIndex], r.routes.GetGroup(added.groupID)
