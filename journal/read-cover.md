@@ -49,7 +49,7 @@ the next. So the model is too hard on overloaded stores, which in it neither ref
 | Nine gateways | 33.3 | 55.0 | |
 
 The first two rows are the design. A store's backlog is then in the gateway, where it costs no exchange and can be withdrawn.
-With the real code, 15 gateways reach 28 / 46 ms, and 70 for `history`. Each reads about 116 stores.
+With the real code, 12 gateways reach 28 / 49 ms, and 75 for `history`. Each reads about 105 stores.
 
 ## On machines
 
@@ -72,6 +72,8 @@ times the median store's latency separates the two cases: 42 ms with stalls, and
   Placement is unchanged.
 - **Stores would report their load**, and gateways would compute covers from it. That gave 29.0 / 49.3 ms at σ 0.25. Suspending a store for a random
   time, by the gateway's own measurement, gives 28.9 / 49.8 without a protocol. No shedding at all gives 30.8 / 52.7, since rerouting already moves load.
+- **A budget per gateway looked sufficient.** With keys 15% dearer, the real code spent nearly all of it among twelve saturated stores that share their groups, and
+  pages took 101 / 246 ms. Hedging only after three times a store's own latency, but rerouting as before, gave 34 / 58. That rule is not in the tables.
 - **A low threshold for a slow store.** At 1.25 times the median, a gateway read 153 stores and p99 rose from 51 to 67 ms. At σ 0.3, 1.6 times gave 138 stores and 1.9 times 118, at equal latency.
 - **The duration of the system call** was the unit of the old controller. It is 7 µs behind a tunnel whose exchange costs 60, so it is no longer measured.
 - Letting prepares share the frames of reads was not built. A third of the leaders are in the gateway's zone, so it would save under 2% of its writes.

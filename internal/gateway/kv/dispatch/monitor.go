@@ -18,6 +18,8 @@ const (
 	monitorIdleTime = 30 * time.Millisecond
 	// A request at a store that answers others is hedged, and an abandoned one cancelled, after overdueFactor hedge delays.
 	overdueFactor = 4
+	// A silent store's requests are hedged after ownLatencyFactor times its own mean latency at the earliest.
+	ownLatencyFactor = 3
 	// bulkSilence is long, because a bulk request takes much work and nobody waits for it interactively.
 	bulkSilence = 500 * time.Millisecond
 )
@@ -137,7 +139,7 @@ func (m *monitor) checkPending(s *StoreConnection, now monotonic.Instant) bool {
 		s.conn.Close()
 	case silence >= maxSilence && m.tryBlameStore(s, silenceStart, now):
 		s.recordSilenceLocked(now)
-		s.hedgeLocked(max(s.health.stallTime, now-maxSilence), nil)
+		m.hedgeSilentStoreLocked(s, silence, max(s.health.stallTime, now-maxSilence))
 	case !s.isBulk:
 		s.hedgeLocked(overdueSendTime, &m.dispatcher.pageRequests.budget)
 		m.nextCheckTime = min(m.nextCheckTime, silenceStart+maxSilence)
@@ -159,16 +161,23 @@ func (m *monitor) tryBlameStore(s *StoreConnection, silenceStart, now monotonic.
 		}
 		m.lastSuspicionTime = now
 	}
-	// A long silence is exempt from the budget. The store gets no new requests, so its hedges are bounded.
-	if !m.dispatcher.pageRequests.budget.tryCharge(s.pending.getLength()) && now-silenceStart < overdueFactor*m.getHedgeDelay() {
-		return false
-	}
-	m.hedgedCount += s.pending.getLength()
 	return true
 }
 
+// hedgeSilentStoreLocked leaves the requests with a store whose silence its usual queue explains. Saturated
+// stores that share their groups would otherwise repeat most of each other's work, within the gateway's budget.
+func (m *monitor) hedgeSilentStoreLocked(s *StoreConnection, silence time.Duration, maxSendTime monotonic.Instant) {
+	switch {
+	case s.isBulk || silence >= overdueFactor*m.getHedgeDelay():
+		// The store gets no new requests, so these hedges are bounded without the budget.
+		s.hedgeLocked(maxSendTime, nil)
+	case silence >= ownLatencyFactor*s.latency:
+		m.hedgedCount += s.hedgeLocked(maxSendTime, &m.dispatcher.pageRequests.budget)
+	}
+}
+
 // hedgeLocked reports the requests sent up to maxSendTime as overdue, as far as budget allows. A nil budget allows all.
-func (s *StoreConnection) hedgeLocked(maxSendTime monotonic.Instant, budget *repetitionBudget) {
+func (s *StoreConnection) hedgeLocked(maxSendTime monotonic.Instant, budget *repetitionBudget) (count int) {
 	s.firstUnhedgedID = max(s.firstUnhedgedID, s.pending.firstID)
 	for ; s.firstUnhedgedID < s.pending.nextID; s.firstUnhedgedID++ {
 		current := s.pending.get(s.firstUnhedgedID)
@@ -176,8 +185,10 @@ func (s *StoreConnection) hedgeLocked(maxSendTime monotonic.Instant, budget *rep
 			continue
 		}
 		if current.sendTime > maxSendTime || budget != nil && !budget.tryCharge(1) {
-			return
+			break
 		}
 		current.handle.Deliver(EventOverdue, nil)
+		count++
 	}
+	return count
 }

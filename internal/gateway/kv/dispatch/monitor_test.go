@@ -52,9 +52,22 @@ func TestOnlyALongSilenceIsExemptFromTheBudget(t *testing.T) {
 			require.True(t, d.monitor.checkPending(s, now))
 		}
 		require.Equal(t, test.hedgedCount, countEvents(inbox), name)
-		require.Equal(t, test.hedgedCount < requestCount, s.store.Health.Load() == route.Healthy, name)
+		require.Equal(t, test.silence == 0 || test.hedgedCount == 0, s.store.Health.Load() == route.Healthy, name)
 		require.Equal(t, requestCount, s.pending.getLength(), "age alone fails no request")
 	}
+}
+
+func TestSaturatedStoreIsAvoidedBeforeItIsHedged(t *testing.T) {
+	const sendTime = time.Hour
+	d := newTestDispatcher()
+	d.RecordFirstAttempts(maxTokenCount, false)
+	s, inbox := addTestConnection(d, 1, sendTime)
+	s.latency = testHedgeDelay
+	d.monitor.checkPending(s, sendTime+testHedgeDelay)
+	require.Equal(t, route.Stalled, s.store.Health.Load())
+	require.Zero(t, countEvents(inbox))
+	d.monitor.checkPending(s, sendTime+ownLatencyFactor*s.latency)
+	require.Equal(t, 1, countEvents(inbox))
 }
 
 func TestStalledLinkIsNotBlamedOnAllStores(t *testing.T) {
