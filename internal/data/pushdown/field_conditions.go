@@ -1,6 +1,8 @@
 package pushdown
 
 import (
+	"slices"
+
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -20,7 +22,16 @@ func (e *Evaluator) buildFieldConditions(t *compiledTemplate) (conditions []segm
 	if t.filter == nil {
 		return nil
 	}
+	// Text must be decoded, so it is tested only in the rows that the other conditions leave.
+	var textConjuncts, conjuncts []expr.Expr
 	for _, conjunct := range expr.SplitConjunction(t.filter) {
+		if readsBytes(conjunct) {
+			textConjuncts = append(textConjuncts, conjunct)
+		} else {
+			conjuncts = append(conjuncts, conjunct)
+		}
+	}
+	for _, conjunct := range append(conjuncts, textConjuncts...) {
 		slot, hasOneSlot := findOnlySlot(conjunct)
 		field, isField := t.filterDecoder.FindField(slot)
 		if !hasOneSlot || !isField {
@@ -34,6 +45,11 @@ func (e *Evaluator) buildFieldConditions(t *compiledTemplate) (conditions []segm
 		}})
 	}
 	return conditions
+}
+
+func readsBytes(node expr.Expr) bool {
+	_, isColumn := node.(*expr.Column)
+	return isColumn && !node.Type().IsScalar() || slices.ContainsFunc(node.Operands(), readsBytes)
 }
 
 func findOnlySlot(condition expr.Expr) (slot int, found bool) {

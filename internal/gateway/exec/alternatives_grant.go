@@ -22,6 +22,10 @@ const (
 	// A scan of a large table starts after the leader has read 1/scanDelayDivisor of its size, or maxScanDelayKeyCount keys.
 	scanDelayDivisor, maxScanDelayKeyCount = 8, 4096
 
+	// The first keys of a span can be far denser than the rest, so a long leader trusts no minimum
+	// until the other branches together have read sampleKeyCount keys.
+	sampleKeyCount = 600
+
 	maxLeadFactor = 2.4
 	// maxFollowerShare bounds the cost of all branches that keep up with the leader, relative to its own.
 	maxFollowerShare = 1.2
@@ -155,8 +159,13 @@ func (a *alternativesExpansion) raiseLimits(running []*branch) {
 	a.leader = slices.MinFunc(running, func(left, right *branch) int {
 		return cmp.Or(cmp.Compare(left.getRemainder(), right.getRemainder()), cmp.Compare(left.spent, right.spent))
 	})
-	raiseLeadFactors(running, a.leader)
 	finalCost := predictionMargin * a.leader.predicted
+	for _, b := range running {
+		if b != a.leader && finalCost > 2*sampleKeyCount && b.spent*float64(len(running)-1) < sampleKeyCount {
+			b.minimum = b.spent
+		}
+	}
+	raiseLeadFactors(running, a.leader)
 	leaderCost := min(finalCost, maxLeaderGrowth*a.leader.spent)
 	for _, b := range running {
 		if b != a.leader {
@@ -175,8 +184,8 @@ func (a *alternativesExpansion) raiseLimits(running []*branch) {
 			b.raiseLimit(leaderCost / maxShare)
 		}
 	}
-	if isHeldBack && leaderCost < a.leader.minimum {
-		// It cannot finish within this limit, so it only keeps up.
+	if isHeldBack && leaderCost < max(a.leader.minimum, a.leader.predicted/maxLeaderGrowth) {
+		// It is unlikely to finish within this limit, so it only keeps up.
 		leaderCost /= maxLeadFactor
 	}
 	if leaderCost > a.leader.spent || !isHeldBack {

@@ -69,7 +69,12 @@ func (l *lookup) addProgress(p *progress) {
 	} else {
 		p.totalKeyCount += positionCount / p.fraction
 	}
+	isDriver := p.driverFraction == 0
 	p.recordReadFraction(readFraction)
+	if isDriver && positionCount > 2 {
+		// Several spans can differ too much for a minimum.
+		p.driverKeyCount = 0
+	}
 	if heldRowCount > 0 {
 		p.fraction *= float64(l.emittedRowCount) / float64(l.emittedRowCount+heldRowCount)
 	}

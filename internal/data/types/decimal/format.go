@@ -148,6 +148,10 @@ func (n Number) String() string { return string(n.AppendText(nil)) }
 
 // FromInt returns value / 10^scale, for a small non-negative scale.
 func FromInt(value int64, scale int) Number {
+	if scale == 0 && value > 0 && value < 10_000 {
+		// A year, a month or a small count has one digit, and zeros for its weight, sign and scale.
+		return Number{0, 1, 0, 0, 0, 0, 0, 0, byte(value >> 8), byte(value)}
+	}
 	magnitude := uint64(value)
 	if value < 0 {
 		magnitude = -magnitude

@@ -117,7 +117,7 @@ func (p *queryPlan) canWin(best *queryPlan, maxScannedCount float64) bool {
 	if best.hasChoice(func(choice *joinChoice) bool {
 		return choice.isHashed && p.joins.driver != nil && choice.node == p.joins.driver.node
 	}) &&
-		p.graph.query.IsGrouped {
+		(p.graph.query.IsGrouped || p.joins.driver.node.Query != nil && p.joins.driver.node.Query.IsGrouped && !p.describeDriver().isOrdered()) {
 		return false
 	}
 	return !p.hasRepeatedScan && (!p.joins.hasProduct || best.joins.hasProduct) && (!p.hasChoice(isCrossJoin) || best.hasChoice(isCrossJoin))

@@ -99,8 +99,10 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 		}
 		choices = append(choices, choice)
 	}
-	if merged := g.chooseMergeJoin(node, conditions); merged != nil {
-		choices = append(choices, merged)
+	for _, isMerged := range []bool{true, false} {
+		if choice := g.chooseSingleRead(node, conditions, isMerged); choice != nil {
+			choices = append(choices, choice)
+		}
 	}
 	if node.choices == nil {
 		node.choices = map[choiceKey][]*joinChoice{}

@@ -54,14 +54,23 @@ func (p *pipeline) addOptional(step plan.Step, outputs logical.SlotSet) {
 func (p *pipeline) buildNested(choice *joinChoice) *plan.Nested {
 	inner := &pipeline{emitter: p.emitter, root: p.root, rowCount: p.rowCount}
 	inner.emitQuery(choice.child)
-	nested := &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice)}
+	return &plan.Nested{Kind: choice.node.Join, Steps: inner.finish(), Memoize: p.gainsFromReuse(choice), MaxMatchCount: choice.child.estimateMaxMatchCount()}
+}
+
+// estimateMaxMatchCount returns plan.Nested.MaxMatchCount for a test of whether the plan has a row.
+func (p *queryPlan) estimateMaxMatchCount() int {
+	meanCount := maxFewMatchCount
+	if p.graph.usage.isInPage {
+		// A page must read no more than the first page of a task would.
+		meanCount = 2
+	}
 	hasManyMatches := func(c *joinChoice) bool {
-		return !c.ordering.isSingleRow() && (c.path == nil || !c.path.hasFewMatches())
+		return !c.ordering.isSingleRow() && (c.path == nil || !c.path.hasFewMatches() || c.path.entryCount > 0.75*float64(meanCount))
 	}
-	if child := choice.child; child.graph.usage.needsOneRow && !child.graph.usage.isInPage && len(child.alternatives) == 0 && !child.hasChoice(hasManyMatches) {
-		nested.MaxMatchCount = 2 * maxFewMatchCount
+	if !p.graph.usage.needsOneRow || len(p.alternatives) > 0 || p.hasChoice(hasManyMatches) {
+		return 0
 	}
-	return nested
+	return 2 * meanCount
 }
 
 // gainsFromReuse reports whether the subquery of choice may read many rows for each that it returns, and

@@ -102,13 +102,23 @@ func (o *optimizer) estimateDistinctCount(slot int) float64 {
 	return defaultDistinctCount
 }
 
-// estimateGroupCount returns the number of distinct values of slots among rowCount rows.
+// estimateGroupCount returns the number of distinct values of slots among rowCount rows. The columns of one
+// table together have no more values than it has rows.
 func (o *optimizer) estimateGroupCount(slots logical.SlotSet, rowCount float64) float64 {
-	count := 1.0
+	count, tableCount := 1.0, 1.0
+	var previous *logical.Table
 	for slot := range slots.All() {
-		count = min(count*o.estimateDistinctCount(slot), rowCount)
+		table, _ := o.findColumn(slot)
+		if table == nil || table != previous {
+			count, tableCount = min(count*tableCount, rowCount), 1
+		}
+		tableCount *= o.estimateDistinctCount(slot)
+		if table != nil {
+			tableCount = min(tableCount, estimateRowCount(table))
+		}
+		previous = table
 	}
-	return max(count, 1)
+	return max(min(count*tableCount, rowCount), 1)
 }
 
 // findLeadingIndex returns the first plain one of indexes that starts with the column at position, or -1.

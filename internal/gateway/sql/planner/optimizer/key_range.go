@@ -84,7 +84,7 @@ func applyOperator(left expr.Expr, name string, right expr.Expr) expr.Expr {
 }
 
 // newKeyBoundsQuery returns a query for the extremes and the number of the primary keys that the index of driver
-// gives for conditions. It returns nil if those are all equalities, whose rows are rarely adjacent.
+// gives for conditions. It returns nil if those are all equalities or lists, whose rows are rarely adjacent.
 func (g *joinGraph) newKeyBoundsQuery(driver *joinChoice, conditions []expr.Expr) (query *logical.Query, low, high, count expr.Expr) {
 	node := driver.node
 	conditions = slices.DeleteFunc(slices.Clone(conditions), func(condition expr.Expr) bool {
@@ -93,7 +93,8 @@ func (g *joinGraph) newKeyBoundsQuery(driver *joinChoice, conditions []expr.Expr
 	})
 	if !slices.ContainsFunc(g.analyzeConditions(node, conditions), func(predicate span.Predicate) bool {
 		_, _, isEquality := predicate.GetFixedColumn()
-		return !isEquality
+		_, isList := predicate.Condition.(*expr.Quantified)
+		return !isEquality && !isList
 	}) {
 		return nil, nil, nil, nil
 	}

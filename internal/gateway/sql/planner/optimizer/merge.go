@@ -8,11 +8,15 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// chooseMergeJoin returns the choice that reads the relation of node once, beside input rows that ascend in
-// the join key, or nil. It replaces a lookup per row when a report joins most of two large tables.
-func (g *joinGraph) chooseMergeJoin(node *joinNode, conditions []expr.Expr) *joinChoice {
+// chooseSingleRead returns the choice that reads the large table of node once, or nil. It replaces a lookup per row
+// when a report joins much of that table. With isMerged it is read beside input rows that ascend in the join key.
+// Otherwise node is an outer, semi- or anti-join, and its rows are hashed.
+func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isMerged bool) *joinChoice {
+	if !isMerged && (node.Join == plan.Inner || g.avoidsBuffers) {
+		return nil
+	}
 	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}
-	choice := &joinChoice{node: node, isHashed: true, isMerged: true}
+	choice := &joinChoice{node: node, isHashed: true, isMerged: isMerged}
 	if node.Query != nil {
 		if !canFlatten(build, node.Query) || node.UnionOutputs != nil {
 			return nil
@@ -20,20 +24,26 @@ func (g *joinGraph) chooseMergeJoin(node *joinNode, conditions []expr.Expr) *joi
 		build.Relations, build.Definitions = node.Query.Relations, node.Query.Definitions
 		conditions, choice.filters = node.Query.Conditions, conditions
 	}
-	if g.usage.isRepeated || g.isInPage() || len(build.Relations) != 1 || build.Relations[0].Table == nil || !isKnownLarge(build.Relations[0].Table) {
+	isLarge := func(relation *logical.Relation) bool { return relation.Table != nil && isKnownLarge(relation.Table) }
+	if g.usage.isRepeated || g.isInPage() || isMerged && len(build.Relations) != 1 || !slices.ContainsFunc(build.Relations, isLarge) {
 		return nil
 	}
 	parts := g.splitCorrelation(node, conditions)
 	if len(parts.keys) != 1 || parts.hasOthers || len(parts.outer) > 0 {
 		return nil
 	}
-	build.Conditions, build.Order = parts.own, []plan.SortKey{{Column: parts.keys[0]}}
+	build.Conditions = parts.own
+	if isMerged {
+		build.Order = []plan.SortKey{{Column: parts.keys[0]}}
+	} else if node.Join != plan.Left {
+		build.DistinctKeys = parts.keys
+	}
 	for _, pair := range listEqualityPairs(parts.equalities[0]) {
 		if probe, ok := pair[1].(*expr.Column); ok && !node.outputs.Has(probe.Slot) {
 			choice.hashKeys = []hashKey{{build: pair[0], probe: probe}}
 		}
 	}
-	if inputs, _ := (&logical.Relation{Query: build}).GetSlots(); !inputs.IsEmpty() || choice.hashKeys == nil {
+	if inputs, _ := (&logical.Relation{Query: build}).GetSlots(); !inputs.IsEmpty() || build.IsVolatile() || choice.hashKeys == nil {
 		return nil
 	}
 	var err error
@@ -42,6 +52,11 @@ func (g *joinGraph) chooseMergeJoin(node *joinNode, conditions []expr.Expr) *joi
 		return nil
 	}
 	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost + g.getBufferCost()
+	if !isMerged {
+		choice.once += choice.child.rowCount*hashInsertCost + getOverflowCost(choice.child.rowCount*choice.child.getGrowthRisk())
+		// Lookups stop at the first match, and so are often cheaper than estimated.
+		choice.once *= 2
+	}
 	choice.rowCount = choice.child.rowCount * g.estimateSelectivity(parts.equalities, node.outputs)
 	choice.matchCount, choice.total = choice.rowCount, (1+choice.rowCount)*rowCost
 	choice.ordering.isUnique = isDetermined(build.Relations[0], conditions, node.outputs)
