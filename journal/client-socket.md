@@ -52,7 +52,7 @@ against 539,000 to 799,000), and the memory doubles. The default stays; `GOGC` i
 | 3 | 116 to 148 | 15 to 65 |
 
 Idle threads cost about a fifth of the gateway's CPU: each burst of replies wakes one thread per idle processor. The gateway
-therefore adapts `GOMAXPROCS` every 100 ms (`internal/gateway/threads.go`). It watches the scheduling delay besides the CPU time,
+therefore adapted `GOMAXPROCS` every 100 ms ([now all roles do](processors.md)). It watches the scheduling delay besides the CPU time,
 since a machine that withholds cores would otherwise look like a low load. On a shared machine, limit 12, alternated runs:
 
 | Load | Threads chosen | Gateway µs per read, adaptive | With `--fixed-threads` | Cost |
