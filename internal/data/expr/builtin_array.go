@@ -138,7 +138,17 @@ func (r registry) addArraySearches(element types.Type) {
 			if values[0].IsNull() {
 				return types.Null, nil
 			}
-			var packed []byte
+			sizeBytes := len(values[0].Bytes())
+			for value := range values[0].Elements() {
+				if isMatch(value, values[1]) {
+					sizeBytes += len(values[2].Bytes())
+				}
+			}
+			// Growing by append would leave several times the result as garbage.
+			if err := ctx.reserveValue(int64(sizeBytes)); err != nil {
+				return types.Null, err
+			}
+			packed := make([]byte, 0, sizeBytes)
 			for position, value := range enumerateElements(values[0]) {
 				if isMatch(value, values[1]) {
 					packed = appendMatch(packed, position, values[2])

@@ -97,8 +97,11 @@ func (r registry) addJSONAccessors(t types.Type) {
 			return types.NewBytes(packed), checkJSONKind(values[0].JSON(), kind)
 		}, t)
 	}
-	addSet("_array_elements", jsonvalue.Array, t, func(_, value jsonvalue.Value) (types.Datum, error) { return types.NewBytes(value), nil })
-	addSet("_array_elements_text", jsonvalue.Array, types.Text, func(_, value jsonvalue.Value) (types.Datum, error) { return convertJSONToText(value) })
+	// The functions named each give the values here. The binder pairs them with those of object_keys.
+	for suffix, kind := range map[string]jsonvalue.Kind{"_array_elements": jsonvalue.Array, "_each": jsonvalue.Object} {
+		addSet(suffix, kind, t, func(_, value jsonvalue.Value) (types.Datum, error) { return types.NewBytes(value), nil })
+		addSet(suffix+"_text", kind, types.Text, func(_, value jsonvalue.Value) (types.Datum, error) { return convertJSONToText(value) })
+	}
 	addSet("_object_keys", jsonvalue.Object, types.Text, func(key, _ jsonvalue.Value) (types.Datum, error) { return convertJSONToText(key) })
 }
 
@@ -146,6 +149,9 @@ func (r registry) addJSONBOperators() {
 		}
 		return types.NewJSONResult(result, err)
 	})
+	r.add("#-", t, func(ctx *Context, values arguments) (types.Datum, error) {
+		return setJSONPath(ctx, []types.Datum{values[0], values[1], types.Null, types.NewBool(false)})
+	}, t, types.Text.Array())
 	parameters := []types.Type{t, types.Text.Array(), t, types.Bool}
 	r.addFunction("jsonb_set", function{result: t, parameters: parameters, evaluateList: setJSONPath})
 	r.addFunction("jsonb_set", function{result: t, parameters: parameters[:3], evaluateList: setJSONPath})

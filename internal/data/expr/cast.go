@@ -230,7 +230,7 @@ func newArrayConversion(convertElement conversion) conversion {
 		if err != nil {
 			return types.Null, err
 		}
-		sizeBytes := 0
+		sizeBytes := len(elements) * types.DatumSize
 		for index, element := range elements {
 			if !element.IsNull() {
 				elements[index], err = convertElement(ctx, element)

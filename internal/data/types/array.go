@@ -16,7 +16,13 @@ var errArrayShape = sqlerror.NewUnsupported("an array with several dimensions or
 // NewArray returns a one-dimensional array that holds copies of elements. Its bytes are the packed
 // forms of the elements, so the concatenation of two arrays' bytes is an array too.
 func NewArray(elements []Datum) Datum {
-	var data []byte
+	// Large arrays would otherwise leave several times their size as garbage.
+	const usualHeaderBytes = 3
+	sizeBytes := usualHeaderBytes * len(elements)
+	for _, element := range elements {
+		sizeBytes += len(element.Bytes())
+	}
+	data := make([]byte, 0, sizeBytes)
 	for _, element := range elements {
 		data = element.AppendPacked(data)
 	}

@@ -80,7 +80,9 @@ func (t Type) limitLength(value Datum, isExplicit bool) (Datum, error) {
 		return Null, sqlerror.Newf(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s", t)
 	}
 	if t.Kind == KindBpchar {
-		return NewText(text[:end] + strings.Repeat(" ", t.GetMaxLength()-utf8.RuneCountInString(text[:end]))), nil
+		padded := bytes.Repeat([]byte(" "), end+t.GetMaxLength()-utf8.RuneCountInString(text[:end]))
+		copy(padded, text[:end])
+		return NewBytes(padded), nil
 	}
 	return NewText(text[:end]), nil
 }

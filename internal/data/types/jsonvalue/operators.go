@@ -144,7 +144,7 @@ func (v Value) replaceElement(index int, replacement Value) (Value, error) {
 	return v.replaceMembers(replacement, func(current int, _, _ Value) bool { return current == index })
 }
 
-// SetPath implements jsonb_set. mayCreate lets it add the last step of path.
+// SetPath implements jsonb_set, and #- if replacement is nil. mayCreate lets it add the last step of path.
 func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool) (_ Value, err error) {
 	if len(path) == 0 || v.GetKind() < Array {
 		return v, nil
@@ -160,6 +160,8 @@ func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool) (_ Valu
 	switch {
 	case err != nil || child == nil && (!mayCreate || len(path) > 1):
 		return v, err
+	case v.GetKind() == Object && replacement == nil:
+		return v.DeleteKey(path[0])
 	case v.GetKind() == Object:
 		return Concatenate(v, append(appendMember([]byte("{"), AppendString(nil, path[0]), replacement), '}'))
 	case child != nil:

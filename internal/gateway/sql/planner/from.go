@@ -284,7 +284,11 @@ func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, e
 		if item.name == "" {
 			item.name = name
 		}
-		if expr.IsJSONSetFunction(name) && strings.Contains(name, "_array_elements") {
+		if expr.IsJSONSetFunction(name) && !strings.HasSuffix(name, "_object_keys") {
+			if getJSONKeyFunction(name) != "" {
+				item.columns = append(item.columns, target{name: "key", value: columns[0]})
+				columns = columns[1:]
+			}
 			name = "value"
 		} else if node.Alias != nil && len(node.Functions) == 1 && len(columns) == 1 {
 			name = node.Alias.Aliasname

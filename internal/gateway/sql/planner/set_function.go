@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -68,6 +69,27 @@ func isSetFunction(node *pg.FuncCall) bool {
 	return name == "unnest" || name == "generate_series" || name == "generate_subscripts" || name == "pg_partition_ancestors" || expr.IsJSONSetFunction(name)
 }
 
+// getJSONKeyFunction returns the function that gives the first column of json_each and its variants, and "" for any other.
+func getJSONKeyFunction(name string) string {
+	if typeName, _, isEach := strings.Cut(name, "_each"); isEach {
+		return typeName + "_object_keys"
+	}
+	return ""
+}
+
+// bindJSONSet returns an array for each column of a set-returning JSON function.
+func bindJSONSet(name string, arguments []expr.Expr) ([]expr.Expr, error) {
+	values, err := expr.NewFunction(name, arguments)
+	if err != nil || getJSONKeyFunction(name) == "" {
+		return []expr.Expr{values}, err
+	}
+	if logical.IsVolatile(arguments...) {
+		return nil, sqlerror.NewUnsupported(name + " of a volatile expression")
+	}
+	keys, err := expr.NewFunction(getJSONKeyFunction(name), arguments)
+	return []expr.Expr{keys, values}, err
+}
+
 // bindSetFunction adds a call to functions, and returns its columns: one, or one per array of unnest.
 func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunction.Group) ([]*expr.Column, error) {
 	name := getLastString(node.Funcname)
@@ -83,11 +105,11 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 		name, arguments[0] = "unnest", expr.NewConstant(types.Null, types.OID.Array())
 	}
 	if expr.IsJSONSetFunction(name) {
-		array, err := expr.NewFunction(name, arguments)
+		arguments, err = bindJSONSet(name, arguments)
 		if err != nil {
 			return nil, b.locateError(err, node.Location)
 		}
-		name, arguments = "unnest", []expr.Expr{array}
+		name = "unnest"
 	}
 	if name != "unnest" {
 		newFunction := setfunction.NewSeries
@@ -121,6 +143,9 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 func (b *binder) bindSelectListSetFunction(s *scope, node *pg.FuncCall) (expr.Expr, error) {
 	if !s.allowsSetFunctions {
 		return nil, sqlerror.NewUnsupported("a set-returning function outside FROM and the top of the select list")
+	}
+	if name := getLastString(node.Funcname); getJSONKeyFunction(name) != "" {
+		return nil, sqlerror.NewUnsupported(name + " outside FROM")
 	}
 	if s.setFunctions == nil {
 		s.setFunctions = &setfunction.Group{}

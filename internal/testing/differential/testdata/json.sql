@@ -6,6 +6,12 @@ SELECT * FROM documents ORDER BY body, id;
 SELECT a.id, b.id, a.body < b.body, a.body = b.body, a.body @> b.body, a.body <@ b.body, a.body || b.body FROM documents a, documents b;
 SELECT count(*), min(id) FROM documents GROUP BY body;
 SELECT id FROM documents WHERE body IN ('1.00', '{"a": 1}');
+SELECT id, body #- '{a}', body #- '{a,b,-1}', body #- '{}', body #- '{z,y}' FROM documents WHERE jsonb_typeof(body) = 'object' AND jsonb_typeof(body -> 'a') IS DISTINCT FROM 'array';
+SELECT id, body #- '{0}', body #- '{9}' FROM documents WHERE jsonb_typeof(body) = 'array';
+SELECT '1'::jsonb #- '{a}';
+SELECT id, e.*, t.* FROM (SELECT * FROM documents WHERE jsonb_typeof(body) = 'object' AND json_typeof(raw) = 'object' OFFSET 0) d, jsonb_each(body) e, json_each_text(raw) WITH ORDINALITY t (k, v);
+SELECT key, value FROM jsonb_each_text($1); -- parameters: {"b": null, "a": [1]}
+SELECT * FROM jsonb_each('[1]');
 CREATE INDEX ON documents (body DESC);
 SELECT id, body FROM documents WHERE body > '"a"' ORDER BY body DESC, id LIMIT 20;
 SELECT id, body FROM documents WHERE body = $1; -- parameters: {"a":1.000}
