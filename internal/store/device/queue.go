@@ -4,6 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 )
 
 const (
@@ -11,6 +14,9 @@ const (
 	maxDepth = 128
 	// maxBackgroundDepth bounds the time for which a foreground read waits behind background reads.
 	maxBackgroundDepth = 64
+	// sharedBackgroundDepth replaces it for sharingPeriod after each foreground batch.
+	sharedBackgroundDepth = 16
+	sharingPeriod         = 20 * time.Millisecond
 	// A read counts toward the depth once, and again for every depthUnitSize bytes.
 	depthUnitSize = 32 << 10
 	// A wake-up costs as much as several reads, so only about one of notificationInterval reads causes one.
@@ -93,7 +99,9 @@ type Queue struct {
 
 	mutex                  sync.Mutex
 	foreground, background batchList
-	depth                  int
+	// depth includes backgroundDepth.
+	depth, backgroundDepth int
+	sharedUntil            monotonic.Instant
 	// isSubmitting gives one goroutine the use of submitted.
 	isSubmitting bool
 	submitted    []*Read
@@ -132,6 +140,7 @@ func (q *Queue) Submit(batches ...*Batch) {
 		return
 	}
 	q.unreported.Add(len(batches))
+	now := monotonic.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, batch := range batches {
@@ -140,6 +149,7 @@ func (q *Queue) Submit(batches ...*Batch) {
 			q.background.pushBatch(batch)
 		} else {
 			q.foreground.pushBatch(batch)
+			q.sharedUntil = now + sharingPeriod
 		}
 	}
 	q.startReadsLocked()
@@ -150,8 +160,8 @@ func (q *Queue) Submit(batches ...*Batch) {
 func (q *Queue) startReadsLocked() {
 	for !q.isSubmitting {
 		q.submitted = q.takeReadsLocked(q.submitted[:0], &q.foreground, maxDepth)
-		if q.foreground.head == nil {
-			q.submitted = q.takeReadsLocked(q.submitted, &q.background, maxBackgroundDepth)
+		if q.foreground.head == nil && q.background.head != nil {
+			q.submitted = q.takeReadsLocked(q.submitted, &q.background, q.getBackgroundLimitLocked())
 		}
 		if len(q.submitted) == 0 {
 			return
@@ -162,6 +172,22 @@ func (q *Queue) startReadsLocked() {
 		clear(q.submitted)
 		q.mutex.Lock()
 		q.isSubmitting = false
+	}
+}
+
+// getBackgroundLimitLocked returns the depth up to which background reads may start now.
+func (q *Queue) getBackgroundLimitLocked() int {
+	if monotonic.Now() >= q.sharedUntil {
+		return maxBackgroundDepth
+	}
+	next := q.background.head
+	return min(q.depth-q.backgroundDepth+max(sharedBackgroundDepth, next.Reads[next.startedCount].getDepth()), maxBackgroundDepth)
+}
+
+func (q *Queue) addDepthLocked(batch *Batch, depth int) {
+	q.depth += depth
+	if batch.IsBackground {
+		q.backgroundDepth += depth
 	}
 }
 
@@ -182,7 +208,7 @@ func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) 
 		if q.depth+read.getDepth() > depthLimit {
 			break
 		}
-		q.depth += read.getDepth()
+		q.addDepthLocked(batch, read.getDepth())
 		read.batch = batch
 		reads = append(reads, read)
 		batch.startedCount++
@@ -235,7 +261,7 @@ func (q *Queue) completeReads(reads []*Read) {
 	var completed []*Batch
 	q.mutex.Lock()
 	for _, read := range reads {
-		q.depth -= read.getDepth()
+		q.addDepthLocked(read.batch, -read.getDepth())
 		read.batch.completedCount++
 		if read.batch.completedCount == len(read.batch.Reads) {
 			completed = append(completed, read.batch)

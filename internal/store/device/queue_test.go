@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -154,6 +156,22 @@ func TestBackgroundReadsLeaveDepthForForegroundReads(t *testing.T) {
 	require.EqualValues(t, maxBackgroundDepth, stalled.readCount.Load())
 	close(stalled.isReleased)
 	waitForBatch(background)
+}
+
+func TestBackgroundDepthFallsAfterForegroundReads(t *testing.T) {
+	for delay, expectedDepth := range map[time.Duration]int64{sharingPeriod / 2: sharedBackgroundDepth, sharingPeriod: maxBackgroundDepth} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := NewBlockingQueue(func([]*Batch) {})
+			queue.Submit(newBatch(Read{File: WrapFile(bytes.NewReader(nil))}))
+			time.Sleep(delay)
+			stalled := &stalledReader{isReleased: make(chan struct{})}
+			queue.Submit(&Batch{IsBackground: true, Reads: slices.Repeat([]Read{{File: WrapFile(stalled)}}, 200)})
+			synctest.Wait()
+			assert.Equal(t, expectedDepth, stalled.readCount.Load())
+			close(stalled.isReleased)
+			require.NoError(t, queue.Close())
+		})
+	}
 }
 
 func TestBatchesShareOneSubmission(t *testing.T) {

@@ -29,7 +29,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if fs.db.getDiskUsage != nil {
 		file = &spaceCheckingFile{File: file, db: fs.db, isCompaction: category == compactionCategory}
 	}
-	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{&fs.db.pacer, time.Now()}}, nil
+	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{pacer: &fs.db.pacer, resumedAt: time.Now()}}, nil
 }
 
 type pacedFile struct {

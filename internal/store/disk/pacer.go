@@ -27,6 +27,9 @@ const (
 	servingReadRate            = 1000
 	servingSlice, servingPause = 500 * time.Microsecond, 2 * time.Millisecond
 	servingCopyBytesPerSecond  = 16 << 20
+	// Queries count as delayed for delayedWindow after one has waited over maxSchedulingDelay for a core.
+	maxSchedulingDelay = 500 * time.Microsecond
+	delayedWindow      = 50 * time.Millisecond
 	// A byte that no repair waits for counts this many times.
 	optionalCopyWeight = 4
 	// maxCopyBytes is the size of the largest chunk.
@@ -36,7 +39,7 @@ const (
 // pacer makes background work yield to queries. The Go scheduler has no priorities, and polls the network
 // only when no goroutine is runnable, so on one core a read would otherwise wait 10 to 20 ms.
 type pacer struct {
-	readCount, lastReadTime atomic.Int64
+	readCount, lastReadTime, delayedUntil atomic.Int64
 	// sampledCount items were read since sampledAt.
 	sampledCount, sampledAt, servingUntil atomic.Int64
 	wasSampleBusy                         atomic.Bool
@@ -76,6 +79,18 @@ func (p *pacer) isServing() bool { return time.Now().UnixNano() < p.servingUntil
 // IsServing reports whether queries have been reading at a sustained rate.
 func (db *DB) IsServing() bool { return db.pacer.isServing() }
 
+// RecordSchedulingDelay tells the DB for how long a query's request has waited for a core.
+func (db *DB) RecordSchedulingDelay(delay time.Duration) {
+	if delay > maxSchedulingDelay && db.pacer.isServing() && machine.GetCoreCount() > 1 {
+		db.pacer.delayedUntil.Store(time.Now().Add(delayedWindow).UnixNano())
+	}
+}
+
+func (p *pacer) areQueriesDelayed() bool { return time.Now().UnixNano() < p.delayedUntil.Load() }
+
+// AreQueriesDelayed reports that long work should pause although the store has several cores.
+func (db *DB) AreQueriesDelayed() bool { return db.pacer.areQueriesDelayed() }
+
 // PaceCopy delays the next chunk, of at most 64 KiB, that the store sends or receives.
 func (db *DB) PaceCopy(ctx context.Context, byteCount int, isRepair bool) error {
 	if !db.pacer.isServing() {
@@ -98,16 +113,14 @@ func (p *pacer) hasReadWithin(window time.Duration) bool {
 // TaskPacer paces the work of one goroutine.
 type TaskPacer struct {
 	// pacer is nil for a task that never pauses.
-	pacer     *pacer
-	resumedAt time.Time
+	pacer      *pacer
+	resumedAt  time.Time
+	hasOwnCore bool
 }
 
-// NewTaskPacer returns the pacer of a scan that starts now. With several cores it never pauses.
+// NewTaskPacer returns the pacer of a scan that starts now. With several cores it pauses only for delayed queries.
 func (db *DB) NewTaskPacer() TaskPacer {
-	if machine.GetCoreCount() > 1 {
-		return TaskPacer{}
-	}
-	return TaskPacer{&db.pacer, time.Now()}
+	return TaskPacer{pacer: &db.pacer, resumedAt: time.Now(), hasOwnCore: machine.GetCoreCount() > 1}
 }
 
 // PauseBackgroundWork is PauseIfDue for goroutines that share one slice.
@@ -131,7 +144,7 @@ func (db *DB) PauseJob() {
 // PauseIfDue sleeps if the task has used its slice.
 func (t *TaskPacer) PauseIfDue() {
 	switch {
-	case t.pacer == nil:
+	case t.pacer == nil || t.hasOwnCore && !t.pacer.areQueriesDelayed():
 	case t.pacer.isServing():
 		t.pauseAfter(servingSlice, servingPause)
 	case t.pacer.hasReadWithin(pacedWindow):

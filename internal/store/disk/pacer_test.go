@@ -32,3 +32,18 @@ func TestCopiesSlowDownOnlyUnderSustainedReads(t *testing.T) {
 		require.Zero(t, measureCopy(false))
 	})
 }
+
+func TestTaskWithOwnCorePausesOnlyForDelayedQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pacer
+		p.servingUntil.Store(time.Now().Add(time.Hour).UnixNano())
+		p.delayedUntil.Store(time.Now().Add(delayedWindow).UnixNano())
+		task := TaskPacer{pacer: &p, hasOwnCore: true}
+		for _, expectedPause := range []time.Duration{servingPause, 0} {
+			startTime := time.Now()
+			task.PauseIfDue()
+			require.Equal(t, expectedPause, time.Since(startTime))
+			time.Sleep(delayedWindow)
+		}
+	})
+}

@@ -12,7 +12,7 @@ func TestFindReturnsExtentOfKey(t *testing.T) {
 	// Long runs of zeros make distinct keys share a head.
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0, 0, 0, 0, 0, 1, 0xff}), 1, 20)
 	rapid.Check(t, func(t *rapid.T) {
-		bounds := rapid.SliceOfN(keys, 1, 40).Draw(t, "bounds")
+		bounds := rapid.SliceOfN(keys, rapid.IntRange(1, 60).Draw(t, "minCount"), 80).Draw(t, "bounds")
 		slices.SortFunc(bounds, bytes.Compare)
 		bounds = slices.CompactFunc(bounds, bytes.Equal)
 		var extents []Extent

@@ -3,6 +3,7 @@ package reads
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -48,7 +49,12 @@ func (h *requestHandler) EndBurst() {
 	if h.burst == nil {
 		return
 	}
-	observeSince(schedulingSeconds, h.burst.requests[0].arrivedAt)
+	first := h.burst.requests[0]
+	delay := time.Since(first.arrivedAt)
+	schedulingSeconds.Observe(delay.Seconds())
+	if !first.header.Bulk {
+		h.service.config.DB.RecordSchedulingDelay(delay)
+	}
 	h.burst.isBurst = true
 	h.burst.run(false)
 	h.burst = nil

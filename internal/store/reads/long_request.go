@@ -137,6 +137,8 @@ func (l *longRequest) acquireCore() error {
 	}
 	if scheduler.yielder != nil {
 		scheduler.yielder.yield()
+	} else if l.request.header.Bulk && l.service.config.DB.AreQueriesDelayed() {
+		time.Sleep(timeSlice)
 	}
 	l.sliceStartedAt = time.Now()
 	return nil

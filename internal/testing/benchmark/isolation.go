@@ -17,7 +17,8 @@ import (
 const (
 	isolationReadRate = 500
 	// cleanupPeriod covers the stores' --settle-delay, and the merges that then start.
-	cleanupPeriod = 30 * time.Second
+	cleanupPeriod     = 30 * time.Second
+	loadCleanupPeriod = 5 * time.Second
 )
 
 var (
@@ -46,6 +47,10 @@ func (s *Suite) getSeriesDuration() time.Duration {
 func (s *Suite) measureBesideInput(ctx context.Context, input heavyInput, alone Series) error {
 	err := runScript(ctx, s.ordex, "DROP TABLE IF EXISTS heavy;\nCREATE TABLE heavy (id bigint PRIMARY KEY, number bigint, body text);\n"+
 		formatInsert(1, input.rowCount, input.textLength))
+	if err == nil {
+		// The resolution and the flushes of the load are not part of the input.
+		err = wait.Sleep(ctx, loadCleanupPeriod)
+	}
 	if err != nil {
 		return err
 	}
