@@ -160,6 +160,8 @@ func (q *aioQueue) fillSubmission(s *submission, reads []*Read, mayWait bool) (r
 		}
 		s.count++
 	}
+	// The notifying read may be among the refused ones.
+	q.schedulePollLocked(true)
 	return refused
 }
 

@@ -21,15 +21,17 @@ func TestReadsWithoutNotificationArePolled(t *testing.T) {
 	}
 	invalidFile := &File{descriptor: 1 << 30}
 	invalidFile.mode.Store(modeNoWait)
-	reads := []*Read{{File: invalidFile, Buffer: AcquireBuffer(Alignment).Data, isNotifying: true}}
-	for unit := range int64(64) {
-		reads = append(reads, &Read{File: file, Offset: unit * Alignment, Buffer: AcquireBuffer(Alignment).Data})
-	}
-	require.Len(t, kernel.submitReads(reads, true), 1)
-	for range 64 {
-		read := <-completed
-		require.NoError(t, read.Err)
-		require.True(t, bytes.HasPrefix(contents[read.Offset:], read.Buffer))
+	for _, refusedFile := range []*File{invalidFile, WrapFile(nil)} {
+		reads := []*Read{{File: refusedFile, Buffer: AcquireBuffer(Alignment).Data, isNotifying: true}}
+		for unit := range int64(64) {
+			reads = append(reads, &Read{File: file, Offset: unit * Alignment, Buffer: AcquireBuffer(Alignment).Data})
+		}
+		require.Len(t, kernel.submitReads(reads, true), 1)
+		for range 64 {
+			read := <-completed
+			require.NoError(t, read.Err)
+			require.True(t, bytes.HasPrefix(contents[read.Offset:], read.Buffer))
+		}
 	}
 	require.NoError(t, kernel.close())
 }
