@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -55,6 +56,7 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 		return err
 	}
 	input := importer.Input{GetSample: func() []byte { return nil }}
+	damagesRuns := !c.isFinal && c.backupDirectory != "" && c.random.IntN(3) == 0
 	for part := range int64(importPartCount) {
 		var data strings.Builder
 		for number := part; number < importRowCount; number += importPartCount {
@@ -63,6 +65,10 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 		input.Parts = append(input.Parts, importer.Part{Open: func(ctx context.Context) (io.ReadCloser, error) {
 			// The pauses let faults strike while the stores hold runs.
 			sleepRandomly(ctx, c.random, 600*time.Millisecond)
+			if damagesRuns && part == importPartCount-1 {
+				damagesRuns = false
+				c.damageRunFile()
+			}
 			return io.NopCloser(strings.NewReader(data.String())), nil
 		}})
 	}
@@ -83,6 +89,21 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 		}
 	}
 	return cmp.Or(importErr, c.dropJobTables(ctx, name))
+}
+
+// damageRunFile overwrites a checksum in the runs of any job. Its store notices that only when it builds the
+// partition, so an import needs another round.
+func (c *client) damageRunFile() {
+	// A job may delete its files at any time, so errors are expected.
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(c.backupDirectory), "store-*", "runs", "*", "*.run"))
+	if len(paths) == 0 {
+		return
+	}
+	file, err := os.OpenFile(drawElement(c.random, paths...), os.O_WRONLY, 0)
+	if err == nil {
+		_, _ = file.Write(make([]byte, crc32.Size))
+		file.Close()
+	}
 }
 
 // backUpAndRestore restores two tables of a new backup. They must agree, and count as a read of their versions.
