@@ -52,7 +52,8 @@ func listBatches(s *shop.Shop, batchSize int64, shard Shard) []batch {
 	for _, source := range listTableSources(s) {
 		keysPerBatch := max(1, batchSize/source.rowsPerKey)
 		for key := int64(1); key <= source.keyCount; key += keysPerBatch {
-			if number++; shard.contains(number) {
+			number++
+			if shard.contains(number) {
 				batches = append(batches, batch{source: source, firstKey: key, endKey: min(key+keysPerBatch, source.keyCount+1)})
 			}
 		}

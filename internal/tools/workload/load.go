@@ -75,7 +75,8 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 	session := &loadSession{loader: l}
 	defer session.disconnect()
 	// The first connection is not retried, so that a wrong address or password fails at once.
-	if session.connection, err = connect(ctx, options.DSNs[0]); err != nil {
+	session.connection, err = connect(ctx, options.DSNs[0])
+	if err != nil {
 		return LoadResult{}, err
 	}
 	_, err = queryRows(ctx, session.connection, "SHOW ordex.query_memory_budget")
@@ -313,7 +314,8 @@ func (s *loadSession) retry(ctx context.Context, description string, step func()
 			s.connection, err = connect(ctx, s.options.DSNs[s.dsnIndex%len(s.options.DSNs)])
 		}
 		if err == nil {
-			if err = step(); err == nil {
+			err = step()
+			if err == nil {
 				return nil
 			}
 		}

@@ -146,12 +146,14 @@ func (c *Config) applyOption(option Option, isInput bool) (err error) {
 		err = c.applyForce(name, option, isInput)
 	case "ENCODING":
 		var isKnown bool
-		if c.characterSet, isKnown = characterSets[strings.NewReplacer("-", "", "_", "").Replace(keyword)]; !isKnown {
+		c.characterSet, isKnown = characterSets[strings.NewReplacer("-", "", "_", "").Replace(keyword)]
+		if !isKnown {
 			return sqlerror.Newf(pgerrcode.InvalidParameterValue, "COPY encoding %q is not supported", option.Value).
 				WithHint("Use UTF8, LATIN1, LATIN2, LATIN9, WIN1250, WIN1251 or WIN1252.")
 		}
 	case "DATE_ORDER":
-		if c.dateOrder = keyword; keyword != "mdy" && keyword != "dmy" || !isInput {
+		c.dateOrder = keyword
+		if keyword != "mdy" && keyword != "dmy" || !isInput {
 			return sqlerror.New(pgerrcode.InvalidParameterValue, "COPY DATE_ORDER must be 'mdy' or 'dmy', and applies only to COPY FROM")
 		}
 	case "ON_ERROR", "DEFAULT", "LOG_VERBOSITY", "REJECT_LIMIT":

@@ -12,7 +12,8 @@ func (r *Reader) readLine() (line []byte, err error) {
 	r.lineNumber, r.extraLineCount = r.lineNumber+1+r.extraLineCount, 0
 	length, endingLength := r.findPlainLine(), len(r.lineEnding)
 	if length < 0 {
-		if length, endingLength, err = r.scanLine(); err != nil {
+		length, endingLength, err = r.scanLine()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -108,7 +109,8 @@ func (r *Reader) checkLineEnding(offset int) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if ending = "\r"; hasNext && r.input.unread[offset+1] == '\n' {
+		ending = "\r"
+		if hasNext && r.input.unread[offset+1] == '\n' {
 			ending = "\r\n"
 		}
 	}

@@ -31,7 +31,8 @@ func (r *Reader) readTextStart() error {
 
 // readTextFields splits the next line into fields, and returns the line.
 func (r *Reader) readTextFields() (line []byte, err error) {
-	if line, err = r.readLine(); err != nil {
+	line, err = r.readLine()
+	if err != nil {
 		return nil, err
 	}
 	config := r.config
@@ -52,7 +53,8 @@ func (r *Reader) readTextFields() (line []byte, err error) {
 		}
 		data := rest[:end]
 		if !isPlainLine && bytes.IndexByte(data, special) >= 0 {
-			if data, end, err = r.unescapeField(rest); err != nil {
+			data, end, err = r.unescapeField(rest)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -115,7 +117,8 @@ const (
 func (c *Config) appendUnescaped(data, text []byte) (result []byte, end int, err error) {
 	for end < len(text) && text[end] != c.delimiter {
 		character := text[end]
-		if end++; character != '\\' {
+		end++
+		if character != '\\' {
 			data = append(data, character)
 			continue
 		}

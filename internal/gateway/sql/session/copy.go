@@ -117,7 +117,8 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 			return err
 		}
 		var row []types.Datum
-		if row, err = p.readRow(); row == nil {
+		row, err = p.readRow()
+		if row == nil {
 			return send(writer.AppendTrailer(buffer[:0]), err)
 		}
 		// The row is in the writer's buffer and in the client's.

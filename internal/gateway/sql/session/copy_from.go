@@ -84,7 +84,8 @@ func (t *copyTarget) buildRow(ctx *expr.Context, sequences planner.SequenceSourc
 		row[position] = values[i]
 	}
 	for _, column := range t.defaults {
-		if row[column.position], err = column.expression.Eval(ctx, nil); err != nil {
+		row[column.position], err = column.expression.Eval(ctx, nil)
+		if err != nil {
 			return err
 		}
 	}
