@@ -74,14 +74,75 @@ p99 of `newest` on three one-core stores, as a multiple of the same round withou
 | Backup | 1.1, 1.1, 4.4 | 1.0, 1.0, 2.0 |
 | Restore that rewrites | 2.7, 2.9, 3.1 | 1.5, 1.9, 3.0 |
 
+On an idle machine, at 1,000 pages a second, the same p99 was 6.0 to 20 ms without a job (median 6.9), and had medians of 8.8, 6.8, 7.4 and 7.4 in the four
+jobs. Stores with 11 cores were not paced at all, and a restore took their p99 from 12-15 ms to 40-84. Paced, it was 8.0, 8.4 and once 108, against 8.7-10.1; the outlier is unexplained.
+
 ## Backups
 
 Files are named by their checksum, so an incremental backup is a full one that skips the files that exist. After 1% of the orders and
 line items changed it wrote 1.1% of the first. A minute later it wrote 24%, because the stores had merged the two indexes, in which a
 changed row counts twice. Idle stores no longer merge so small a change, and that backup now writes 256 KiB.
 
-Keys hold their index ID, so a restore under new IDs must rewrite every file: 1.04 µs a row against 0.23. It therefore keeps the IDs
-that the cluster has never used. Ranges with a delta are still rewritten, since an extent has only one file.
+Keys hold their index ID, so a restore under new IDs rewrote every file: 1.04 µs a row against 0.23, and 0.73 with the faster writer. It keeps the IDs
+that the cluster has never used, and otherwise replaces only the first stream of each page, for 0.26. Ranges with a delta are still rewritten, since an extent has only one file.
+
+A second backup of unchanged rows sometimes wrote 16 KiB. Comparing manifests showed why: 21 s after the load, a store merged the shop's few inserted
+settings with the adjacent small extent.
+
+## Partition, and sort once
+
+The first version cost 2.2 µs a row with a flat profile. A row is 1.5 entries, 10 cells and about 55 bytes. At 10 ns for each cell
+in each of four passes (generate, parse, encode, split) and 1 ns a byte for copies, compression and hashes, the floor of this row-at-a-time design is
+about 0.7 µs. On the fleet, 60 network bytes a row add about 1 µs, which none of this changes.
+
+10 to 15 million orders on six cores, one run each, so differences under 0.1 are noise:
+
+| Change | Total | Gateway | Stores |
+| --- | --: | --: | --: |
+| Before | 2.27 | 0.82 | 1.15 |
+| Senders encode into partitions, and do not sort | | 0.65 | |
+| Stores split cells by position, and visit entries during the sort | 1.82 | | 0.90 |
+| One pass over binary rows, recent ranges, smaller partitions, and no SHA-256 at the source of a copy (together) | 1.50 | 0.55 | 0.71 |
+
+Unsorted blocks share shorter prefixes: a store allocated 107 bytes of blocks per order, where the blocks had been 90.
+
+With the 400,000 ranges of the full size, finding each index entry's partition then took a third of the gateway, all in cache misses.
+Advancing 128 binary searches together cut an order from 3.3 to 1.9 µs there. Small runs had hidden that cost.
+
+Six machines of one core imported 10 million orders in 24 s, and idled for 6.5 s of it. The pacer slept for a ninth of the time even without
+queries, and each driver chose its own order of tables, so builds overlapped little. With a yield through the network poller, a fixed order and the first
+changes above it took 17 s, with 2.7 idle. Stealing from slow stores early was chosen from arithmetic, and has not been measured alone.
+
+No gain: a word-at-a-time search for delimiters and a direct path for UUIDs (gateway 1.89, 1.76, 1.42 against 2.00, 1.89, 1.36), both dropped. The
+first branch-free symbol encoder was no faster on addresses, since its dependency chain was as long as the mispredictions that it avoided.
+
+## A lost store
+
+The farm took 3 of 300 machines in one run, so a long import will probably lose one, and that restarted the job.
+
+| Option | Verdict |
+| --- | --- |
+| Send every run to two stores | Adds 40% to the network bytes of every import |
+| Resend only the parts that the store had | Index entries scatter, so that is every part. |
+| **Finish the round, then read the parts again and keep only the lost entries** | Costs 2% for a digest, and after a loss the parsing again |
+
+With one of nine machines frozen while loading, and while building, the same jobs ended after 61 and 48 s, most of it the timeout, and `admin check` passed.
+That run also showed that drivers refused the finished shop, because the lost shard had never recorded its end.
+
+## Plain COPY
+
+Three schemas with two or three indexes, beside PostgreSQL 18, in single runs:
+
+| | Ordex | PostgreSQL |
+| --- | --- | --- |
+| `COPY FROM`, 500,000 rows | 1.7-3.0 s, 15-29 µs of CPU a row | 2.6-6.1 s, 5-13 µs |
+| `COPY FROM`, 1,000 rows | 11-16 ms | 5-17 ms |
+| `COPY FROM`, 10 rows | 2.9-4.0 ms | 0.6-0.7 ms |
+| `COPY TO`, 500,000 rows | 0.2-0.4 s | 0.3-0.5 s |
+| `COPY TO`, 10 settled rows | 0.46 ms | 0.13 ms |
+
+The small cases are the worst, but take exactly as long as the same `INSERT` (2.8 ms) and `SELECT` (0.46 ms), so nothing in `COPY` causes them. Three
+replicas' memtables and flushes are 60% of a large load's CPU, and the writes already arrive sorted.
 
 ## A mistake
 
