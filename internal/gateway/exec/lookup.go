@@ -131,7 +131,7 @@ func (l *lookup) requestHead(head *position, isRequired bool) (bool, error) {
 	if l.sizer.isLazy && !isRequired {
 		return false, nil
 	}
-	l.sizer.endLazinessIfLong()
+	l.sizer.endLazinessIfLong(l.window.positionCount)
 	if isDivided, err := l.divideHead(head); isDivided {
 		return true, err
 	}
@@ -217,6 +217,9 @@ func (l *lookup) hasCapacityForPage() bool {
 }
 
 func (l *lookup) extendWindow() bool {
+	if l.sizer.wasLazy && len(l.window.chunks) > l.window.positionCount/positionsPerSpareChunk {
+		return false
+	}
 	l.window.packLastChunk(min(efficientChunkPositions, l.sizer.maxPositionLimit))
 	chunkCount := len(l.window.chunks)
 	return !l.input.isEnded && chunkCount < maxWindowChunks && l.hasCapacityForPage() &&

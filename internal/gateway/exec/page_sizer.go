@@ -18,6 +18,8 @@ const (
 	sharedRoundTripTime = 10 * time.Microsecond
 	// maxLazyKeyCount is the number of keys after which a lookup reads ahead even under a LIMIT.
 	maxLazyKeyCount = 48 << 10
+	// Under a LIMIT, a join or a fetch reads one chunk ahead for each positionsPerSpareChunk positions so far.
+	positionsPerSpareChunk = 3 * maxChunkPositions
 	// A learned first page above largePageRowCount has a small margin, and is followed by a smaller page.
 	largePageRowCount = 256
 	// minConcurrentPageSize is the least first page of a concurrent task that filters its rows.
@@ -61,7 +63,7 @@ func (e *lookupEstimates) learnDemand(outcome *pageSizer, roundTrip time.Duratio
 // pageSizer decides how much one lookup asks for at a time, and learns from the outcome.
 type pageSizer struct {
 	// isLazy is set under a LIMIT. Then only a required pull starts a read.
-	isLazy bool
+	isLazy, wasLazy bool
 	// isSingleGroup reports that the LIMIT may be met before the later positions.
 	isSingleGroup bool
 	// hasExactDemand reports that no entry of a span beyond the demand can be needed.
@@ -189,12 +191,12 @@ func (s *pageSizer) recordRequiredPage(head *position, lastEntryCount, positionC
 }
 
 // endLazinessIfLong stops waiting for the LIMIT once so many keys have not met it that read-ahead wastes a small share.
-func (s *pageSizer) endLazinessIfLong() {
-	if !s.isLazy || s.isConcurrent || s.keyCount < maxLazyKeyCount {
+func (s *pageSizer) endLazinessIfLong(positionCount int) {
+	if !s.isLazy || s.isConcurrent || s.keyCount < maxLazyKeyCount && positionCount < positionsPerSpareChunk {
 		return
 	}
-	s.isLazy = false
-	if s.isSingleGroup && !s.hasExactDemand {
+	s.isLazy, s.wasLazy = false, true
+	if s.isSingleGroup && !s.hasExactDemand && s.keyCount >= maxLazyKeyCount {
 		s.firstRowLimit = 0
 	}
 }

@@ -24,7 +24,7 @@ var errPassAbandoned = errors.New("the rows of a pass exceed the budget")
 
 // isNearBudget reports whether sorts and tables with extraBytes more leave little for the lookups, and a is one of the large ones.
 func (a *account) isNearBudget(extraBytes int) bool {
-	return a.usedBytes > a.budget.limitBytes/4 && a.budget.unbufferedBytes+a.capacityBytes-a.totalBytes-extraBytes < a.budget.limitBytes/6
+	return a.usedBytes > a.budget.limitBytes/8 && a.budget.unbufferedBytes+a.capacityBytes-a.totalBytes-extraBytes < a.budget.limitBytes/6
 }
 
 // division says what the passes of an aggregator divide between them.

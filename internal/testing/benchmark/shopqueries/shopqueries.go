@@ -1,4 +1,4 @@
-// Package shopqueries has 100 queries of a shop's pages, dashboards and reports, and the data that they read.
+// Package shopqueries has about 300 queries of a shop's pages, dashboards and reports, and the data that they read.
 package shopqueries
 
 import (
@@ -21,6 +21,8 @@ var (
 	schemaScript string
 	//go:embed queries.sql
 	queryScript string
+	//go:embed later_queries.sql
+	laterQueryScript string
 )
 
 // Query is one statement without parameters, whose result has a total order.
@@ -28,7 +30,7 @@ type Query struct{ Name, SQL string }
 
 // List returns the queries.
 func List() (queries []Query) {
-	for line := range strings.Lines(queryScript) {
+	for line := range strings.Lines(queryScript + laterQueryScript) {
 		if sql, name, isQuery := strings.Cut(strings.TrimSpace(line), "; -- "); isQuery {
 			queries = append(queries, Query{Name: name, SQL: sql})
 		}

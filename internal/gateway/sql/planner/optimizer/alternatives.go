@@ -160,7 +160,8 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		return nil
 	}
 	// A ranking of groups is a report: every plan reads all matches, so a competitor would double its cost.
-	if g.query.IsGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().isOrdered() }) {
+	isGrouped := slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.graph.query.IsGrouped })
+	if isGrouped && !slices.ContainsFunc(candidates, func(p *queryPlan) bool { return p.describeDriver().isOrdered() }) {
 		return nil
 	}
 	maxRowCount := 0.0

@@ -67,6 +67,9 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	case node.Query != nil:
 		drivesPage := key.isFirst && g.isPage() && node.Join == plan.Inner
 		nodeUsage := usage{executionCount: inputCount, isRepeated: isRepeated, drivesPage: drivesPage, isInPage: g.isInPage()}
+		if node.IsDriver && node.Query.IsGrouped {
+			nodeUsage.drivesPage, nodeUsage.isInPage = false, g.usage.isInPage
+		}
 		choice, err := g.chooseSubqueryPlan(node, slices.Concat(conditions, g.listImpliedFilters(node, joined)), nodeUsage)
 		if err != nil {
 			return nil, err
@@ -160,7 +163,7 @@ func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, u
 func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 	node, usage := choice.node, choice.child.graph.usage
 	query := *choice.child.original
-	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn {
+	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn || node.IsDriver && query.IsGrouped {
 		return nil
 	}
 	for _, key := range g.query.Order {

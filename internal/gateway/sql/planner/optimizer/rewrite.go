@@ -14,7 +14,7 @@ func (best *queryPlan) listRewrites() []*logical.Query {
 	rewrites := []*logical.Query{g.rewriteExtremes(best.getRank()), g.rewriteUnionLimit(), g.rewriteFirstOfGroups(), g.rewriteFirstOfPartitions()}
 	hasDriver := slices.ContainsFunc(g.nodes, func(node *joinNode) bool { return node.IsDriver })
 	for _, node := range g.nodes {
-		rewrites = append(rewrites, g.rewriteEarlyGrouping(node))
+		rewrites = append(rewrites, g.rewriteEarlyGrouping(node), g.rewriteLateJoin(node))
 		if !hasDriver {
 			rewrites = append(rewrites, g.rewriteCorrelatedSubquery(node))
 		}

@@ -1,0 +1,70 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// rewriteLateJoin joins the table of node after the grouping, if each group has one of its rows and no aggregate reads
+// it. A ranking of products then groups by an integer, and looks up the names of only the first few.
+func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
+	if len(g.query.GroupKeys) == 0 || node.Table == nil || g.usage.isRepeated || g.query.IsVolatile() {
+		return nil
+	}
+	outer := g.withRelations(node)
+	reference, lateConditions := g.takeTableConditions(node, outer)
+	var keys logical.SlotSet
+	keys.AddColumns(g.query.GroupKeys)
+	isKey := func(position int) bool { return keys.Has(node.Table.FirstSlot + position) }
+	if reference == nil || !keys.Has(reference.Slot) && !node.Table.HasUniqueKey(isKey, true) {
+		return nil
+	}
+	groupKeys := slices.DeleteFunc(slices.Clone(g.query.GroupKeys), func(key plan.Column) bool {
+		return key.Slot == reference.Slot || g.dependencies[key.Slot] == node.bit
+	})
+	groupKeys = append(groupKeys, logical.ConvertColumn(reference))
+	needed := logical.GetInputSlots(plan.ListExpressions(&plan.Aggregate{Calls: g.query.Aggregates})...)
+	needed.AddColumns(groupKeys)
+	inner := outer.GetJoins(needed)
+	inner.IsGrouped = true
+	inner.GroupKeys, inner.Aggregates = groupKeys, g.query.Aggregates
+	groups := &logical.Relation{Query: inner, IsDriver: true}
+	if inputs, _ := groups.GetSlots(); inputs.Intersects(node.outputs) {
+		return nil
+	}
+	// The aggregates now also see the rows that the join drops.
+	if (&logical.Query{Definitions: inner.Definitions, Aggregates: inner.Aggregates}).ContainsExpression(expr.CanFailWithoutOverflow) {
+		return nil
+	}
+	removeGrouping(outer)
+	outer.Conditions = slices.Concat(lateConditions, outer.Conditions)
+	outer.Relations = slices.DeleteFunc(outer.Relations, func(r *logical.Relation) bool { return slices.Contains(inner.Relations, r) })
+	outer.Relations = append(outer.Relations, groups, node.Relation)
+	outer.Definitions = slices.DeleteFunc(outer.Definitions, func(d logical.Definition) bool { return slices.Contains(inner.Definitions, d) })
+	return outer
+}
+
+// takeTableConditions removes the conditions on the table of node from query and returns them, with the column that the
+// first joins to its primary key. That is nil if there is no such join, or if the table has any other condition.
+func (g *joinGraph) takeTableConditions(node *joinNode, query *logical.Query) (reference *expr.Column, conditions []expr.Expr) {
+	query.Conditions = slices.DeleteFunc(query.Conditions, func(condition expr.Expr) bool {
+		readsTable := g.getExpressionDependencies(condition)&node.bit != 0
+		if readsTable {
+			conditions = append(conditions, condition)
+		}
+		return readsTable
+	})
+	primaryKey := node.Table.ListPrimaryKey()
+	if len(conditions) != 1 || len(primaryKey) != 1 {
+		return nil, nil
+	}
+	for _, pair := range listEqualityPairs(conditions[0]) {
+		if other, isMember := g.findMember(pair[1]); isMember && expr.AreEqual(pair[0], primaryKey[0]) && !node.outputs.Has(other.Slot) {
+			return other, conditions
+		}
+	}
+	return nil, nil
+}
