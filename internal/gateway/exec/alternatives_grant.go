@@ -83,7 +83,8 @@ func (a *alternativesExpansion) updateForecast(b *branch) bool {
 	}
 	predicted, isStreaming := total, !p.isBlocking && p.neededRowCount > 0
 	if isStreaming {
-		minimum = spent
+		// The rows that later stages have not reached may already complete the page.
+		minimum = spent * max(min(p.fraction/cmp.Or(p.driverFraction, 1), 1), 0.8)
 		predicted = min(total, spent*float64(p.neededRowCount)/float64(p.passedRowCount))
 	}
 	m := &b.meter
@@ -194,5 +195,5 @@ func (a *alternativesExpansion) raiseLimits(running []*branch) {
 }
 
 func (b *branch) raiseLimit(cost float64) {
-	b.meter.limitKeyCount = max(b.meter.convertToKeyCount(cost)+b.meter.reservedKeyCount, b.meter.keyCount+minSliceKeyCount)
+	b.meter.limitKeyCount = max(b.meter.convertToKeyCount(cost)+b.meter.reservedKeyCount, b.meter.keyCount+max(minSliceKeyCount, b.meter.keyCount/10))
 }
