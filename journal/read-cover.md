@@ -80,13 +80,13 @@ times the median store's latency separates the two cases: 42 ms with stalls, and
 
 ## A lost zone
 
-The gateways of the zone move within four hedge delays. What follows is a matter of capacity, since 200 stores get the keys of 300:
+The gateways of the zone move within four hedge delays. What follows is a matter of capacity, since 200 stores get the keys of 300.
+The real code on 12 gateways, in one cut of 3 s each:
 
 | Cost of a key, µs | Late reads | Page p50 / p99, ms |
 | --: | --: | --- |
-| 41 | 85% | 312 / 637 |
-| 33 | 55% | 53 / 95 |
-| 28 | 5% | 32 / 62 |
+| 41 | All, until 2 s after the cut | 256 / 389 |
+| 30 | 6% | 33 / 62 |
 
 The first version counted a rerouted request as an attempt. When both remaining replicas stalled, the lost store was then the only untried one, and
 over 1% of a second's pages were ones that had waited for the zone to return. Only the real code at full size showed that. The first repair, which sent
