@@ -81,6 +81,7 @@ func (b *pageBuilder) loadBatch(batch *Rows, yield func()) {
 		b.splitRows(&b.valueColumns, batch.strings.data, cursors, firstRow, valueCellCount)
 		yield()
 	}
+	b.compressor.yield = yield
 	indexPrefix := string(getIndexPrefix(batch.Key(0)))
 	b.visitStreams(func(id columnID, stream *streamBuilder) {
 		if stream.texts.getCount() > 0 {

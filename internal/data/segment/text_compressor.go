@@ -17,8 +17,12 @@ const (
 	maxBlockRatio = 0.5
 )
 
+// yieldTextCount short texts take about 0.1 ms to encode.
+const yieldTextCount = 256
+
 // textCompressor chooses the encoding of each batch of a text column, and collects the models of one file.
 type textCompressor struct {
+	yield         func()
 	trainedModels *Models
 	models        []*textModel
 	dictionaries  map[columnID]*dictionaryBuilder
@@ -168,6 +172,9 @@ func (c *textCompressor) applySymbols(column columnID, s *streamBuilder) {
 func (c *textCompressor) encodeTexts(s *streamBuilder, appendEncoded func(buffer, text []byte) []byte) float64 {
 	c.output.truncateTo(0)
 	for index := range s.texts.getCount() {
+		if index%yieldTextCount == 0 {
+			c.yield()
+		}
 		c.output.data = appendEncoded(c.output.data, s.texts.getString(index))
 		c.output.endString()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ordex.invalid/ordex.git/internal/base/filesync"
+	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
 // pacedFS paces the tables that flushes and compactions write, on any number of cores.
@@ -29,13 +30,16 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if fs.db.getDiskUsage != nil {
 		file = &spaceCheckingFile{File: file, db: fs.db, isCompaction: category == compactionCategory}
 	}
-	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{pacer: &fs.db.pacer, resumedAt: time.Now()}}, nil
+	yieldsOnlyCore := category == compactionCategory && machine.GetCoreCount() == 1
+	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{pacer: &fs.db.pacer, resumedAt: time.Now()}, yieldsOnlyCore: yieldsOnlyCore}, nil
 }
 
 type pacedFile struct {
 	vfs.File
 	db   *DB
 	task TaskPacer
+	// yieldsOnlyCore is not set for a flush, which writers would soon wait for.
+	yieldsOnlyCore bool
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
@@ -43,6 +47,8 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	case p.waitingWriterCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
 	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
 		f.task.pauseAfter(longSlice, pacePause)
+	case f.yieldsOnlyCore && p.isServing():
+		f.task.pauseAfter(servingSlice, servingPause)
 	default:
 		f.task.pauseAfter(shortSlice, pacePause)
 	}

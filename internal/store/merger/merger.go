@@ -65,12 +65,13 @@ func (p *plan) execute(ctx context.Context, deadline time.Time, hasSpace func(by
 		if !c.isCurrent() || !hasSpace(2*p.FileBytes) {
 			continue
 		}
+		start := time.Now()
 		if _, err := c.group.Merge(ctx, c.extent.Start, c.mergeEnd, p.FileBytes); err != nil {
 			return hasWorked, err
 		}
 		mergeCount.Inc()
 		hasWorked = true
-		if time.Now().After(deadline) {
+		if wait.Sleep(ctx, p.getPause(c, time.Since(start))) != nil || time.Now().After(deadline) {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/segment"
@@ -22,6 +23,11 @@ const (
 	// An extent that is being written is merged only for this fraction of the file size, or for minTombstoneCount deletions.
 	busyFileShare     = 4
 	minTombstoneCount = 1000
+	// While the store serves, a merge that only the budget demands is followed by a pause of up to maxPauseFactor
+	// times its duration. The pause shrinks as the delta grows, and ends at maxDeltaExcess above the budget.
+	maxPauseFactor = 10
+	maxDeltaExcess = 0.5
+	maxPause       = 10 * time.Second
 	// Files grow beyond Settings.FileBytes so that a store needs about maxFileCount descriptors at most.
 	maxFileCount = 4096
 )
@@ -44,6 +50,7 @@ type plan struct {
 	Settings
 	candidates []candidate
 	deltaBytes int64
+	isServing  bool
 	// usedBytes has, for each file, the size of its parts in all lists.
 	usedBytes map[*files.File]int64
 	// isMostlyUnused has the files of which under half has been listed for IdleDelay.
@@ -86,6 +93,15 @@ func (c *candidate) getGain() float64 {
 
 func (p *plan) needsMerge(c *candidate) bool {
 	return c.getGain() >= p.getMinGain(c) || c.isIdle && p.isMostlyUnused[c.extent.File]
+}
+
+// getPause returns the pause after a merge of c that took duration.
+func (p *plan) getPause(c *candidate, duration time.Duration) time.Duration {
+	if !p.isServing || p.getMinGain(c) != overBudgetGain || c.getGain() >= busyGain {
+		return 0
+	}
+	excess := float64(p.deltaBytes)/float64(p.DeltaBytes) - 1
+	return min(time.Duration(float64(duration)*maxPauseFactor*max(1-excess/maxDeltaExcess, 0)), maxPause)
 }
 
 func (p *plan) getMinGain(c *candidate) float64 {

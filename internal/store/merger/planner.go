@@ -33,7 +33,7 @@ func newPlanner(engine *mvcc.Engine, settings Settings) *planner {
 func (n *planner) buildPlan(now time.Time) *plan {
 	p := &plan{
 		Settings: n.settings, candidates: make([]candidate, 0, n.candidateCount+n.candidateCount/8),
-		usedBytes: make(map[*files.File]int64, n.fileCount), isMostlyUnused: map[*files.File]bool{},
+		usedBytes: make(map[*files.File]int64, n.fileCount), isMostlyUnused: map[*files.File]bool{}, isServing: n.engine.IsServing(),
 	}
 	pacer := n.engine.NewTaskPacer()
 	deltaDamage := n.engine.ListDeltaDamage()

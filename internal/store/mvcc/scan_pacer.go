@@ -22,6 +22,9 @@ type scanPacer struct {
 // NewTaskPacer returns the pacer of background work that starts now.
 func (e *Engine) NewTaskPacer() disk.TaskPacer { return e.db.NewTaskPacer() }
 
+// IsServing reports whether queries have been reading at a sustained rate.
+func (e *Engine) IsServing() bool { return e.db.IsServing() }
+
 func (e *Engine) newScanPacer(ctx context.Context) scanPacer {
 	return scanPacer{ctx: ctx, task: e.db.NewTaskPacer()}
 }
