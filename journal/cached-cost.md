@@ -75,3 +75,7 @@ and no function of Ordex exceeded about 1% by itself. Only [fewer writes](pacing
 **A profile-guided build**, tried [again](performance.md#what-did-not-help) with merged profiles of all roles. In six alternated runs of
 `peak`, the gateway took 199, 182, 187, 193, 181 and 186 µs with it, and 187, 311, 200, 200, 199 and 189 without. The ranges overlap, the host
 withheld 2 to 4 cores, and every package is compiled a second time, so no profile is committed.
+
+**Caching rows of the delta** was reconsidered after the work on [reads from disk](peak-from-disk.md). With 1 million orders and three stores on four cores, `peak` cost
+197, 188 and 156 µs per read against the release's 201, 202 and 201, of which the stores took 48, 42 and 39 against 38, 39 and 40. Searching the delta is about 7 µs of that,
+for one item per read. Most such items presumably reach a store because they have just changed, so the cache was again not built.

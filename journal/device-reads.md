@@ -43,7 +43,7 @@ In the whole service on one core, a key cost 13.5 µs, 61% of it in the kernel.
   loop cut that from 20% of the profile to about 10%. The totals are too noisy to confirm the gain.
 - **Hot rows on more pages than the page cache holds never reached the row cache**, and read-ahead fetched the pages of rows that were in it. Both are fixed,
   but the two help desk queries that suggested it still cost 8 and 14 times PostgreSQL's CPU with 4 MiB of caches: they fetch 1,300 and 4,400 scattered rows.
-- Buffers are on the Go heap, and the queue keeps them reachable. Huge pages for them should have saved the kernel's page walks, and gained nothing.
+- Huge pages for the buffers should have saved the kernel's page walks, and seemed to gain nothing. [Later profiles](peak-from-disk.md) showed 3%.
 - One thread per process saves a quarter, since waking idle threads is a third of the gateway's time at this rate. It doubled the p99 of `peak`, so it is no default.
 
 ## One core
@@ -60,6 +60,7 @@ The client shares the core, and each request has one key. Runs of 8 s at 25,000 
 - With Go's default of `GOGC=100`, one run of each gave 24, 203 and 17 ms. A store now lets its heap grow fourfold, within its share of the limit.
 - The 200 ms of the first run with a full cache appeared both times, and are unexplained.
 - While the cache fills, the first touch of each frame is a fault in the hypervisor. That is now limited to a tenth of the time; the effect was not measured.
+- On three other such machines, the first 8 s had a p99 of 6.4, 7.8 and 11.3 ms. The first 32 MiB of the cache were then still unpaced: 0.3 s of faults.
 - At 50,000 keys a second the core was saturated, and a fifth to a third of the requests were refused.
 
 ## Long requests

@@ -53,3 +53,9 @@ Tombstones above the watermark remain, about 150,000 in the second test. Only a 
 - Idleness was a timer in each extent. Every split started it again, so a large delta settled one piece per 20 s. It is now a timestamp of the group.
 - Pausing a copy's goroutine after each millisecond was expected to protect reads. On one-core machines moves still ran at 94 MB/s in all,
   with a read p99.9 of 89 ms, because the kernel spends about 15 ns on each byte. Copies now have a byte rate while the store serves.
+
+## A delta at its budget
+
+With 1.6% of the orders changed, a serving one-core store used 0.60 cores instead of 0.27, and had a p99.9 of 48 ms. Merges took 18% of the core and the compactions
+after them 8%: far more than the writes of `peak` need. A merge that only the budget demands is now followed by a pause, which shrinks as the delta grows.
+Compactions got the short slices of other tasks, and the encoding of a text column, an estimated 2 ms, now yields too.

@@ -65,3 +65,13 @@ Parsing and encoding run on the connection's goroutine, and sorting and sending 
 1.5 million order rows, without secondary indexes, at 610,000 to 670,000 rows/s on 12 cores. That goroutine takes about
 1.1 µs per row on a loaded machine, so it would limit a stream near 900,000 rows/s. Parsing was not spread over cores; several
 connections do that.
+
+## From disk
+
+With data five times the memory, the floor of 64 queries is a queue of 30 ms at the device. `ordex bench disk-overload` gave a goodput of 503, 401 and 238 reads/s
+at twice the peak rate, against 1,608, 1,502 and 1,420 at that rate. A lower fixed floor would starve a fleet, whose queries wait for 50 ms without queueing.
+So the floor now sinks only while the mean latency is above 9 ms and 80% of the throughput remains.
+
+That gave 1,369, 1,231 and 391 against 1,228, 634 and 1,134. The warm-up was also 3 s instead of 1, which excludes the half second of detection, so the
+two series overstate the gain. In the third run the search found a low peak rate, and twice that was presumably so little above the capacity that the queue
+spent most of the run below the limit. Such a standing queue is still not detected.

@@ -1,0 +1,60 @@
+# The cost of `peak` from disk
+
+## Problem
+
+On data five times the memory, `peak` cost 0.60 to 0.97 of PostgreSQL's CPU per read, against a goal of at most 0.5. At saturation
+it cost twice as much as its two main queries, and 0.85 cores seemed to be a fixed cost.
+
+Unless a section says otherwise, figures are single runs of 3 to 8 s, with 20 million orders, three stores of 220 MB, and all servers on four
+reserved cores of a busy machine with a shared disk. Totals varied by a fifth between runs, so small gains are given as shares of a `perf` profile.
+
+## Where the time went
+
+| CPU µs per read | Serving store | Other two stores | Gateway | Meta |
+| --- | --: | --: | --: | --: |
+| At 250 reads/s, before | 2,890 | 1,030 | 1,500 | 990 |
+| After | 1,090 | 190 | 720 | 400 |
+| At saturation, before (810 reads/s) | 1,300 | 770 | 690 | 370 |
+| After (1,610 reads/s) | 720 | 80 | 290 | 80 |
+
+"After" includes [fewer threads](processors.md), and the first three rows ran under the profiler. The suspects had been garbage collection, merges, the scrub,
+compactions and the delta's block cache. None of them appeared in the profile. Saturation was that of the device, at about 70,000 reads a second, with 2.5 cores busy.
+
+## Each change alone
+
+| Change | Before | After |
+| --- | --- | --- |
+| Concurrent shortfalls no longer compound | `seller_page` reads 552 keys; `peak` makes 68 to 79 device reads per read, and costs 3,160 and 3,130 µs | 200 keys; 46 to 49 device reads, 2,110 and 1,600 µs |
+| One notification per submission | 18 and 13 wake-ups for 50 reads, 6.2 and 7.3 µs each | 1.1 wake-ups, 5.9 and 5.5 µs |
+| A full page cache admits a page at its second miss | Copying pages in is 6 to 7% of the store | 1.2%, with no fewer hits |
+| Prefetch instructions for the next page | Checksums are 3.7% | 1.6%, and 1.4% in the prefetches |
+| Read buffers in one huge page | Pinning is 3.3%, prefetches 5.0% | 1.8 to 2.4%, and 3.4% |
+| A planned point keeps its extent, and is prefetched on resumption | List search and delta filter are 6.5% | 3.8%, and 0.8% in the prefetches |
+
+- **The largest cause was not in the store.** A filtered page learns its first size: each execution that fell short enlarged the shared estimate by a fifth.
+  Concurrent executions had all tried the same size, so the estimate overshot, and then fell by 0.1% per execution. A twentieth of the reads made two fifths
+  of the device's work. Growth now starts from the size that the execution used, and the estimate falls at least four times as fast.
+- **Hedges** sent 15% of the device reads to the other stores, which share the same device. [Their budget](hedging.md) is now tighter.
+- **A virtual CPU that has halted returns with cold caches.** A search of a 4 KiB array missed again 1 ms after the same search.
+- Only the last read of a submission signals the eventfd. This device completes in order; on others, a timerfd polls for the reads that it has overtaken.
+  The first version lost the wake-up if that last read needed a blocking call, which a stress test found as a hang.
+- Huge pages for buffers had been [tried and removed](device-reads.md). A gain of 3% was invisible in the totals.
+
+On one-core stores at 11,250 keys a second, these changes together took the process from 0.33 to 0.27 cores. Two more were not measured alone.
+Requests have one key there, so the first keys of 32 requests are located together. And the first touch of a cache frame is a 35 µs fault in the
+hypervisor, which took a tenth of the core for three minutes, so an idle store now populates its cache with huge pages.
+The list search was 4% of what remained. It has since got two levels, without a new measurement.
+
+## What did not help
+
+| Attempt | Result |
+| --- | --- |
+| A row cache of 60%, which admits every row | 43.6 and 44.7 device reads against 47.2 and 45.7, and no less CPU. Hot keys change every 30 s, so few reads repeat. |
+| One thread in each store | 1,780, 1,850 and 1,800 µs at 600 reads/s, against 2,030, 1,970 and 1,800, with no better p99 |
+| Dividing the keys among the three replicas' caches | Not built: a larger cache gained little, and each page would need three exchanges |
+| io_uring with registered files and buffers | Not built: it could save at most the 4% of pinning and file lookups |
+
+## What remains
+
+A third of the serving store is `io_submit`, at about 6 µs for each of 47 device reads. That is 280 µs of a read that costs 730 to 890 at saturation on an idle
+machine. The rest of the store's profile is flat, and the gateway takes a quarter of the total. A quarter of PostgreSQL's cost would be about 520 µs.
