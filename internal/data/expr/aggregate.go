@@ -41,12 +41,13 @@ type Accumulator interface {
 var (
 	supportedAggregates   = strings.Fields("count sum avg min max bool_and bool_or every array_agg string_agg json_agg jsonb_agg json_object_agg jsonb_object_agg")
 	varianceAggregates    = strings.Fields("stddev stddev_pop stddev_samp variance var_pop var_samp")
-	unsupportedAggregates = strings.Fields("bit_and bit_or any_value corr")
+	unsupportedAggregates = strings.Fields("bit_and bit_or any_value")
 )
 
 // IsAggregate reports whether name is an aggregate function.
 func IsAggregate(name string) bool {
-	return slices.Contains(supportedAggregates, name) || slices.Contains(varianceAggregates, name) || slices.Contains(unsupportedAggregates, name)
+	return slices.Contains(supportedAggregates, name) || slices.Contains(varianceAggregates, name) ||
+		slices.Contains(regressionAggregates, name) || slices.Contains(unsupportedAggregates, name)
 }
 
 // NewAggregate resolves an aggregate function. arguments is empty for count(*). The caller
@@ -63,6 +64,8 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		return newJSONAggregate(aggregate)
 	case name == "string_agg":
 		return newStringAggregate(aggregate)
+	case slices.Contains(regressionAggregates, name):
+		return newRegressionAggregate(aggregate)
 	case len(arguments) != 1:
 		return nil, newUndefinedFunctionError(name, arguments)
 	}

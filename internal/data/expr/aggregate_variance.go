@@ -46,10 +46,15 @@ func (v *floatVariance) Add(value types.Datum) error {
 	v.count++
 	v.sum += value.Float()
 	count := float64(v.count)
-	deviation := float64(value.Float()*count) - v.sum
+	deviation := v.getScaledDeviation(value)
 	v.squaredDeviations += deviation * deviation / (count * max(count-1, 1))
 	_, err := checkFloat(v.squaredDeviations, false, true)
 	return err
+}
+
+// getScaledDeviation returns the distance of value from the mean, times the count.
+func (v *floatVariance) getScaledDeviation(value types.Datum) float64 {
+	return float64(value.Float()*float64(v.count)) - v.sum
 }
 
 func (v *floatVariance) GetResult() (types.Datum, error) {

@@ -53,3 +53,10 @@ SELECT nth_value(id, 0) OVER () FROM receipts;
 SELECT id, sum(amount) OVER (ORDER BY sold RANGE '6 days' PRECEDING), count(*) OVER (ORDER BY shop DESC RANGE BETWEEN 1 FOLLOWING AND 2 FOLLOWING), max(id) OVER (ORDER BY amount NULLS FIRST RANGE BETWEEN 0.5 PRECEDING AND 1 FOLLOWING) FROM receipts WHERE id < 200;
 SELECT sum(id) OVER (ORDER BY id RANGE -1 PRECEDING) FROM receipts;
 SELECT sum(id) OVER (ORDER BY id, shop RANGE 1 PRECEDING) FROM receipts;
+
+-- Aggregates of two variables
+SELECT shop, round(corr(amount, id)::numeric, 8), round(covar_pop(amount, weight)::numeric, 8), round(covar_samp(id, amount)::numeric, 8), round(regr_slope(amount, shop)::numeric, 8), round(regr_intercept(amount, id)::numeric, 8) FROM receipts GROUP BY ROLLUP (shop);
+SELECT id, round((corr(amount, id) FILTER (WHERE id <> 4) OVER w)::numeric, 8), covar_pop(id, 1) OVER w, covar_samp(id, 1) OVER w FROM receipts WHERE id < 9 WINDOW w AS (ORDER BY id);
+SELECT corr(id, id), covar_pop(id, id), covar_samp(id, id), regr_intercept(id, id) FROM receipts WHERE id < 0;
+SELECT covar_pop(id, 'NaN'), regr_slope('Infinity', id), regr_slope(2 * id, id) FROM receipts WHERE id < 4;
+SELECT corr(region, id) FROM receipts;
