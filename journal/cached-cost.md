@@ -70,6 +70,36 @@ A cache of results that include the delta would need invalidation by commits. It
 Without the gateway's cache (45 stores, 1,500 reads/s, a busy machine), the gateway's profile was 32% system calls and 11% scheduler,
 and no function of Ordex exceeded about 1% by itself. Only [fewer writes](pacing.md) would change that much.
 
+## Cached queries take their snapshot first
+
+The profiles of both versions were flat and alike, with cache misses in every function that touches a query's state. A query that the gateway's cache
+answers ran to its first row, waited for the snapshot beside hundreds of others, and came back to cold memory. With the snapshot first, it runs in one piece, in the
+operators and buffers that the previous query has just released. 500,000 orders and 256 clients on four cores, CPU µs per query, alternated:
+
+| | `newest` | `history` |
+| --- | --- | --- |
+| `cdcf252` | 80, 72, 75, 80 | 130, 122, 135, 127 |
+| Tentative reads | 91, 86, 71, 75 | 151, 138, 123, 112 |
+| Snapshot first | 64, 64, 71, 70 | 116, 111, 99, 92 |
+
+A query that misses the cache pays a round trip for that order, so a session uses it only while over three quarters of its queries need no store.
+At `48b7148`, by the method above, the gain on 12 cores and 2 million orders was smaller:
+
+| Mix | Now | `cdcf252` | Ratios |
+| --- | --- | --- | --- |
+| `newest` | 93, 78, 76 | 100, 81, 77 | 0.93, 0.96, 0.99 |
+| `history` | 146, 127, 125 | 150, 129, 130 | 0.98, 0.98, 0.96 |
+| `peak` | 245, 206, 207 | 223, 191, 192 | 1.10, 1.08, 1.08 |
+
+That commit also has these changes. Two gateways ran `peak` side by side on one cluster with 8,000 ranges, for four samples of CPU µs per read:
+
+| Change | Without | With |
+| --- | --- | --- |
+| Huge pages for the heap, requested before it is touched; 1,500 reads/s | 427, 420, 422, 442 | 407, 413, 393, 417 |
+| Range searches in stages, with prefetches; 1,000 reads/s | 510, 490, 475, 502 | 498, 492, 468, 492 |
+
+`types.Type` had gained a fifth field, with which the compiler no longer keeps a struct in registers. That was 2.6% of an export's profile.
+
 ## What did not help
 
 **A profile-guided build**, tried [again](performance.md#what-did-not-help) with merged profiles of all roles. In six alternated runs of
