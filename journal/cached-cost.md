@@ -91,6 +91,9 @@ At `48b7148`, by the method above, the gain on 12 cores and 2 million orders was
 | `history` | 146, 127, 125 | 150, 129, 130 | 0.98, 0.98, 0.96 |
 | `peak` | 245, 206, 207 | 223, 191, 192 | 1.10, 1.08, 1.08 |
 
+The excess of `peak` did not reproduce on a busy machine with 256 clients and 1 million orders (281, 285 and 296 µs against 312, 299 and 332), so its cause is
+not established. There, reads were 36% of the stores' profile, and seeks in the delta 15%.
+
 That commit also has these changes. Two gateways ran `peak` side by side on one cluster with 8,000 ranges, for four samples of CPU µs per read:
 
 | Change | Without | With |

@@ -53,7 +53,8 @@ func (e *Evaluator) Load(program []byte) error {
 	template, isCached := e.cache[source.Text()]
 	if !isCached {
 		var err error
-		if template, err = compileTemplate(bytes.Clone(source.Bytes())); err != nil {
+		template, err = compileTemplate(bytes.Clone(source.Bytes()))
+		if err != nil {
 			return err
 		}
 		template.fieldConditions = e.buildFieldConditions(template)
@@ -89,7 +90,8 @@ func (e *Evaluator) GetSkippedFields() uint64 {
 // Apply reports whether an entry passes the filter, and returns its projected value, which is
 // valid until the next call. The key is never projected.
 func (e *Evaluator) Apply(key, value []byte) (projected []byte, isMatch bool, err error) {
-	if isMatch, err = e.Match(key, value); isMatch {
+	isMatch, err = e.Match(key, value)
+	if isMatch {
 		projected, err = e.Project(key, value)
 	}
 	return projected, isMatch && err == nil, err

@@ -117,7 +117,8 @@ func NewTemplate(layout *encoding.IndexLayout, slots []encoding.ColumnSlot, filt
 	body := append(packedFilterDecoder.AppendPacked(packedProjection.AppendPacked(nil)), state.nodes...)
 	if aggregation != nil {
 		state = &compiler{available: slots, operands: state.operands, mayFail: true}
-		if body, err = aggregation.appendPacked(appendIntegers(body, 0), layout, state); err != nil {
+		body, err = aggregation.appendPacked(appendIntegers(body, 0), layout, state)
+		if err != nil {
 			return nil, err
 		}
 	}

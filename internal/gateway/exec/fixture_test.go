@@ -161,7 +161,8 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	require.NoError(t, err)
 	for len(rows) != maxRows {
 		var row []types.Datum
-		if row, err = query.Next(ctx); row == nil {
+		row, err = query.Next(ctx)
+		if row == nil {
 			break
 		}
 		rows = append(rows, formatRow(row))

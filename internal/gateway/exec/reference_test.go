@@ -60,7 +60,8 @@ func (r *reference) runStep(step plan.Step, outer referenceRow, rows []reference
 	}
 	for _, row := range rows {
 		produced := r.expandRow(step, row)
-		if r.rowCount += len(produced); r.rowCount > 20000 {
+		r.rowCount += len(produced)
+		if r.rowCount > 20000 {
 			r.err = errTooManyRows
 			return nil
 		}

@@ -157,7 +157,8 @@ func (b *fakeBatch) read(item fakeItem, maxBytes int) (result kv.Result) {
 		} else {
 			item.end = boundaries[0]
 		}
-		if result = b.read(item, maxBytes); result.Status == kv.Complete {
+		result = b.read(item, maxBytes)
+		if result.Status == kv.Complete {
 			result.Status, result.ResumeKey = kv.Resume, bytes.Clone(boundaries[0])
 		}
 		return result

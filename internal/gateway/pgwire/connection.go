@@ -167,7 +167,8 @@ func (c *connection) handleMessage() error {
 	case c.isSkippingToSync:
 		return c.flushErrorUnlessInputFollows(messageType)
 	}
-	if err = c.dispatchMessage(messageType); err != nil {
+	err = c.dispatchMessage(messageType)
+	if err != nil {
 		if _, isFatal := errors.AsType[*fatalError](err); isFatal {
 			return err
 		}

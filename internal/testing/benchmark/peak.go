@@ -32,7 +32,8 @@ func (s *Suite) findPeakRate(ctx context.Context, title string, server *Server) 
 		}
 		fmt.Fprintf(s.Progress, "%s, %s, %.0f/s offered: %s\n", title, server.Name, rate, sample)
 		s.Report.addCurvePoint(title, server.Name, rate, sample)
-		if missCount++; sample.IsWithinLimits {
+		missCount++
+		if sample.IsWithinLimits {
 			peakRate, missCount = rate, 0
 		}
 	}

@@ -100,7 +100,8 @@ func (m *cpuMeter) stop() {
 // runMix runs the shop driver. A wrong answer is an error.
 func (s *Suite) runMix(ctx context.Context, server *Server, options workload.RunOptions) (Sample, error) {
 	meter := cpuMeter{server: server}
-	options.DSNs, options.Warmup, options.Duration = server.DSNs, s.Warmup, s.Duration
+	options.DSNs = server.DSNs
+	options.Warmup, options.Duration = s.Warmup, s.Duration
 	options.ConnectionCount = cmp.Or(options.ConnectionCount, s.ConnectionCount)
 	options.OnMeasurementStart, options.OnMeasurementEnd = meter.start, meter.stop
 	result, err := workload.Run(ctx, options)

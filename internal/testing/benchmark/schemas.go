@@ -111,7 +111,8 @@ func newCheckedQuery(ctx context.Context, subject, reference *Server, text, para
 		defer connection.Close(ctx)
 		if server == reference {
 			sampleQuery := fmt.Sprintf("SELECT * FROM (%s) s ORDER BY md5(s::text) LIMIT %d", parameterQuery, maxParameterSetCount)
-			if sample = connection.ExecParams(ctx, sampleQuery, nil, nil, nil, nil).Read(); sample.Err != nil {
+			sample = connection.ExecParams(ctx, sampleQuery, nil, nil, nil, nil).Read()
+			if sample.Err != nil {
 				return Query{}, sample.Err
 			}
 		}

@@ -166,7 +166,8 @@ func (s *Suite) startShop(ctx context.Context, parameters shop.Parameters, start
 	if err != nil {
 		return nil, err
 	}
-	if _, err = s.loadShop(ctx, server, parameters); err == nil {
+	_, err = s.loadShop(ctx, server, parameters)
+	if err == nil {
 		err = s.fillCaches(ctx, server)
 	}
 	if err != nil {

@@ -154,7 +154,8 @@ func (f readFixture) testByteCapHolds(t *testing.T) {
 		dataBytes := 0
 		for row := range rowCount {
 			result := batch.GetResult(row)
-			if dataBytes += len(result.Data); result.Status == kv.Complete {
+			dataBytes += len(result.Data)
+			if result.Status == kv.Complete {
 				require.Equal(t, getExpectedValue(row), string(result.Data))
 			}
 		}
