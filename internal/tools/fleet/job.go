@@ -80,7 +80,8 @@ func (h *Host) WaitForJobs(ctx context.Context, output io.Writer) (failures erro
 		detached := h.getDetached(name)
 		err := detached.waitForExit(ctx)
 		if err == nil {
-			err = errors.Join(h.readOutcome(jobName), os.Remove(string(detached)+".pid"))
+			// Another waiter may have removed the file.
+			err = errors.Join(h.readOutcome(jobName), os.RemoveAll(string(detached)+".pid"))
 		}
 		if err == nil {
 			fmt.Fprintf(output, "%s is done. %s\n", jobName, detached.readLastLogLine())
