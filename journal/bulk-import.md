@@ -116,6 +116,17 @@ changes above it took 17 s, with 2.7 idle. Stealing from slow stores early was c
 No gain: a word-at-a-time search for delimiters and a direct path for UUIDs (gateway 1.89, 1.76, 1.42 against 2.00, 1.89, 1.36), both dropped. The
 first branch-free symbol encoder was no faster on addresses, since its dependency chain was as long as the mispredictions that it avoided.
 
+The final costs on other schemas are in `docs/import.md`. Half of PostgreSQL's stays out of reach: with prose, the symbol encoder is 17% and S2 11%, for
+work that PostgreSQL does not do, and nothing else exceeds 5%.
+
+A store's memory still rises with the size of a small import, from 102 to 163 MiB on one core between 2 and 20 million orders. The heap needs a few seconds to
+reach four times its live size, and a sort takes at least a whole range. Smaller partitions and reused writers lowered both ends by a third, but not their ratio.
+
+## Foreign keys
+
+The import needed no new rule in meta. A transaction that removes a parent locks its children, and so already counts as a writer of the empty table, which conflicts
+with the publishing commit. Validating 3 million rows against 200,000 parents added 1.7 s and 0.6 µs a row, in one run.
+
 ## A lost store
 
 The farm took 3 of 300 machines in one run, so a long import will probably lose one, and that restarted the job.
