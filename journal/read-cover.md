@@ -111,3 +111,17 @@ Measured: `peak` at 5,000 reads/s on 32 otherwise idle cores, 400,000 orders, no
 - In the last two rows, the second and third runs had one thread per store, which saved 0.3 to 0.5 cores.
 - Half of the CPU of `cdcf252` is out of the dispatcher's reach. The idle cluster takes 1.4 cores, replication of 250 transactions a second 1.3 more,
   and the gateway 1.9. All exchanges together cost about 2.
+
+An hour of other changes later, three runs of 20 s, each right after its import, **missed 20 ms**: `newest` had a p99 of 24, 23 and 24 ms and the joins at most 44, on 7.5, 7.1 and 7.2 cores.
+`cdcf252` had 43, 41 and 41 ms on 6.1 to 6.4. Stores now fell silent for 8 ms about 15 times a second, against 0 to 2 in the good runs above, and the idle cluster took 1.8 cores.
+A profile of 96 stores showed no cause.
+
+Faults on that cluster, in two runs without an error. Late reads are in seconds' worth of traffic, with nothing subtracted.
+
+| Fault | Window, s | Late reads |
+| --- | --: | --- |
+| None | 6 | 0.27, 0.16 |
+| A store is paused for 3 s | 9 | 0.27, 0.20 |
+| A store is killed, and restarts after 3 s | 10 | 0.22, 0.25 |
+| The meta leader is killed | 6 | 0.46, 0.42 |
+| The stores and meta members of the gateway's zone are paused for 15 s | 24 | 1.86, 0.57 |
