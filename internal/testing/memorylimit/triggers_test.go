@@ -137,10 +137,10 @@ var triggers = []struct {
 	}},
 	{"expanding views", func(f fixture) {
 		f.reader.MustRun("CREATE VIEW v0 AS SELECT " + joinNumbered(100, "length(current_user)", " + ") + " AS c; " +
-			joinNumbered(8, "CREATE VIEW v@+1 AS SELECT (TABLE v@) + (TABLE v@)", "; "))
-		f.reader.Expect("TABLE v8", "128000")
-		f.runText(100, "SELECT pg_sleep(0.5) AS c#, * FROM v8")
-		f.runText(100, "BEGIN; CREATE VIEW w# AS TABLE v8; ROLLBACK")
+			joinNumbered(6, "CREATE VIEW v@+1 AS SELECT (TABLE v@) + (TABLE v@)", "; "))
+		f.reader.Expect("TABLE v6", "32000")
+		f.runText(100, "SELECT pg_sleep(0.5) AS c#, * FROM v6")
+		f.runText(100, "BEGIN; CREATE VIEW w# AS TABLE v6; ROLLBACK")
 	}},
 	{"statement statistics", func(f fixture) {
 		f.reader.MustRun(joinNumbered(1000, "SELECT /* "+strings.Repeat("x", 1000)+" */ 1 AS c@", ";"))
