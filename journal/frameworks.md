@@ -41,3 +41,18 @@ validates and unescapes, but cannot keep the spacing and duplicate keys of `json
 ## Found only by running the stacks
 
 asyncpg sends `UNLISTEN *` to release a connection. SQLAlchemy sends frame offsets as parameters, subscripts `jsonb`, and joins `pg_tablespace`.
+
+## CPU of the stacks' pages
+
+At 16 connections, Prisma's nested page first cost 1,030 µs against PostgreSQL's 692. The gateway spent 41% of its time in normalizing
+`jsonb`, because each of three nested constructors parsed its whole result again. Constructors now sort their keys and write normalized text
+directly, and only check its depth. The page then cost 512 µs against 1,090, in a later run that also had other changes. Normalizing had been
+hiding the line breaks that `json_agg` puts between rows, so the first version left them in `jsonb_agg`.
+
+Small pages depend on concurrency. CPU µs of Ordex and PostgreSQL, medians of three runs on a shared machine:
+
+| Query | 16 connections | 64 connections |
+| --- | --- | --- |
+| One customer by email | 74 and 46 | 40 and 43 |
+| 20 filtered rows of a view | 143 and 101 | 126 and 168 |
+| 20 joined rows | 115 and 109 | 90 and 171 |

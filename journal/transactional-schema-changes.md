@@ -24,6 +24,9 @@ a write fence in meta, and moves to a later snapshot. Writers that see the fence
 writers that began before the fence, since it cannot tell when they have all ended. The fence keeps the table's version, which the migration's own
 changes and savepoints refer to. The check at the commit stays, so a lost lock costs a retry and never a row.
 
+In one run, five such migrations of a table with 100,000 rows all committed, in at most 0.23 s each, beside 300 checkouts a second. 30 of 7,399
+checkouts failed with 40001, since they had written before a fence. PostgreSQL would have waited for those.
+
 ## Uniqueness in the online build
 
 The backfill writes beneath newer versions, so a store cannot see that a row inserted during the build has the key of a
