@@ -57,3 +57,29 @@ A bound on `row_number` now becomes a limit for each partition, offered as a rew
 | The first two of each of five vendors | 20,005 | 150 |
 | Rows 21 to 30 of the table | 20,003 | 60 |
 | The first two of each joined buyer | 5,064 | 40 |
+
+## Server CPU
+
+`ordex bench schemas --queries frameworks --connections 32 --server-cores 4 --duration 1s`, from memory, on a busy machine. The figures are
+µs per prepared statement, as medians of three alternating runs.
+
+| Query | Ordex | PostgreSQL |
+| --- | --: | --: |
+| Django sliced prefetch | 176 | 522 |
+| Django array subquery | 189 | 703 |
+| SQLAlchemy joined load | 140 | 445 |
+| SQLAlchemy subquery load | 144 | 693 |
+| asyncpg history by email | 292 | 1,480 |
+| ActiveRecord page | 82 | 138 |
+| ActiveRecord keys of an eager load | 89 | 298 |
+| ActiveRecord page of a partial index | 142 | 145 |
+| Django count of a paginator | 52 | 45 |
+| Django customer by email | 54 | 38 |
+
+The last two return one row, and pay for the cost of any statement. For the lookup by email, 44% of the gateway's profile is system calls, mostly
+socket writes. Under pgbench it costs 1.72 times PostgreSQL's CPU, and a lookup by primary key 1.47 times. Two changes of use were tried, also under pgbench:
+`INCLUDE (email)` saves the fetch, and gives 1.16; 90 connections instead of 32 share more writes, and give 1.02. The count measured 0.79 there, so it is within the noise.
+Django itself sends literal SQL, which PostgreSQL plans each time. In that form the lookup costs 0.87 times as much, and the count 0.48.
+
+`Type` grew from 8 to 16 bytes. Against the commit before it, the shop's mixes cost 0.96 (`newest`), 0.87 (`history`) and 1.00 (`peak`) times
+as much CPU (`ordex bench reference`, 100,000 orders, three runs whose ranges overlap).

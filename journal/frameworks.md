@@ -20,7 +20,7 @@ rename before the commit skipped them. They now go by table ID.
 A window step of its own could stream `row_number` and stop at a limit, but every analysis of the planner and the executor
 would have to learn it. That was not built. A window is an ordered aggregate that packs a partition, followed by a generator
 that unpacks it, so budgets, index order and conditions on the partition key apply as they do to `GROUP BY`. The cost is that a
-partition is read whole. A recursive query reuses the iteration of the skip scan in the same way.
+partition is read whole, unless [`row_number` is bounded](computed-indexes.md#row_number). A recursive query reuses the iteration of the skip scan in the same way.
 
 Single runs through psql on a local cluster, on a machine with five times as many runnable threads as cores:
 

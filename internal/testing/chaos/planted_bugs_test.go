@@ -39,6 +39,11 @@ var frequentMerges = []string{"--settle-delay=1ms", "--delta-size=4KiB"}
 
 var plantedBugs = []plantedBug{
 	{
+		name: "keep_entry_outside_predicate", path: "internal/gateway/sql/mutation/writer.go",
+		old: "		w.Sink.Delete(w.oldKey)\n		return false, err", new: "		return false, err",
+		promise: history.Snapshot,
+	},
+	{
 		name: "find_children_at_old_snapshot", path: "internal/gateway/sql/transaction/foreign_keys.go",
 		old: "if statement.NeedsNewSnapshot && h.HasSnapshot() {", new: "if false {",
 		promise: history.Snapshot,

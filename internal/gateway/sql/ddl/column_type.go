@@ -40,11 +40,11 @@ func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg
 	keepsRows := column.Type.Includes(table.Columns[position].Type) && s.isPlainConversion(source, column) && keepsIndexEntries(table, position, column)
 	if !keepsRows {
 		column.Missing = types.Null
+		if err := s.redefineIndexExpressions(next, position); err != nil {
+			return err
+		}
 	}
 	convertEnumDefault(column, table.Columns[position].Type)
-	if err := s.redefineIndexExpressions(next, position); err != nil {
-		return err
-	}
 	s.replaceTable(table, next, false)
 	if err := s.checkTypeDependents(next, position, keepsRows); err != nil || keepsRows {
 		return err
