@@ -191,7 +191,8 @@ func (r *restorer) copyRows(ctx context.Context, statement string) error {
 	var err error
 	for isEnd := false; !isEnd && ctx.Err() == nil; {
 		var batch []byte
-		if batch, isEnd, err = r.readBatch(); err != nil {
+		batch, isEnd, err = r.readBatch()
+		if err != nil {
 			break
 		}
 		connection := <-r.connections

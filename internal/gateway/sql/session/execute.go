@@ -35,7 +35,8 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	p.keyCount = 0
 	p.counters, p.indexSizes = nil, nil
 	p.backend.BeginStatement(text, p.settings.Current)
-	if err = p.statements.checkNotFailed(p.prepared); err == nil {
+	err = p.statements.checkNotFailed(p.prepared)
+	if err == nil {
 		p.transaction.BeginStatement()
 		err = p.run(maxRowCount, isSyncNext)
 		p.transaction.EndStatement()
@@ -166,7 +167,8 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 	}
 	if prepared.innerQuery == nil {
 		p.counters = p.findCounters(prepared, plan.Compiled)
-		if err = prepared.cached.AppendLiterals(plan, &p.context); err != nil {
+		err = prepared.cached.AppendLiterals(plan, &p.context)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -66,7 +66,8 @@ func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, i
 		return err
 	}
 	if execution := node.Query.GetExecuteStmt(); execution != nil {
-		if prepared, err = p.bindArguments(execution); err != nil {
+		prepared, err = p.bindArguments(execution)
+		if err != nil {
 			return err
 		}
 	}

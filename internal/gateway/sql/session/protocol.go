@@ -27,7 +27,8 @@ func (s *Session) ExecuteText(text string) error {
 	}
 	for i := 0; i < len(parsed) && err == nil; i++ {
 		var p *portal
-		if err = s.textStatement.initialize(text, parsed[i]); err == nil {
+		err = s.textStatement.initialize(text, parsed[i])
+		if err == nil {
 			p, err = s.portals.open(nil, &s.textStatement)
 		}
 		if err == nil {

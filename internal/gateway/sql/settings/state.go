@@ -35,7 +35,8 @@ func newState(initial *Values, layers []map[string]string) (*State, error) {
 	for _, overrides := range layers {
 		for name, value := range overrides {
 			var err error
-			if initial, err = initial.withValue(name, value); err != nil {
+			initial, err = initial.withValue(name, value)
+			if err != nil {
 				return nil, err
 			}
 		}
