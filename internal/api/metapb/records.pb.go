@@ -663,9 +663,11 @@ type CatalogChange struct {
 	// settings, if present, replace those of the previous version.
 	Settings *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// fences applies to the tables that exist and that tables does not change.
-	Fences        []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fences []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
+	// retired_counters maps counters to the next value that each must have. They then continue from RetiredCounterValue.
+	RetiredCounters map[string]uint64 `protobuf:"bytes,11,rep,name=retired_counters,json=retiredCounters,proto3" json:"retired_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -736,6 +738,13 @@ func (x *CatalogChange) GetSettings() *DatabaseSettings {
 func (x *CatalogChange) GetFences() []*FenceChange {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetRetiredCounters() map[string]uint64 {
+	if x != nil {
+		return x.RetiredCounters
 	}
 	return nil
 }
@@ -1220,7 +1229,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xaf\x02\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xce\x03\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1229,7 +1238,11 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\x128\n" +
 	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x12/\n" +
 	"\x06fences\x18\n" +
-	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\"n\n" +
+	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\x12Y\n" +
+	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x1aB\n" +
+	"\x14RetiredCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"n\n" +
 	"\vFenceChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x12\x1d\n" +
@@ -1298,7 +1311,7 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_api_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
@@ -1317,8 +1330,9 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*Commit)(nil),            // 14: ordex.meta.Commit
 	(*CommitResult)(nil),      // 15: ordex.meta.CommitResult
 	(*TransactionStatus)(nil), // 16: ordex.meta.TransactionStatus
-	nil,                       // 17: ordex.meta.DatabaseSettings.ValuesEntry
-	(*AdvisoryVersion)(nil),   // 18: ordex.meta.AdvisoryVersion
+	nil,                       // 17: ordex.meta.CatalogChange.RetiredCountersEntry
+	nil,                       // 18: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),   // 19: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
@@ -1328,19 +1342,20 @@ var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	8,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
 	11, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
 	10, // 6: ordex.meta.CatalogChange.fences:type_name -> ordex.meta.FenceChange
-	17, // 7: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
-	12, // 8: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	13, // 9: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	3,  // 10: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	9,  // 11: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	18, // 12: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
-	1,  // 13: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 14: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
+	18, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	12, // 9: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	13, // 10: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	3,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	9,  // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	19, // 13: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	1,  // 14: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 15: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1355,7 +1370,7 @@ func file_internal_api_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

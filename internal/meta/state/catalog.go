@@ -17,6 +17,7 @@ type catalogChange struct {
 	droppedTableIDs []uint32
 	droppedIndexIDs []uint32
 	droppedCounters []string
+	retiredCounters map[string]uint64
 	settings        *metapb.DatabaseSettings
 	// rangeStarts are the sorted starts of the ranges of new indexes.
 	rangeStarts [][]byte
@@ -30,7 +31,12 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 	if request.Settings != nil && request.Settings.Version != catalog.GetSettings().Version+1 {
 		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
 	}
-	change := &catalogChange{droppedCounters: request.DroppedCounters, settings: request.Settings}
+	for name, expectedValue := range request.RetiredCounters {
+		if max(s.counters[name], 1) != expectedValue {
+			return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
+		}
+	}
+	change := &catalogChange{retiredCounters: request.RetiredCounters, droppedCounters: request.DroppedCounters, settings: request.Settings}
 	for _, table := range request.Tables {
 		switch current := catalog.GetTable(table.TableId); {
 		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > max(snapshot, table.ScanTimestamp):
@@ -132,6 +138,9 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	}
 	for _, tableID := range change.droppedTableIDs {
 		delete(s.lastWrites, tableID)
+	}
+	for name := range change.retiredCounters {
+		s.counters[name] = metapb.RetiredCounterValue
 	}
 	for _, name := range change.droppedCounters {
 		delete(s.counters, name)

@@ -76,7 +76,7 @@ func (m *Manager) describeCatalog(ctx context.Context, snapshot *kv.Snapshot, ma
 			}
 		}
 		for _, saved := range listSequences(entry) {
-			if err := sequence.Detach(ctx, m.client, saved); err != nil {
+			if _, err := sequence.Detach(ctx, m.client, saved); err != nil {
 				return 0, nil, err
 			}
 		}

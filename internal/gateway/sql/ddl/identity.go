@@ -88,6 +88,7 @@ func (s *statement) changeIdentity(column *catalog.Column, options []*pg.Node) e
 			sequenceOptions = append(sequenceOptions, element)
 		}
 	}
+	column.SequenceObject.ID = column.GetSequenceID()
 	return s.changeSequence(&column.Sequence, sequenceOptions)
 }
 
@@ -117,7 +118,7 @@ func (t *Transaction) replaceColumnSequence(sequence *catalog.Object) {
 	table, position := t.schema.FindOwningColumn(sequence)
 	next := table.Clone()
 	column := &next.Columns[position]
-	column.Sequence = *sequence.Sequence
+	column.Sequence, column.SequenceObject.ID = *sequence.Sequence, sequence.ID
 	column.SequenceObject.Name, column.SequenceObject.Properties = sequence.Name, sequence.Properties
 	t.replaceTable(table, next, true)
 }

@@ -41,6 +41,20 @@ func TestObjectsAcrossGateways(t *testing.T) {
 		first.MustRun("INSERT INTO numbered SELECT nextval('numbered_id_seq') FROM generate_series(1, 1000)")
 	})
 
+	t.Run("old and new options of a sequence give no value twice", func(*testing.T) {
+		for _, option := range []string{"INCREMENT 3", "MAXVALUE 1000000"} {
+			first.MustRun("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered")
+			first.MustRun("BEGIN; ALTER SEQUENCE altered " + option)
+			second.Expect("SELECT nextval('altered')", "1")
+			first.Expect("COMMIT", "ERROR 40001")
+			second.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			first.MustRun("ALTER SEQUENCE altered " + option)
+			second.Expect("SELECT nextval('altered')", "ERROR 40001")
+			second.MustRun("ROLLBACK")
+			second.Expect("SELECT nextval('altered') > 1", "t")
+		}
+	})
+
 	t.Run("a page through a view has the plan of its query", func(t *testing.T) {
 		const query = "SELECT o.id, o.buyer_id, b.name FROM orders o JOIN buyers b ON b.id = o.buyer_id"
 		const page = " WHERE buyer_id = 7 ORDER BY id DESC LIMIT 20"

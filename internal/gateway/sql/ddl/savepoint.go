@@ -15,6 +15,7 @@ type Savepoint struct {
 	objectChanges       map[uint32]objectChange
 	scanTimestamps      map[uint32]uint64
 	baseVersion         uint64
+	retiredCounters     map[string]uint64
 	droppedCounterCount int
 	settings            *metapb.DatabaseSettings
 }
@@ -27,6 +28,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings, scanTimestamps: maps.Clone(t.scanTimestamps),
+		retiredCounters: maps.Clone(t.retiredCounters),
 	}, nil
 }
 
@@ -34,6 +36,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.settings, t.baseVersion = savepoint.settings, savepoint.baseVersion
+	t.retiredCounters = maps.Clone(savepoint.retiredCounters)
 	t.scanTimestamps = maps.Clone(savepoint.scanTimestamps)
 	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)

@@ -74,15 +74,28 @@ func (s *statement) newSequence(valueType types.Type, options []*pg.Node) (creat
 	return created, cmp.Or(err, checkSequence(&created, created.Start))
 }
 
-// changeSequence keeps the counter, so that sessions with an older catalog go on without repeating a value.
+// replaceCounter precedes a change of the options of a sequence, after which the old and the new options could give the
+// same value. The commit requires that the old counter has not moved, and ends its use by sessions with an older catalog.
+func (s *statement) replaceCounter(changed *catalog.Sequence) error {
+	unused, err := sequence.Detach(s.ctx, s.manager.client, changed)
+	if err != nil {
+		return err
+	}
+	s.retiredCounters[changed.GetCounterName()] = unused
+	changed.CounterID, err = s.manager.reserveID(s.ctx)
+	return err
+}
+
 func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node) (err error) {
 	validated := *changed
 	if err := cmp.Or(applySequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
 		return err
 	}
 	restart := findOption(options, "restart")
-	if restart != nil || validated.FormatOptions() != changed.FormatOptions() {
+	if restart != nil {
 		err = sequence.Rebase(s.ctx, s.manager.client, changed)
+	} else if validated.FormatOptions() != changed.FormatOptions() {
+		err = s.replaceCounter(changed)
 	}
 	if err := cmp.Or(err, applySequenceOptions(changed, options)); err != nil {
 		return err

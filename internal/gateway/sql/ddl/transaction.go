@@ -62,6 +62,8 @@ type Transaction struct {
 	// buildingIndexIDs lists the indexes that this transaction may have added to meta.
 	buildingIndexIDs []uint32
 	droppedCounters  []string
+	// retiredCounters has the next value that the commit requires of each replaced counter.
+	retiredCounters map[string]uint64
 	// scanTimestamps has, for each locked table, the first snapshot under the lock.
 	scanTimestamps map[uint32]uint64
 	// fenceRemovals undo the write fences that the transaction may have set.
@@ -87,7 +89,7 @@ func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 	return &Transaction{
 		manager: m, host: host, schema: schema, baseVersion: schema.Version,
 		changes: map[uint32]*pendingChange{}, objectChanges: map[uint32]objectChange{}, unstagedSplitKeys: map[uint32][][]byte{},
-		scanTimestamps: map[uint32]uint64{},
+		scanTimestamps: map[uint32]uint64{}, retiredCounters: map[string]uint64{},
 	}
 }
 
@@ -205,6 +207,7 @@ func (t *Transaction) PrepareCommit() error {
 
 func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings, Fences: t.fenceRemovals}
+	change.RetiredCounters = t.retiredCounters
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
 		changes = append(changes, &pendingChange{committed: table})

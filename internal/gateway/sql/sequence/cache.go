@@ -7,6 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -71,6 +75,9 @@ func (c *Cache) refill(ctx context.Context, block *sequenceBlock, sequence *cata
 	if err != nil {
 		return err
 	}
+	if first >= metapb.RetiredCounterValue {
+		return sqlerror.New(pgerrcode.SerializationFailure, "the sequence was altered by a concurrent transaction")
+	}
 	block.next, block.end = first, first+size
 	block.size, block.reserveTime = size, time.Now()
 	return nil
@@ -133,10 +140,10 @@ func Rebase(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) 
 	return err
 }
 
-// Detach makes sequence continue, on a new counter, after the values that gateways have reserved.
-func Detach(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+// Detach makes sequence continue, on a new counter, after the values that gateways have reserved. It returns the next value of the old counter.
+func Detach(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) (uint64, error) {
 	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
 	moveOrigin(sequence, unused)
 	sequence.Origin = 0
-	return err
+	return unused, err
 }

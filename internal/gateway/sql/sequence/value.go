@@ -55,7 +55,7 @@ func Advance(first, increment int64, stepCount uint64) int64 {
 
 // GetFirstUnreservedValue returns the value of an ascending sequence that follows all that any gateway has reserved.
 func GetFirstUnreservedValue(ctx context.Context, client *kv.Client, sequence catalog.Sequence) (int64, error) {
-	err := Detach(ctx, client, &sequence)
+	_, err := Detach(ctx, client, &sequence)
 	if sequence.SkipsFirst {
 		return Advance(sequence.First, sequence.Increment, 1), err
 	}

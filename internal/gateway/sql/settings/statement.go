@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"maps"
 	"strconv"
 	"strings"
@@ -74,8 +75,10 @@ func (s *State) Apply(node *pg.VariableSetStmt) error {
 		}
 		return s.SetTransactionModes(node.Args, node.Name == "TRANSACTION")
 	case pg.VariableSetKind_VAR_RESET_ALL:
+		// As in PostgreSQL, only RESET ROLE and DISCARD ALL end SET ROLE.
+		sessionRole, currentRole := s.pending.RoleName, s.Current.RoleName
 		s.ResetAll()
-		return nil
+		return cmp.Or(s.Set("role", sessionRole, false), s.Set("role", currentRole, true))
 	case pg.VariableSetKind_VAR_SET_CURRENT:
 		return sqlerror.NewUnsupported("SET FROM CURRENT")
 	}

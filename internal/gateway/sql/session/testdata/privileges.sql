@@ -23,6 +23,8 @@ EXECUTE cards
 
 SET ROLE nobody
 SET ROLE dashboard
+RESET ALL
+SET search_path = shop
 SELECT current_user, session_user = current_user
 SELECT * FROM shop.orders
 RESET ROLE
