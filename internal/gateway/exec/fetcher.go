@@ -86,7 +86,7 @@ func (f *fetcher) getPageBytes(positionCount, replyBytes int) int {
 // whether it did. If isRequired is set, positions[0] is unrequested, and only a meter or the lack of
 // memory for a speculative task keeps it from being included.
 func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, isRequired bool) (bool, error) {
-	maxKeyCount := f.query.meter.getAllowance(isRequired)
+	maxKeyCount := min(f.query.meter.getAllowance(isRequired), f.query.meter.getRequestKeyLimit())
 	isRequired = isRequired && !f.query.budget.isSpeculative
 	p := f.newPage()
 	replyBytes := min(f.replyBytes, sizer.spanByteLimit)

@@ -7,6 +7,8 @@ const (
 	minSpanKeyLimit = 4
 	// minAllowance is the least number of keys that is worth a request.
 	minAllowance = 8
+	// minRequestKeyLimit is the least result of getRequestKeyLimit.
+	minRequestKeyLimit = 384
 )
 
 // keyMeter limits the keys that one branch of a plan.Alternatives examines. A nil meter has no limit.
@@ -44,6 +46,15 @@ func (m *keyMeter) getAllowance(isRequired bool) int {
 		allowance = min(allowance, remainingCount)
 	}
 	return allowance
+}
+
+// getRequestKeyLimit returns the most keys of one request of a contested branch. A grant can be several times
+// keyCount, and the winner's last request examines all its keys even if the first completes the page.
+func (m *keyMeter) getRequestKeyLimit() int {
+	if m == nil || !m.isContested {
+		return math.MaxInt32
+	}
+	return max(m.keyCount/3, minRequestKeyLimit)
 }
 
 func (m *keyMeter) charge(keyCount, reservedKeyCount int) {

@@ -16,6 +16,8 @@ type driverFacts struct {
 	table *logical.Table
 	// keySlots has the columns by which the driver's spans are narrowed, and filterSlots those by which its rows are.
 	keySlots, filterSlots logical.SlotSet
+	// exactSlots has those of keySlots with a condition that all spans satisfy, so that it needs no filter.
+	exactSlots logical.SlotSet
 	// innerSlots has the columns by which the competitors within a subquery narrow their drivers.
 	innerSlots logical.SlotSet
 	// orderLevel is 0 if the plan reads all matches before its first row, and grows with the part of the order that it gives.
@@ -61,11 +63,15 @@ func (p *queryPlan) describeDriver() driverFacts {
 	for _, condition := range driver.path.spans.ListConditions() {
 		if values := g.valuesOfColumn[node.Table.FirstSlot+driver.path.index.KeyColumns[0].Position]; values == nil || condition != values.condition || len(values.filters) > 0 {
 			facts.keySlots.AddExpression(condition)
+			if !slices.Contains(driver.path.indexConditions, condition) && !slices.Contains(driver.path.rowConditions, condition) {
+				facts.exactSlots.AddExpression(condition)
+			}
 		}
 	}
 	facts.filterSlots = logical.GetInputSlots(slices.Concat(driver.path.indexConditions, driver.path.rowConditions)...)
 	facts.filterSlots.AddAll(facts.keySlots)
 	facts.keySlots.KeepOnly(node.outputs)
+	facts.exactSlots.KeepOnly(node.outputs)
 	facts.filterSlots.KeepOnly(node.outputs)
 	// A bound on the join key narrows the parent just as much.
 	hasOwnFilter := slices.ContainsFunc(slices.Collect(facts.filterSlots.All()), func(slot int) bool {
@@ -121,6 +127,9 @@ func (f driverFacts) dominates(other driverFacts) bool {
 	}
 	slots := other.filterSlots
 	if f.table == other.table {
+		if !f.exactSlots.ContainsAll(other.exactSlots) {
+			return false
+		}
 		slots = other.keySlots
 	}
 	for slot := range slots.All() {
@@ -149,7 +158,7 @@ func (f driverFacts) addsLittleTo(other driverFacts) bool {
 	case f.plan == other.plan || f.table == nil || other.plan.joins.hasProduct || f.isOrdered() && !other.isOrdered():
 		return false
 	case f.table == other.table:
-		return other.keySlots.ContainsAll(f.keySlots)
+		return other.keySlots.ContainsAll(f.keySlots) && other.exactSlots.ContainsAll(f.exactSlots)
 	}
 	return f.isChildScan && other.isChildScan && hasStatistics(f.table) && estimateRowCount(other.table) < estimateRowCount(f.table)
 }
