@@ -49,8 +49,8 @@ const (
 	budgetBytes                      = 16 << 20
 )
 
-// regressionSeeds give pages that need a child table's ordered scan, or a plan without a Cartesian product.
-var regressionSeeds = []uint64{32030, 34169, 34322, 37043, 37904, 39668}
+// regressionSeeds give pages that need a child table's ordered scan, a plan without a Cartesian product, or exact spans.
+var regressionSeeds = []uint64{32030, 34169, 34322, 37043, 37904, 39668, 708776}
 
 // fixture plans and runs queries in the test's own process, which can choose their statistics and plans.
 type fixture struct {

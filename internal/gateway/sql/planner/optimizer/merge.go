@@ -8,6 +8,10 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
+// maxPageExclusionCount is the most estimated rows of an anti-join that a page may hash. Unlike a semi-join,
+// it cannot drive a competing plan.
+const maxPageExclusionCount = 10000
+
 // chooseSingleRead returns the choice that reads the large table of node once, or nil. It replaces a lookup per row
 // when a report joins much of that table. With isMerged it is read beside input rows that ascend in the join key.
 // Otherwise node is an outer, semi- or anti-join, and its rows are hashed.
@@ -25,7 +29,8 @@ func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isM
 		conditions, choice.filters = node.Query.Conditions, conditions
 	}
 	isLarge := func(relation *logical.Relation) bool { return relation.Table != nil && isKnownLarge(relation.Table) }
-	if g.usage.isRepeated || g.isInPage() || isMerged && len(build.Relations) != 1 || !slices.ContainsFunc(build.Relations, isLarge) {
+	if g.usage.isRepeated || g.isInPage() && (isMerged || node.Join != plan.Anti) ||
+		isMerged && len(build.Relations) != 1 || !slices.ContainsFunc(build.Relations, isLarge) {
 		return nil
 	}
 	parts := g.splitCorrelation(node, conditions)
@@ -49,6 +54,9 @@ func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isM
 	var err error
 	choice.child, err = g.planQuery(build, usage{executionCount: 1})
 	if err != nil || choice.child.sort != nil {
+		return nil
+	}
+	if g.isInPage() && (choice.child.rowCount > maxPageExclusionCount || choice.child.findFullScan() != nil) {
 		return nil
 	}
 	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost + g.getBufferCost()
