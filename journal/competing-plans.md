@@ -60,6 +60,23 @@ The shares hardly matter. Most remaining misses have no match to tell the plans 
 On an idle machine, with three runs each, five of the first 98 shop queries then took over 10 ms and over three times PostgreSQL's time (3.2 to 4.5).
 That run was cut off before its last two queries, so it has no geometric mean.
 
+## Shares by progress
+
+No order of turns among five plans stays within 4 times the best unless it knows how far each has to go. So each plan probes both ends of its span,
+and interpolates its position. That gives a predicted cost and a minimum. The leader gets at most 2.4 times any other's minimum, and limits grow
+by half, which bounds two plans at about 3.9 times the best if the minimum is right. Each row has fresh seeds:
+
+| Variant | Pages that miss the target |
+| --- | --- |
+| Before (3,717 keys per page) | 33 of 5,000 |
+| Shares by prediction alone | 18 of 6,000 |
+| A bound on the lead, with keys reserved by tasks counted as spent | 53 of 6,000 |
+| Without those keys | 8 of 6,000 |
+| Merged scans measured, and read-ahead left out of the minimum (6b13ccb, seeds from 700000) | 10 of 10,000 |
+| One request limited to a third of the keys so far, and dominance by exact spans (seeds from 800000; 2,725 keys per page) | 8 of 10,000 |
+
+The worst of the last eight reads 1.27 times the bound (6,053 keys for 945).
+
 ## Wrong guesses
 
 - **The preferred plan should get a larger share.** Each of its keys is wasted when it is wrong, which is the case that the bound is about. Reverted.
@@ -72,6 +89,5 @@ That run was cut off before its last two queries, so it has no geometric mean.
 
 ## Left as it is
 
-Five plans that find nothing cost five times the best, and competitors within competitors multiply their factors. Plans with the same driver
-but another join order do not compete. Three of the four worst ratios (13,276 keys for 647) order first by a column of a single-row table and then by
-the ID of another, whose ordered scan does not compete. Intersecting two indexes by primary key would save fetches that PostgreSQL's bitmap scans save.
+The bound does not hold by construction for three or more plans of similar cost, and competitors within competitors multiply their factors.
+The progress of a union is unknown. Plans with the same driver but another join order do not compete.
