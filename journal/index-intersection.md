@@ -37,3 +37,6 @@ Only an intersection inside a store would match that, and two indexes are rarely
 `users of a country` filters an ordered scan, and needs about 480 rows for 20. Its learned first page grew to 950 fetches and 1,280 entries, since
 queueing at saturation looked like a slow network. Pages above 256 rows now get a smaller margin and a smaller second page: 800 fetches and 930 entries, but
 8.1 requests instead of 6.8, and the CPU did not change measurably. Its table fits both systems' caches, where a fetch costs PostgreSQL 0.7 µs.
+
+`account by email` is two round trips and a snapshot for one cached row, and varies between 1.7 and 2.6 times PostgreSQL's CPU from run to run.
+System calls are 40% of the gateway's profile, and the snapshot call costs it 8% besides meta's 9 to 18 µs. Nothing was changed for it.
