@@ -42,7 +42,8 @@ func newChaosCommand() *cobra.Command {
 			options.Seed = rand.Uint64N(1_000_000_000)
 		}
 		if options.Directory == "" {
-			if options.Directory, err = os.MkdirTemp("", "ordex-chaos-"); err != nil {
+			options.Directory, err = os.MkdirTemp("", "ordex-chaos-")
+			if err != nil {
 				return err
 			}
 			defer os.Remove(options.Directory) // only if it is empty

@@ -61,7 +61,8 @@ func newRestoreCommand() *cobra.Command {
 		}
 		file, sizeBytes := os.Stdin, int64(unknownTotal)
 		if *path != "" {
-			if file, err = os.Open(*path); err != nil {
+			file, err = os.Open(*path)
+			if err != nil {
 				return err
 			}
 			defer file.Close()

@@ -64,7 +64,8 @@ func (f *fleetFlags) loadInventory() (err error) {
 	if f.inventoryPath == "" || f.host.DataDirectory == "" || f.host.OutputDirectory == "" {
 		return errors.New("--inventory, --data-dir and --output-dir are required")
 	}
-	if f.host.Binary, err = os.Executable(); err == nil {
+	f.host.Binary, err = os.Executable()
+	if err == nil {
 		f.host.Inventory, err = fleet.ReadInventory(f.inventoryPath)
 	}
 	return err

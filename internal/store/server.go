@@ -118,7 +118,8 @@ func (s *server) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.reads.Close()) }()
-	if s.node, err = transport.NewNode(s.config.Config); err != nil {
+	s.node, err = transport.NewNode(s.config.Config)
+	if err != nil {
 		return err
 	}
 	defer s.tasks.Wait()

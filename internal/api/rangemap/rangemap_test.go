@@ -51,7 +51,8 @@ func TestMapMatchesModel(t *testing.T) {
 		var edits []Edit
 		for key, groupID := range changes {
 			edits = append(edits, Edit{[]byte(key), groupID})
-			if owners[key] = groupID; groupID == 0 {
+			owners[key] = groupID
+			if groupID == 0 {
 				delete(owners, key)
 			}
 		}

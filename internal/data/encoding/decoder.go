@@ -69,7 +69,8 @@ func NewDecoder(layout *IndexLayout, slots []ColumnSlot) (*Decoder, error) {
 		if !column.isLossy() {
 			field.slot = takeSlot(column.Column)
 		}
-		if decoder.keyFields = append(decoder.keyFields, field); field.slot != noSlot {
+		decoder.keyFields = append(decoder.keyFields, field)
+		if field.slot != noSlot {
 			keyFieldCount = len(decoder.keyFields)
 		}
 	}

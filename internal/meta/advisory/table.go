@@ -115,7 +115,8 @@ func (t *Table) removeLock(id uint64, key metapb.AdvisoryKey) {
 	}
 	delete(t.owners[id].locks, key)
 	t.lockCount--
-	if t.holderIDs[key] = slices.Delete(t.holderIDs[key], index, index+1); len(t.holderIDs[key]) == 0 {
+	t.holderIDs[key] = slices.Delete(t.holderIDs[key], index, index+1)
+	if len(t.holderIDs[key]) == 0 {
 		delete(t.holderIDs, key)
 	}
 }

@@ -221,12 +221,16 @@ func (l *Log) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	entries := make([]*raftpb.Entry, entryCount)
 	for i := range entries {
-		var err error
-		if index := low + uint64(i); index >= firstCachedIndex {
+		index := low + uint64(i)
+		if index >= firstCachedIndex {
 			entries[i] = l.cache[index-firstCachedIndex]
-		} else if entries[i], err = l.store.readEntry(l.locations.get(first+i), index); err != nil {
+			continue
+		}
+		entry, err := l.store.readEntry(l.locations.get(first+i), index)
+		if err != nil {
 			return nil, err
 		}
+		entries[i] = entry
 	}
 	return entries, nil
 }

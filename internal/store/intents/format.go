@@ -84,7 +84,8 @@ func (t *Table) loadPrepares(cursor *disk.Cursor) (err error) {
 	cursor.ScanRecords(t.getSpace(spacePrepares), nil, nil, func(name, value []byte) bool {
 		loaded := &prepare{logIndex: getLogIndex(name), isStored: true}
 		var writes []storepb.Write
-		if loaded.request, writes, err = decodePrepareRecord(value); err == nil {
+		loaded.request, writes, err = decodePrepareRecord(value)
+		if err == nil {
 			t.addPrepare(loaded, writes)
 		}
 		return err == nil
@@ -95,7 +96,8 @@ func (t *Table) loadPrepares(cursor *disk.Cursor) (err error) {
 func (t *Table) loadSpilledTransactions(cursor *disk.Cursor) (err error) {
 	cursor.ScanRecords(t.getSpace(spaceSpilledTransactions), nil, nil, func(_, value []byte) bool {
 		record := &storepb.SpilledTransaction{}
-		if err = proto.Unmarshal(value, record); err == nil {
+		err = proto.Unmarshal(value, record)
+		if err == nil {
 			t.setSpilled(record)
 		}
 		return err == nil

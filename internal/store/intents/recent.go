@@ -78,7 +78,8 @@ func (r *recentWrites) addSmall(write storepb.Write, timestamp uint64) {
 
 // releaseFilters frees the memory of the filters.
 func (r *recentWrites) releaseFilters() {
-	r.floor, r.current, r.previous = r.newest, generation{}, generation{}
+	r.floor = r.newest
+	r.current, r.previous = generation{}, generation{}
 }
 
 // mayHaveNewer is false only if key has no version above snapshot.

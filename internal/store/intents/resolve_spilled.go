@@ -97,7 +97,8 @@ func (c *Command) resolveInKeyOrder(record *storepb.SpilledTransaction, timestam
 		}
 		isShared := c.isSpilledIndexShared(indexID)
 		if timestamp != 0 || isShared {
-			if nextKey = c.resolveSpan(record.Transaction.Id, start, end, timestamp, isShared, budget); nextKey != nil {
+			nextKey = c.resolveSpan(record.Transaction.Id, start, end, timestamp, isShared, budget)
+			if nextKey != nil {
 				end = nextKey
 			}
 		}

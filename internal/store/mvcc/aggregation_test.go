@@ -70,7 +70,8 @@ func (g *groupedTotals) addRow(t *testing.T, row []types.Datum, partial []byte) 
 		}
 		part, rest, err := pushdown.ReadPart(partial)
 		require.NoError(t, err)
-		if partial = rest; part.Count > 0 {
+		partial = rest
+		if part.Count > 0 {
 			require.NoError(t, accumulator.(expr.PartialAccumulator).Merge(part.Count, part.Value))
 		}
 	}
@@ -166,7 +167,8 @@ func TestPartialAggregatesMatchRows(t *testing.T) {
 				row := make([]types.Datum, 6)
 				require.NoError(t, decoder.Decode(key, value, row, new([]byte)))
 				var partial []byte
-				if partial, rest = readwire.CutPartial(rest); partial != nil {
+				partial, rest = readwire.CutPartial(rest)
+				if partial != nil {
 					partialCount++
 				}
 				actual.addRow(t, row, partial)

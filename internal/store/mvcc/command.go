@@ -52,7 +52,8 @@ type effects struct {
 }
 
 func (c *command) apply(entry *replication.Entry) error {
-	c.position, c.isSampled, c.effects = entry.Position, entry.HasProposer, effects{}
+	c.position, c.isSampled = entry.Position, entry.HasProposer
+	c.effects = effects{}
 	c.intents.Begin(entry.Position.Index)
 	var outcome *storepb.Outcome
 	var err error

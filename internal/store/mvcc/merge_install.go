@@ -61,7 +61,8 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 	var delta disk.Cursor
 	defer delta.Close()
 	g.applyMutex.Lock()
-	m.end, m.isCapturing, m.captured = result.End, true, nil
+	m.end = result.End
+	m.isCapturing, m.captured = true, nil
 	delta.Open(g.engine.db, disk.CheckView)
 	list := g.list
 	g.applyMutex.Unlock()

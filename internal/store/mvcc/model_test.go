@@ -249,7 +249,8 @@ func (m *model) prepare() {
 	outcome := m.apply(m.owner, CommandPrepare, request)
 	if outcome.Code != storepb.Code_CODE_OK {
 		require.Contains(m.t, refusals, outcome.Code)
-		if x.isAborted = m.random.IntN(2) == 0 || x.lastPrepare == nil; x.isAborted {
+		x.isAborted = m.random.IntN(2) == 0 || x.lastPrepare == nil
+		if x.isAborted {
 			m.resolve(x)
 		}
 		return
@@ -270,7 +271,8 @@ func (m *model) decide() {
 	if x == nil || !x.isRunning() {
 		return
 	}
-	if x.isAborted = m.random.IntN(6) == 0; x.isAborted {
+	x.isAborted = m.random.IntN(6) == 0
+	if x.isAborted {
 		return
 	}
 	m.timestamp++
@@ -364,8 +366,11 @@ func (m *model) checkRead() {
 	if x != nil && x.isRunning() && x.record.Snapshot >= m.watermark && m.random.IntN(2) == 0 {
 		header.Timestamp, header.TransactionID, header.Sequence = x.record.Snapshot, x.record.Id, m.random.Uint32N(x.sequence+1)
 		group.RequiredIndex = max(group.RequiredIndex, x.lastIndex)
-	} else if x = nil; m.random.IntN(3) == 0 {
-		header.Timestamp -= m.random.Uint64N(m.timestamp - m.watermark + 1)
+	} else {
+		x = nil
+		if m.random.IntN(3) == 0 {
+			header.Timestamp -= m.random.Uint64N(m.timestamp - m.watermark + 1)
+		}
 	}
 	store := []*testStore{m.leader, m.follower}[m.random.IntN(2)]
 	store.getGroup(m.owner)
@@ -414,7 +419,8 @@ func (m *model) readToEnd(store *testStore, header readwire.Header, group readwi
 		}
 		page := formatEntries(result.Data)
 		require.True(m.t, item.RowLimit == 0 || len(page) <= item.RowLimit)
-		if entries = append(entries, page...); result.Code == readwire.Complete {
+		entries = append(entries, page...)
+		if result.Code == readwire.Complete {
 			return entries
 		}
 		require.Equal(m.t, readwire.Resume, result.Code)

@@ -114,7 +114,8 @@ func (e expectation) findDifference(actual, expected *outcome) string {
 		available[row]++
 	}
 	for index, row := range encodeRows(actual, columnCount, e.mayPickEqualValue) {
-		if available[row]--; available[row] < 0 {
+		available[row]--
+		if available[row] < 0 {
 			return fmt.Sprintf("row %d is unexpected or duplicated: %.50q", index, actual.rows[index])
 		}
 	}

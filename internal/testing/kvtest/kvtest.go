@@ -31,7 +31,8 @@ func StartCluster(t testing.TB, storeCount int) *cluster.Cluster {
 // OpenClient connects a client in the first zone. proxy may be nil.
 func OpenClient(t testing.TB, c *cluster.Cluster, proxy *FaultProxy, config kv.Config) *kv.Client {
 	nodeConfig := c.ClientConfig
-	if nodeConfig.Zone = c.Stores[0].Zone; proxy != nil {
+	nodeConfig.Zone = c.Stores[0].Zone
+	if proxy != nil {
 		nodeConfig.ProxyAddress = proxy.listener.Addr().String()
 	}
 	node, err := transport.NewNode(nodeConfig)
@@ -99,7 +100,8 @@ func ReadValues(ctx context.Context, reader *kv.Reader, keys ...[]byte) ([]strin
 	values := make([]string, len(keys))
 	for i := range keys {
 		result := batch.GetResult(i)
-		if values[i] = string(result.Data); result.Status != kv.Complete || result.Found != (values[i] != "") {
+		values[i] = string(result.Data)
+		if result.Status != kv.Complete || result.Found != (values[i] != "") {
 			return nil, fmt.Errorf("unexpected result %+v for key %x", result, keys[i])
 		}
 	}

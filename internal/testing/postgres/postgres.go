@@ -143,7 +143,8 @@ func (s *Server) start(ctx context.Context, binaryDirectory string, options Opti
 		defer logFile.Close()
 		command := newCommand(arguments...)
 		command.Stdout, command.Stderr = logFile, logFile
-		if s.child, err = cluster.StartChild(command, syscall.SIGQUIT); err != nil {
+		s.child, err = cluster.StartChild(command, syscall.SIGQUIT)
+		if err != nil {
 			return err
 		}
 		return s.waitUntilReady(ctx, logFile.Name())

@@ -135,7 +135,8 @@ func (m crashModel) listLogSteps(s crashState, emit emitFunc[crashState]) {
 	}
 	if next := s; s.current.appliedIndex >= s.log.truncatedIndex && s.current.appliedIndex < min(s.log.lastIndex, s.durableLog.lastIndex) {
 		next.isCommitted = true
-		if next.current.appliedIndex++; next.current.appliedIndex == 1 {
+		next.current.appliedIndex++
+		if next.current.appliedIndex == 1 {
 			next.current.list |= attachedFile
 		} else {
 			next.current.hasDeltaRow = true

@@ -65,7 +65,8 @@ func (m foreignKeyModel) listSteps(s foreignKeyState, emit emitFunc[foreignKeySt
 		if !session.isDone {
 			m.listSessionSteps(s, index, emit)
 		}
-		if reformed.sessions[index].hasSharedLock = false; session.hasUpdate || session.hasDelete || session.hasSharedLock && m.rules.has(commitLockPositions) {
+		reformed.sessions[index].hasSharedLock = false
+		if session.hasUpdate || session.hasDelete || session.hasSharedLock && m.rules.has(commitLockPositions) {
 			reformed.sessions[index] = keySession{isDone: true}
 		}
 	}
@@ -93,7 +94,8 @@ func (m foreignKeyModel) listSessionSteps(s foreignKeyState, index int, emit emi
 	case requested == commitTransaction:
 		emit(commitKeySession(s, index), "T%d commits", index)
 	case requested == checkChildren:
-		if session.programCounter++; m.rules.has(checkChildrenAfterLock) {
+		session.programCounter++
+		if m.rules.has(checkChildrenAfterLock) {
 			session.snapshot = s.now
 		}
 		snapshot := session.snapshot
@@ -109,7 +111,8 @@ func (m foreignKeyModel) listSessionSteps(s foreignKeyState, index int, emit emi
 		emit(s, "T%d finds no parent", index)
 	case m.isBlocked(s, index, requested):
 	case hasNewerVersion && m.rules.has(refuseNewerVersion):
-		if session.hasSnapshot = false; !session.isReadCommitted {
+		session.hasSnapshot = false
+		if !session.isReadCommitted {
 			*session = keySession{isDone: true}
 		}
 		emit(s, "T%d meets a newer version, and restarts or fails with 40001", index)
@@ -125,7 +128,8 @@ func (m foreignKeyModel) listSessionSteps(s foreignKeyState, index int, emit emi
 
 func commitKeySession(s foreignKeyState, index int) foreignKeyState {
 	session := s.sessions[index]
-	if s.now++; session.hasChild && s.childTimestamp == 0 {
+	s.now++
+	if session.hasChild && s.childTimestamp == 0 {
 		s.childTimestamp = s.now
 	}
 	if session.hasUpdate {

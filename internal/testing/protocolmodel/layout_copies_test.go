@@ -112,7 +112,8 @@ func (m layoutModel) listBackupSteps(s layoutState, emit emitFunc[layoutState]) 
 			view.delta |= s.intent
 		}
 		if !m.rules.has(backUpCompleteManifest) && s.backupCount > 1 {
-			if view.delta &^= view.delta.filterThrough(backup.previousTimestamp); view.segment <= backup.previousTimestamp {
+			view.delta &^= view.delta.filterThrough(backup.previousTimestamp)
+			if view.segment <= backup.previousTimestamp {
 				view.segment = backup.previousValue
 			}
 		}

@@ -123,7 +123,8 @@ func (m restartModel) listLocalSteps(s restartState, i int, emit emitFunc[restar
 		emit(next, "propose")
 	}
 	next := s
-	if next.replicas[i].isLeader = false; m.rules.has(catchUpBeforeVoting) {
+	next.replicas[i].isLeader = false
+	if m.rules.has(catchUpBeforeVoting) {
 		next.replicas[i].term = 0
 	}
 	emit(next, "restart")

@@ -69,7 +69,8 @@ func (c *Client) Run(text string) string {
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	lines, err := c.collectLines(ctx, text)
-	if c.lastError = err; err != nil {
+	c.lastError = err
+	if err != nil {
 		lines = append(lines, "ERROR "+GetCode(err))
 	}
 	return strings.Join(lines, "\n")
@@ -101,7 +102,8 @@ func (c *Client) collectLines(ctx context.Context, text string) (lines []string,
 func formatRow(values [][]byte) string {
 	fields := make([][]byte, len(values))
 	for i, value := range values {
-		if fields[i] = value; value == nil {
+		fields[i] = value
+		if value == nil {
 			fields[i] = []byte("NULL")
 		}
 	}

@@ -58,7 +58,8 @@ func TestAssignOwnersIsEvenAndMovesAlmostEveryRange(t *testing.T) {
 		slices.SortFunc(result, func(a, b rangemap.Range) int { return bytes.Compare(a.Start, b.Start) })
 		for i, assigned := range result {
 			require.Equal(t, current[i].Start, assigned.Start)
-			if counts[assigned.GroupID]++; assigned.GroupID == current[i].GroupID {
+			counts[assigned.GroupID]++
+			if assigned.GroupID == current[i].GroupID {
 				keptCount++
 			}
 		}

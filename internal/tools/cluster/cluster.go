@@ -93,7 +93,8 @@ func (o *Options) normalize() error {
 	}
 	var err error
 	if o.Binary == "" {
-		if o.Binary, err = os.Executable(); err != nil {
+		o.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

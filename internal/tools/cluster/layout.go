@@ -117,7 +117,8 @@ func (l *layout) reserveAddresses(gatewayPort int, ports *Ports) error {
 	}
 	for _, address := range unassigned {
 		var err error
-		if *address, err = ports.ReserveFreeAddress(); err != nil {
+		*address, err = ports.ReserveFreeAddress()
+		if err != nil {
 			return err
 		}
 	}

@@ -61,7 +61,8 @@ func (p *Ports) ReserveFreeAddress() (string, error) {
 	var err error
 	for range attemptCount {
 		address := formatLoopbackAddress(firstPort + rand.IntN(lastPort-firstPort+1))
-		if err = p.ReserveAddress(address); err == nil {
+		err = p.ReserveAddress(address)
+		if err == nil {
 			return address, nil
 		}
 	}

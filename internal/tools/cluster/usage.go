@@ -46,7 +46,8 @@ func GetUsageWithChildren(pid int) (Usage, error) {
 	for passCount := 0; err == nil && passCount < maxPassCount; passCount++ {
 		children, listError := sumChildUsage(pid)
 		after, statError := readStat(pid)
-		if err = errors.Join(listError, statError); err == nil && after.CUTime == before.CUTime && after.CSTime == before.CSTime {
+		err = errors.Join(listError, statError)
+		if err == nil && after.CUTime == before.CUTime && after.CSTime == before.CSTime {
 			return children.Add(convertUsage(after)), nil
 		}
 		before = after

@@ -104,7 +104,8 @@ func (r *restorer) runStatements(ctx context.Context) error {
 		if (line == headerLine || line == settingsStartLine || line == settingsEndLine) && statement == "" {
 			continue
 		}
-		if statement += line; !strings.HasSuffix(line, ";\n") {
+		statement += line
+		if !strings.HasSuffix(line, ";\n") {
 			continue
 		}
 		// The scanner fails while the semicolon is inside a quoted name or string.

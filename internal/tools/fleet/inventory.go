@@ -75,7 +75,8 @@ func ReadInventory(path string) (*Inventory, error) {
 	v := &Inventory{FirstPort: 7100}
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(v); err == nil {
+	err = decoder.Decode(v)
+	if err == nil {
 		err = v.expandGroups()
 	}
 	if err != nil {

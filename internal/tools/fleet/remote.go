@@ -48,7 +48,8 @@ func (r *Remote) runEverywhere(ctx context.Context, getCommandLine func(hostInde
 			var messages bytes.Buffer
 			command := exec.CommandContext(ctx, r.ShellCommand[0], arguments...)
 			command.Stderr = &messages
-			if outputs[index], err = command.Output(); err != nil {
+			outputs[index], err = command.Output()
+			if err != nil {
 				return fmt.Errorf("host %d (%s): %w: %s", index, address, err, bytes.TrimSpace(messages.Bytes()))
 			}
 			return nil
@@ -80,7 +81,8 @@ func (r *Remote) RunAll(ctx context.Context, reportDirectory string) (recordPath
 		steps = append(steps, "run "+run)
 	}
 	for _, step := range append(steps, "stop --kill", "start", "verify", "stop") {
-		if err = r.runStep(ctx, step); err != nil {
+		err = r.runStep(ctx, step)
+		if err != nil {
 			break
 		}
 	}

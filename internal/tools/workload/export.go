@@ -123,7 +123,8 @@ func runExport(ctx context.Context, s *shop.Shop, dsn string, options ExportOpti
 	consumer.reportProgress()
 	result := ExportResult{OrderCount: checker.orderCount, RowCount: consumer.rowCount, Seconds: consumer.clock.getElapsed().Seconds()}
 	if err == nil {
-		if err = checker.checkEnd(); err != nil {
+		err = checker.checkEnd()
+		if err != nil {
 			return result, newWrongAnswer("end of the export: " + err.Error())
 		}
 		result.CompletedCount = 1

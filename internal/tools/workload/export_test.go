@@ -71,7 +71,8 @@ func TestExportOnOrdex(t *testing.T) {
 func (f exportFixture) export(t *testing.T, atStep func(step int64)) error {
 	var orderCount, nextStep int64
 	result, err := Export(t.Context(), ExportOptions{DSNs: f.dsns, MemoryBudget: "4MB", OnProgress: func(addedCount int64) {
-		if orderCount += addedCount; nextStep < 10 && orderCount >= nextStep**exportOrderCount/10 {
+		orderCount += addedCount
+		if nextStep < 10 && orderCount >= nextStep**exportOrderCount/10 {
 			atStep(nextStep)
 			nextStep++
 		}

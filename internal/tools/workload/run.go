@@ -106,10 +106,12 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 	}
 	d := &driver{options: options, writtenCustomerIDs: make(chan int64)}
 	var err error
-	if d.mix, err = findMix(options.Mix); err != nil {
+	d.mix, err = findMix(options.Mix)
+	if err != nil {
 		return nil, err
 	}
-	if d.shop, err = OpenShop(ctx, options.DSNs[0]); err != nil {
+	d.shop, err = OpenShop(ctx, options.DSNs[0])
+	if err != nil {
 		return nil, err
 	}
 	ctx, closeConnections := context.WithCancelCause(ctx)

@@ -184,7 +184,9 @@ func (l *literal) scanNumber(input *scanner) error {
 		return l.setClock(value/10000, value/100%100*Minute+value%100*Second+input.readMicroseconds())
 	case l.numberCount == 0 && l.namedMonth == 0 && width >= 6 && input.peek(0) != '-':
 		// YYYYMMDD or YYMMDD, stored as month, day and year.
-		l.numbers, l.widths, l.numberCount = [3]int64{value / 100 % 100, value % 100, value / 10000}, [3]int{2, 2, width - 4}, 3
+		l.numbers = [3]int64{value / 100 % 100, value % 100, value / 10000}
+		l.widths = [3]int{2, 2, width - 4}
+		l.numberCount = 3
 	default:
 		l.numbers[l.numberCount], l.widths[l.numberCount] = value, width
 		l.numberCount++
@@ -258,7 +260,8 @@ func (l *literal) scanWord(input *scanner) error {
 		if l.clock >= 13*Hour {
 			return ErrFieldRange
 		}
-		if l.clock %= 12 * Hour; word == "pm" {
+		l.clock %= 12 * Hour
+		if word == "pm" {
 			l.clock += 12 * Hour
 		}
 		return nil

@@ -86,7 +86,8 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 		} else if time.Now().After(deadline) {
 			return errRangeFrozen
 		}
-		if err = delays.Sleep(ctx); err == nil {
+		err = delays.Sleep(ctx)
+		if err == nil {
 			requests, err = f.reroute(ctx, requests)
 		}
 	}
@@ -125,7 +126,8 @@ func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeR
 	for _, request := range refused {
 		for rest := request.writes; len(rest) > 0; {
 			var write storepb.Write
-			if write, rest, err = storepb.NextWrite(rest); err == nil {
+			write, rest, err = storepb.NextWrite(rest)
+			if err == nil {
 				err = f.buffer.add(write.Kind, write.Key, write.Value)
 			}
 			if err != nil {
@@ -152,7 +154,8 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 		key := buffer.getKey(write)
 		if !owner.Contains(key) {
 			var isFound bool
-			if owner, isFound = view.Ranges.Find(key); !isFound {
+			owner, isFound = view.Ranges.Find(key)
+			if !isFound {
 				return nil, route.NewMissingIndexError(view, f.transaction.identity.Snapshot, key)
 			}
 			current = openRequests[owner.GroupID]

@@ -91,7 +91,8 @@ func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
 // receiveOutcome sets the outcome of request, and records the intents that the group has added.
 func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call *route.LeaderCall) (err error) {
 	t := f.transaction
-	if request.outcome, err = call.Wait(ctx); err != nil {
+	request.outcome, err = call.Wait(ctx)
+	if err != nil {
 		return err
 	}
 	if !call.HasUnansweredAttempt {

@@ -91,7 +91,8 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 		return sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
 	}
 	if column.Default != "" {
-		if column.Missing, err = s.evaluateDefault(column); err != nil {
+		column.Missing, err = s.evaluateDefault(column)
+		if err != nil {
 			return err
 		}
 	}

@@ -85,7 +85,8 @@ func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, 
 
 // defineIndex gives index its name, ID and bucket count, and returns the split keys that options ask for.
 func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) (splitKeys [][]byte, err error) {
-	if index.Name = cmp.Or(index.Name, defaultName); s.isRelationNameTaken(table, index.Name) {
+	index.Name = cmp.Or(index.Name, defaultName)
+	if s.isRelationNameTaken(table, index.Name) {
 		return nil, newDuplicateRelationError(index.Name)
 	}
 	if len(index.KeyColumns)+len(index.IncludeColumns) > maxIndexColumnCount {
@@ -94,7 +95,8 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if err := checkIndexTypes(table, index); err != nil {
 		return nil, err
 	}
-	if index.ID, err = s.manager.reserveID(s.ctx); err != nil {
+	index.ID, err = s.manager.reserveID(s.ctx)
+	if err != nil {
 		return nil, err
 	}
 	return applyIndexOptions(table, index, options, &s.evaluation.Environment)

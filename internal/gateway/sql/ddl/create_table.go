@@ -47,7 +47,8 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	if err != nil {
 		return s.skipIfDuplicate(err, node.IfNotExists)
 	}
-	if table.ID, err = s.manager.reserveID(s.ctx); err != nil {
+	table.ID, err = s.manager.reserveID(s.ctx)
+	if err != nil {
 		return err
 	}
 	constraints, err := s.addElements(table, node.TableElts)

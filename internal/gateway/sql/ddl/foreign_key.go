@@ -85,10 +85,12 @@ func newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (ke
 	case isConstraintNameTaken(child, key.Name):
 		return key, newDuplicateConstraintError(child, key.Name)
 	}
-	if key.Columns, err = findColumns(child, names); err != nil {
+	key.Columns, err = findColumns(child, names)
+	if err != nil {
 		return key, err
 	}
-	if key.ParentColumns, err = findParentColumns(parent, listNames(constraint.PkAttrs)); err != nil {
+	key.ParentColumns, err = findParentColumns(parent, listNames(constraint.PkAttrs))
+	if err != nil {
 		return key, err
 	}
 	return key, checkKeyTypes(child, parent, &key)

@@ -75,7 +75,8 @@ func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg
 			return nil, err
 		}
 	}
-	split.rangeCount, split.low, split.high = integers["split_count"], integers["split_min"], integers["split_max"]
+	split.rangeCount = integers["split_count"]
+	split.low, split.high = integers["split_min"], integers["split_max"]
 	if len(integers) > 0 &&
 		(len(integers) != 3 || !keyType.IsInteger() || split.rangeCount < 1 || split.rangeCount > maxSplitCount || split.low > split.high) {
 		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue,

@@ -33,7 +33,8 @@ type Execution struct {
 
 // Begin starts statement. table is its compiled target, or nil if it has no Mutation.
 func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table, ctx *expr.Context) {
-	e.Sink, e.statement, e.table, e.context = sink, statement, table, ctx
+	e.Sink, e.context = sink, ctx
+	e.statement, e.table = statement, table
 }
 
 // End drops the references to the statement, and all buffers that have grown large.

@@ -56,7 +56,8 @@ func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 func (e *Execution) LockRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, maxCount int) (locked []int, err error) {
 	for start := 0; start < len(rows) && len(locked) < maxCount; {
 		var indexes []int
-		if indexes, start, err = lockAvailableRows(ctx, locker, locks, rows, start, maxCount-len(locked)); err != nil {
+		indexes, start, err = lockAvailableRows(ctx, locker, locks, rows, start, maxCount-len(locked))
+		if err != nil {
 			return nil, err
 		}
 		locked = append(locked, indexes...)

@@ -49,7 +49,8 @@ func (p *portal) runCopy(prepared *preparedStatement, node *pg.CopyStmt) (err er
 	default:
 		err = p.runCopyTo(prepared, node)
 	}
-	p.kind, p.command, p.columns = kindCopy, "COPY", nil
+	p.kind, p.command = kindCopy, "COPY"
+	p.columns = nil
 	return err
 }
 

@@ -53,7 +53,8 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 		added.advisoryLocks = t.advisoryLocks.GetSavepoint()
 	}
 	if t.schemaChanges != nil {
-		if added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx); err != nil {
+		added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,8 @@ func (t *Transaction) IsSnapshotUsed() bool { return t.isSnapshotUsed }
 // GetCatalog returns the transaction's catalog. It takes the snapshot if there is none.
 func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, err error) {
 	if t.schema == nil {
-		if err = t.reader.Begin(ctx); err == nil {
+		err = t.reader.Begin(ctx)
+		if err == nil {
 			err = t.loadCatalog()
 		}
 	}

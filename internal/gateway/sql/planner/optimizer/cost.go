@@ -96,7 +96,9 @@ func (e estimate) join(inner estimate) estimate {
 
 // add returns the estimate after producing other once more.
 func (e estimate) add(other estimate) estimate {
-	e.once, e.total, e.rowCount = e.once+other.once, e.total+other.total, e.rowCount+other.rowCount
+	e.once += other.once
+	e.total += other.total
+	e.rowCount += other.rowCount
 	return e
 }
 

@@ -298,7 +298,8 @@ func (e *expansion) expandLevel(depth int, prefix extent, prefixLength int) erro
 			err = e.expandValue(depth, operand, value, prefix, prefixLength)
 		} else if !value.IsNull() {
 			for element := range value.Elements() {
-				if err = e.expandValue(depth, operand, element, prefix, prefixLength); err != nil {
+				err = e.expandValue(depth, operand, element, prefix, prefixLength)
+				if err != nil {
 					break
 				}
 			}
