@@ -39,7 +39,6 @@ func TestRequestRoundTrip(t *testing.T) {
 	var reader RequestReader
 	var header Header
 	var item Item
-	require.True(t, IsBulk(buildTestRequest()))
 	require.NoError(t, reader.Reset(buildTestRequest(), &header))
 	require.Equal(t, testHeader, header)
 	require.True(t, reader.Next(&item))
@@ -53,8 +52,11 @@ func TestRequestRoundTrip(t *testing.T) {
 }
 
 func TestItemWithoutGroupIsMalformed(t *testing.T) {
-	_, err := AppendRefusal(nil, AppendPoint(AppendHeader(nil, &testHeader), []byte("key")), Unavailable)
-	require.ErrorIs(t, err, ErrMalformed)
+	var reader RequestReader
+	request := AppendPoint(AppendHeader(nil, &testHeader), []byte("key"))
+	require.NoError(t, reader.Reset(request, &Header{}))
+	require.False(t, reader.Next(&Item{}))
+	require.ErrorIs(t, reader.Err(), ErrMalformed)
 }
 
 func decodeResults(reply []byte, count int) ([]Result, error) {
@@ -75,14 +77,6 @@ func TestTruncatedReplyIsNeverComplete(t *testing.T) {
 		_, err := decodeResults(reply[:length], len(testResults))
 		require.ErrorIs(t, err, ErrMalformed, "length %d", length)
 	}
-}
-
-func TestRefusalAnswersEveryItem(t *testing.T) {
-	reply, err := AppendRefusal(nil, buildTestRequest(), Unavailable)
-	require.NoError(t, err)
-	results, err := decodeResults(reply, 2)
-	require.NoError(t, err)
-	require.Equal(t, []Result{{Code: Unavailable}, {Code: Unavailable}}, results)
 }
 
 func TestEntrySizeIsExact(t *testing.T) {

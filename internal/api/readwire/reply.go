@@ -167,20 +167,6 @@ func CutPartial(data []byte) (partial, rest []byte) {
 	return partial, rest
 }
 
-// AppendRefusal appends a reply that gives every item of request the same code, which carries no data.
-func AppendRefusal(buffer, request []byte, code Code) ([]byte, error) {
-	var reader RequestReader
-	var header Header
-	if err := reader.Reset(request, &header); err != nil {
-		return buffer, err
-	}
-	buffer = AppendReplyHeader(buffer, header.ID)
-	for item := (Item{}); reader.Next(&item); {
-		buffer = append(buffer, byte(code))
-	}
-	return buffer, reader.Err()
-}
-
 var codeNames = [...]string{"complete", "absent", "filtered", "resume", "stale route", "unavailable", "overloaded", "snapshot too old", "failed"}
 
 func (c Code) String() string {

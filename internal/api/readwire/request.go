@@ -198,12 +198,3 @@ func (r *RequestReader) Err() error {
 	}
 	return nil
 }
-
-// IsBulk reports whether request has Header.Bulk set.
-func IsBulk(request []byte) bool {
-	input := varint.NewReader(request)
-	input.ReadFixed64()
-	input.ReadUint64()
-	input.ReadUint64()
-	return input.ReadFixed8()&flagBulk != 0
-}

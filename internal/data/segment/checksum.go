@@ -28,26 +28,6 @@ func ParseChecksum(text string) (Checksum, error) {
 	return Checksum(digest), nil
 }
 
-// ComputeChecksum reads file to its end.
-func ComputeChecksum(file io.Reader) (Checksum, error) {
-	digest := sha256.New()
-	_, err := io.CopyBuffer(digest, file, make([]byte, defaultReadSize))
-	return Checksum(digest.Sum(nil)), err
-}
-
-// Verify reads the whole file, and checks that it has the expected checksum and a readable footer.
-func Verify(file io.ReaderAt, size int64, expected Checksum) error {
-	actual, err := ComputeChecksum(io.NewSectionReader(file, 0, size))
-	if err != nil {
-		return err
-	}
-	if actual != expected {
-		return fmt.Errorf("%w: file has checksum %s, expected %s", ErrCorrupt, actual, expected)
-	}
-	_, err = ReadIndex(file, size)
-	return err
-}
-
 const crcLength = 4
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

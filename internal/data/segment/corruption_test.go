@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
@@ -36,13 +37,11 @@ func TestMisplacedPageIsDetected(t *testing.T) {
 	require.ErrorIs(t, file.index.VerifyPage(1, otherFile.getPage(1)), ErrCorrupt)
 }
 
-func TestVerifyChecksWholeFile(t *testing.T) {
+func TestChecksumCoversWholeFile(t *testing.T) {
 	file := buildFile(t, newTestWriter(), generateOrders(t, 1000))
 	checksum, err := ParseChecksum(file.summary.Checksum.String())
 	require.NoError(t, err)
-	require.NoError(t, Verify(file, file.summary.Size, checksum))
-	file.data[5000]++
-	require.ErrorIs(t, Verify(file, file.summary.Size, checksum), ErrCorrupt)
+	require.Equal(t, Checksum(sha256.Sum256(file.data)), checksum)
 	_, err = ParseChecksum("abcd")
 	require.Error(t, err)
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"math"
@@ -23,8 +24,10 @@ func TestCopyWithAnotherIndexIDHasTheSameEntries(t *testing.T) {
 			content, checksum, isCopied := ReplaceIndexID(nil, file.data, file.index, indexID, func() {})
 			require.True(t, isCopied, name)
 			file = &testFile{data: content}
-			require.NoError(t, Verify(file, int64(len(content)), checksum))
-			file.index, _ = ReadIndex(file, int64(len(content)))
+			require.Equal(t, Checksum(sha256.Sum256(content)), checksum)
+			index, err := ReadIndex(file, int64(len(content)))
+			require.NoError(t, err)
+			file.index = index
 			var page Page
 			for _, e := range entries {
 				key := encoding.ReplaceIndexID(e.key, indexID)

@@ -83,12 +83,6 @@ func (c *Client) splitIndex(ctx context.Context, targets []rangemap.Range, count
 	return nil
 }
 
-// SplitRanges splits targets, which are in key order, into count ranges of about equal size in total.
-func (c *Client) SplitRanges(ctx context.Context, targets []rangemap.Range, count int, progress Progress) error {
-	_, err := c.splitOnce(ctx, targets, count, count*candidatesPerRange, progress)
-	return err
-}
-
 // splitOnce chooses among about candidateCount keys. It reports whether more candidates could not yield a split.
 func (c *Client) splitOnce(ctx context.Context, targets []rangemap.Range, count, candidateCount int, progress Progress) (isExhausted bool, err error) {
 	// Each range is scanned twice at most: for its size, and for its split keys.
