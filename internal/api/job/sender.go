@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
@@ -103,7 +103,7 @@ func (s *Sender) AddToDigest(key, value []byte) {
 
 // Add copies an entry. line is that of sortedrun.Entry.
 func (s *Sender) Add(key, value []byte, line uint32) error {
-	indexID := rangemap.GetIndexID(key)
+	indexID := encoding.GetIndexID(key)
 	for i := range s.routers {
 		if s.routers[i].indexID == indexID {
 			return s.routers[i].addEntry(key, value, line)

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"ordex.invalid/ordex.git/internal/base/varint"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 var errMalformedEdits = errors.New("malformed range edits")
@@ -53,7 +54,7 @@ func DecodeEdits(data []byte) ([]Edit, error) {
 		offset := len(keys)
 		keys = append(append(keys, previous[:shared]...), suffix...)
 		key := keys[offset:len(keys):len(keys)]
-		if len(key) < IndexIDLength || bytes.Compare(previous, key) >= 0 {
+		if len(key) < encoding.IndexIDLength || bytes.Compare(previous, key) >= 0 {
 			return nil, errMalformedEdits
 		}
 		edits = append(edits, Edit{Start: key, GroupID: groupID})

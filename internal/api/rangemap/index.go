@@ -6,6 +6,8 @@ import (
 	"iter"
 	"math/bits"
 	"sort"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 const (
@@ -41,15 +43,15 @@ type keyList struct {
 
 // abbreviateKey returns the 8 bytes after the index ID, zero-padded. It preserves order, not strictly.
 func abbreviateKey(key []byte) uint64 {
-	if len(key) >= IndexIDLength+8 {
-		return binary.BigEndian.Uint64(key[IndexIDLength:])
+	if len(key) >= encoding.IndexIDLength+8 {
+		return binary.BigEndian.Uint64(key[encoding.IndexIDLength:])
 	}
 	if len(key) >= 8 {
 		// The last 8 bytes overlap the index ID, which the shift removes.
-		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * (IndexIDLength + 8 - len(key)))
+		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * (encoding.IndexIDLength + 8 - len(key)))
 	}
 	var abbreviation uint64
-	for i, value := range key[IndexIDLength:] {
+	for i, value := range key[encoding.IndexIDLength:] {
 		abbreviation |= uint64(value) << (56 - 8*i)
 	}
 	return abbreviation
@@ -204,7 +206,7 @@ func (x *Index) apply(edits []Edit) *Index {
 		chunks = buildChunks(chunks, mergeEdits(current, edits[:count]))
 		edits = edits[count:]
 	}
-	return newIndex(GetIndexID(x.firstKeys.get(0)), chunks)
+	return newIndex(encoding.GetIndexID(x.firstKeys.get(0)), chunks)
 }
 
 // mergeEdits returns the boundaries of old after edits.

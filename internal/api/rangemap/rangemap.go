@@ -11,10 +11,9 @@ import (
 	"iter"
 	"maps"
 	"slices"
-)
 
-// IndexIDLength is the length of the big-endian index ID that begins every key.
-const IndexIDLength = 4
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
 
 // Range is the key interval [Start, End) and its owner. The keys must not be modified.
 type Range struct {
@@ -39,9 +38,6 @@ type Edit struct {
 	GroupID uint32
 }
 
-// GetIndexID returns the index of key, which has at least IndexIDLength bytes.
-func GetIndexID(key []byte) uint32 { return binary.BigEndian.Uint32(key) }
-
 // GetIndexStart returns the first key of an index.
 func GetIndexStart(indexID uint32) []byte { return binary.BigEndian.AppendUint32(nil, indexID) }
 
@@ -50,10 +46,10 @@ func (m Map) GetIndex(indexID uint32) *Index { return m.indexes[indexID] }
 
 // Find returns the range that contains key.
 func (m Map) Find(key []byte) (Range, bool) {
-	if len(key) < IndexIDLength {
+	if len(key) < encoding.IndexIDLength {
 		return Range{}, false
 	}
-	index := m.indexes[GetIndexID(key)]
+	index := m.indexes[encoding.GetIndexID(key)]
 	if index == nil {
 		return Range{}, false
 	}
@@ -91,7 +87,7 @@ func (m Map) Clip(start, end []byte) iter.Seq[Range] {
 		if _, found := m.Find(start); !found || bytes.Compare(start, end) >= 0 {
 			return
 		}
-		for part := range m.indexes[GetIndexID(start)].From(start) {
+		for part := range m.indexes[encoding.GetIndexID(start)].From(start) {
 			if bytes.Compare(part.Start, start) < 0 {
 				part.Start = start
 			}
@@ -115,12 +111,12 @@ func (m Map) Apply(edits []Edit) Map {
 	indexes := make(map[uint32]*Index, len(m.indexes)+1)
 	maps.Copy(indexes, m.indexes)
 	for len(edits) > 0 {
-		indexID := GetIndexID(edits[0].Start)
+		indexID := encoding.GetIndexID(edits[0].Start)
 		count := 1
-		for count < len(edits) && GetIndexID(edits[count].Start) == indexID {
+		for count < len(edits) && encoding.GetIndexID(edits[count].Start) == indexID {
 			count++
 		}
-		isFirstKey := len(edits[0].Start) == IndexIDLength
+		isFirstKey := len(edits[0].Start) == encoding.IndexIDLength
 		switch index := indexes[indexID]; {
 		case isFirstKey && edits[0].GroupID == 0:
 			delete(indexes, indexID)

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // newRandomKey draws from a small alphabet, so that keys collide, share abbreviations and end in zeros.
@@ -24,8 +26,8 @@ func newRandomKey(random *rand.Rand) []byte {
 func listModelRanges(owners map[string]uint32) []Range {
 	var expected []Range
 	for _, start := range slices.Sorted(maps.Keys(owners)) {
-		indexID := GetIndexID([]byte(start))
-		if last := len(expected) - 1; last >= 0 && GetIndexID(expected[last].Start) == indexID {
+		indexID := encoding.GetIndexID([]byte(start))
+		if last := len(expected) - 1; last >= 0 && encoding.GetIndexID(expected[last].Start) == indexID {
 			expected[last].End = []byte(start)
 		}
 		expected = append(expected, Range{Start: []byte(start), End: GetIndexStart(indexID + 1), GroupID: owners[start]})
@@ -44,7 +46,7 @@ func TestMapMatchesModel(t *testing.T) {
 			changes[string(newRandomKey(random))] = uint32(random.IntN(5))
 		}
 		for _, existing := range previousRanges {
-			if round%10 == 9 && len(existing.Start) > IndexIDLength && random.IntN(100) > 0 {
+			if round%10 == 9 && len(existing.Start) > encoding.IndexIDLength && random.IntN(100) > 0 {
 				changes[string(existing.Start)] = 0
 			}
 		}
@@ -66,7 +68,7 @@ func TestMapMatchesModel(t *testing.T) {
 		require.Equal(t, len(expected), current.Len())
 		require.Equal(t, previousRanges, slices.Collect(previous.All()), "an earlier version changed")
 		for _, r := range expected {
-			index := current.GetIndex(GetIndexID(r.Start))
+			index := current.GetIndex(encoding.GetIndexID(r.Start))
 			require.Equal(t, r, index.Find(r.Start))
 			require.Equal(t, r, index.FindBefore(r.End))
 			require.Equal(t, r, index.FindBefore(append(slices.Clone(r.Start), 0)))
@@ -75,7 +77,7 @@ func TestMapMatchesModel(t *testing.T) {
 			key := newRandomKey(random)
 			found, _ := current.Find(key)
 			require.True(t, found.Contains(key))
-			require.Equal(t, found.GroupID, current.GetIndex(GetIndexID(key)).FindGroup(key))
+			require.Equal(t, found.GroupID, current.GetIndex(encoding.GetIndexID(key)).FindGroup(key))
 		}
 	}
 }

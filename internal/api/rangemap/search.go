@@ -1,6 +1,9 @@
 package rangemap
 
-import "ordex.invalid/ordex.git/internal/base/prefetch"
+import (
+	"ordex.invalid/ordex.git/internal/base/prefetch"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
 
 // Search is the lookup of one key among those that Index.Locate performs together.
 type Search struct {
@@ -41,5 +44,5 @@ func (s *Search) GetGroupID() uint32 { return s.chunk.groupIDs[s.offset] }
 // CoversSpan reports true only if the range of a completed search reaches end.
 func (s *Search) CoversSpan(end []byte) bool {
 	following := s.chunk.starts.abbreviations[s.offset+1:]
-	return len(following) > 0 && len(end) >= IndexIDLength && GetIndexID(end) == GetIndexID(s.Key) && abbreviateKey(end) < following[0]
+	return len(following) > 0 && len(end) >= encoding.IndexIDLength && encoding.GetIndexID(end) == encoding.GetIndexID(s.Key) && abbreviateKey(end) < following[0]
 }

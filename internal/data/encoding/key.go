@@ -11,6 +11,8 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -247,6 +249,9 @@ func GetPrefixLength(key []byte) int {
 	}
 	return len(key)
 }
+
+// HashPrefix returns the hash of the index ID and the first column of key.
+func HashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:GetPrefixLength(key)]) }
 
 // HasWholePrefix reports whether key contains a complete first column.
 func HasWholePrefix(key []byte) bool { return findColumnEnd(key, skipBucketHeader(key)) >= 0 }

@@ -106,7 +106,7 @@ func (r registry) addDateTimeFunctions() {
 	}
 	r.addStable("statement_timestamp", instant, func(ctx *Context, _ arguments) (types.Datum, error) { return types.NewInt(ctx.StatementTime), nil })
 	r.addVolatile("clock_timestamp", instant, func(*Context, arguments) (types.Datum, error) {
-		return types.NewInt(types.ConvertFromTime(time.Now())), nil
+		return types.NewInt(datetime.ConvertFromTime(time.Now())), nil
 	})
 
 	for _, t := range []types.Type{types.Date, types.Timestamp, instant, types.Interval} {

@@ -74,7 +74,7 @@ func (c *Constant) String() string {
 	case c.DataType.IsNumber() && !strings.ContainsAny(text, "IN"):
 		return text
 	}
-	return "'" + strings.ReplaceAll(text, "'", "''") + "'"
+	return types.QuoteText(text)
 }
 
 // Parameter reads Context.Parameters[Index]. Index is 0 for $1.

@@ -193,3 +193,6 @@ func parseSixteenBytes(data []byte, _ *Environment) (Datum, error) {
 	}
 	return NewBytes(data), nil
 }
+
+// QuoteText returns text as an SQL literal.
+func QuoteText(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

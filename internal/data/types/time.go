@@ -13,9 +13,6 @@ import (
 // value to report to the client.
 func LoadTimeZone(name string) (*time.Location, error) { return datetime.LoadSettingZone(name) }
 
-// ConvertFromTime returns the timestamptz of an instant.
-func ConvertFromTime(instant time.Time) int64 { return datetime.ConvertFromTime(instant) }
-
 // Interval returns the value of an interval.
 func (d Datum) Interval() datetime.Interval { return datetime.DecodeInterval(d.Bytes()) }
 

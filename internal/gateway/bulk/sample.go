@@ -136,7 +136,7 @@ func chooseSplitKeys(sample distribution, indexIDs []uint32, requiredKeys [][]by
 	slices.SortFunc(bounds, bytes.Compare)
 	splitKeys := slices.Clone(requiredKeys)
 	for i := 1; i < len(bounds); i++ {
-		if rangeWeight, isInJob := rangeWeights[rangemap.GetIndexID(bounds[i-1])]; isInJob {
+		if rangeWeight, isInJob := rangeWeights[encoding.GetIndexID(bounds[i-1])]; isInJob {
 			splitKeys = sample.clip(bounds[i-1], bounds[i]).appendQuantiles(splitKeys, rangeWeight)
 		}
 	}

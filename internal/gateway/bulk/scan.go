@@ -25,6 +25,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // defaultRangesPerTask keeps a task to seconds, since it pins its store's memtables and is repeated as a whole.
@@ -124,7 +125,7 @@ func (s scan) runAtSnapshot(ctx context.Context, address string, source *bulkpb.
 	}
 	snapshot := source.Snapshot
 	for _, span := range source.Spans {
-		if view.Ranges.GetIndex(rangemap.GetIndexID(span.Start)) == nil {
+		if view.Ranges.GetIndex(encoding.GetIndexID(span.Start)) == nil {
 			return errRangeMoved
 		}
 		for part := range view.Ranges.Clip(span.Start, span.End) {

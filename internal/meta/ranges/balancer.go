@@ -14,9 +14,9 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 const (
@@ -182,8 +182,8 @@ func (b *Balancer) applySamples() {
 	b.samples = nil
 	b.mutex.Unlock()
 	for _, sample := range samples {
-		if len(sample.Key) >= rangemap.IndexIDLength {
-			if x := b.indexes[rangemap.GetIndexID(sample.Key)]; x != nil {
+		if len(sample.Key) >= encoding.IndexIDLength {
+			if x := b.indexes[encoding.GetIndexID(sample.Key)]; x != nil {
 				x.addSample(sample)
 			}
 		}

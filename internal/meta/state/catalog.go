@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // catalogChange is a metapb.CatalogChange that has passed its checks.
@@ -84,7 +85,7 @@ func (s *state) diffIndexes(change *catalogChange, before, after []uint32, split
 		return fmt.Errorf("the cluster has no group yet: %d stores have registered", len(s.view.Topology.ListStores()))
 	}
 	for _, key := range splitKeys {
-		if len(key) < rangemap.IndexIDLength || !created[rangemap.GetIndexID(key)] {
+		if len(key) < encoding.IndexIDLength || !created[encoding.GetIndexID(key)] {
 			return fmt.Errorf("split key %x is not in a new index", key)
 		}
 	}
@@ -131,7 +132,7 @@ func findDuplicateName(catalog *feed.Catalog) string {
 func (s *state) applyCatalogChange(change *catalogChange) {
 	edits := s.placeNewRanges(change.rangeStarts)
 	for _, start := range change.rangeStarts {
-		s.rangeFloors[rangemap.GetIndexID(start)]++
+		s.rangeFloors[encoding.GetIndexID(start)]++
 	}
 	for _, indexID := range change.droppedIndexIDs {
 		s.droppedIndexes[indexID] = s.view.Timestamp

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // maxEndedJobCount is the number of ended jobs that operators and waiting clients can still look up.
@@ -104,7 +104,7 @@ func (t jobTable) ownsIndex(indexID uint32) bool {
 }
 
 func (t jobTable) ownsKey(key []byte) bool {
-	return len(key) >= rangemap.IndexIDLength && t.ownsIndex(rangemap.GetIndexID(key))
+	return len(key) >= encoding.IndexIDLength && t.ownsIndex(encoding.GetIndexID(key))
 }
 
 // withoutOldJobs removes all but the jobs that ended last, or after gcWatermark.

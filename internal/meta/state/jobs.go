@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // maxJobCount bounds the job records, which most commands on ranges search.
@@ -101,7 +102,7 @@ func (s *state) createJobRanges(job *jobRecord, request *metapb.UpdateJobRequest
 	}
 	starts := request.SplitKeys
 	for _, key := range starts {
-		if len(key) < rangemap.IndexIDLength || !slices.Contains(job.IndexIds, rangemap.GetIndexID(key)) {
+		if len(key) < encoding.IndexIDLength || !slices.Contains(job.IndexIds, encoding.GetIndexID(key)) {
 			return fmt.Errorf("split key %x is not in an index of job %d", key, job.Id)
 		}
 	}
@@ -110,7 +111,7 @@ func (s *state) createJobRanges(job *jobRecord, request *metapb.UpdateJobRequest
 	}
 	starts = sortKeys(starts)
 	for _, start := range starts {
-		s.rangeFloors[rangemap.GetIndexID(start)]++
+		s.rangeFloors[encoding.GetIndexID(start)]++
 	}
 	s.publish(&metapb.Update{RangeEdits: rangemap.AppendEdits(nil, s.placeNewRanges(starts))})
 	return nil

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // droppedEpoch makes meta refuse every position of a dropped group.
@@ -19,7 +19,7 @@ const droppedEpoch = math.MaxUint32
 func findUsedGroups(view *feed.View, droppedIndexes map[uint32]uint64) map[uint32]bool {
 	isUsed := map[uint32]bool{}
 	for current := range view.Ranges.All() {
-		if droppedAt, isDropped := droppedIndexes[rangemap.GetIndexID(current.Start)]; !isDropped || droppedAt > view.GCWatermark {
+		if droppedAt, isDropped := droppedIndexes[encoding.GetIndexID(current.Start)]; !isDropped || droppedAt > view.GCWatermark {
 			isUsed[current.GroupID] = true
 		}
 	}

@@ -39,7 +39,7 @@ func (s *state) placeNewRanges(starts [][]byte) []rangemap.Edit {
 func isBucketTail(starts [][]byte, i int) bool {
 	// The first range of an index has no header, and belongs to bucket 0.
 	bucket, isBucketed := encoding.GetBucket(starts[i])
-	if i+1 == len(starts) || rangemap.GetIndexID(starts[i+1]) != rangemap.GetIndexID(starts[i]) {
+	if i+1 == len(starts) || encoding.GetIndexID(starts[i+1]) != encoding.GetIndexID(starts[i]) {
 		return isBucketed
 	}
 	nextBucket, _ := encoding.GetBucket(starts[i+1])

@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // editRanges splits and merges. No key changes its owner, so no group is involved.
@@ -14,8 +15,8 @@ func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, er
 	var merges, splits []rangemap.Edit
 	for _, key := range sortKeys(slices.DeleteFunc(request.MergeKeys, s.jobs.ownsKey)) {
 		current, found := s.view.Ranges.Find(key)
-		if found && len(key) > rangemap.IndexIDLength && bytes.Equal(current.Start, key) &&
-			s.view.Ranges.GetIndex(rangemap.GetIndexID(key)).FindBefore(key).GroupID == current.GroupID {
+		if found && len(key) > encoding.IndexIDLength && bytes.Equal(current.Start, key) &&
+			s.view.Ranges.GetIndex(encoding.GetIndexID(key)).FindBefore(key).GroupID == current.GroupID {
 			merges = append(merges, rangemap.Edit{Start: key})
 		}
 	}
@@ -30,7 +31,7 @@ func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, er
 	}
 	if !request.Automatic {
 		for _, edit := range slices.Concat(merges, splits) {
-			indexID := rangemap.GetIndexID(edit.Start)
+			indexID := encoding.GetIndexID(edit.Start)
 			s.rangeFloors[indexID] = uint64(s.view.Ranges.GetIndex(indexID).Len())
 		}
 	}
@@ -48,7 +49,7 @@ func (m *Machine) GetRangeFloor(indexID uint32) int {
 func (s *state) isOwner(groupID uint32, span *storepb.Span) bool {
 	var end []byte
 	for part := range s.view.Ranges.Clip(span.Start, span.End) {
-		if _, dropped := s.droppedIndexes[rangemap.GetIndexID(part.Start)]; dropped || part.GroupID != groupID {
+		if _, dropped := s.droppedIndexes[encoding.GetIndexID(part.Start)]; dropped || part.GroupID != groupID {
 			return false
 		}
 		end = part.End

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
@@ -84,9 +82,6 @@ func (t *Table) Reset() {
 	t.isResolving.Store(false)
 }
 
-// HashPrefix returns the hash of the index ID and first column of key.
-func HashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:encoding.GetPrefixLength(key)]) }
-
 // MayHavePrefix is false only if no write has a prefix with that hash.
 func (t *Table) MayHavePrefix(prefixHash uint64) bool {
 	bit := prefixHash % prefixFilterBits
@@ -115,7 +110,7 @@ func (t *Table) addMemoryBytesLocked(byteCount int) {
 }
 
 func (t *Table) addPrefixLocked(key []byte) {
-	bit := HashPrefix(key) % prefixFilterBits
+	bit := encoding.HashPrefix(key) % prefixFilterBits
 	t.prefixCounts[bit]++
 	if t.prefixCounts[bit] == 1 {
 		t.prefixFilter[bit/64].Or(1 << (bit % 64))
@@ -123,7 +118,7 @@ func (t *Table) addPrefixLocked(key []byte) {
 }
 
 func (t *Table) removePrefixLocked(key []byte) {
-	bit := HashPrefix(key) % prefixFilterBits
+	bit := encoding.HashPrefix(key) % prefixFilterBits
 	t.prefixCounts[bit]--
 	if t.prefixCounts[bit] == 0 {
 		t.prefixFilter[bit/64].And(^(1 << (bit % 64)))

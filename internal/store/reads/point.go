@@ -4,16 +4,16 @@ import (
 	"bytes"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
-	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 func (e *executor) readPoint() error {
 	key := e.item.Start
 	e.overlay.Reset(&e.item)
-	if e.view.GetIntents().MayHavePrefix(intents.HashPrefix(key)) {
+	if e.view.GetIntents().MayHavePrefix(encoding.HashPrefix(key)) {
 		if err := e.collectIntents(); err != nil {
 			return err
 		}

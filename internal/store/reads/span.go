@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/disk"
@@ -18,7 +19,7 @@ func (e *executor) readSpan() error {
 	overlay := &e.overlay
 	overlay.Reset(&e.item)
 	prefix := disk.GetSharedPrefix(e.item.Start, e.item.End)
-	if prefix == nil || e.view.GetIntents().MayHavePrefix(intents.HashPrefix(prefix)) {
+	if prefix == nil || e.view.GetIntents().MayHavePrefix(encoding.HashPrefix(prefix)) {
 		if err := e.collectIntents(); err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
 )
 
@@ -71,7 +72,7 @@ func (c *Client) splitIndex(ctx context.Context, targets []rangemap.Range, count
 		if err != nil {
 			return err
 		}
-		index := view.Ranges.GetIndex(rangemap.GetIndexID(targets[0].Start))
+		index := view.Ranges.GetIndex(encoding.GetIndexID(targets[0].Start))
 		if index == nil {
 			return errors.New("the index was dropped")
 		}

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"strings"
 	"sync"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -112,7 +112,7 @@ func runExport(ctx context.Context, s *shop.Shop, dsn string, options ExportOpti
 	}
 	defer c.close()
 	if options.MemoryBudget != "" {
-		if err := c.executeSQL("SET ordex.query_memory_budget = '" + strings.ReplaceAll(options.MemoryBudget, "'", "''") + "'"); err != nil {
+		if err := c.executeSQL("SET ordex.query_memory_budget = " + sqlclient.QuoteText(options.MemoryBudget)); err != nil {
 			return ExportResult{}, err
 		}
 	}

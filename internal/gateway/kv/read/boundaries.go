@@ -4,12 +4,13 @@ import (
 	"bytes"
 
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // FindBoundaries returns, in scan order, the first range boundaries strictly inside the span from start
 // to end, at most maxCount of them. They only suggest where to divide a scan: any division is correct.
 func (r *Reader) FindBoundaries(start, end []byte, reverse bool, maxCount int) (boundaries [][]byte) {
-	index := r.client.Mirror.GetLatestView().Ranges.GetIndex(rangemap.GetIndexID(start))
+	index := r.client.Mirror.GetLatestView().Ranges.GetIndex(encoding.GetIndexID(start))
 	for index != nil && len(boundaries) < maxCount {
 		_, boundary := findFirstRange(index, start, end, reverse)
 		if boundary == nil {
@@ -36,7 +37,7 @@ func findFirstRange(index *rangemap.Index, start, end []byte, reverse bool) (gro
 		return first.GroupID, boundary
 	}
 	first := index.Find(start)
-	if bytes.Compare(first.End, end) < 0 && rangemap.GetIndexID(first.End) == rangemap.GetIndexID(start) {
+	if bytes.Compare(first.End, end) < 0 && encoding.GetIndexID(first.End) == encoding.GetIndexID(start) {
 		boundary = first.End
 	}
 	return first.GroupID, boundary

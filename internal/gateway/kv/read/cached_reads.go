@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv/cache"
 )
@@ -43,7 +42,7 @@ func (b *Batch) hashPrefixes() {
 // findOnlyPrefix returns the key prefix that covers a point or a span, or nil.
 func findOnlyPrefix(start, end []byte) []byte {
 	prefix := start[:encoding.GetPrefixLength(start)]
-	if len(start) > rangemap.IndexIDLength && (end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, prefix)) {
+	if len(start) > encoding.IndexIDLength && (end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, prefix)) {
 		return prefix
 	}
 	return nil
@@ -89,7 +88,7 @@ func (b *Batch) getCacheHash(it *item) cache.Hash {
 
 func (b *Batch) setCacheKey(key *cache.Key, index int) {
 	key.Start, key.End = b.GetItem(index)
-	key.Hash, key.IndexID = b.getCacheHash(&b.items[index]), rangemap.GetIndexID(key.Start)
+	key.Hash, key.IndexID = b.getCacheHash(&b.items[index]), encoding.GetIndexID(key.Start)
 }
 
 func (b *Batch) settleFromCache(it *item, value []byte) {

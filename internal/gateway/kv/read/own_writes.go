@@ -3,7 +3,7 @@ package read
 import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // Transaction is what a reader needs to see a transaction's own writes (I6).
@@ -40,7 +40,7 @@ func (b *Batch) findOwnWrites() {
 	}
 	b.hashPrefixes()
 	for index := range b.items {
-		if start, _ := b.GetItem(index); len(start) >= rangemap.IndexIDLength && t.HasVisibleWrites(rangemap.GetIndexID(start), b.items[index].prefixHash) {
+		if start, _ := b.GetItem(index); len(start) >= encoding.IndexIDLength && t.HasVisibleWrites(encoding.GetIndexID(start), b.items[index].prefixHash) {
 			b.ownWrites = t
 			b.transactionID, b.sequence = t.GetVisibleSequence()
 			return

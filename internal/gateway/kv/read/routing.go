@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -67,10 +68,10 @@ func (r *requestBuilder) locateItem(itemIndex int32) {
 }
 
 func (r *requestBuilder) findIndex(key []byte) *rangemap.Index {
-	if len(key) < rangemap.IndexIDLength {
+	if len(key) < encoding.IndexIDLength {
 		return nil
 	}
-	if indexID := rangemap.GetIndexID(key); r.index == nil || indexID != r.indexID {
+	if indexID := encoding.GetIndexID(key); r.index == nil || indexID != r.indexID {
 		r.index, r.indexID = r.view.Ranges.GetIndex(indexID), indexID
 	}
 	return r.index

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // maxTentativeItemCount bounds the reads that a restart would waste, and the list that records them.
@@ -133,7 +133,7 @@ func (r *Reader) admitBatch(b *Batch) bool {
 		!slices.ContainsFunc(b.items, func(it item) bool { return it.prefixHash == 0 })
 	for index := 0; isCheckable && index < len(b.items); index++ {
 		it := &b.items[index]
-		r.tentativeReads = append(r.tentativeReads, tentativeRead{it.prefixHash, rangemap.GetIndexID(b.keys[it.startOffset:])})
+		r.tentativeReads = append(r.tentativeReads, tentativeRead{it.prefixHash, encoding.GetIndexID(b.keys[it.startOffset:])})
 	}
 	return isCheckable
 }

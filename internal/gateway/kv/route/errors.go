@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // ErrSnapshotTooOld has the SQLSTATE snapshot_too_old.
@@ -29,7 +29,7 @@ func NewMissingIndexError(view *metaclient.View, timestamp uint64, key []byte) e
 	if timestamp < view.GCWatermark {
 		return ErrSnapshotTooOld
 	}
-	return sqlerror.Newf(pgerrcode.InternalError, "no range holds key %x", key[:min(len(key), rangemap.IndexIDLength)])
+	return sqlerror.Newf(pgerrcode.InternalError, "no range holds key %x", key[:min(len(key), encoding.IndexIDLength)])
 }
 
 // ConvertMetaError returns the client-facing form of err, the result of a meta call on behalf of ctx.

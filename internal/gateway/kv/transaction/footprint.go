@@ -3,9 +3,6 @@ package transaction
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
-	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -19,18 +16,15 @@ type footprint struct {
 	prefixHashes []uint64
 }
 
-// hashPrefix returns the hash of the index ID and the first column of key.
-func hashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:encoding.GetPrefixLength(key)]) }
-
 func (f *footprint) add(key []byte) {
-	if len(key) < rangemap.IndexIDLength {
+	if len(key) < encoding.IndexIDLength {
 		return
 	}
-	if indexID := rangemap.GetIndexID(key); !f.hasIndex(indexID) {
+	if indexID := encoding.GetIndexID(key); !f.hasIndex(indexID) {
 		f.indexIDs = append(f.indexIDs, indexID)
 	}
 	if len(f.prefixHashes) <= maxFootprintHashCount {
-		if hash := hashPrefix(key); !slices.Contains(f.prefixHashes, hash) {
+		if hash := encoding.HashPrefix(key); !slices.Contains(f.prefixHashes, hash) {
 			f.prefixHashes = append(f.prefixHashes, hash)
 		}
 	}

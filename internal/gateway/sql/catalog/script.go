@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 // Phase orders the statements that recreate a catalog.
@@ -65,7 +67,7 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 func (s *script) addEnum(enum *Object) {
 	labels := make([]string, len(enum.EnumMembers))
 	for i, member := range enum.EnumMembers {
-		labels[i] = QuoteText(member.Label)
+		labels[i] = types.QuoteText(member.Label)
 	}
 	s.add(BeforeTables, "CREATE TYPE %s AS ENUM (%s)", FormatName(enum), strings.Join(labels, ", "))
 }
@@ -156,6 +158,6 @@ func (s *script) addPartProperties(table *Table) {
 
 func (s *script) addComment(target, comment string) {
 	if comment != "" {
-		s.add(AfterTables, "COMMENT ON %s IS %s", target, QuoteText(comment))
+		s.add(AfterTables, "COMMENT ON %s IS %s", target, types.QuoteText(comment))
 	}
 }

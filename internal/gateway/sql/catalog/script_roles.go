@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 func (s *script) formatGrantee(roleID uint32) string {
@@ -26,7 +28,7 @@ func (s *script) addRoles(includesPasswords bool) {
 			options += " SUPERUSER"
 		}
 		if object.Role.Verifier != "" && includesPasswords {
-			options += " PASSWORD " + QuoteText(object.Role.Verifier)
+			options += " PASSWORD " + types.QuoteText(object.Role.Verifier)
 		}
 		if object.ID != AdministratorID {
 			s.add(BeforeTables, "CREATE ROLE %s%s", FormatName(object), options)
@@ -65,9 +67,9 @@ func (s *script) addGrants(prefix, target string, grants []Grant) {
 func FormatSetting(name, value string) string {
 	if schemas, _ := SplitIdentifiers(value, ','); name == "search_path" && len(schemas) > 0 {
 		for i, schema := range schemas {
-			schemas[i] = QuoteText(schema)
+			schemas[i] = types.QuoteText(schema)
 		}
 		return name + " = " + strings.Join(schemas, ", ")
 	}
-	return QuoteName(name) + " = " + QuoteText(value)
+	return QuoteName(name) + " = " + types.QuoteText(value)
 }

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -59,10 +60,7 @@ func (c *Catalog) FormatVisibleName(entry Entry, name string) string {
 	return FormatQualifiedName(schema, name)
 }
 
-// QuoteText returns text as an SQL literal.
-func QuoteText(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
-func formatRegclass(name string) string { return QuoteText(name) + "::regclass" }
+func formatRegclass(name string) string { return types.QuoteText(name) + "::regclass" }
 
 // FormatNextValueCall returns the default of a serial column. sequenceName is SQL.
 func FormatNextValueCall(sequenceName string) string {

@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -213,5 +214,5 @@ func newTime(unixMicroseconds int64) types.Datum {
 	if unixMicroseconds == 0 {
 		return types.Null
 	}
-	return newInt(types.ConvertFromTime(time.UnixMicro(unixMicroseconds)))
+	return newInt(datetime.ConvertFromTime(time.UnixMicro(unixMicroseconds)))
 }

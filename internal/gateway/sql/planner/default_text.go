@@ -7,7 +7,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
@@ -42,5 +41,5 @@ func formatConstant(constant *expr.Constant) string {
 	case !strings.HasPrefix(text, "-") && (dataType == types.Int4 || dataType == types.Numeric && strings.Contains(text, ".")):
 		return text
 	}
-	return catalog.QuoteText(text) + "::" + dataType.FormatCastName()
+	return types.QuoteText(text) + "::" + dataType.FormatCastName()
 }

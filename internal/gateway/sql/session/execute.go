@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -100,7 +100,7 @@ func (p *portal) start(isLast bool) error {
 func (p *portal) markStarted() {
 	p.isStarted = true
 	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
-	p.context.StatementTime = max(p.context.TransactionTime, types.ConvertFromTime(p.backend.GetStartTime()))
+	p.context.StatementTime = max(p.context.TransactionTime, datetime.ConvertFromTime(p.backend.GetStartTime()))
 }
 
 // startWithRestarts repeats the statement, within its transaction, for as long as its writes ask for that.

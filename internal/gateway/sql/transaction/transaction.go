@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -140,7 +141,7 @@ func (t *Transaction) Fail() {
 // GetStartTime returns the value of now().
 func (t *Transaction) GetStartTime() int64 {
 	if t.startTime == 0 {
-		t.startTime = types.ConvertFromTime(time.Now())
+		t.startTime = datetime.ConvertFromTime(time.Now())
 	}
 	return t.startTime
 }
