@@ -22,7 +22,7 @@ type Client struct {
 	resolver      *resolver
 }
 
-// NewClient starts a client, which runs until cluster is closed. pacingInterval is dispatch.PacingPolicy.FixedInterval.
+// NewClient starts a client, which runs until cluster is closed. A positive pacingInterval fixes the time between two flushes.
 func NewClient(cluster *route.Cluster, pacingInterval time.Duration) *Client {
 	c := &Client{Cluster: cluster}
 	c.writeRequests = newWriteDispatcher(pacingInterval)

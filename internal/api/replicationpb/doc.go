@@ -1,0 +1,2 @@
+// Package replicationpb has the messages that control Raft groups and record their placement.
+package replicationpb
