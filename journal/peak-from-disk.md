@@ -58,3 +58,37 @@ The list search was 4% of what remained. It has since got two levels, without a 
 
 A third of the serving store is `io_submit`, at about 6 µs for each of 47 device reads. That is 280 µs of a read that costs 730 to 890 at saturation on an idle
 machine. The rest of the store's profile is flat, and the gateway takes a quarter of the total. A quarter of PostgreSQL's cost would be about 520 µs.
+
+## Beside PostgreSQL
+
+On an idle machine at `e3bf7f3`, without the kernel's threads, three runs gave these ratios of CPU per read. The [published figures](../docs/performance.md#from-disk)
+are later and higher. In between, gateways stopped [pacing](pacing.md) pages from disk at low concurrency, which halved the latency; whether that explains the CPU was not tested.
+
+| Load | 20% | 50% | 80% | Saturation |
+| --- | --- | --- | --- | --- |
+| Ratios | 0.38, 0.44, 0.39 | 0.34, 0.32, 0.34 | 0.31, 0.33, 0.32 | 0.31, 0.42, 0.35 |
+
+## Beside heavy statements
+
+`ordex bench disk-isolation --server-cores 4` at `f0bd916`, one run of each input beside 500 reads/s. Each p99 is that of the worst 6 s. The stores' limit is 220 MB,
+and their peak includes earlier inputs. The goal of twice the p99 is met only by the first two.
+
+| Beside | Its time, s | p99 of `newest`, ms | Of checkouts | Peak MB |
+| --- | --: | --: | --: | --: |
+| Nothing | | 5.2 to 6.7 | 8 to 12 | |
+| 50 `ILIKE` terms over 8 MB | 0.19 | 7.0 | 13 | 170 |
+| `ILIKE` with no match in 100 MB | 0.10 | 6.5 | 15 | 214 |
+| 100 clients that each search 50 MB | 8.3 | 45 | 46 | 236 |
+| `NOT IN` with 5,000 values | 0.12 | 48 | 72 | 236 |
+| `count(DISTINCT)` over a left join | 0.47 | 17 | 22 | 236 |
+| `UPDATE` of a million rows (three runs, an earlier commit) | 8.6 to 12 | 148 to 449 | 533 to 919 | 250 to 280 |
+| `DELETE` of a million rows, then `min(id)` | 17 | 645 | Errors or timeouts | 210 |
+| 400 deletions of the 1,000 oldest rows | 39 | 52 | 113 | 217 |
+| 4 million inserts from 16 clients | 89 | 1,009 | Errors or timeouts | 270 |
+
+The release of an old snapshot was cut off by the run's time limit. Two remedies for scans were measured together: at most 16 bulk reads beside pages, and pauses
+while pages wait for a core. They took the p99 beside 100 clients from 119, 89 and 131 ms to 34, 87 and 69, and beside `NOT IN` from 50, 80 and 58 to 41, 31 and 51.
+The scans then take up to twice as long.
+
+Two remedies for the `UPDATE` failed on the busy machine, where its p99 was 229 ms: delaying large proposals while pages wait for a core (369 ms), and sending one at a time for a third
+of the time (225 ms, and twice the duration). A request then spends about 40 ms in the device's queues, and 2 ms or less waiting for its first core. Three replicas write to the one device.
