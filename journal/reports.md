@@ -15,6 +15,9 @@ A miss takes over 10 ms and 3 times PostgreSQL's time. Other work shared the mac
 
 No round passed untuned. At 187b940, round 4 gives 0.51 with two misses, and the first 100 give 0.31, or 0.36 prepared, with one miss (19 ms against 4.7).
 
+From disk, with a 24 MiB cache per store and no gateway cache, against 24 MB of buffers and direct I/O, one run of the first 98 gave 0.19 with eight
+misses (3.5 to 9.7). Their first executions gave 0.09. The run reached its time limit before the last two, and PostgreSQL was cut off at 10 s once.
+
 ## Decisions
 
 | Cause | Chosen | Alternative |
@@ -37,6 +40,7 @@ The timeouts of round 3 were a defect, not a plan: later chunks held all the rea
 ## Left as it is
 
 - Pages that filter 10,000 to 100,000 rows spend 40 to 100 round trips in [competition](competing-plans.md), and are most of the remaining misses.
+- A filtered subquery for each of 40,000 rows takes 1.2 s of one gateway goroutine, and over 2 s directly after a load on a busy machine.
 - Aggregates are not pushed through `UNION ALL`, and a grouped `WITH` query with two uses runs twice.
 - Grouping before a join can overflow on rows that the join would drop.
 - A span that replaces fetches with a store filter cannot tell a missing row from a filtered one (I13).
