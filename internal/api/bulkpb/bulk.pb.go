@@ -388,9 +388,9 @@ type Part struct {
 	FileName   string `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
 	// line_offset plus the line of an entry is its line in the file.
 	LineOffset int64 `protobuf:"varint,4,opt,name=line_offset,json=lineOffset,proto3" json:"line_offset,omitempty"`
-	// identity_maximums maps the position of an identity column to its highest value.
-	IdentityMaximums map[uint32]int64 `protobuf:"bytes,5,rep,name=identity_maximums,json=identityMaximums,proto3" json:"identity_maximums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Round            uint32           `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	// column_maximums maps the position of an integer column to its highest value.
+	ColumnMaximums map[uint32]int64 `protobuf:"bytes,5,rep,name=column_maximums,json=columnMaximums,proto3" json:"column_maximums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Round          uint32           `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	// store_entry_counts is parallel to Plan.store_addresses. It includes what a lost store did not get.
 	StoreEntryCounts []uint64 `protobuf:"varint,7,rep,packed,name=store_entry_counts,json=storeEntryCounts,proto3" json:"store_entry_counts,omitempty"`
 	// is_repeatable is set if the input should give the same rows again, which digest then proves.
@@ -458,9 +458,9 @@ func (x *Part) GetLineOffset() int64 {
 	return 0
 }
 
-func (x *Part) GetIdentityMaximums() map[uint32]int64 {
+func (x *Part) GetColumnMaximums() map[uint32]int64 {
 	if x != nil {
-		return x.IdentityMaximums
+		return x.ColumnMaximums
 	}
 	return nil
 }
@@ -1140,20 +1140,20 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x0erepeated_parts\x18\x04 \x03(\v2\x18.ordex.bulk.RepeatedPartR\rrepeatedParts\">\n" +
 	"\fRepeatedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9d\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x95\x03\n" +
 	"\x04Part\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12\x1b\n" +
 	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x1f\n" +
 	"\vline_offset\x18\x04 \x01(\x03R\n" +
-	"lineOffset\x12S\n" +
-	"\x11identity_maximums\x18\x05 \x03(\v2&.ordex.bulk.Part.IdentityMaximumsEntryR\x10identityMaximums\x12\x14\n" +
+	"lineOffset\x12M\n" +
+	"\x0fcolumn_maximums\x18\x05 \x03(\v2$.ordex.bulk.Part.ColumnMaximumsEntryR\x0ecolumnMaximums\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x12,\n" +
 	"\x12store_entry_counts\x18\a \x03(\x04R\x10storeEntryCounts\x12#\n" +
 	"\ris_repeatable\x18\b \x01(\bR\fisRepeatable\x12\x16\n" +
-	"\x06digest\x18\t \x01(\x06R\x06digest\x1aC\n" +
-	"\x15IdentityMaximumsEntry\x12\x10\n" +
+	"\x06digest\x18\t \x01(\x06R\x06digest\x1aA\n" +
+	"\x13ColumnMaximumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x01\n" +
 	"\x04Seal\x12&\n" +
@@ -1231,13 +1231,13 @@ var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*ReadRunsRequest)(nil),   // 14: ordex.bulk.ReadRunsRequest
 	(*Origin)(nil),            // 15: ordex.bulk.Origin
 	(*BuildReply)(nil),        // 16: ordex.bulk.BuildReply
-	nil,                       // 17: ordex.bulk.Part.IdentityMaximumsEntry
+	nil,                       // 17: ordex.bulk.Part.ColumnMaximumsEntry
 	(*storepb.Span)(nil),      // 18: ordex.store.Span
 }
 var file_internal_api_bulkpb_bulk_proto_depIdxs = []int32{
 	3,  // 0: ordex.bulk.Plan.partitions:type_name -> ordex.bulk.Partition
 	5,  // 1: ordex.bulk.Plan.repeated_parts:type_name -> ordex.bulk.RepeatedPart
-	17, // 2: ordex.bulk.Part.identity_maximums:type_name -> ordex.bulk.Part.IdentityMaximumsEntry
+	17, // 2: ordex.bulk.Part.column_maximums:type_name -> ordex.bulk.Part.ColumnMaximumsEntry
 	6,  // 3: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
 	8,  // 4: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
 	18, // 5: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span

@@ -120,6 +120,7 @@ func TestImport(t *testing.T) {
 		"files": testFiles, "formats": testFormats, "defaults": testDefaults, "bad_input": testBadInput,
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
 		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles, "schemas": testSchemas,
+		"standalone_sequences": testStandaloneSequences, "concurrent_grant": testConcurrentGrantAndComment,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}

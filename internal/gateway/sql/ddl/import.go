@@ -92,7 +92,30 @@ func encodeImportDescriptor(table *catalog.Table) ([]byte, error) {
 	}
 	table = table.Clone()
 	table.Statistics = nil
+	clearGrantsAndComments(table)
 	return table.EncodeDescriptor()
+}
+
+func clearGrantsAndComments(table *catalog.Table) {
+	table.Grants, table.Comment = nil, ""
+	for position := range table.Columns {
+		column := &table.Columns[position]
+		column.Comment = ""
+		column.SequenceObject.Properties = catalog.Properties{}
+		if column.HasVisibleSequence() {
+			// A GRANT or COMMENT on the sequence stores its default ID and name explicitly.
+			column.SequenceObject.ID, column.SequenceObject.Name = column.GetSequenceID(), table.GetSequenceName(position)
+		}
+	}
+	for _, index := range table.Indexes {
+		index.Comment = ""
+	}
+	for position := range table.Checks {
+		table.Checks[position].Comment = ""
+	}
+	for position := range table.ForeignKeys {
+		table.ForeignKeys[position].Comment = ""
+	}
 }
 
 func checkSameImport(ctx context.Context, joined bulk.Job, kind metapb.JobItemKind, number uint64, expected proto.Message) error {

@@ -32,8 +32,8 @@ type ImportPart struct {
 	FileName              string
 	// LineOffset is the number of lines of the file before the part.
 	LineOffset int64
-	// IdentityPositions lists the identity columns whose values come from the input.
-	IdentityPositions []int
+	// IntegerPositions lists the integer columns whose values come from the input. Their maximums advance sequences.
+	IntegerPositions []int
 	// IsRepeatable is set unless the gateway generates some values, which would differ in a second attempt.
 	IsRepeatable bool
 }
@@ -140,7 +140,7 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 	}
 	primary := i.Table.GetPrimaryIndex()
 	var entry encoding.Entry
-	maximums := make([]int64, len(input.IdentityPositions))
+	maximums := make([]int64, len(input.IntegerPositions))
 	err = visitRows(source, func(row []types.Datum) error {
 		rowCount++
 		for _, index := range i.Table.Indexes {
@@ -163,7 +163,7 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 				return err
 			}
 		}
-		for k, position := range input.IdentityPositions {
+		for k, position := range input.IntegerPositions {
 			maximums[k] = max(maximums[k], row[position].Int())
 		}
 		return nil
@@ -176,9 +176,9 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 		return nil, 0, err
 	}
 	part.FileName, part.LineOffset = input.FileName, input.LineOffset
-	part.IdentityMaximums = map[uint32]int64{}
-	for k, position := range input.IdentityPositions {
-		part.IdentityMaximums[uint32(position)] = maximums[k]
+	part.ColumnMaximums = map[uint32]int64{}
+	for k, position := range input.IntegerPositions {
+		part.ColumnMaximums[uint32(position)] = maximums[k]
 	}
 	return part, rowCount, nil
 }

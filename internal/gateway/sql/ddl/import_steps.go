@@ -22,7 +22,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
-	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
 // Advance takes the job to its next state, unless it waits for input.
@@ -135,33 +134,20 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 	if hasRows, err := i.job.HasEntries(ctx, current.GetPrimaryIndex().ID, reader.Snapshot().Timestamp); hasRows || err != nil {
 		return nil, cmp.Or(err, newNotEmptyError(current))
 	}
-	s := &statement{Transaction: &Transaction{manager: i.manager}, ctx: ctx}
-	next := i.Table.Clone()
-	for position := range next.Columns {
-		var maximum int64
-		for _, part := range parts {
-			maximum = max(maximum, part.IdentityMaximums[uint32(position)])
-		}
-		if column := &next.Columns[position]; column.Identity != catalog.IdentityNone && column.Sequence.Increment > 0 && maximum >= column.Sequence.First {
-			if err := s.restartSequenceAfter(column, maximum); err != nil {
-				return nil, err
-			}
-		}
+	s := &statement{Transaction: i.manager.Begin(nil, schema), ctx: ctx}
+	next := replaceIndexIDs(current, i.Status.IndexIds)
+	next.Statistics = nil
+	maximums := mergeColumnMaximums(next, parts)
+	if err := s.advanceIdentities(next, maximums); err != nil {
+		return nil, err
+	}
+	sequenceChanges, err := s.advanceStandaloneSequences(next, maximums)
+	if err != nil {
+		return nil, err
 	}
 	change, err := newTableChange(current, next, false)
 	change.RequiresNoWrites = true
-	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}, DroppedCounters: s.droppedCounters}, err
-}
-
-// restartSequenceAfter makes the sequence of column continue after value, which is at least its first, and after all that it has handed out.
-func (s *statement) restartSequenceAfter(column *catalog.Column, value int64) error {
-	restarted := &column.Sequence
-	unreserved, err := sequence.GetFirstUnreservedValue(s.ctx, s.manager.client, *restarted)
-	if err != nil {
-		return err
-	}
-	stepCount := uint64((value-restarted.First)/restarted.Increment) + 1
-	return s.restartSequence(column, max(unreserved, sequence.Advance(restarted.First, restarted.Increment, stepCount)))
+	return &metapb.CatalogChange{Tables: append(sequenceChanges, change), DroppedCounters: s.droppedCounters, RetiredCounters: s.retiredCounters}, err
 }
 
 func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *catalog.Table, span keySpan) error {

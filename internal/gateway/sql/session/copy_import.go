@@ -90,8 +90,8 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 		FileName: cmp.Or(options.fileName, "COPY "+job.Table.Name), LineOffset: options.lineOffset, IsRepeatable: !source.target.generatesValues(),
 	}
 	for _, position := range source.target.positions {
-		if job.Table.Columns[position].Identity != catalog.IdentityNone {
-			part.IdentityPositions = append(part.IdentityPositions, position)
+		if job.Table.Columns[position].Type.IsInteger() {
+			part.IntegerPositions = append(part.IntegerPositions, position)
 		}
 	}
 	source.SetFilePosition(part.FileName, part.LineOffset)

@@ -1,0 +1,39 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func testStandaloneSequences(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, `CREATE SEQUENCE @_id; CREATE SEQUENCE @_owned INCREMENT 10; CREATE SEQUENCE @_shared;
+		CREATE SEQUENCE @_higher; CREATE SEQUENCE @_null; CREATE SEQUENCE @_bounded MAXVALUE 5;
+		CREATE TABLE @ (id bigint PRIMARY KEY, owned int, shared_a int DEFAULT nextval('@_shared'), shared_b smallint DEFAULT nextval('@_shared'),
+			higher int DEFAULT nextval('@_higher'), all_null int DEFAULT nextval('@_null'), bounded int DEFAULT nextval('@_bounded'));
+		ALTER SEQUENCE @_id OWNED BY @.id; ALTER SEQUENCE @_owned OWNED BY @.owned;
+		ALTER TABLE ONLY @ ALTER COLUMN id SET DEFAULT nextval('public.@_id'::regclass)`)
+	// The gateway caches a block of values, which the import must invalidate.
+	f.expect("SELECT nextval('@_id'), nextval('@_id'), setval('@_higher', 500)", "1|2|500")
+	require.NoError(t, f.importContents("3,25,70,9,1,,9\n40,,2,30,2,,1\n"))
+	f.expect("INSERT INTO @ (owned, bounded) VALUES (nextval('@_owned'), 0) RETURNING *", "41|31|71|72|501|1|0\nINSERT 0 1")
+	f.expect("SELECT nextval('@_bounded')", "ERROR 2200H")
+}
+
+func testConcurrentGrantAndComment(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, notesDefinition+"; CREATE ROLE @_reader; GRANT DELETE ON @ TO @_reader")
+	input, err := f.scanContents(formatRows(0, 100))
+	require.NoError(t, err)
+	interceptPart(input, 0, func() error {
+		return f.Exec(t.Context(), f.expand(`GRANT SELECT ON @ TO @_reader; REVOKE DELETE ON @ FROM @_reader;
+			GRANT USAGE ON SEQUENCE @_id_seq TO @_reader; COMMENT ON TABLE @ IS 'table'; COMMENT ON COLUMN @.note IS 'column';
+			COMMENT ON INDEX @_pkey IS 'index'; COMMENT ON CONSTRAINT @_category_check ON @ IS 'check'`)).Close()
+	})
+	_, err = Run(t.Context(), f.options, input)
+	require.NoError(t, err)
+	f.expectRows(100)
+	f.expect("SELECT has_table_privilege('@_reader', '@', 'SELECT'), has_table_privilege('@_reader', '@', 'DELETE')", "t|f")
+	f.expect("SELECT obj_description('@'::regclass), col_description('@'::regclass, 2), obj_description('@_pkey'::regclass)", "table|column|index")
+}
