@@ -17,6 +17,12 @@ const (
 	MinFileCommand = logstore.MinMarkedByte
 	// fileFetchRetryDelay is how long appends are ignored after a fetch has failed.
 	fileFetchRetryDelay = 500 * time.Millisecond
+	// maxFetchCommands bounds one fetch, so that a lagging log advances in steps and groups alternate.
+	maxFetchCommands = 16
+	// maxConcurrentFetches applies to a process, whose other work competes with the fetches.
+	maxConcurrentFetches = 2
+	// appendRetryTimeout is how long after a fetch the files of the dropped entries wait for the leader to repeat them.
+	appendRetryTimeout = 10 * time.Second
 	// fileReviewTicks is how often a replica looks for entries whose files can go.
 	fileReviewTicks = 5
 )
@@ -36,6 +42,7 @@ type FileStore interface {
 type EntryFiles interface {
 	// IsObsolete reports that the group's state, which includes the command, no longer needs some of them.
 	IsObsolete() bool
+	// Release may be called on any goroutine.
 	Release()
 }
 
@@ -65,8 +72,8 @@ func (m *member) namesFiles(entry *raftpb.Entry) bool {
 	return logstore.IsMarked(entry.GetData()) && m.host.fileStore != nil && entry.GetType() == raftpb.EntryNormal
 }
 
-// admitAppend reports whether the replica has the files of message. Otherwise it fetches them. Meanwhile it ignores
-// all appends, since rejecting the later ones would make the leader repeat them in a loop.
+// admitAppend truncates message before the first entry with a missing file, and starts a fetch. During the fetch it
+// returns false for all appends, since rejecting the later ones would make the leader repeat them in a loop.
 func (m *member) admitAppend(message *raftpb.Message) bool {
 	if m.files.cancelFetch != nil {
 		if message.GetTerm() > m.files.fetchTerm {
@@ -75,21 +82,38 @@ func (m *member) admitAppend(message *raftpb.Message) bool {
 		return false
 	}
 	var incomplete [][]byte
-	for _, entry := range message.GetEntries() {
+	var droppedFiles []EntryFiles
+	completeCount := len(message.GetEntries())
+	for index, entry := range message.GetEntries() {
 		if m.namesFiles(entry) && entry.GetIndex() > m.committed.Index && !m.log.Holds(entry.GetTerm(), entry.GetIndex()) {
 			files, isComplete := m.host.fileStore.Acquire(m.groupID, entry.GetData())
-			m.files.admitted = append(m.files.admitted, files)
 			if !isComplete {
 				incomplete = append(incomplete, entry.GetData())
+				completeCount = min(completeCount, index)
+			}
+			if index < completeCount {
+				m.files.admitted = append(m.files.admitted, files)
+			} else {
+				droppedFiles = append(droppedFiles, files)
 			}
 			m.markDirty()
 		}
 	}
-	if len(incomplete) > 0 && message.GetTerm() >= m.term {
+	message.Entries = message.Entries[:completeCount]
+	// Raft rejects an append that does not continue the log, so its files would expire unused.
+	if len(incomplete) > 0 && message.GetTerm() >= m.term && m.log.Holds(message.GetLogTerm(), message.GetIndex()) {
 		m.files.fetchTerm = message.GetTerm()
-		m.startFileFetch(incomplete, message.GetFrom())
+		m.startFileFetch(incomplete[:min(len(incomplete), maxFetchCommands)], droppedFiles, message.GetFrom())
+	} else {
+		releaseEntryFiles(droppedFiles)
 	}
-	return len(incomplete) == 0
+	return true
+}
+
+func releaseEntryFiles(acquired []EntryFiles) {
+	for _, files := range acquired {
+		files.Release()
+	}
 }
 
 // listPeerAddresses returns the addresses of the other members, except the one with excludedID.
@@ -102,7 +126,8 @@ func (m *member) listPeerAddresses(excludedID uint64) (addresses []string) {
 	return addresses
 }
 
-func (m *member) startFileFetch(commands [][]byte, leaderID uint64) {
+// startFileFetch takes ownership of droppedFiles, which would otherwise expire during a long fetch.
+func (m *member) startFileFetch(commands [][]byte, droppedFiles []EntryFiles, leaderID uint64) {
 	addresses, isLearner := m.listPeerAddresses(leaderID), !m.configuration.isVoter
 	if leader := m.configuration.getPeer(leaderID); leader != nil {
 		addresses = slices.Insert(addresses, 0, leader.node.Address)
@@ -111,12 +136,26 @@ func (m *member) startFileFetch(commands [][]byte, leaderID uint64) {
 	m.files.cancelFetch = cancel
 	m.host.goroutines.Go(func() {
 		defer cancel()
-		if err := m.host.fileStore.Fetch(ctx, commands, addresses, isLearner); err != nil && ctx.Err() == nil {
+		defer releaseEntryFiles(droppedFiles)
+		err := m.host.fetchFiles(ctx, commands, addresses, isLearner)
+		if err != nil && ctx.Err() == nil {
 			m.logger.Warn("fetching the files of log entries failed", "error", err)
 			_ = wait.Sleep(ctx, fileFetchRetryDelay)
 		}
 		m.host.inbox.addTask(func() { m.files.cancelFetch = nil })
+		// After an error, a full disk may need the space of droppedFiles.
+		if err == nil {
+			_ = wait.Sleep(ctx, appendRetryTimeout)
+		}
 	})
+}
+
+func (h *Host) fetchFiles(ctx context.Context, commands [][]byte, addresses []string, isNewReplica bool) error {
+	if err := h.fetchSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.fetchSemaphore.Release(1)
+	return h.fileStore.Fetch(ctx, commands, addresses, isNewReplica)
 }
 
 // retainLoggedFiles is called with the entries, if any, that a Ready appends.
@@ -127,9 +166,7 @@ func (m *member) retainLoggedFiles(entries []*raftpb.Entry) {
 			m.files.logged = append(m.files.logged, fileEntry{getEntryPosition(entry), files})
 		}
 	}
-	for _, files := range m.files.admitted {
-		files.Release()
-	}
+	releaseEntryFiles(m.files.admitted)
 	m.files.admitted = nil
 }
 

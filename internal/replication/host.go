@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
@@ -110,6 +111,7 @@ type Host struct {
 	isDraining        atomic.Bool
 	reportNeeded      chan struct{}
 	snapshotLimiter   *rate.Limiter
+	fetchSemaphore    *semaphore.Weighted
 	inbox             inbox
 
 	loop
@@ -142,6 +144,7 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	}
 	h := &Host{
 		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		fetchSemaphore:   semaphore.NewWeighted(maxConcurrentFetches),
 		snapshotLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
 		getDiskUsage:     config.GetDiskUsage,
 		getMemoryPercent: config.GetMemoryPercent,

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type machine struct {
 	disk    *disk
 	files   simulatedFiles
 	process atomic.Pointer[process]
+	// fileStore, if not nil, replaces files at the next start.
+	fileStore replication.FileStore
 }
 
 // process is one run of a store or a meta member.
@@ -157,7 +160,7 @@ func (c *cluster) startStore(m *machine, p *process) {
 	}
 	store := placement.Store{ID: m.disk.storeID, Address: m.address, Zone: m.zone}
 	endpoint := c.network.NewEndpoint(p.ctx, m.address)
-	endpoint.GetDiskUsage, endpoint.Files = m.disk.getUsage, &m.files
+	endpoint.GetDiskUsage, endpoint.Files = m.disk.getUsage, cmp.Or[replication.FileStore](m.fileStore, &m.files)
 	host, err := endpoint.OpenStoreHost(store.ID, m.disk.getFileSystem(),
 		func(groupID uint32) (replication.StateMachine, error) { return p.disk.getMachine(groupID), nil })
 	require.NoError(c.t, err)

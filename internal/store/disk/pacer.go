@@ -131,8 +131,13 @@ func (db *DB) PauseBackgroundWork() {
 }
 
 // PauseJob is PauseBackgroundWork for bulk jobs. Their many goroutines delay queries on several cores too.
+// On one core without queries they have their own slice, since each pause would otherwise queue behind a chunk of every copy.
 func (db *DB) PauseJob() {
-	if machine.GetCoreCount() == 1 || !db.pacer.isServing() {
+	usesSharedSlice := !db.pacer.isServing()
+	if !db.pacer.shared.hasOwnCore {
+		usesSharedSlice = db.pacer.hasReadWithin(pacedWindow)
+	}
+	if usesSharedSlice {
 		db.PauseBackgroundWork()
 		return
 	}

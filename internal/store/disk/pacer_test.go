@@ -47,3 +47,20 @@ func TestTaskWithOwnCorePausesOnlyForDelayedQueries(t *testing.T) {
 		}
 	})
 }
+
+func TestJobOnOneCoreSharesItsSliceOnlyWhileQueriesRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := &DB{}
+		db.startPacer()
+		db.pacer.shared.hasOwnCore = false
+		time.Sleep(longSlice)
+		db.PauseJob()
+		require.Zero(t, time.Since(db.pacer.jobs.resumedAt))
+		require.Equal(t, longSlice, time.Since(db.pacer.shared.resumedAt))
+
+		db.RecordReads(pacedReadCount)
+		db.PauseJob()
+		require.Equal(t, pacePause, time.Since(db.pacer.jobs.resumedAt))
+		require.Zero(t, time.Since(db.pacer.shared.resumedAt))
+	})
+}
