@@ -140,6 +140,17 @@ The farm took 3 of 300 machines in one run, so a long import will probably lose 
 With one of nine machines frozen while loading, and while building, the same jobs ended after 61 and 48 s, most of it the timeout, and `admin check` passed.
 That run also showed that drivers refused the finished shop, because the lost shard had never recorded its end.
 
+## A lagging replica
+
+In an import of 20 billion orders, one slow store of 300 fell behind in all its 12 groups. For over 10 minutes it received 35 MB/s and attached nothing. An append
+waited for the files of all its entries, and a fetch referenced only the missing ones. Once a fetch took longer than the grace period of a minute, the
+others expired, and each fetch undid the one before. A longer grace period would only move that limit. Now a replica appends the entries that precede the first missing
+file, fetches for 16 entries at a time, and references the other files meanwhile. In a simulation with 240 entries it copies each file once, where the old code timed out.
+
+That store also stalled the job. Its build queued for the pacer behind 34 fetchers, so a store now runs two fetches at most, and without queries a job has its own
+slice. Scans waited for the log while holding the only worker, and the job failed before it tried another replica. They now wait outside the pool, and one failure
+moves all tasks of a store. The gain of these changes has not been measured.
+
 ## Plain COPY
 
 Three schemas with two or three indexes, beside PostgreSQL 18, in single runs:

@@ -29,7 +29,7 @@ func (j Job) Export(ctx context.Context, location string, indexIDs []uint32, man
 	var mutex sync.Mutex
 	exports := scan{Client: j.Client, timestamp: manifest.Timestamp, preferredAddresses: previous.GetStoreAddresses()}
 	progress := &metapb.UpdateJobRequest{}
-	for _, tasks := range exports.listTasks(view, spans, false) {
+	for _, tasks := range exports.listTasks(view, spans, nil) {
 		progress.StepCount += uint64(len(tasks))
 	}
 	if _, err := j.Update(ctx, progress); err != nil {

@@ -31,6 +31,9 @@ import (
 // defaultRangesPerTask keeps a task to seconds, since it pins its store's memtables and is repeated as a whole.
 const defaultRangesPerTask = 16
 
+// minFailedRoundCount lets a task try each of three replicas, however long their failures take.
+const minFailedRoundCount = 3
+
 var errRangeMoved = errors.New("a range has moved")
 
 // GetIndexSpan returns all keys of an index.
@@ -50,10 +53,12 @@ type scan struct {
 	runTask func(ctx context.Context, address string, source *bulkpb.Source) error
 }
 
-// run repeats failed tasks, on any replica, until none has succeeded for job.UnavailableTimeout.
+// run repeats failed tasks, on other replicas, until none has succeeded for job.UnavailableTimeout.
+// A store's first failure in a round postpones its remaining tasks to the next round.
 func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
 	backoff, progressTime := wait.NewBackoff(20*time.Millisecond, time.Second), time.Now()
-	for isRetry := false; ; isRetry = true {
+	lastFailedRounds, progressRound := map[string]int{}, 0
+	for round := 1; ; round++ {
 		view, err := s.cluster.RefreshView(ctx)
 		if err != nil {
 			return err
@@ -63,15 +68,25 @@ func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
 		}
 		var mutex sync.Mutex
 		var lastErr error
-		tasks := s.listTasks(view, spans, isRetry)
+		tasks := s.listTasks(view, spans, lastFailedRounds)
 		spans = nil
 		err = runOnStores(ctx, tasks, func(ctx context.Context, address string, source *bulkpb.Source) error {
+			mutex.Lock()
+			if lastFailedRounds[address] == round {
+				spans = append(spans, source.Spans...)
+				mutex.Unlock()
+				return nil
+			}
+			mutex.Unlock()
 			err := s.runAtSnapshot(ctx, address, source)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !isStoreFailure(ctx, err) {
-				progressTime = time.Now()
+				progressTime, progressRound = time.Now(), round
 				return err
+			}
+			if !errors.Is(err, errRangeMoved) {
+				lastFailedRounds[address] = round
 			}
 			spans = append(spans, source.Spans...)
 			lastErr = err
@@ -80,7 +95,7 @@ func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
 		switch {
 		case err != nil || lastErr == nil:
 			return err
-		case time.Since(progressTime) > job.UnavailableTimeout:
+		case time.Since(progressTime) > job.UnavailableTimeout && round-progressRound >= minFailedRoundCount:
 			return newUnavailableError(lastErr)
 		}
 		if err := backoff.Sleep(ctx); err != nil {
@@ -90,7 +105,8 @@ func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
 }
 
 // listTasks divides spans by range and by group, and returns the tasks by the address of their store.
-func (s scan) listTasks(view *feed.View, spans []*storepb.Span, isRetry bool) map[string][]*bulkpb.Source {
+// lastFailedRounds maps the address of a store to the last round in which it failed.
+func (s scan) listTasks(view *feed.View, spans []*storepb.Span, lastFailedRounds map[string]int) map[string][]*bulkpb.Source {
 	spansByGroup := map[uint32][]*storepb.Span{}
 	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b *storepb.Span) int { return bytes.Compare(a.Start, b.Start) }) {
 		for part := range view.Ranges.Clip(span.Start, span.End) {
@@ -100,8 +116,8 @@ func (s scan) listTasks(view *feed.View, spans []*storepb.Span, isRetry bool) ma
 	tasks, loads := map[string][]*bulkpb.Source{}, storeLoads{}
 	for _, groupID := range slices.Sorted(maps.Keys(spansByGroup)) {
 		candidates := listCandidateStores(view.Topology, groupID)
-		if isRetry {
-			candidates = candidates[rand.IntN(len(candidates)):][:1]
+		if len(lastFailedRounds) > 0 {
+			candidates = []*metapb.Store{selectLeastRecentlyFailed(candidates, lastFailedRounds)}
 		} else if index := slices.IndexFunc(candidates, func(store *metapb.Store) bool { return store.Address == s.preferredAddresses[groupID] }); index >= 0 {
 			candidates = candidates[index:][:1]
 		}
@@ -111,6 +127,14 @@ func (s scan) listTasks(view *feed.View, spans []*storepb.Span, isRetry bool) ma
 		}
 	}
 	return tasks
+}
+
+// selectLeastRecentlyFailed breaks ties at random.
+func selectLeastRecentlyFailed(candidates []*metapb.Store, lastFailedRounds map[string]int) *metapb.Store {
+	offset := rand.IntN(len(candidates))
+	return slices.MinFunc(slices.Concat(candidates[offset:], candidates[:offset]), func(a, b *metapb.Store) int {
+		return cmp.Compare(lastFailedRounds[a.Address], lastFailedRounds[b.Address])
+	})
 }
 
 // runAtSnapshot completes source from a fresh view (I2), since any move out of its group outdates an older one.
@@ -155,9 +179,10 @@ func newUnavailableError(lastErr error) error {
 	return sqlerror.New(pgerrcode.SystemError, "no replica serves some ranges of the job").WithDetail("The last attempt failed with: " + lastErr.Error() + ".")
 }
 
+const requestsPerStore = 10
+
 // runOnStores runs the tasks of all stores, a few at a time for each, until one fails.
 func runOnStores[Task any](ctx context.Context, tasksByAddress map[string][]Task, run func(ctx context.Context, address string, task Task) error) error {
-	const requestsPerStore = 10
 	group, ctx := errgroup.WithContext(ctx)
 	for address, tasks := range tasksByAddress {
 		var startedCount atomic.Int64

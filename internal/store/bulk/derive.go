@@ -73,6 +73,16 @@ func (d *deriver) derive(key, value []byte) (hasEntry bool, err error) {
 	return d.Encode(d.rows.layouts[0], d.indexName, d.rows.row)
 }
 
+// waitForSnapshot precedes the wait for a worker, so that a lagging replica occupies none.
+// It does not keep the snapshot, which would pin memtables while the task is queued.
+func (s *Service) waitForSnapshot(ctx context.Context, source *bulkpb.Source) error {
+	snapshot, err := s.OpenSnapshot(ctx, source.GetSnapshot())
+	if err == nil {
+		snapshot.Close()
+	}
+	return err
+}
+
 // scanSource visits the entries of source on this store's replica.
 func (s *Service) scanSource(ctx context.Context, source *bulkpb.Source, visit func(key, value []byte) error) error {
 	snapshot, err := s.OpenSnapshot(ctx, source.GetSnapshot())
@@ -122,6 +132,9 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 		}
 		return err
 	}
+	if err := s.waitForSnapshot(ctx, request.Source); err != nil {
+		return nil, err
+	}
 	err = s.workers.run(ctx, func() error { return s.scanSource(ctx, request.Source, addEntry) })
 	for sampled := range sample.All() {
 		reply.Sample.Keys = append(reply.Sample.Keys, sampled.key)
@@ -137,6 +150,9 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 	}
 	plan, err := s.getJobRuns(request.JobId).plans.Get(ctx, job.Record{Meta: s.Meta, ID: request.JobId})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.waitForSnapshot(ctx, request.Source); err != nil {
 		return nil, err
 	}
 	var part *bulkpb.Part

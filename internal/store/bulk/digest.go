@@ -41,6 +41,9 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 		}
 		return nil
 	}
+	if err := s.waitForSnapshot(ctx, request.Source); err != nil {
+		return nil, err
+	}
 	return reply, s.workers.run(ctx, func() error { return s.scanSource(ctx, request.Source, addEntry) })
 }
 
