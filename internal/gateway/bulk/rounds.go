@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 
@@ -50,6 +51,10 @@ func (j Job) finishRound(ctx context.Context, seal *bulkpb.Seal, lostStoreIndexe
 		view, err := j.cluster.RefreshView(ctx)
 		if err != nil {
 			return err
+		}
+		for _, storeIndex := range neededStoreIndexes {
+			slog.Warn("a job repeats its input for the unfinished partitions of a lost store", "job", j.ID,
+				"address", plan.StoreAddresses[storeIndex], "lost_before_build", slices.Contains(seal.LostStoreIndexes, storeIndex))
 		}
 		reassignPartitions(plan, view.Topology, lostStoreIndexes)
 		update.StartsRound = true
