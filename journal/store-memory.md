@@ -17,8 +17,18 @@ After an `UPDATE` of a million rows with a limit of 220 MB, a store's five glibc
 in its own arena. With one arena, three stores held 25 to 28 MiB. One arena in the gateway too cut uncached parses from 5,300 and 4,300 a second to
 3,800 and 3,300, so it keeps four.
 
-In the same test, one store's Go heap briefly took 89 MiB of a share of 70, probably for entries in flight, whose limits are constants per group.
-That is not fixed, and matters with limits of a few hundred megabytes and full caches.
+## Bulk writes beside full caches
+
+With one arena and a limit of 220 MB, importing 20 million orders peaked at 119 MB, and `peak` at 165 MB, on a busy machine whose caches did not fill.
+After a restart, reads took the stores to 196 MB, and two updates of a million rows to 246 to 268 MB.
+
+The first guess, the constant limits on log entries in flight, explained only a part. A live heap of 64 MiB had 30 in requests and entries, 7 in filters
+of spilled keys, 5 to 10 in summaries of the delta, and 5 in page indexes. The runtime held 84 MiB of a share of 70, and other anonymous memory was 30 MiB above the plan.
+
+A larger fixed reserve would halve the caches at that limit, for all workloads. Instead the store reads its resident size after each garbage collection, and
+shrinks the page cache while less than 16 MiB is left. The peaks were 206 to 215 MB with steps of 16 MiB, and 210 to 218 MB with steps of 8, which keep more of
+the cache. A timer would have to fire many times a second, also when idle: the size rose by 40 MiB in under half a second.
+Under reads alone, a store at that limit is near the threshold, and may give up a step. The effect on its speed was not measured.
 
 ## Intents
 

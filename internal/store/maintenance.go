@@ -30,6 +30,10 @@ func (s *server) runMaintenance(ctx context.Context, watermarks <-chan *storepb.
 	s.tasks.Go(func() { s.runScrubs(ctx) })
 	s.tasks.Go(func() { s.runRepairs(ctx) })
 	s.tasks.Go(func() { s.populatePageCache(ctx) })
+	// Simulated stores share one process.
+	if s.config.Network == nil {
+		s.tasks.Go(func() { s.adaptPageCacheCapacity(ctx) })
+	}
 	for {
 		select {
 		case <-ctx.Done():

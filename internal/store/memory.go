@@ -33,6 +33,7 @@ const (
 
 // memoryPlan divides --memory-limit. Every part is touched only as it fills.
 type memoryPlan struct {
+	limitBytes int64
 	// heapBytes is for intents, the log, the indexes of files, requests and garbage.
 	heapBytes int64
 	// Pebble's memtables come on top of blockCacheBytes.
@@ -41,13 +42,14 @@ type memoryPlan struct {
 
 func planMemory(config *Config, machineBytes int64) memoryPlan {
 	limitBytes := cmp.Or(config.MemoryLimitBytes, max(machineBytes/100*defaultLimitPercent, minMemoryLimitBytes))
-	plan := memoryPlan{heapBytes: max(min(limitBytes/3, fullHeapBytes), limitBytes/8)}
+	plan := memoryPlan{limitBytes: limitBytes, heapBytes: max(min(limitBytes/3, fullHeapBytes), limitBytes/8)}
 	cacheBytes := limitBytes - unmanagedBytes - plan.heapBytes
 	cacheBytes -= disk.GetMemtableReserve(getBlockCacheBytes(cacheBytes))
 	switch {
 	case config.CacheBytes == 0:
 	case config.CacheBytes <= cacheBytes || config.MemoryLimitBytes == 0:
 		plan.heapBytes += max(cacheBytes-config.CacheBytes, 0)
+		plan.limitBytes += max(config.CacheBytes-cacheBytes, 0)
 		cacheBytes = config.CacheBytes
 	default:
 		slog.Info("--cache-size is reduced to fit --memory-limit", "size", humanize.IBytes(uint64(cacheBytes)))

@@ -29,6 +29,10 @@ func MapMemory(size int) ([]byte, error) {
 // UnmapMemory releases a mapping.
 func UnmapMemory(memory []byte) error { return unix.Munmap(memory) }
 
+// ReleaseMemory returns the pages of a part of a mapping to the operating system, and leaves their contents undefined.
+// It has no effect unless memory starts at a page boundary.
+func ReleaseMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_DONTNEED) }
+
 // HugePageBytes is the size of a transparent huge page.
 const HugePageBytes = 2 << 20
 

@@ -73,8 +73,9 @@ type Cache struct {
 	sets      []set
 	setMemory []byte
 	// Frames are taken from memory in order, so that only the used part of it is resident.
-	memory     []byte
-	frameCount atomic.Uint32
+	memory []byte
+	// The first frameCount frames are in use. No frame at or above frameLimit is taken.
+	frameCount, frameLimit atomic.Uint32
 	// growth is nil if there are several cores or the cache is small.
 	growth *growthPacer
 }
@@ -93,6 +94,7 @@ func New(size int64) (*Cache, error) {
 		return nil, errors.Join(err, machine.UnmapMemory(memory))
 	}
 	c := &Cache{sets: unsafe.Slice((*set)(unsafe.Pointer(&setMemory[0])), setCount), setMemory: setMemory, memory: memory}
+	c.frameLimit.Store(uint32(setCount * wayCount))
 	if machine.GetCoreCount() == 1 && size > maxUnpacedBytes {
 		c.growth = &growthPacer{}
 	}
@@ -204,7 +206,7 @@ func (c *Cache) putUnit(k key, data []byte, access Access) {
 	if k.findWayLocked() >= 0 {
 		return
 	}
-	if s.usedCount < wayCount {
+	if s.usedCount == 0 || s.usedCount < wayCount && c.frameCount.Load() < c.frameLimit.Load() {
 		c.addWayLocked(k, data, isScan)
 		return
 	}
@@ -226,9 +228,13 @@ func (c *Cache) addWayLocked(k key, data []byte, isScan bool) {
 		}
 		defer func() { c.growth.recordGrowth(start, monotonic.Now()) }()
 	}
+	frame, isTaken := c.takeFrame()
+	if !isTaken {
+		return
+	}
 	index := int(k.set.usedCount)
 	k.set.usedCount++
-	k.set.ways[index].frame = c.frameCount.Add(1) - 1
+	k.set.ways[index].frame = frame
 	c.fillWayLocked(k, index, data, isScan)
 }
 
@@ -244,9 +250,9 @@ func (c *Cache) fillWayLocked(k key, index int, data []byte, isScan bool) {
 
 // chooseVictim returns the index of the oldest way, or -1 if a scan may not replace it. Equal ways take turns.
 func (s *set) chooseVictim(isScan bool) int {
-	victim := (s.hand + 1) % wayCount
+	victim := (s.hand + 1) % s.usedCount
 	for step := range uint8(wayCount) {
-		if index := (s.hand + 1 + step) % wayCount; s.ages[index] > s.ages[victim] {
+		if index := (s.hand + 1 + step) % wayCount; s.ages[index] > s.ages[victim] && index < s.usedCount {
 			victim = index
 		}
 	}

@@ -1,7 +1,12 @@
 package memorylimit
 
 import (
+	"bytes"
+	"context"
+	"encoding/base64"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -12,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 func TestStoreStaysWithinItsLimitWithLargeRows(t *testing.T) {
@@ -61,6 +67,31 @@ func TestStoreStaysWithinItsLimitWithOpenTransactions(t *testing.T) {
 		require.NoError(t, result.Err)
 		require.Equal(t, fmt.Sprint(statementCount*rowCount), string(result.Rows[0][0]))
 	}
+	assertStoresStayedWithin(t, c, limitBytes)
+}
+
+func TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate(t *testing.T) {
+	const limitBytes = 200 << 20
+	const documentCount, documentBytes = 50_000, 2400
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{
+		cluster.RoleStore: {fmt.Sprint("--memory-limit=", limitBytes), "--row-cache-percent=0"},
+	}})
+	owner := sqltest.Connect(t, c.DSNs[0])
+	owner.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text); CREATE TABLE events (id int PRIMARY KEY, body text) WITH (hash_buckets = 4)")
+	var rows []byte
+	random, body := rand.NewChaCha8([32]byte{}), make([]byte, documentBytes)
+	for id := range documentCount {
+		_, _ = random.Read(body)
+		rows = fmt.Appendf(rows, "%d\t%s\n", id, base64.StdEncoding.EncodeToString(body))
+	}
+	_, err := importer.Run(t.Context(), importer.Options{DSNs: c.DSNs, Table: "documents"}, importer.Input{
+		GetSample: func() []byte { return nil },
+		Parts:     []importer.Part{{Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(rows)), nil }}},
+	})
+	require.NoError(t, err)
+	owner.Expect("SELECT min(length(body)) FROM documents", fmt.Sprint(base64.StdEncoding.EncodedLen(documentBytes)))
+	owner.MustRun("INSERT INTO events SELECT n, md5(n::text) FROM generate_series(1, 1000000) n")
+	owner.MustRun("UPDATE events SET body = body || body")
 	assertStoresStayedWithin(t, c, limitBytes)
 }
 
