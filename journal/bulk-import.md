@@ -149,7 +149,8 @@ file, fetches for 16 entries at a time, and references the other files meanwhile
 
 That store also stalled the job. Its build queued for the pacer behind 34 fetchers, so a store now runs two fetches at most, and without queries a job has its own
 slice. Scans waited for the log while holding the only worker, and the job failed before it tried another replica. They now wait outside the pool, and one failure
-moves all tasks of a store. The gain of these changes has not been measured.
+moves all tasks of a store. The gain for a lagging store has not been measured. Three healthy one-core stores imported 5 million orders in 8.8, 9.1 and
+9.4 s, against 8.6, 9.7 and 10.4 before.
 
 ## Plain COPY
 
