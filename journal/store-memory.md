@@ -29,6 +29,7 @@ A larger fixed reserve would halve the caches at that limit, for all workloads. 
 shrinks the page cache while less than 16 MiB is left. The peaks were 206 to 215 MB with steps of 16 MiB, and 210 to 218 MB with steps of 8, which keep more of
 the cache. A timer would have to fire many times a second, also when idle: the size rose by 40 MiB in under half a second.
 Under reads alone, a store at that limit is near the threshold, and may give up a step. The effect on its speed was not measured.
+The smaller case in `testing/memorylimit` peaks at 183 to 186 of 200 MiB, and without the shrinking at 183 to 206, so it detects its absence only in some runs.
 
 ## Intents
 
