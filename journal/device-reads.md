@@ -86,3 +86,9 @@ The highest RSS of a store was 449 MiB, most of it from loading the large rows.
 
 Pages are copied out of the cache, so nothing is pinned and a read needs no frame before it starts. Each set of 32 evicts by age. At first, scans
 could replace any page that was next to go; one overflow ages a whole set, so a scan then displaced a fifth of the cache in a test. Scanned pages now have an age of their own.
+
+## First touch and huge pages
+
+On one-core virtual machines, the first touch of 4 KiB is a fault in the host of about 35 µs. The page cache therefore grew by 13 MB/s, and took a fifth of the process's CPU for minutes.
+With transparent huge pages for everything, three machines spent 19, 24 and 19 µs per key after 5% of the rows had changed, against 22, 29 and 25 without. A cold cache then had the worse p99 on two of them
+(38, 13 and 7 ms against 6, 8 and 11), so a store populates its cache while it is idle.
