@@ -132,3 +132,30 @@ and the gateway gave up at its timeout. All groups of a copyset share one leader
 
 The log of the fault run's writes was checked only after later runs had updated the same orders, so that check failed on
 updated orders and shows nothing. Durability at this scale rests on the driver's checks during the run and on the first fleet's power loss.
+
+## The control plane with one thousand stores
+
+One run without TLS, of a build older than cdcf252, on eleven 8-core
+virtual machines on an overlay network. Nine machines held up to 112 stores each
+(`--cache-size 32MiB --log-segment-size 1MiB --gomaxprocs 2`), one held the five meta members, and one held two gateways
+and the driver. The shop had 2 million orders in 189,000 ranges. Every answer was verified, and none was wrong or an error.
+
+| Event | Measured |
+| --- | --- |
+| Start of all processes until 4,000 groups have three replicas | 6 s |
+| Load of 8.1 million rows, with `workload init` | 49 s |
+| `admin split` of `line_items` from about 90,000 to 301,000 ranges | 3 s |
+| 10 stores of one zone killed, during `peak` at 400 reads/s | No change in latency. 120 groups were under-replicated for 22 s, of which 20 s are `--repair-delay`. |
+| Meta leader killed, during `peak` at 400 reads/s | The slowest read took 241 ms. |
+
+| Process | Idle: CPU, share of a core | RSS | `peak` at 3,000 reads/s: CPU |
+| --- | --- | --- | --- |
+| Store, mean | 0.5 to 0.9% | 35 MiB empty, 48 MiB loaded | 1.2 to 1.9% |
+| Meta leader | 20 to 31%; 24% with 400,000 ranges | 87 MiB empty, 270 MiB with 400,000 ranges | 45% |
+| Meta follower | 0.6% | 110 MiB with 400,000 ranges | 5 to 9% |
+| Gateway | 0.8% | 200 MiB with 400,000 ranges | 140% each |
+
+The leader's idle work is 1,000 heartbeats a second. [Commits](../docs/internals/commits.md#limits-of-meta) has its ceilings for
+commits and snapshots.
+
+This layout tests only the control plane: the packets of 112 stores share one machine, so it misses the latency limits.
