@@ -1,4 +1,4 @@
 package metapb
 
-// RetiredCounterValue is the lowest value of a counter that a CatalogChange has retired. No other counter reaches it.
+// RetiredCounterValue is added to a counter that a CatalogChange retires. No other counter reaches it.
 const RetiredCounterValue = 1 << 63

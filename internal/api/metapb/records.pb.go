@@ -664,7 +664,7 @@ type CatalogChange struct {
 	Settings *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// fences applies to the tables that exist and that tables does not change.
 	Fences []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
-	// retired_counters maps counters to the next value that each must have. They then continue from RetiredCounterValue.
+	// retired_counters maps counters to the next value that each must have. RetiredCounterValue is then added to each.
 	RetiredCounters map[string]uint64 `protobuf:"bytes,11,rep,name=retired_counters,json=retiredCounters,proto3" json:"retired_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -140,8 +140,8 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	for _, tableID := range change.droppedTableIDs {
 		delete(s.lastWrites, tableID)
 	}
-	for name := range change.retiredCounters {
-		s.counters[name] = metapb.RetiredCounterValue
+	for name, nextValue := range change.retiredCounters {
+		s.counters[name] = metapb.RetiredCounterValue + nextValue
 	}
 	for _, name := range change.droppedCounters {
 		delete(s.counters, name)

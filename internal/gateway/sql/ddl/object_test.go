@@ -49,6 +49,7 @@ func TestObjectsAcrossGateways(t *testing.T) {
 			first.Expect("COMMIT", "ERROR 40001")
 			second.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 			first.MustRun("ALTER SEQUENCE altered " + option)
+			second.Expect("SELECT last_value FROM altered", "1")
 			second.Expect("SELECT nextval('altered')", "ERROR 40001")
 			second.MustRun("ROLLBACK")
 			second.Expect("SELECT nextval('altered') > 1", "t")

@@ -117,11 +117,17 @@ func (c *Cache) RecordAssignment(ctx context.Context, sequence catalog.Sequence)
 	})
 }
 
+// readCounter returns the next value of the counter of sequence, even if it was retired after the caller's snapshot.
+func readCounter(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) (uint64, error) {
+	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+	return unused % metapb.RetiredCounterValue, err
+}
+
 // GetLastValue returns the last value that a gateway has handed out or, if that is another gateway, reserved.
 // If isCalled is false, it is the next value instead.
 func (c *Cache) GetLastValue(ctx context.Context, sequence catalog.Sequence) (value int64, isCalled bool, err error) {
 	err = c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
-		unused, err := c.client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+		unused, err := readCounter(ctx, c.client, &sequence)
 		if unused == block.end {
 			unused = block.next
 		}
@@ -142,7 +148,7 @@ func Rebase(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) 
 
 // Detach makes sequence continue, on a new counter, after the values that gateways have reserved. It returns the next value of the old counter.
 func Detach(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) (uint64, error) {
-	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+	unused, err := readCounter(ctx, client, sequence)
 	moveOrigin(sequence, unused)
 	sequence.Origin = 0
 	return unused, err
