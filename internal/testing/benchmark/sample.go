@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,11 +38,17 @@ type Sample struct {
 	RefusalP99 float64
 	// HeapBytes is the gateways' largest heap during an export.
 	HeapBytes float64
+	// Errors has the failed requests of a mix by class. The percentiles count each as a timeout.
+	Errors map[string]*workload.ErrorResult
 }
 
 func (s Sample) String() string {
-	return fmt.Sprintf("%.0f/s, goodput %.0f/s, %.2f cores, %.1f µs CPU each, p50 %.2f ms, p99 %.2f ms",
-		s.Rate, s.Goodput, s.BusyCores, CPUPerQuery.Get(s), s.P50, s.P99)
+	parts := []string{fmt.Sprintf("%.0f/s, goodput %.0f/s, %.2f cores, %.1f µs CPU each, p50 %.2f ms, p99 %.2f ms",
+		s.Rate, s.Goodput, s.BusyCores, CPUPerQuery.Get(s), s.P50, s.P99)}
+	for _, class := range slices.Sorted(maps.Keys(s.Errors)) {
+		parts = append(parts, fmt.Sprintf("%d failed (%s)", s.Errors[class].Count, class))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // Metric extracts one figure from a sample.
@@ -109,6 +117,7 @@ func (s *Suite) runMix(ctx context.Context, server *Server, options workload.Run
 		return Sample{}, err
 	}
 	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, KernelCores: meter.kernelCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
+	sample.Errors = result.Errors
 	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
 		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
 	}
