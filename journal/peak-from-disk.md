@@ -86,9 +86,25 @@ and their peak includes earlier inputs. The goal of twice the p99 is met only by
 | 400 deletions of the 1,000 oldest rows | 39 | 52 | 113 | 217 |
 | 4 million inserts from 16 clients | 89 | 1,009 | Errors or timeouts | 270 |
 
-The release of an old snapshot was cut off by the run's time limit. Two remedies for scans were measured together: at most 16 bulk reads beside pages, and pauses
+Two remedies for scans were measured together: at most 16 bulk reads beside pages, and pauses
 while pages wait for a core. They took the p99 beside 100 clients from 119, 89 and 131 ms to 34, 87 and 69, and beside `NOT IN` from 50, 80 and 58 to 41, 31 and 51.
 The scans then take up to twice as long.
 
 Two remedies for the `UPDATE` failed on the busy machine, where its p99 was 229 ms: delaying large proposals while pages wait for a core (369 ms), and sending one at a time for a third
 of the time (225 ms, and twice the duration). A request then spends about 40 ms in the device's queues, and 2 ms or less waiting for its first core. Three replicas write to the one device.
+
+**The errors.** That run did not record their class, and a sample has about 100 checkouts, so one or two failures set its p99. A repetition at `f0bd916` with 3 million orders had none,
+with checkouts at a p99 of 5.2 s beside the `DELETE` and 2.2 s beside the inserts. At `ac13c94` with stores of 128 MiB, one sample beside the inserts had 207 failures in 3,177 requests.
+All were 53000 from `--max-active-queries`. The likely cause of the slow checkouts is that they queue behind large prepares in a shared group's serial apply: 77 slow writes ended
+within 0.1 s of each other. During a `DELETE`, half or more of the apply's CPU is the conflict check, which makes one LSM point lookup per key. No remedy was tried.
+
+**Old snapshots.** One run each at `ac13c94`, beside 400 reads/s, with at most a million orders, on six reserved cores with a shared disk. No request failed.
+
+| p99 of `newest`, and of checkouts, ms | While it is held | In the minute after its release |
+| --- | --: | --: |
+| A snapshot that is 1.2 million commits old | 7.9, 92 | 7.5, 124 |
+| A cursor that is open for 10.6 minutes under 200 updates/s (with neither: 3.3, 24) | 5.1, 23 | 4.6, 20 |
+
+**40,000 correlated top-1 subqueries** right after an `INSERT` of their 320,000 rows exceeded a timeout of 2 s in three of three runs, and took 2.5 s under the profiler.
+They take 1.6 s after 8 s, and 0.9 to 1.1 s after 32 s or more. There are only 160 round trips for 633,000 keys. At first the stores are still resolving the load's spilled intents, and
+read each row from the delta. The gateway's 30 µs of CPU per [task](continuations.md) account for the second that remains.
