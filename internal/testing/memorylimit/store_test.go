@@ -21,9 +21,14 @@ import (
 )
 
 func TestStoreStaysWithinItsLimitWithLargeRows(t *testing.T) {
+	t.Run("default caches", func(t *testing.T) { readLargeRows(t) })
+	t.Run("small caches", func(t *testing.T) { readLargeRows(t, "--cache-size=32MiB") })
+}
+
+func readLargeRows(t *testing.T, storeFlags ...string) {
 	const limitBytes, rowCount, clientCount = 384 << 20, 16, 128
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{
-		cluster.RoleStore: {fmt.Sprint("--memory-limit=", limitBytes), "--cache-size=32MiB"},
+		cluster.RoleStore: append(storeFlags, fmt.Sprint("--memory-limit=", limitBytes)),
 	}})
 	owner := sqltest.Connect(t, c.DSNs[0])
 	owner.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text)")
