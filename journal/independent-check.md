@@ -1,11 +1,60 @@
 # Independent check of the promises
 
-`ordex chaos` shares its assumptions with the code that it tests, so the promises were also checked from outside, three times.
-Each check is model-written. Its author had written none of the product's code, and wrote a separate client and checker, which
+`ordex chaos` shares its assumptions with the code that it tests, so the promises were also checked from outside, four times.
+Each check is model-written. Its author had written none of the product's code, and wrote or extended a separate client and checker, which
 use only the binary, `cluster.json` and pgx. They are not in the repository.
 
 The third check found a lost write, an orphan row and a permanent outage. Its author fixed them, so those fixes have tests but no
 second reviewer. At `b6cbdf2`, 30 runs with 1.1 million statements and 1,513 faults had no violation.
+
+## Fourth check: the changes since `12b8fb4`
+
+It repeats the third check's promises, faults and method, and adds these. A quarter of the runs omit `--drop-unsynced-writes`, so that logs are synced through AIO.
+
+| Promise | Check on the record |
+| --- | --- |
+| Sequences are unique | No value of a sequence, serial or identity column occurs twice, also while the increment changes. |
+| Schema changes lose no write | A table's sum equals its committed increments while columns are retyped and dropped, and its primary key and enum change. Its partial and expression indexes stay unique and complete. |
+| P1 with the gateway's cache | A repeated page has each acknowledged write at once, on every gateway. |
+| P1 to P3 for new queries | Views, cursors `WITH HOLD`, anti-joins, two selective indexes and large groupings equal the model. |
+| `GRANT` and `REVOKE` | Each applies to the next statement on every gateway, also if it is prepared. |
+| Foreign keys in an import | No orphan remains when the deletion of a parent races it. |
+
+| Commit | Runs | Statements | Commits | Results compared | Faults | Range moves | Failed runs |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| `0684c93`, `975feeb` | 22 | 2,127,854 | 218,741 | 287,396 | 784 | 3,090 | **14** of the 15 with sequences (finding 1) |
+| `a8df199` | 23 | 2,437,556 | 240,901 | 282,198 | 915 | 3,819 | 0 |
+| `4d424bb` | 6 | 603,890 | 59,437 | 65,889 | 247 | 747 | 0 |
+
+At `4d424bb`, 42 runs of `ordex chaos` from seed 480790702 passed too. These checks ran only at `0684c93`:
+
+- Directories of `cdcf252` and `12b8fb4`, left by SIGKILL under small and large transactions, opened with every acknowledged commit.
+- 116 statements on enums, types, sequences, cursors and views gave PostgreSQL's results. In 203 on privileges, no role read or changed a row without a grant.
+- Of 607 random queries on imported tables, 524 gave PostgreSQL's rows and 75 exceeded their budget. Eight semi-, anti- and full joins that no index serves exceeded 20 s, where PostgreSQL finished.
+  Groupings and sorts beyond a budget of 4 MB were right or refused.
+
+### Findings
+
+1. **`nextval` returned a value twice** after `ALTER SEQUENCE ... INCREMENT`, because the old and the new options mapped one counter to overlapping values. `08cb2d3` fixes it.
+2. **That fix made the sequence look exhausted** to an older snapshot, through the code that dumps and backups use. Reading the fix found it. `90d1d55` fixes it, with a test but no second reviewer.
+3. Open: 4 of 693 repeated imports reported "was altered, truncated or dropped", although nobody had done that. In the one examined, the table was complete.
+   The first guess was two sessions that publish one job, but 38 imports with up to 12 concurrent clients did not reproduce it. The repeated command may instead start a second job just as the first publishes.
+4. `RESET ALL` ended `SET ROLE`, until `08cb2d3`.
+5. Open: a cast to an enum needs no `USAGE` on its schema. After `ALTER ROLE ... SET role` to a role that it is no member of, a role's sessions have no privilege, where PostgreSQL ignores the setting.
+
+### Review of changed tests
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestStoreStaysWithinItsLimitWithLargeRows` | Small caches replaced the default ones | It lost a case, and now runs both. |
+| `TestWriteRateFollowsTheLink`, `TestBusyStoresGetFewerWrites` | Pages may take 9, 29 and 30 ms in place of 7, 27 and 18.5, the last with slower stores. 100 connections may get 15,000 writes in place of 10,500. | Less strict, for another pacing mechanism |
+| Page cache | Lookups get four passes, not one, to replace a working set | Less strict, for admission at the second miss |
+| Hedging | A short silence is no longer exempt from the budget | A deliberate change, with more cases |
+| Schema changes against writers | A fixed snapshot, or a paused gateway, avoids the new table lock | As strict |
+| `TestS3`, exports, regret, `ordex chaos`, the lost store of an import | Tighter limits or more cases | Stricter |
+
+Not checked, beyond the third check's list: a failing AIO sync, whose error path was only read, and a store that is lost during a large import.
+The added checks were not tested with edited records.
 
 ## Third check: the changes since `cdcf252`
 
