@@ -103,6 +103,30 @@ That commit also has these changes. Two gateways ran `peak` side by side on one 
 
 `types.Type` had gained a fifth field, with which the compiler no longer keeps a struct in registers. That was 2.6% of an export's profile.
 
+## Against earlier versions, at `5612e11`
+
+On the otherwise idle 32-core virtual machine, with 12 server cores and 2 million orders. Runs lasted 2 s after 3 s of cache warm-up. CPU µs per query:
+
+| Earlier version | Mix | Now | Then | Ratios |
+| --- | --- | --- | --- | --- |
+| `cdcf252` | `newest` | 85, 74, 86 | 89, 74, 85 | 0.95, 1.00, 1.01 |
+| | `history` | 146, 111, 141 | 160, 116, 145 | 0.91, 0.95, 0.97 |
+| | `peak` | 231, 214, 197 | 206, 189, 162 | 1.12, 1.13, 1.22 |
+| Baseline, `4132bbe` | `newest` | 77, 75, 86 | 669, 481, 578 | 0.12, 0.15, 0.15 |
+| | `history` | 151, 125, 152 | 1,950, 677, 2,510 | 0.08, 0.19, 0.06 |
+| | `peak` | 232, 188, 226 | 1,470, 1,050, 1,410 | 0.16, 0.18, 0.16 |
+
+So `peak` still costs more than in the release, and saturates at 42,300, 45,700 and 48,800 reads/s against 47,700, 52,600 and 59,100.
+`newest` costs the same but keeps fewer cores busy: 108,000, 114,000 and 94,700 queries/s against 112,000, 137,000 and 121,000.
+
+A busy machine (load average 74 to 114) again hid the regression. There, `5a01f91` ran for 3 s with 1 million orders and 256 clients on four shared cores:
+
+| Mix | Now | `cdcf252` | Ratios |
+| --- | --- | --- | --- |
+| `newest` | 87, 83, 83 | 101, 98, 111 | 0.86, 0.84, 0.74 |
+| `history` | 137, 136, 135 | 152, 178, 170 | 0.90, 0.76, 0.79 |
+| `peak` | 237, 281, 270 | 292, 295, 327 | 0.81, 0.95, 0.83 |
+
 ## What did not help
 
 **A profile-guided build**, tried [again](performance.md#what-did-not-help) with merged profiles of all roles. In six alternated runs of

@@ -68,6 +68,36 @@ are later and higher. In between, gateways stopped [pacing](pacing.md) pages fro
 | --- | --- | --- | --- | --- |
 | Ratios | 0.38, 0.44, 0.39 | 0.34, 0.32, 0.34 | 0.31, 0.33, 0.32 | 0.31, 0.42, 0.35 |
 
+The published figures come from six runs, and include the kernel's threads. Runs 1 and 2 are of `50ed3d1`, and runs 5 and 6 of `5a01f91`, on another
+virtual machine whose data was loaded beforehand. Their 20% loads were about 320, 320, 148 and 275 reads/s. During run 5 the virtual CPUs waited 104 s
+for the host, against 8 and 11 s in runs 4 and 6. All six predate `f76a78a`, which shrinks the page cache near the memory limit.
+
+| Runs 1, 2, 5 and 6 | Ordex | PostgreSQL | Ratio | Against `debug_io_direct=data` |
+| --- | --- | --- | --- | --- |
+| `newest` at saturation, CPU ms | 0.58, 0.72, 0.59, 0.92 | 1.78, 1.89, 1.78, 2.19 | 0.33, 0.38, 0.33, 0.42 | 0.47, 0.46, 0.50, 0.60 |
+| The same, rewritten for PostgreSQL to allow a bitmap scan | 0.63, 0.68, 0.82, 0.77 | 1.75, 1.82, 2.40, 2.03 | 0.36, 0.37, 0.34, 0.38 | |
+| `history` at saturation, CPU ms | 0.75, 0.85, 1.05, 0.97 | 2.91, 3.18, 4.30, 3.70 | 0.26, 0.27, 0.25, 0.26 | 0.34, 0.30, 0.36, 0.30 |
+| `peak` at saturation, CPU ms per read | 0.99, 1.03, 1.13, 1.11 | 2.46, 2.53, 3.79, 2.78 | 0.40, 0.41, 0.30, 0.40 | 0.46, 0.50, 0.48, 0.49 |
+| `peak` at saturation, reads/s | 2,080, 2,040, 1,820, 1,920 | 1,660, 1,590, 738, 1,380 | 1.25, 1.28, 2.47, 1.40 | 1.20, 1.19, 1.19, 1.09 |
+| `peak` at 20% load, CPU ms per read | 1.77, 1.89, 2.81, 2.02 | 3.58, 3.97, 6.16, 4.56 | 0.50, 0.48, 0.46, 0.44 | |
+| at 50% | 1.13, 1.46, 2.47, 1.52 | 3.06, 3.50, 5.31, 3.79 | 0.37, 0.42, 0.47, 0.40 | |
+| at 80% | 1.18, 1.18, 1.94, 1.37 | 2.56, 2.81, 4.40, 3.33 | 0.46, 0.42, 0.44, 0.41 | |
+| `peak` at 20% load, p99 ms of `newest` | 5.2, 5.8, 12, 5.8 | 10, 11, 74, 13 | 0.50, 0.52, 0.16, 0.43 | |
+| at 50% | 5.9, 50, 48, 19 | 14, 18, 149, 25 | 0.44, 2.87, 0.32, 0.74 | |
+| at 80% | 10, 7.8, 52, 11 | 22, 25, 110, 31 | 0.48, 0.31, 0.47, 0.34 | |
+| Export, thousand rows/s | 200, 220, 122, 161 | 442, 547, 368, 396 | 0.45, 0.40, 0.33, 0.41 | |
+
+Run 3 (`50ed3d1`) left no figures. In run 4 (`5a01f91`) the OOM killer ended the driver before the first direct I/O result, so there was no report.
+The likely cause is that the driver still occupies the memory when PostgreSQL restarts with four times the `shared_buffers`. Its progress log has these figures, without the kernel's threads:
+
+| Run 4 | Ordex | PostgreSQL | Ratio |
+| --- | --- | --- | --- |
+| `newest`, its rewritten form, `history` and `peak` at saturation, CPU ms | 0.48, 0.54, 0.57, 0.70 | 1.65, 1.90, 2.81, 2.72 | 0.29, 0.28, 0.20, 0.26 |
+| `peak` at saturation, reads/s | 2,650 | 1,100 | 2.40 |
+| `peak` at 221, 552 and 882 reads/s, CPU ms | 1.67, 1.26, 1.15 | 3.86, 3.71, 3.18 | 0.43, 0.34, 0.36 |
+| The same, p99 ms | 5.7, 6.1, 7.3 | 20, 56, 87 | 0.29, 0.11, 0.08 |
+| Export, thousand rows/s | 239 | 512 | 0.47 |
+
 ## Beside heavy statements
 
 `ordex bench disk-isolation --server-cores 4` at `f0bd916`, one run of each input beside 500 reads/s. Each p99 is that of the worst 6 s. The stores' limit is 220 MB,
