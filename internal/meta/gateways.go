@@ -89,9 +89,9 @@ func (t *gatewayTracker) getConns() map[uint64]*transport.Conn {
 }
 
 func (s *server) handlePin(encoded []byte, responder transport.Responder) {
-	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.Empty, error) {
+	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.ClusterVersion, error) {
 		l.gateways.record(request, responder.Conn(), time.Now())
-		return &metapb.Empty{}, nil
+		return &metapb.ClusterVersion{Version: uint32(l.node.GetClusterVersion())}, nil
 	})
 	responder.Reply(handle(context.Background(), encoded))
 }

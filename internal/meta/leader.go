@@ -36,6 +36,11 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 // lead performs the tasks of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
 	if s.machine.GetClusterID() == 0 {
+		// The version comes first, so that a crash between the two commands cannot leave a new cluster at an old version.
+		newest := &metapb.ClusterVersion{Version: uint32(s.node.Config().Versions.Newest)}
+		if err := s.propose(ctx, metapb.MethodRaiseVersion, newest, nil); err != nil {
+			return err
+		}
 		command := &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID()), Settings: &metapb.DatabaseSettings{}}
 		if err := s.propose(ctx, metapb.MethodBootstrap, command, nil); err != nil {
 			return err

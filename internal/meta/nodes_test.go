@@ -15,7 +15,14 @@ func TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds(t *testing.T) {
 	t.Parallel()
 	oldVersions := version.Supported
 	newVersions := version.Range{Oldest: oldVersions.Newest, Newest: oldVersions.Newest + 1}
-	c := startTestCluster(t, 3, Config{Config: transport.Config{Versions: newVersions}})
+	c := startTestCluster(t, 3, Config{})
+	for index := range c.configs {
+		c.stops[index]()
+		c.configs[index].Versions = newVersions
+	}
+	for index := range c.configs {
+		c.startMember(index)
+	}
 	metaAddresses := c.configs[0].MetaAddresses
 	startNode := func(address string, versions version.Range) *transport.Node {
 		node, err := transport.NewNode(transport.Config{ListenAddress: address, MetaAddresses: metaAddresses, Versions: versions})
@@ -63,4 +70,12 @@ func TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds(t *testing.T) {
 	oldNode := startNode("127.0.0.1:0", oldVersions)
 	_, err = oldNode.DescribePeer(c.newContext(), oldNode.GetPeer(metaAddresses[c.waitForLeader(client)], transport.ClassControl))
 	require.ErrorContains(t, err, "upgrade it")
+}
+
+func TestNewClusterStartsAtNewestVersion(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, Config{})
+	listing, err := c.newClient().ListNodes(c.newContext())
+	require.NoError(t, err)
+	require.EqualValues(t, version.Supported.Newest, listing.ClusterVersion)
 }

@@ -110,6 +110,7 @@ func (s *server) openReplica() (host *replication.Host, err error) {
 func (s *server) announceReadiness(ctx context.Context) {
 	for range wait.Tick(ctx, readyPollInterval) {
 		if s.machine.GetClusterID() != 0 && s.replica.GetLeader().ID != 0 {
+			s.node.RaiseClusterVersion(s.machine.GetClusterVersion())
 			slog.Info("meta member is ready", "address", s.node.Address(), "leader", s.replica.GetLeader().Address)
 			if s.config.Ready != nil {
 				s.config.Ready()

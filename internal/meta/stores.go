@@ -83,7 +83,9 @@ func (l *leader) registerStore(ctx context.Context, request *metapb.RegisterStor
 		}
 	}
 	reply := &metapb.RegisterStoreReply{}
-	return reply, l.propose(ctx, metapb.MethodRegisterStore, request, reply)
+	err := l.propose(ctx, metapb.MethodRegisterStore, request, reply)
+	reply.ClusterVersion = uint32(l.node.GetClusterVersion())
+	return reply, err
 }
 
 func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatRequest) (*metapb.HeartbeatReply, error) {

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // Abort aborts each undecided transaction and returns the resulting statuses. With onlyAbandoned it
@@ -79,10 +80,12 @@ func (c *Client) ReserveCounter(ctx context.Context, name string, count, minimum
 	return reply.First, err
 }
 
-// RegisterStore returns the store's ID and the cluster's.
+// RegisterStore returns the store's ID and the cluster's, and adopts the cluster version.
 func (c *Client) RegisterStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
 	reply := &metapb.RegisterStoreReply{}
-	return reply, c.callProto(ctx, metapb.MethodRegisterStore, backgroundProbeDelay, request, reply)
+	err := c.callProto(ctx, metapb.MethodRegisterStore, backgroundProbeDelay, request, reply)
+	c.node.RaiseClusterVersion(version.Cluster(reply.ClusterVersion))
+	return reply, err
 }
 
 // SendHeartbeat reports a store's state. A store sends one every metapb.HeartbeatInterval.

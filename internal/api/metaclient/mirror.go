@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
@@ -117,7 +118,11 @@ func (m *Mirror) SendDeferred(minAge time.Duration) {
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}
-	return m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, &metapb.Empty{})
+	active := &metapb.ClusterVersion{}
+	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, active)
+	// The connection to meta may be older than the cluster, so its handshake is not enough.
+	m.client.node.RaiseClusterVersion(version.Cluster(active.Version))
+	return err
 }
 
 func (m *Mirror) sendHeartbeats(ctx context.Context) {

@@ -546,11 +546,13 @@ func (x *RegisterStoreRequest) GetZone() string {
 }
 
 type RegisterStoreReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StoreId   uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterId uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// cluster_version is the active version. The store's handshake may be older than the cluster.
+	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterStoreReply) Reset() {
@@ -593,6 +595,13 @@ func (x *RegisterStoreReply) GetStoreId() uint32 {
 func (x *RegisterStoreReply) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RegisterStoreReply) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1660,11 +1669,12 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"N\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"w\n" +
 	"\x12RegisterStoreReply\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xb5\x01\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\xb5\x01\n" +
 	"\vGroupReport\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x124\n" +
 	"\x16oldest_intent_snapshot\x18\x02 \x01(\x04R\x14oldestIntentSnapshot\x12\x1d\n" +
