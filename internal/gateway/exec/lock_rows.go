@@ -73,13 +73,15 @@ func (l *lockRows) next(isRequired bool) (event, error) {
 	return eventRow, nil
 }
 
-func (l *lockRows) getNeededCount() int {
-	return int(min(min(l.limit.rowsToSkip, maxLockRows)+min(l.limit.rowsToEmit, maxLockRows), maxLockRows))
+// getNeededCount returns the number of rows that the limit still consumes, up to maxCount.
+func (l *lockRows) getNeededCount(maxCount int) int {
+	limit := int64(maxCount)
+	return int(min(min(l.limit.rowsToSkip, limit)+min(l.limit.rowsToEmit, limit), limit))
 }
 
 func (l *lockRows) isBatchFull() bool {
 	return l.candidates.rowCount > 0 && (!l.limit.step.Locker.MaySkipRows() ||
-		l.candidates.rowCount >= l.getNeededCount()+l.spareCount || l.account.usedBytes > l.limit.query.budget.limitBytes/8)
+		l.candidates.rowCount >= l.getNeededCount(maxLockRows)+l.spareCount || l.account.usedBytes > l.limit.query.budget.limitBytes/8)
 }
 
 // lockBatch takes input until it is pending, or until the batch is complete and can be locked.
@@ -105,7 +107,8 @@ func (l *lockRows) lockBatch(isRequired bool) (err error) {
 		l.candidates.restoreRow(index, query.row)
 		return query.row
 	}
-	l.lockedIndexes, err = l.limit.step.Locker.LockRows(query.context, l.candidates.rowCount, loadRow, l.getNeededCount())
+	// The batch is discarded afterwards, so a candidate may stay untried only if the limit does not need it.
+	l.lockedIndexes, err = l.limit.step.Locker.LockRows(query.context, l.candidates.rowCount, loadRow, l.getNeededCount(l.candidates.rowCount))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -104,6 +105,19 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 	if !slices.ContainsFunc(t.tables, func(used *metapb.TableVersion) bool { return used.TableId == id && used.Version == version }) {
 		t.tables = append(t.tables, &metapb.TableVersion{TableId: id, Version: version})
 	}
+}
+
+// CheckTableVersions fails with 40001 if the catalog of the reader's snapshot rules out the commit. Its indexes may
+// lack the transaction's writes.
+func (t *Transaction) CheckTableVersions() error {
+	for _, used := range t.tables {
+		table := t.reader.Snapshot().Catalog.GetTable(used.TableId)
+		isOutdated := table == nil || used.Version < cmp.Or(table.OldestWritableVersion, table.Version)
+		if isOutdated && len(t.groups.listPositions()) > 0 {
+			return errTableChanged
+		}
+	}
+	return nil
 }
 
 // SetCatalogChange makes change part of the commit. A taken name fails it with SQLSTATE 42P07.

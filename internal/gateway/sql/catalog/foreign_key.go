@@ -70,21 +70,23 @@ func (t *Table) FindUniqueIndex(positions []int) *Index {
 // Parent may be nil.
 func (c *Catalog) ListReferences(tableName string) []*Reference { return c.references[tableName] }
 
-// FindReference returns the version in c of a foreign key from an earlier catalog, or nil if it was dropped. Its
-// tables and columns may have been renamed.
-func (c *Catalog) FindReference(earlier *Reference) *Reference {
-	isSame := func(current *Reference) bool {
-		return current.Child.ID == earlier.Child.ID && current.Name == earlier.Name
+// FindReference returns the version in c of a foreign key from an earlier catalog, or nil if it was dropped. It, its
+// tables and its columns may have been renamed, so a name only chooses among keys with the same definition.
+func (c *Catalog) FindReference(earlier *Reference) (found *Reference) {
+	child, isTable := c.GetEntry(earlier.Child.ID).(*Table)
+	if !isTable {
+		return nil
 	}
-	if index := slices.IndexFunc(c.references[earlier.Child.GetKey()], isSame); index >= 0 {
-		return c.references[earlier.Child.GetKey()][index]
-	}
-	for _, references := range c.references {
-		if index := slices.IndexFunc(references, isSame); index >= 0 {
-			return references[index]
+	for _, current := range c.references[child.GetKey()] {
+		isSame := current.Child.ID == earlier.Child.ID && current.Parent.ID == earlier.Parent.ID &&
+			slices.Equal(current.Columns, earlier.Columns) && slices.Equal(current.ParentColumns, earlier.ParentColumns) &&
+			current.OnDelete == earlier.OnDelete && current.OnUpdate == earlier.OnUpdate && current.IsMatchFull == earlier.IsMatchFull &&
+			current.IsDeferrable == earlier.IsDeferrable
+		if isSame && (found == nil || current.Name == earlier.Name) {
+			found = current
 		}
 	}
-	return nil
+	return found
 }
 
 func (c *Catalog) collectReferences(tables []*Table) {

@@ -14,7 +14,8 @@
 //
 // Any other change that relies on the rows, such as an index or a constraint inside a larger
 // transaction, reads them at a snapshot, and its commit is refused if the table was written since. So that
-// it is not, the transaction first locks the table against writers (table_lock.go).
+// it is not, the transaction first locks the table against writers (table_lock.go). A transaction with several
+// statements also locks every table whose writers its commit would invalidate.
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
 // once the GC watermark has passed the snapshot that their transaction had pinned, or their job has ended.

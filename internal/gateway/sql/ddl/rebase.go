@@ -52,7 +52,7 @@ func appendEntry[T interface {
 // ListScannedTableIDs returns the tables whose changes hold only for as long as no other transaction writes to them.
 func (t *Transaction) ListScannedTableIDs() (tableIDs []uint32) {
 	for id, change := range t.changes {
-		if change.requiresNoWrites && change.working != nil {
+		if change.scanTimestamp != 0 {
 			tableIDs = append(tableIDs, id)
 		}
 	}

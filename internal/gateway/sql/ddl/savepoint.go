@@ -13,7 +13,6 @@ type Savepoint struct {
 	schema              *catalog.Catalog
 	changes             map[uint32]*pendingChange
 	objectChanges       map[uint32]objectChange
-	scanTimestamps      map[uint32]uint64
 	baseVersion         uint64
 	retiredCounters     map[string]uint64
 	droppedCounterCount int
@@ -27,7 +26,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	}
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
-		droppedCounterCount: len(t.droppedCounters), settings: t.settings, scanTimestamps: maps.Clone(t.scanTimestamps),
+		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
 		retiredCounters: maps.Clone(t.retiredCounters),
 	}, nil
 }
@@ -37,7 +36,6 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.settings, t.baseVersion = savepoint.settings, savepoint.baseVersion
 	t.retiredCounters = maps.Clone(savepoint.retiredCounters)
-	t.scanTimestamps = maps.Clone(savepoint.scanTimestamps)
 	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]

@@ -92,6 +92,13 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	}
 	t.schema = t.host.ApplySearchPath(t.schema)
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
+	if err := s.executeNode(node); err != nil || isAlone {
+		return err
+	}
+	return t.lockChangedTables(ctx)
+}
+
+func (s *statement) executeNode(node *pg.Node) error {
 	switch kind := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return s.createTable(kind.CreateStmt)

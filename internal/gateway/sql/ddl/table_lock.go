@@ -2,29 +2,62 @@ package ddl
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
-// lockTable makes the writers of a table wait until the transaction ends. Correctness does not depend on it: the
+// lockTable makes the writers of a changed table wait until the transaction ends. Correctness does not depend on it: the
 // commit is refused if the table was written all the same.
-func (s *statement) lockTable(tableID uint32) error {
-	transactionID := s.host.GetWrites().GetID()
-	isLocked, err := s.host.LockTable(s.ctx, tableID, func() error {
-		s.fenceRemovals = append(s.fenceRemovals, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
-		return s.manager.changeFences(s.ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID})
+func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) error {
+	tableID, transactionID := change.committed.ID, t.host.GetWrites().GetID()
+	return t.host.LockTable(ctx, tableID, func() error {
+		t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
+		if err := t.manager.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID}); err != nil {
+			return err
+		}
+		return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {
+			change.lockTimestamp = reader.Snapshot().Timestamp
+			return nil
+		})
 	})
-	if isLocked {
-		s.scanTimestamps[tableID] = s.host.GetReader().Snapshot().Timestamp
-	}
-	return err
 }
 
-// GetScanTimestamp returns the snapshot that followed the last table lock, or 0.
+// lockChangedTables follows a statement that is not alone in its transaction. Other statements may copy the rows
+// and drop the originals, and so would lose a write that came between the copy and the commit.
+func (t *Transaction) lockChangedTables(ctx context.Context) error {
+	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
+		change := t.changes[tableID]
+		if change.committed == nil || change.keepsWriters {
+			continue
+		}
+		if change.lockTimestamp == 0 && change.scanTimestamp == 0 {
+			if err := t.lockTable(ctx, change); err != nil {
+				return err
+			}
+		}
+		isDiscarded := change.working == nil || change.scanTimestamp == 0 && !change.keepsPrimaryIndex()
+		if timestamp := t.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
+			change.requireNoWritesAfter(timestamp)
+		}
+	}
+	return nil
+}
+
+// RecordRead precedes a query of a table. A fixed snapshot lacks the writes that came before the table's lock.
+func (t *Transaction) RecordRead(tableID uint32) {
+	timestamp := t.host.GetReader().Snapshot().Timestamp
+	if change := t.changes[tableID]; change != nil && change.lockTimestamp > timestamp && change.keepsPrimaryIndex() {
+		change.requireNoWritesAfter(timestamp)
+	}
+}
+
+// GetScanTimestamp returns the last snapshot on whose rows a change relies, or 0.
 func (t *Transaction) GetScanTimestamp() (latest uint64) {
-	for _, timestamp := range t.scanTimestamps {
-		latest = max(latest, timestamp)
+	for _, change := range t.changes {
+		latest = max(latest, change.scanTimestamp)
 	}
 	return latest
 }

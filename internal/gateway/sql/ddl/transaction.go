@@ -37,9 +37,12 @@ type Host interface {
 	// GetPrincipal returns the current user, and GetLoginPrincipal the session user.
 	GetPrincipal() *catalog.Principal
 	GetLoginPrincipal() *catalog.Principal
-	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot. It does nothing if the
-	// isolation level fixes the snapshot.
-	LockTable(ctx context.Context, tableID uint32, setFence func() error) (isLocked bool, err error)
+	// MayChangeSnapshot reports whether the isolation level lets the current statement move to a later snapshot.
+	MayChangeSnapshot() bool
+	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
+	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
+	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
+	GetCopyTimestamp(tableID uint32) uint64
 	SendNotice(notice *sqlerror.Error)
 	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
 	HasPendingKeyChecks() bool
@@ -64,8 +67,6 @@ type Transaction struct {
 	droppedCounters  []string
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
-	// scanTimestamps has, for each locked table, the first snapshot under the lock.
-	scanTimestamps map[uint32]uint64
 	// fenceRemovals undo the write fences that the transaction may have set.
 	fenceRemovals []*metapb.FenceChange
 	// settings is nil unless the transaction has changed those of the database.
@@ -80,8 +81,19 @@ type pendingChange struct {
 	working *catalog.Table
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
-	// requiresNoWrites reports that working was derived from the rows of the transaction's snapshot.
-	requiresNoWrites bool
+	// scanTimestamp is the oldest snapshot on whose rows the change relies, or 0. lockTimestamp follows the table's write
+	// fence, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
+	scanTimestamp, lockTimestamp uint64
+}
+
+// keepsPrimaryIndex reports whether the transaction reads the same stored rows as other transactions do.
+func (c *pendingChange) keepsPrimaryIndex() bool {
+	return c.committed != nil && c.working != nil && c.committed.GetPrimaryIndex().ID == c.working.GetPrimaryIndex().ID
+}
+
+// requireNoWritesAfter makes the change rely on the rows of the snapshot at timestamp.
+func (c *pendingChange) requireNoWritesAfter(timestamp uint64) {
+	c.scanTimestamp = min(cmp.Or(c.scanTimestamp, timestamp), timestamp)
 }
 
 // Begin returns an empty set of changes to schema, the catalog of the host's snapshot.
@@ -89,7 +101,7 @@ func (m *Manager) Begin(host Host, schema *catalog.Catalog) *Transaction {
 	return &Transaction{
 		manager: m, host: host, schema: schema, baseVersion: schema.Version,
 		changes: map[uint32]*pendingChange{}, objectChanges: map[uint32]objectChange{}, unstagedSplitKeys: map[uint32][][]byte{},
-		scanTimestamps: map[uint32]uint64{}, retiredCounters: map[string]uint64{},
+		retiredCounters: map[string]uint64{},
 	}
 }
 
@@ -124,7 +136,7 @@ func (t *Transaction) HasChanged(table *catalog.Table) bool { return t.changes[t
 
 // RequiresNoWrites reports whether the commit fails if another transaction writes to a changed table.
 func (t *Transaction) RequiresNoWrites() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(t.changes)), func(change *pendingChange) bool { return change.requiresNoWrites })
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.changes)), func(change *pendingChange) bool { return change.scanTimestamp != 0 })
 }
 
 // dependOnRows precedes a scan whose result a change of table relies on. It reports whether there can be rows.
@@ -134,11 +146,14 @@ func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err er
 		return false, nil
 	}
 	// No other transaction sees the rows of a table that this one created or truncated.
-	if !change.requiresNoWrites && change.committed != nil && change.committed.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID {
-		change.requiresNoWrites = true
-		if err := s.lockTable(table.ID); err != nil {
-			return false, err
+	if change.keepsPrimaryIndex() {
+		// At a fixed snapshot, a lock would not undo the writes since.
+		if change.lockTimestamp == 0 && s.host.MayChangeSnapshot() {
+			if err := s.lockTable(s.ctx, change); err != nil {
+				return false, err
+			}
 		}
+		change.requireNoWritesAfter(s.host.GetReader().Snapshot().Timestamp)
 	}
 	return true, s.StageIndexes(s.ctx)
 }
@@ -222,8 +237,8 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		if err != nil {
 			return nil, err
 		}
-		tableChange.ScanTimestamp = t.scanTimestamps[tableChange.TableId]
-		tableChange.RequiresNoWrites = pending.requiresNoWrites && pending.working != nil
+		tableChange.ScanTimestamp = min(cmp.Or(pending.scanTimestamp, pending.lockTimestamp), cmp.Or(pending.lockTimestamp, pending.scanTimestamp))
+		tableChange.RequiresNoWrites = tableChange.ScanTimestamp != 0
 		change.Tables = append(change.Tables, tableChange)
 	}
 	for _, pending := range t.objectChanges {

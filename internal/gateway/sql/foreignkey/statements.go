@@ -2,6 +2,7 @@ package foreignkey
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -22,6 +23,23 @@ type Statement struct {
 	NeedsNewSnapshot bool
 	// KeepsSnapshot makes it part of the client's statement, also at READ COMMITTED.
 	KeepsSnapshot bool
+	// reference has the names in Text.
+	reference *catalog.Reference
+}
+
+// CheckCatalog fails with 40001 unless the statement's constraint exists in schema, and Text names its tables and columns.
+func (s *Statement) CheckCatalog(schema *catalog.Catalog) error {
+	earlier, current := s.reference, schema.FindReference(s.reference)
+	if current == nil || !haveSameNames(earlier.Child, current.Child, earlier.Columns) || !haveSameNames(earlier.Parent, current.Parent, earlier.ParentColumns) {
+		return sqlerror.Newf(pgerrcode.SerializationFailure, `constraint "%s" was changed by a concurrent transaction`, earlier.Name)
+	}
+	return nil
+}
+
+// haveSameNames compares two versions of a table, and their columns at positions.
+func haveSameNames(earlier, current *catalog.Table, positions []int) bool {
+	return earlier.GetKey() == current.GetKey() &&
+		!slices.ContainsFunc(positions, func(position int) bool { return earlier.Columns[position].Name != current.Columns[position].Name })
 }
 
 // Host is the transaction in which foreign keys are enforced.
@@ -75,7 +93,7 @@ func (b *batch) newStatement(prefix, suffix string) Statement {
 	for index := range indexes {
 		indexes[index] = types.NewInt(int64(index))
 	}
-	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}}
+	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}, reference: b.Reference}
 	arguments, names := "$1", "index"
 	for i, values := range b.columns {
 		statement.ParameterTypes = append(statement.ParameterTypes, table.Columns[positions[i%len(positions)]].Type.Base().Array())
@@ -191,7 +209,7 @@ func Validate(host Host, reference *catalog.Reference) error {
 	text := fmt.Sprintf("SELECT * FROM (SELECT %s FROM %s WHERE %s) k WHERE NOT EXISTS (SELECT FROM %s p WHERE %s) LIMIT 1",
 		formatEach(b.Child, b.Columns, "%s AS key%d", ", "), quoteTable(b.Child), formatEach(b.Child, b.Columns, "%[1]s IS NOT NULL", separator),
 		quoteTable(b.Parent), b.formatParentMatch())
-	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true})
+	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true, reference: reference})
 	if len(rows) == 0 {
 		return err
 	}

@@ -202,6 +202,9 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 	if err := p.transaction.UseSnapshot(p.getContext()); err != nil {
 		return nil, err
 	}
+	if !p.isInternal {
+		p.transaction.RecordReads(plan.Statement)
+	}
 	if isWriting(plan) {
 		p.portals.startOthers(p)
 	}

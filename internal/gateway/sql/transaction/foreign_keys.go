@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -75,22 +76,29 @@ type foreignKeyHost struct{ *Transaction }
 
 func (h foreignKeyHost) IsReadCommitted() bool { return h.hasSnapshotPerStatement() }
 
-func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) ([][]types.Datum, *foreignkey.Recorder, error) {
+func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]types.Datum, changes *foreignkey.Recorder, err error) {
 	if !statement.KeepsSnapshot {
 		h.dropStatementSnapshot()
 	}
 	h.BeginStatement()
+	var detached *kv.Reader
 	if statement.NeedsNewSnapshot && h.HasSnapshot() {
-		defer h.restoreSnapshot(h.schema, h.DetachReader())
+		detached = h.DetachReader()
 		h.dropSnapshot()
 	}
-	rows, err := h.portals.RunStatement(statement)
+	h.keyStatement = &statement
+	rows, err = h.portals.RunStatement(statement)
+	h.keyStatement = nil
+	if detached != nil {
+		err = cmp.Or(err, h.restoreSnapshot(detached))
+	}
 	return rows, h.takeKeyChanges(), err
 }
 
-// restoreSnapshot returns to the snapshot of a detached reader.
-func (t *Transaction) restoreSnapshot(schema *catalog.Catalog, detached *kv.Reader) {
+// restoreSnapshot returns to the snapshot of a detached reader, and moves the schema changes back onto its catalog.
+func (t *Transaction) restoreSnapshot(detached *kv.Reader) error {
 	t.dropSnapshot()
 	t.writes.MoveTo(detached)
-	t.reader, t.schema = detached, schema
+	t.reader = detached
+	return t.loadCatalog()
 }

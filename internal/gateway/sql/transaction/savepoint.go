@@ -31,8 +31,9 @@ type savepoint struct {
 	advisoryLocks                   int
 	writtenTableCount, writtenBytes int
 	// totalBytes is the memory of this savepoint and the earlier ones.
-	totalBytes  int
-	foreignKeys foreignkey.Queue
+	totalBytes   int
+	foreignKeys  foreignkey.Queue
+	copiedTables []copiedTable
 	// schemaChanges is nil if the transaction had none.
 	schemaChanges *ddl.Savepoint
 }
@@ -44,7 +45,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	}
 	added := savepoint{
 		name: name, lastPortalNumber: t.portals.GetLastNumber(), settings: t.settings.GetSavepoint(),
-		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes, foreignKeys: t.foreignKeys,
+		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes, foreignKeys: t.foreignKeys, copiedTables: t.copiedTables,
 	}
 	if t.writes != nil {
 		added.writes = t.writes.GetSavepoint()
@@ -100,7 +101,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 		return err
 	}
 	target := t.savepoints[index]
-	t.savepoints, t.foreignKeys = t.savepoints[:index+1], target.foreignKeys
+	t.savepoints, t.foreignKeys, t.copiedTables = t.savepoints[:index+1], target.foreignKeys, target.copiedTables
 	t.restorePortalsAndSettings(target)
 	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
 	if t.writes != nil {

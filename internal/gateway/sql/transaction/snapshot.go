@@ -36,10 +36,18 @@ func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog 
 	return schema.WithSearchPath(t.settings.Current.SearchPath, t.GetPrincipal().Name)
 }
 
+// loadCatalog follows each change of snapshot. It fails with 40001 if the transaction has relied on a version of a table
+// or of a foreign key that the new catalog has replaced.
 func (t *Transaction) loadCatalog() (err error) {
 	t.schema, err = t.services.Schemas.LoadCatalog(t.reader.Snapshot())
+	if err == nil && t.writes != nil {
+		err = t.writes.CheckTableVersions()
+	}
 	if err == nil && t.schemaChanges != nil {
 		t.schema, err = t.schemaChanges.Rebase(t.schema)
+	}
+	if err == nil && t.keyStatement != nil {
+		err = t.keyStatement.CheckCatalog(t.schema)
 	}
 	if err != nil {
 		t.dropSnapshot()
@@ -105,7 +113,7 @@ func (t *Transaction) ReleaseSnapshot() {
 		t.schemaChanges = nil
 	}
 	t.dropSnapshot()
-	t.isSnapshotUsed, t.keyChanges = false, nil
+	t.isSnapshotUsed, t.keyChanges, t.copiedTables = false, nil, nil
 	t.foreignKeys.DiscardChecks()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 )
 
 // statementStart is the state of the transaction before the current statement.
@@ -11,11 +12,13 @@ type statementStart struct {
 	// isFirst reports that no earlier statement has used a snapshot.
 	isFirst                       bool
 	writtenBytes, writtenRowCount int
+	copiedTables                  []copiedTable
+	foreignKeys                   foreignkey.Queue
 }
 
 // BeginStatement precedes the first attempt of a statement.
 func (t *Transaction) BeginStatement() {
-	t.statement = statementStart{!t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount}
+	t.statement = statementStart{!t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount, t.copiedTables, t.foreignKeys}
 	t.keyChanges = nil
 }
 
@@ -38,15 +41,15 @@ func (t *Transaction) dropStatementSnapshot() {
 
 func (t *Transaction) hasSnapshotPerStatement() bool { return t.settings.Current.IsReadCommitted() }
 
-// mayChangeSnapshot reports whether the current statement can run again at a later snapshot.
-func (t *Transaction) mayChangeSnapshot() bool {
+// MayChangeSnapshot reports whether the current statement can run again at a later snapshot.
+func (t *Transaction) MayChangeSnapshot() bool {
 	return t.statement.isFirst || t.hasSnapshotPerStatement()
 }
 
 // BeginWrites precedes UseTable and the writes of each attempt of a statement. It completes options with
 // what the settings and the isolation level determine.
 func (t *Transaction) BeginWrites(options kv.Statement) {
-	options.MayChangeSnapshot, options.IsLastOfSnapshot = t.mayChangeSnapshot(), t.hasSnapshotPerStatement()
+	options.MayChangeSnapshot, options.IsLastOfSnapshot = t.MayChangeSnapshot(), t.hasSnapshotPerStatement()
 	options.LockTimeout = t.settings.Current.LockTimeout
 	t.GetWrites().BeginStatement(options)
 }
@@ -54,7 +57,8 @@ func (t *Transaction) BeginWrites(options kv.Statement) {
 // RestartStatement follows kv.ErrRestartStatement, and precedes the next attempt. The statement's query is closed.
 func (t *Transaction) RestartStatement(ctx context.Context) error {
 	t.writtenBytes, t.writtenRowCount = t.statement.writtenBytes, t.statement.writtenRowCount
-	if t.mayChangeSnapshot() {
+	t.copiedTables, t.foreignKeys = t.statement.copiedTables, t.statement.foreignKeys
+	if t.MayChangeSnapshot() {
 		t.dropSnapshot()
 	}
 	return t.writes.RestartStatement(ctx)

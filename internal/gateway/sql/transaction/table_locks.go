@@ -17,19 +17,16 @@ func (t *Transaction) acquireTableLock(ctx context.Context, tableID uint32, mode
 }
 
 // LockTable implements ddl.Host.
-func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence func() error) (isLocked bool, err error) {
-	if !t.mayChangeSnapshot() {
-		return false, nil
-	}
+func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence func() error) error {
 	if err := t.acquireTableLock(ctx, tableID, storepb.LockMode_LOCK_MODE_UPDATE); err != nil {
-		return false, err
+		return err
 	}
-	if err := setFence(); err != nil {
-		return false, err
+	if err := setFence(); err != nil || !t.MayChangeSnapshot() {
+		return err
 	}
 	t.dropSnapshot()
-	_, err = t.GetCatalog(ctx)
-	return err == nil, err
+	_, err := t.GetCatalog(ctx)
+	return err
 }
 
 // waitForSchemaChange waits while a schema change has locked table. It then returns kv.ErrRestartStatement if the
@@ -43,7 +40,7 @@ func (t *Transaction) waitForSchemaChange(ctx context.Context, table *catalog.Ta
 		return err
 	}
 	t.awaitedFences = append(t.awaitedFences, fence.Timestamp)
-	if t.mayChangeSnapshot() {
+	if t.MayChangeSnapshot() {
 		return kv.ErrRestartStatement
 	}
 	return nil

@@ -89,6 +89,10 @@ type Transaction struct {
 	// keyChanges are those of the running statement, or nil.
 	keyChanges  *foreignkey.Recorder
 	foreignKeys foreignkey.Queue
+	// keyStatement is the running statement that enforces a foreign key, or nil.
+	keyStatement *foreignkey.Statement
+	// copiedTables lists the tables whose rows a write of another table has read. Elements are only appended.
+	copiedTables []copiedTable
 	// A portal up to lastCommittedPortalNumber is a cursor WITH HOLD of an earlier transaction.
 	lastCommittedPortalNumber uint64
 	// awaitedFences has the timestamps of the write fences for whose locks the transaction has waited.

@@ -1,0 +1,149 @@
+package transaction_test
+
+import (
+	"sync"
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+const (
+	beginReadCommitted = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1; "
+	beginFixedSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; "
+)
+
+// clientPair is two sessions on different gateways, and a third that observes their lock waits.
+type clientPair struct{ first, second, observer *sqltest.Client }
+
+// expectAfterWait runs text in waiter, calls release once it waits for a lock, and asserts its output.
+func (c clientPair) expectAfterWait(waiter *sqltest.Client, text, expected string, release func()) {
+	var running sync.WaitGroup
+	running.Go(func() { waiter.Expect(text, expected) })
+	c.observer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	release()
+	running.Wait()
+}
+
+// runPairTests runs each test in an empty schema.
+func runPairTests(t *testing.T, tests map[string]func(clientPair)) {
+	dsns := sqltest.StartCluster(t).DSNs
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1])}
+			c.observer.MustRun("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+			test(c)
+		})
+	}
+}
+
+func TestConcurrentSchemaChanges(t *testing.T) {
+	t.Parallel()
+	runPairTests(t, map[string]func(clientPair){
+		"a writer waits for a migration":                 testWriterWaitsForMigration,
+		"a migration fails if its copy missed a write":   testCopyMissesWrite,
+		"a migration without a copy ignores writes":      testMigrationWithoutCopy,
+		"a key check leaves the transaction's catalog":   testKeyCheckKeepsCatalog,
+		"a key check does not use outdated names":        testKeyCheckAfterRename,
+		"a deferred check survives a rename":             testDeferredCheckAfterRename,
+		"a transaction does not miss its earlier writes": testOwnWritesAfterSchemaChange,
+	})
+}
+
+const (
+	createItems = `DROP TABLE IF EXISTS items, old_items, new_items CASCADE;
+		CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 100)`
+	insertItem   = "INSERT INTO items (id, amount) VALUES (2, 200)"
+	rebuildItems = `ALTER TABLE items RENAME TO old_items; CREATE TABLE items (id int, amount bigint);
+		INSERT INTO items SELECT * FROM old_items; DROP TABLE old_items`
+	replaceAmount = `ALTER TABLE items ADD new_amount bigint; UPDATE items SET new_amount = amount;
+		ALTER TABLE items DROP amount; ALTER TABLE items RENAME new_amount TO amount`
+	copyItems = "CREATE TABLE new_items (id int, amount bigint); INSERT INTO new_items SELECT * FROM items; "
+	swapItems = "DROP TABLE items; ALTER TABLE new_items RENAME TO items"
+)
+
+func testWriterWaitsForMigration(c clientPair) {
+	for _, begin := range []string{beginReadCommitted, beginFixedSnapshot} {
+		for _, migration := range []string{rebuildItems, replaceAmount, copyItems + swapItems, "TRUNCATE items; INSERT INTO items VALUES (1, 100)"} {
+			c.first.MustRun(createItems)
+			c.first.MustRun(begin + migration)
+			c.expectAfterWait(c.second, insertItem, "INSERT 0 1", func() { c.first.MustRun("COMMIT") })
+			c.first.Expect("SELECT id, amount FROM items ORDER BY id", "1|100\n2|200")
+		}
+	}
+}
+
+func testCopyMissesWrite(c clientPair) {
+	for _, parts := range [][2]string{
+		{beginFixedSnapshot, rebuildItems}, {beginFixedSnapshot, replaceAmount}, {beginFixedSnapshot, copyItems + swapItems},
+		{beginReadCommitted + copyItems, swapItems}, {beginReadCommitted + copyItems, "TRUNCATE items"},
+		{
+			beginReadCommitted + "CREATE VIEW source AS SELECT * FROM items; CREATE TABLE new_items (id int); INSERT INTO new_items SELECT id FROM source",
+			"DROP TABLE items CASCADE",
+		},
+	} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(parts[0])
+		c.second.MustRun(insertItem)
+		c.first.MustRun(parts[1])
+		c.first.Expect("COMMIT", "ERROR 40001")
+		c.first.Expect("SELECT id, amount FROM items ORDER BY id", "1|100\n2|200")
+	}
+}
+
+func testMigrationWithoutCopy(c clientPair) {
+	for _, migration := range []string{"ALTER TABLE items ADD note text", "TRUNCATE items; SELECT * FROM items", "DROP TABLE items"} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginFixedSnapshot + "SELECT * FROM items")
+		c.second.MustRun(insertItem)
+		c.first.MustRun(migration + "; COMMIT")
+	}
+}
+
+const createFamily = `DROP TABLE IF EXISTS parents, children, old_children; CREATE TABLE parents (id int PRIMARY KEY);
+	CREATE TABLE children (parent_id int CONSTRAINT has_parent REFERENCES parents DEFERRABLE);
+	INSERT INTO parents VALUES (1), (2); INSERT INTO children VALUES (1)`
+
+func testKeyCheckKeepsCatalog(c clientPair) {
+	c.first.MustRun(createFamily + ";" + createItems)
+	c.first.MustRun(beginFixedSnapshot + "CREATE TABLE unrelated (id int)")
+	c.second.MustRun("ALTER TABLE items ALTER amount TYPE numeric")
+	c.first.MustRun("DELETE FROM parents WHERE id = 2; ALTER TABLE items ALTER id TYPE text")
+	c.first.Expect("SELECT count(*) FROM items; COMMIT", "1\nERROR 40001")
+	c.first.Expect("SELECT * FROM items", "1|100")
+}
+
+func testKeyCheckAfterRename(c clientPair) {
+	for change, expected := range map[string]string{
+		"ALTER TABLE children RENAME TO old_children; CREATE TABLE children (parent_id int)":      "ERROR 40001",
+		"ALTER TABLE children RENAME parent_id TO old_id; ALTER TABLE children ADD parent_id int": "ERROR 40001",
+		"ALTER TABLE children DROP CONSTRAINT has_parent":                                         "ERROR 40001",
+		"ALTER TABLE children ADD note text":                                                      "ERROR 23503",
+	} {
+		c.first.MustRun(createFamily)
+		c.first.MustRun(beginFixedSnapshot)
+		c.second.MustRun(change)
+		c.first.Expect("DELETE FROM parents", expected)
+		c.first.MustRun("ROLLBACK")
+	}
+}
+
+func testDeferredCheckAfterRename(c clientPair) {
+	for change, expected := range map[string]string{"RENAME CONSTRAINT has_parent TO renamed": "ERROR 23503", "DROP CONSTRAINT has_parent": "COMMIT"} {
+		c.first.MustRun(createFamily)
+		c.first.MustRun(beginReadCommitted + "SET CONSTRAINTS ALL DEFERRED; DELETE FROM parents")
+		c.second.MustRun("ALTER TABLE children " + change)
+		c.first.Expect("COMMIT", expected)
+	}
+}
+
+func testOwnWritesAfterSchemaChange(c clientPair) {
+	for change, expected := range map[string]string{
+		"CREATE INDEX ON items (amount)": "ERROR 40001", "ALTER TABLE items ALTER amount TYPE numeric": "ERROR 40001", "ANALYZE items": "2",
+	} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginReadCommitted + insertItem)
+		c.second.MustRun(change)
+		c.first.Expect("SELECT id FROM items WHERE amount = 200", expected)
+		c.first.MustRun("ROLLBACK")
+	}
+}
