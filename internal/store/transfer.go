@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
@@ -17,8 +18,10 @@ import (
 )
 
 const (
-	// freezeTimeout is how long writers with intents in frozen spans get to finish.
+	// freezeTimeout is how long writers with intents in frozen spans get to finish, and abortTimeout how long
+	// if they are then aborted.
 	freezeTimeout      = time.Second
+	abortTimeout       = 2 * time.Second
 	freezePollInterval = 10 * time.Millisecond
 	// longTransactionAge is the age from which a writer is not expected to finish during a freeze.
 	longTransactionAge = 5 * time.Second
@@ -28,6 +31,9 @@ const (
 	fileImportTimeout  = time.Minute
 	importRetryTimeout = 3 * importTimeout
 	importRetryDelay   = 20 * time.Millisecond
+	// stepTimeout bounds a step at the source, and all attempts at a request of the remainder, since writers wait
+	// for them. It covers an election.
+	stepTimeout = 10 * time.Second
 )
 
 func (s *server) registerTransferHandlers() {
@@ -53,7 +59,8 @@ func (s *server) handleMeasure(ctx context.Context, request *storepb.MeasureRequ
 	return s.engine.GetGroup(request.GroupId).Measure(ctx, request)
 }
 
-// transfer is one attempt to copy a move's spans from a group that this store leads.
+// transfer copies a move's spans from a group that this store leads. It relies on nothing that an earlier
+// transfer has done, since a re-formation of either group may have discarded any part of that.
 type transfer struct {
 	server  *server
 	request *storepb.TransferRequest
@@ -61,19 +68,24 @@ type transfer struct {
 	reply   *storepb.TransferReply
 	// leaderIndex selects the destination address that last accepted a request.
 	leaderIndex int
+	// sequence is nil until all replicas can check it.
+	sequence *mvcc.ImportSequence
 }
 
 // errRefused ends a transfer whose reply holds the refusal.
 var errRefused = errors.New("a step of the move was refused")
 
-// errHasWholeView ends an export that an earlier transfer has completed.
-var errHasWholeView = errors.New("the destination has a whole view of the move")
+// errHasWholeView ends a transfer whose destination has ignored a request, in favor of a view that may be another.
+var errHasWholeView = errors.New("the destination already has a whole view of the move")
 
 func (s *server) handleTransfer(ctx context.Context, request *storepb.TransferRequest) (*storepb.TransferReply, error) {
 	if request.Move == nil || len(request.DestinationAddresses) == 0 {
 		return nil, errors.New("a transfer needs a move and destination addresses")
 	}
 	t := &transfer{server: s, request: request, reply: &storepb.TransferReply{}}
+	if s.node.GetClusterVersion() >= version.Integrity {
+		t.sequence = &mvcc.ImportSequence{}
+	}
 	if err := t.run(ctx); err != nil && !errors.Is(err, errRefused) {
 		return nil, err
 	}
@@ -92,7 +104,7 @@ func (t *transfer) run(ctx context.Context) error {
 		return errRefused
 	}
 	send := func(request *storepb.ImportRequest) error { return t.sendImport(ctx, request) }
-	if err := t.group.Export(ctx, move, false, send); err != nil && !errors.Is(err, errHasWholeView) {
+	if err := t.group.Export(ctx, move, false, send); err != nil {
 		return err
 	}
 	if err := t.freeze(ctx); err != nil {
@@ -107,6 +119,8 @@ func (t *transfer) run(ctx context.Context) error {
 
 // proposeStep logs a step at the source, and keeps its outcome in the reply.
 func (t *transfer) proposeStep(ctx context.Context, kind mvcc.CommandKind) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	outcome, err := t.server.propose(ctx, t.request.Move.SourceGroupId, kind, t.request.Move)
 	if err != nil {
 		outcome = buildRedirection(err)
@@ -134,6 +148,9 @@ func getEpoch(outcome *storepb.Outcome) uint32 {
 // freeze returns once the spans are frozen and have no intent.
 func (t *transfer) freeze(ctx context.Context) error {
 	deadline := time.Now().Add(freezeTimeout)
+	if t.request.AbortUndecided {
+		deadline = time.Now().Add(abortTimeout)
+	}
 	for {
 		err := t.proposeStep(ctx, mvcc.CommandFreeze)
 		isLate := time.Now().After(deadline)
@@ -153,8 +170,15 @@ func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportReques
 	if len(request.Extents) > 0 {
 		copyTimeout = fileImportTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, importRetryTimeout+copyTimeout)
+	retryTimeout := importRetryTimeout + copyTimeout
+	if request.IsRemainder {
+		retryTimeout = stepTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
+	if t.sequence != nil {
+		t.sequence.Append(request)
+	}
 	request.SourceAddress = t.server.node.Address()
 	addresses := t.request.DestinationAddresses
 	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {

@@ -155,14 +155,14 @@ func (x *Move) GetSpans() []*Span {
 }
 
 // TransferRequest makes the source's leader copy the spans, freeze them, resolve their intents and
-// copy the remainder. It may be repeated. After success the owner can be switched.
+// copy the remainder. After success the owner can be switched. A second transfer of a move gets CODE_STALE_MOVE.
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Move  *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// destination_addresses are the stores of the destination group, the likely leader first.
 	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
 	// A transaction that keeps intents in the spans for about a second makes the transfer end with
-	// CODE_BLOCKED, after which the move must be cancelled or repeated. abort_undecided aborts it instead.
+	// CODE_BLOCKED, after which the move must be cancelled. abort_undecided waits longer, and aborts it instead.
 	AbortUndecided bool `protobuf:"varint,3,opt,name=abort_undecided,json=abortUndecided,proto3" json:"abort_undecided,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

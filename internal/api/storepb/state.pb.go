@@ -32,12 +32,16 @@ type ImportRequest struct {
 	GcWatermark         uint64    `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
 	UnpublishedIndexIds []uint32  `protobuf:"varint,5,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
 	Extents             []*Extent `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
-	// view_id names the view of the source from which a request other than the remainder was read. Replicas differ in
-	// their files, so a move accepts only one (I20). It is 0 in the logs of the first release.
+	// view_id names the view of the source that the transfer has read. Replicas differ in their files, so a move accepts
+	// only one (I20). It is 0 in the logs of the first release, and in a remainder without a sequence.
 	ViewId      uint64 `protobuf:"fixed64,7,opt,name=view_id,json=viewId,proto3" json:"view_id,omitempty"`
 	IsEndOfView bool   `protobuf:"varint,8,opt,name=is_end_of_view,json=isEndOfView,proto3" json:"is_end_of_view,omitempty"`
 	// source_address is the store that has the files of extents.
 	SourceAddress string `protobuf:"bytes,9,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	// sequence numbers the requests of a transfer from 1, and digest covers their extents and versions up to this one.
+	// Both are 0 below cluster version 3.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +137,20 @@ func (x *ImportRequest) GetSourceAddress() string {
 		return x.SourceAddress
 	}
 	return ""
+}
+
+func (x *ImportRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // CollectGarbageRequest raises a group's GC watermark. Each replica merges up to it in its own time.
@@ -285,8 +303,11 @@ type MoveState struct {
 	// Only they may still write there.
 	DrainingIds []uint64 `protobuf:"fixed64,3,rep,packed,name=draining_ids,json=drainingIds,proto3" json:"draining_ids,omitempty"`
 	// The destination is importing the view with view_id, and has all of it once has_whole_view is set.
-	ViewId        uint64 `protobuf:"fixed64,4,opt,name=view_id,json=viewId,proto3" json:"view_id,omitempty"`
-	HasWholeView  bool   `protobuf:"varint,5,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
+	ViewId       uint64 `protobuf:"fixed64,4,opt,name=view_id,json=viewId,proto3" json:"view_id,omitempty"`
+	HasWholeView bool   `protobuf:"varint,5,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
+	// sequence and digest are those of the last ImportRequest that the destination has applied.
+	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +375,20 @@ func (x *MoveState) GetHasWholeView() bool {
 		return x.HasWholeView
 	}
 	return false
+}
+
+func (x *MoveState) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *MoveState) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // SpilledTransaction is the stored record of a transaction whose intents exceed the memory limit.
@@ -458,7 +493,7 @@ var File_internal_api_storepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\n" +
-	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/files.proto\x1a internal/api/storepb/store.proto\"\xe0\x02\n" +
+	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/files.proto\x1a internal/api/storepb/store.proto\"\x94\x03\n" +
 	"\rImportRequest\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12!\n" +
@@ -468,7 +503,10 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\aextents\x18\x06 \x03(\v2\x13.ordex.store.ExtentR\aextents\x12\x17\n" +
 	"\aview_id\x18\a \x01(\x06R\x06viewId\x12#\n" +
 	"\x0eis_end_of_view\x18\b \x01(\bR\visEndOfView\x12%\n" +
-	"\x0esource_address\x18\t \x01(\tR\rsourceAddress\"n\n" +
+	"\x0esource_address\x18\t \x01(\tR\rsourceAddress\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\"n\n" +
 	"\x15CollectGarbageRequest\x12!\n" +
 	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x122\n" +
 	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\x96\x02\n" +
@@ -480,13 +518,15 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\x12min_active_move_id\x18\x04 \x01(\x04R\x0fminActiveMoveId\x12*\n" +
 	"\x11finished_move_ids\x18\x05 \x03(\x04R\x0ffinishedMoveIds\x122\n" +
 	"\x15unpublished_index_ids\x18\n" +
-	" \x03(\rR\x13unpublishedIndexIds\"\xb1\x01\n" +
+	" \x03(\rR\x13unpublishedIndexIds\"\xe5\x01\n" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
 	"\fdraining_ids\x18\x03 \x03(\x06R\vdrainingIds\x12\x17\n" +
 	"\aview_id\x18\x04 \x01(\x06R\x06viewId\x12$\n" +
-	"\x0ehas_whole_view\x18\x05 \x01(\bR\fhasWholeView\"\x96\x02\n" +
+	"\x0ehas_whole_view\x18\x05 \x01(\bR\fhasWholeView\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\"\x96\x02\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

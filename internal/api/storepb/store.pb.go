@@ -303,7 +303,7 @@ type Outcome struct {
 	// unfinished lists the large transactions of a ResolveRequest that still have intents in the
 	// group, since one request does bounded work. Repeat the request for them.
 	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
-	// has_whole_view answers an import: the destination needs only the remainder.
+	// has_whole_view answers an import that was ignored. Only builds that lack cluster version 3 set it.
 	HasWholeView bool `protobuf:"varint,9,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
 	// With CODE_BLOCKED, holders hold key in modes that conflict with requested_mode.
 	Holders       []*LockHolder `protobuf:"bytes,12,rep,name=holders,proto3" json:"holders,omitempty"`

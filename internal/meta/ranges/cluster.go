@@ -2,11 +2,12 @@
 //
 // The balancer decides what to split, merge and move, and records that in meta's log. The mover
 // runs every recorded move, whoever recorded it. A move is three log entries: begin; decide, which
-// switches the owner or cancels (I8); and end, once both groups have acted on the decision. Each step
-// can be repeated, so a new leader continues where the log says that the old one stopped.
+// switches the owner or cancels (I8); and end, once both groups have acted on the decision. A new leader
+// continues where the log says that the old one stopped, and so cancels a move whose transfer had begun.
 package ranges
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,23 +62,41 @@ func (c Cluster) listAddresses(groupID uint32) []string {
 }
 
 // callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
-func (c Cluster) callLeader(groupID uint32, call func(*transport.Peer) (*storepb.Outcome, error)) (*storepb.Outcome, error) {
-	var lastErr error
+func (c Cluster) callLeader(ctx context.Context, groupID uint32, call func(context.Context, *transport.Peer) (*storepb.Outcome, error)) (*storepb.Outcome, error) {
+	var errs error
 	addresses := c.listAddresses(groupID)
 	for _, address := range addresses {
 		stop := c.watchLink(address, addresses)
-		outcome, err := call(c.Node.GetPeer(address, transport.ClassControl))
+		callContext, cancel := context.WithCancelCause(ctx)
+		go c.cancelAtLeaderChange(callContext, cancel, groupID, address)
+		outcome, err := call(callContext, c.Node.GetPeer(address, transport.ClassControl))
+		cancel(err)
 		stop()
-		if err == nil && outcome.GetCode() != storepb.Code_CODE_NOT_LEADER {
-			return outcome, checkOutcome(groupID, outcome)
-		}
-		if err != nil {
-			lastErr = fmt.Errorf("group %d at %s: %w", groupID, address, err)
-		} else if lastErr == nil {
-			lastErr = fmt.Errorf("group %d has no leader", groupID)
+		switch {
+		case err != nil:
+			errs = errors.Join(errs, fmt.Errorf("group %d at %s: %w", groupID, address, context.Cause(callContext)))
+		case outcome.GetCode() == storepb.Code_CODE_OK && outcome != nil:
+			return outcome, nil
+		case outcome.GetCode() != storepb.Code_CODE_NOT_LEADER:
+			return outcome, errors.Join(errs, checkOutcome(groupID, outcome))
 		}
 	}
-	return nil, lastErr
+	return nil, cmp.Or(errs, fmt.Errorf("group %d has no leader", groupID))
+}
+
+// cancelAtLeaderChange ends a call to a store once another leads the group. A store whose disk blocks keeps its
+// connections, and would never answer.
+func (c Cluster) cancelAtLeaderChange(ctx context.Context, cancel context.CancelCauseFunc, groupID uint32, address string) {
+	// One observation can be of a report from before the called store's election.
+	wasReplaced := false
+	for wait.Sleep(ctx, time.Second) == nil {
+		leaderID := c.GetGroupStatus(groupID).LeaderStoreID
+		isReplaced := leaderID != 0 && c.Machine.GetView().Topology.GetStore(leaderID).GetAddress() != address
+		if isReplaced && wasReplaced {
+			cancel(fmt.Errorf("store %d has become the leader", leaderID))
+		}
+		wasReplaced = isReplaced
+	}
 }
 
 // watchLink offers the other replicas as relays to address until stop is called, so that a broken link
@@ -118,14 +137,12 @@ func MeasureSpans(ctx context.Context, node *transport.Node, topology *feed.Topo
 	return nil, fmt.Errorf("cannot measure group %d at %v: %w", request.GroupId, addresses, err)
 }
 
-var errBlocked = errors.New("a running transaction has intents in the spans")
-
 func checkOutcome(groupID uint32, outcome *storepb.Outcome) error {
 	switch {
 	case outcome == nil:
 		return fmt.Errorf("group %d gave no outcome", groupID)
 	case outcome.Code == storepb.Code_CODE_BLOCKED:
-		return fmt.Errorf("group %d: %w", groupID, errBlocked)
+		return fmt.Errorf("group %d: a running transaction has intents in the spans", groupID)
 	case outcome.Code != storepb.Code_CODE_OK:
 		return fmt.Errorf("group %d answered %s %s", groupID, outcome.Code, outcome.Message)
 	}

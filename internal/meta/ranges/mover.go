@@ -2,7 +2,6 @@ package ranges
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,14 +19,11 @@ import (
 )
 
 const (
-	// maxTransferAttempts is the number of failed transfers after which a move is cancelled. It is low,
-	// since a failed transfer may leave the spans frozen.
-	maxTransferAttempts = 3
-	transferTimeout     = 10 * time.Minute
-	finishTimeout       = 30 * time.Second
-	minRetryDelay       = 100 * time.Millisecond
-	maxRetryDelay       = 2 * time.Second
-	maxLoggedFailures   = 5
+	transferTimeout   = 10 * time.Minute
+	finishTimeout     = 30 * time.Second
+	minRetryDelay     = 100 * time.Millisecond
+	maxRetryDelay     = 2 * time.Second
+	maxLoggedFailures = 5
 	// scheduleDelay lets one pass over the moves serve several completions.
 	scheduleDelay = 2 * time.Millisecond
 )
@@ -91,7 +87,7 @@ func (s *moveScheduler) startMoves(ctx context.Context) {
 			SourceGroupId: move.SourceGroupId, DestinationGroupId: move.DestinationGroupId,
 		}}
 		s.workers.Go(func() {
-			runner.repeatStep(ctx, runner.decide)
+			runner.decide(ctx)
 			s.update(func() { setBusy(false) })
 			runner.repeatStep(ctx, runner.finish)
 			s.update(func() { delete(s.running, move.Id) })
@@ -115,8 +111,7 @@ type moveRunner struct {
 	cluster Cluster
 	move    *storepb.Move
 	// record is the move's last known state in meta. It has no move once the move has ended.
-	record       *metapb.MoveRecord
-	attemptCount int
+	record *metapb.MoveRecord
 }
 
 // repeatStep calls step until it succeeds or ctx ends.
@@ -129,34 +124,43 @@ func (r *moveRunner) repeatStep(ctx context.Context, step func(context.Context) 
 	}
 }
 
-// decide transfers the data and switches the owner, or cancels the move if transfers keep failing.
-func (r *moveRunner) decide(ctx context.Context) error {
+// decide transfers the data and switches the owner, or cancels the move. A move has one transfer.
+func (r *moveRunner) decide(ctx context.Context) {
 	if r.record.Phase != metapb.MovePhase_MOVE_PHASE_TRANSFERRING {
-		return nil
+		return
 	}
 	positions, err := r.transfer(ctx)
+	if ctx.Err() != nil {
+		return
+	}
 	if err != nil {
-		isSpared := r.record.Automatic && errors.Is(err, errBlocked)
-		r.attemptCount++
-		if r.attemptCount < maxTransferAttempts && !isSpared || ctx.Err() != nil {
-			return err
-		}
 		slog.Info("cancelling a move", "move_id", r.move.Id, "error", err)
 	}
-	return r.proposeStep(ctx, metapb.MethodDecideMove, positions)
+	r.repeatStep(ctx, func(ctx context.Context) error { return r.proposeStep(ctx, metapb.MethodDecideMove, positions) })
+}
+
+// checkDestination returns why the destination cannot take the move.
+func (r *moveRunner) checkDestination() error {
+	if r.cluster.GetGroupStatus(r.move.DestinationGroupId).IsLost {
+		return fmt.Errorf("group %d is unavailable", r.move.DestinationGroupId)
+	}
+	if r.cluster.isNearReserve(r.cluster.Machine.GetView().Topology.GetGroup(r.move.DestinationGroupId)) {
+		return fmt.Errorf("a disk of group %d is near its reserve", r.move.DestinationGroupId)
+	}
+	return nil
 }
 
 func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
-	if r.cluster.isNearReserve(r.cluster.Machine.GetView().Topology.GetGroup(r.move.DestinationGroupId)) {
-		return nil, fmt.Errorf("a disk of group %d is near its reserve", r.move.DestinationGroupId)
+	if err := r.checkDestination(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	request := &storepb.TransferRequest{Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId)}
-	// Transactions get one chance to finish before an operator's move aborts them.
-	request.AbortUndecided = !r.record.Automatic && r.attemptCount > 0
+	request := &storepb.TransferRequest{
+		Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId), AbortUndecided: !r.record.Automatic,
+	}
 	reply := &storepb.TransferReply{}
-	_, err := r.cluster.callLeader(r.move.SourceGroupId, func(peer *transport.Peer) (*storepb.Outcome, error) {
+	_, err := r.cluster.callLeader(ctx, r.move.SourceGroupId, func(ctx context.Context, peer *transport.Peer) (*storepb.Outcome, error) {
 		err := peer.CallProto(ctx, storepb.MethodTransfer, request, reply)
 		return reply.Source, err
 	})
@@ -183,7 +187,7 @@ func (r *moveRunner) finish(ctx context.Context) error {
 	for i, groupID := range groupIDs {
 		calls.Go(func() error {
 			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp}
-			outcome, err := r.cluster.callLeader(groupID, func(peer *transport.Peer) (*storepb.Outcome, error) {
+			outcome, err := r.cluster.callLeader(ctx, groupID, func(ctx context.Context, peer *transport.Peer) (*storepb.Outcome, error) {
 				outcome := &storepb.Outcome{}
 				return outcome, peer.CallProto(ctx, storepb.MethodFinishMove, request, outcome)
 			})

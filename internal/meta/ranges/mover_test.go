@@ -3,7 +3,9 @@ package ranges
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,6 +151,47 @@ func TestSourceIsUnfrozenWhileTheDestinationIsDown(t *testing.T) {
 	stop()
 	require.Equal(t, metapb.MovePhase_MOVE_PHASE_CANCELLED, f.ListMoves()[0].Phase)
 	f.waitUntil(func() bool { f.downGroupID = 0; return true })
+	f.startMover()
+	f.requireOutcome(1)
+}
+
+func TestFailedTransferIsNotRepeated(t *testing.T) {
+	var transferCount atomic.Int64
+	f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code {
+		if transferCount.Add(1) == 1 {
+			return storepb.Code_CODE_NOT_LEADER
+		}
+		return storepb.Code_CODE_OK
+	})
+	f.beginMove(false)
+	f.startMover()
+	f.requireOutcome(1)
+}
+
+func TestMoveToALostGroupIsCancelled(t *testing.T) {
+	f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code { return storepb.Code_CODE_OK })
+	f.cluster.GetGroupStatus = func(groupID uint32) placement.GroupStatus { return placement.GroupStatus{IsLost: groupID == 2} }
+	f.beginMove(false)
+	f.startMover()
+	f.requireOutcome(1)
+}
+
+// A store whose disk blocks keeps its connections, and never answers.
+func TestMoveIsCancelledWhenItsSourceHasAnotherLeader(t *testing.T) {
+	var isBlocked atomic.Bool
+	f := newMoverFixture(t, func(ctx context.Context, _ *storepb.TransferRequest) storepb.Code {
+		isBlocked.Store(true)
+		<-ctx.Done()
+		return storepb.Code_CODE_OK
+	})
+	isTransferring := func(record *metapb.MoveRecord) bool { return record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING }
+	f.cluster.GetGroupStatus = func(groupID uint32) (status placement.GroupStatus) {
+		if groupID == 1 && isBlocked.Load() && slices.ContainsFunc(f.ListMoves(), isTransferring) {
+			status.LeaderStoreID = 2
+		}
+		return status
+	}
+	f.beginMove(false)
 	f.startMover()
 	f.requireOutcome(1)
 }

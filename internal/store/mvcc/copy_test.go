@@ -109,7 +109,8 @@ func TestOpenMoveIsNotMergedAndAcceptsOneView(t *testing.T) {
 	s.mergeAll(2, 1<<20)
 	requireCode(t, storepb.Code_CODE_STALE_MOVE, s.applyImport(otherView))
 	requireCode(t, storepb.Code_CODE_OK, s.applyImport(whole))
-	require.True(t, s.applyImport(otherView).HasWholeView)
+	requireCode(t, storepb.Code_CODE_STALE_MOVE, s.applyImport(otherView))
+	requireCode(t, storepb.Code_CODE_OK, s.applyImport(whole))
 	s.finishMove(move, 4)
 	require.Equal(t, "absent", s.get(2, 4, settledKey))
 }

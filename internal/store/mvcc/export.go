@@ -21,7 +21,7 @@ const (
 	rewrittenFileShare = 4
 )
 
-// ErrStaleMove means that the group has finished, cancelled or never begun a move.
+// ErrStaleMove means that the group has finished, cancelled or never begun a move, or lacks its freeze.
 var ErrStaleMove = errors.New("the move is not in progress in this group")
 
 // exporter turns one view of a move's spans into import requests.
@@ -43,7 +43,7 @@ func (g *Group) Export(ctx context.Context, move *storepb.Move, isRemainder bool
 	e := &exporter{group: g, pacer: g.engine.newScanPacer(ctx), send: send}
 	e.view, _ = g.openView(&e.delta)
 	defer e.close()
-	if findMoveByID(e.view.state, move.Id) == nil {
+	if state := findMoveByID(e.view.state, move.Id); state == nil || isRemainder && (!state.IsFrozen || len(state.DrainingIds) > 0) {
 		return ErrStaleMove
 	}
 	e.request = &storepb.ImportRequest{

@@ -44,17 +44,16 @@ func (c *command) importVersions(request *storepb.ImportRequest) *storepb.Outcom
 	if refusal != nil {
 		return refusal
 	}
-	if begun := findMoveByID(c.group.state, request.Move.Id); begun != nil && !request.IsRemainder {
-		if begun.HasWholeView {
-			return &storepb.Outcome{HasWholeView: true}
-		}
-		if begun.ViewId != request.ViewId {
-			return &storepb.Outcome{Code: storepb.Code_CODE_STALE_MOVE, Message: "an earlier transfer has copied a part of another view"}
-		}
+	if refusal, isNext := checkImportOrder(findMoveByID(c.group.state, request.Move.Id), request); !isNext {
+		return refusal
 	}
 	c.beginMove(request.Move, request.ViewId)
 	if request.IsEndOfView {
 		findMoveByID(c.editState(), request.Move.Id).HasWholeView = true
+	}
+	if request.Sequence != 0 {
+		state := findMoveByID(c.editState(), request.Move.Id)
+		state.Sequence, state.Digest = request.Sequence, request.Digest
 	}
 	c.raiseWatermark(&storepb.CollectGarbageRequest{GcWatermark: request.GcWatermark, UnpublishedIndexIds: request.UnpublishedIndexIds})
 	c.listExtents(request.Extents)

@@ -83,13 +83,20 @@ func (c *command) beginMove(move *storepb.Move, viewID uint64) {
 	}
 }
 
-// beginExport makes every later version in the spans part of the remainder (I9).
+// beginExport makes every later version in the spans part of the remainder (I9). A move has one transfer.
 func (c *command) beginExport(move *storepb.Move) *storepb.Outcome {
-	refusal := c.checkMove(move, move.SourceGroupId)
-	if refusal == nil {
-		c.beginMove(move, 0)
+	if refusal := c.checkMove(move, move.SourceGroupId); refusal != nil {
+		return refusal
 	}
-	return refusal
+	if findMoveByID(c.group.state, move.Id) != nil {
+		return refuseStaleMove("an earlier transfer has begun the export")
+	}
+	c.beginMove(move, 0)
+	return nil
+}
+
+func refuseStaleMove(message string) *storepb.Outcome {
+	return &storepb.Outcome{Code: storepb.Code_CODE_STALE_MOVE, Message: message}
 }
 
 // freeze closes the spans to all transactions that have no intent there. It succeeds once none
