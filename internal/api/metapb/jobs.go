@@ -1,7 +1,10 @@
 package metapb
 
 import (
+	"encoding/binary"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
@@ -20,6 +23,15 @@ func (j *Job) IsOpen() bool { return j != nil && j.State < JobState_JOB_STATE_SU
 // GetStateName returns the state as users see it, such as "loading".
 func (j *Job) GetStateName() string {
 	return strings.ToLower(strings.TrimPrefix(j.GetState().String(), "JOB_STATE_"))
+}
+
+// DigestItems returns a digest, which is never 0, of the numbers and values of items.
+func DigestItems(items []*JobItem) uint64 {
+	var encoded []byte
+	for _, item := range items {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, item.Number), xxhash.Sum64(item.Value))
+	}
+	return xxhash.Sum64(encoded) | 1
 }
 
 // GetKindName returns the kind as users see it, such as "import".

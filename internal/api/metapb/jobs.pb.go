@@ -615,8 +615,10 @@ type UpdateJobRequest struct {
 	// expected_round goes with expected_state.
 	ExpectedRound uint32 `protobuf:"varint,12,opt,name=expected_round,json=expectedRound,proto3" json:"expected_round,omitempty"`
 	StartsRound   bool   `protobuf:"varint,13,opt,name=starts_round,json=startsRound,proto3" json:"starts_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// expected_parts_digest, unless 0, is the DigestItems of the job's parts. It needs cluster version 3.
+	ExpectedPartsDigest uint64 `protobuf:"fixed64,14,opt,name=expected_parts_digest,json=expectedPartsDigest,proto3" json:"expected_parts_digest,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
@@ -738,6 +740,13 @@ func (x *UpdateJobRequest) GetStartsRound() bool {
 		return x.StartsRound
 	}
 	return false
+}
+
+func (x *UpdateJobRequest) GetExpectedPartsDigest() uint64 {
+	if x != nil {
+		return x.ExpectedPartsDigest
+	}
+	return 0
 }
 
 // GetJobRequest selects a job, and its items of one kind from first_number up to last_number.
@@ -1036,7 +1045,7 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"_\n" +
 	"\x0fBeginJobRequest\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.ordex.meta.JobR\x03job\x12)\n" +
-	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xc8\x04\n" +
+	"\x05items\x18\x02 \x03(\v2\x13.ordex.meta.JobItemR\x05items\"\xfc\x04\n" +
 	"\x10UpdateJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12;\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x14.ordex.meta.JobStateR\rexpectedState\x12*\n" +
@@ -1054,7 +1063,8 @@ const file_internal_api_metapb_jobs_proto_rawDesc = "" +
 	" \x01(\v2\x16.ordex.meta.JobFailureR\afailure\x12*\n" +
 	"\x11added_claim_count\x18\v \x01(\x04R\x0faddedClaimCount\x12%\n" +
 	"\x0eexpected_round\x18\f \x01(\rR\rexpectedRound\x12!\n" +
-	"\fstarts_round\x18\r \x01(\bR\vstartsRound\"\xc3\x01\n" +
+	"\fstarts_round\x18\r \x01(\bR\vstartsRound\x122\n" +
+	"\x15expected_parts_digest\x18\x0e \x01(\x06R\x13expectedPartsDigest\"\xc3\x01\n" +
 	"\rGetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x124\n" +
 	"\titem_kind\x18\x02 \x01(\x0e2\x17.ordex.meta.JobItemKindR\bitemKind\x12!\n" +

@@ -87,6 +87,9 @@ func (j Job) Build(ctx context.Context, allowsDuplicates bool) (duplicateKey []b
 	if lostStoreIndexes := slices.Concat(seal.LostStoreIndexes, queue.abandonedIndexes); err == nil && len(lostStoreIndexes) > 0 {
 		err = j.finishRound(ctx, seal, lostStoreIndexes)
 	}
+	if err == nil {
+		err = j.checkEntryCount(ctx)
+	}
 	return duplicate.Load().GetDuplicateKey(), err
 }
 

@@ -81,11 +81,14 @@ func (j Job) FailUnlessTransient(ctx context.Context, err error) error {
 }
 
 // Commit commits change, which was derived from the pinned snapshot, if the job is open, and puts the job
-// in state. If it returns false, the caller derives the change again.
+// in state. If it returns false, the caller derives the change again. A job succeeds only with all its steps.
 func (j Job) Commit(ctx context.Context, state metapb.JobState, snapshot uint64, change *metapb.CatalogChange) (bool, error) {
 	current, err := j.Get(ctx)
 	if err != nil {
 		return false, err
+	}
+	if state == job.StateSucceeded && current.Job.FinishedStepCount < current.Job.StepCount {
+		return false, newIncompleteError("%d of its %d steps are finished", current.Job.FinishedStepCount, current.Job.StepCount)
 	}
 	// Attachments do not invalidate the gateways' caches, so the commit counts as a write to the job's indexes.
 	update := &metapb.UpdateJobRequest{State: state, Commit: &metapb.Commit{

@@ -104,7 +104,7 @@ func (j Job) LoadIndex(ctx context.Context, derivation *bulkpb.Derivation) error
 		if err := tableScan.run(ctx, spans); err != nil {
 			return err
 		}
-		lostIndexes, err := j.Seal(ctx, parts)
+		lostIndexes, err := j.Seal(ctx, parts, nil)
 		if len(lostIndexes) == 0 {
 			return err
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -33,8 +34,11 @@ func (j Job) finishRound(ctx context.Context, seal *bulkpb.Seal, lostStoreIndexe
 	if err != nil {
 		return err
 	}
+	if !slices.EqualFunc(parts, seal.Parts, func(part, sealed *bulkpb.Part) bool { return part.UploadId == sealed.UploadId }) {
+		return cmp.Or(j.endRound(ctx, &metapb.UpdateJobRequest{}), newIncompleteError("its parts changed while they were sealed"))
+	}
 	neededStoreIndexes := markFinishedPartitions(plan, seal, steps)
-	update := &metapb.UpdateJobRequest{ExpectedState: job.StateBuilding}
+	update := &metapb.UpdateJobRequest{}
 	plan.RepeatedParts = nil
 	for i, part := range parts {
 		index := slices.IndexFunc(neededStoreIndexes, func(storeIndex uint32) bool { return part.GetEntryCountOn(j.Round, storeIndex) > 0 })
@@ -60,7 +64,13 @@ func (j Job) finishRound(ctx context.Context, seal *bulkpb.Seal, lostStoreIndexe
 		update.StartsRound = true
 		update.AddedItems = []*metapb.JobItem{job.NewItem(job.ItemPlan, uint64(j.Round+1), plan)}
 	}
-	// Even an empty update shows that the items were those of this round.
+	return j.endRound(ctx, update)
+}
+
+// endRound applies update, and returns nil if this round is still the job's last. Even an empty update thus
+// shows that the items read before were those of this round.
+func (j Job) endRound(ctx context.Context, update *metapb.UpdateJobRequest) error {
+	update.ExpectedState = job.StateBuilding
 	reply, err := j.Update(ctx, update)
 	if err == nil && (update.StartsRound || !reply.Applied) {
 		return job.NewStateError(reply.Job)

@@ -11,10 +11,12 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // Seal takes a loading job to the building state, unless some parts have lost entries. It returns their indexes.
-func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part) (lostPartIndexes []int, err error) {
+// If parts were read from items, it has no effect once another coordinator has removed any of those.
+func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part, items []*metapb.JobItem) (lostPartIndexes []int, err error) {
 	seal, isPartLost, err := j.countRuns(ctx, parts)
 	if err != nil {
 		return nil, err
@@ -30,16 +32,26 @@ func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part) (lostPartIndexes []
 	if len(lostPartIndexes) > 0 {
 		return lostPartIndexes, nil
 	}
-	current, err := j.Get(ctx)
+	steps, err := j.ListItems(ctx, job.ItemStep)
 	if err != nil {
 		return nil, err
 	}
+	// A slow coordinator of an earlier round may have built a partition of this one.
+	isPlanned := map[uint64]bool{}
+	for _, step := range steps {
+		isPlanned[step.Number] = true
+	}
+	for i, entryCount := range seal.EntryCounts {
+		if entryCount > 0 {
+			isPlanned[uint64(i+1)] = true
+		}
+	}
 	update := &metapb.UpdateJobRequest{
-		ExpectedState: job.StateLoading, State: job.StateBuilding, StepCount: current.Job.FinishedStepCount,
+		ExpectedState: job.StateLoading, State: job.StateBuilding, StepCount: uint64(len(isPlanned)),
 		AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSeal, uint64(j.Round), seal)},
 	}
-	for _, entryCount := range seal.EntryCounts {
-		update.StepCount += min(entryCount, 1)
+	if items != nil && j.cluster.Node.GetClusterVersion() >= version.Integrity {
+		update.ExpectedPartsDigest = metapb.DigestItems(items)
 	}
 	_, err = j.Update(ctx, update)
 	return nil, err

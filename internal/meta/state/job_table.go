@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,11 @@ func newJobRecord(job *metapb.Job) *jobRecord {
 
 func (j *jobRecord) hasExpectedState(request *metapb.UpdateJobRequest) bool {
 	return request.ExpectedState == metapb.JobState_JOB_STATE_UNSPECIFIED || request.ExpectedState == j.State && request.ExpectedRound == j.Round
+}
+
+func (j *jobRecord) hasExpectedParts(request *metapb.UpdateJobRequest) bool {
+	allParts := &metapb.GetJobRequest{ItemKind: metapb.JobItemKind_JOB_ITEM_KIND_PART, LastNumber: math.MaxUint64}
+	return request.ExpectedPartsDigest == 0 || request.ExpectedPartsDigest == metapb.DigestItems(j.listItems(allParts))
 }
 
 // insertItem reports whether item is new.

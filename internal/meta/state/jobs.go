@@ -52,7 +52,7 @@ func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, err
 
 func (s *state) updateJob(request *metapb.UpdateJobRequest) (*metapb.JobReply, error) {
 	job := s.jobs.findByID(request.JobId)
-	if job == nil || !job.IsOpen() || !job.hasExpectedState(request) ||
+	if job == nil || !job.IsOpen() || !job.hasExpectedState(request) || !job.hasExpectedParts(request) ||
 		slices.ContainsFunc(request.Positions, func(position *metapb.Position) bool { return !s.isCurrentEpoch(position) }) {
 		return s.newJobReply(job), nil
 	}

@@ -109,12 +109,15 @@ func (b *partitionBuild) writeSegments(sorter *sortedrun.Sorter, output *extentW
 	if err := b.readBlocks(func(stored frame) (int, error) { return sorter.AddBlock(stored.block) }); err != nil {
 		return err
 	}
-	return sorter.Finish(func(entry *sortedrun.Entry) error {
+	var entryCount uint64
+	err := sorter.Finish(func(entry *sortedrun.Entry) error {
+		entryCount++
 		if entry.IsDuplicate {
 			return b.recordDuplicate(entry)
 		}
 		return output.add(entry.Key, entry.Value)
 	})
+	return cmp.Or(err, b.checkEntryCount(entryCount))
 }
 
 // readBlocks visits the blocks of the finished uploads, and then fails if any entry is missing.
@@ -129,11 +132,15 @@ func (b *partitionBuild) readBlocks(visit func(frame) (entryCount int, err error
 		entryCount += uint64(count)
 		return err
 	})
-	if expectedCount := b.seal.entryCounts[b.request.PartitionNumber-1]; err == nil && entryCount != expectedCount {
+	return cmp.Or(err, b.checkEntryCount(entryCount))
+}
+
+func (b *partitionBuild) checkEntryCount(entryCount uint64) error {
+	if expectedCount := b.seal.entryCounts[b.request.PartitionNumber-1]; entryCount != expectedCount {
 		return sqlerror.Newf(pgerrcode.SerializationFailure, "the store at %s has lost sorted runs: partition %d has %d entries, expected %d",
 			b.Node.Address(), b.request.PartitionNumber, entryCount, expectedCount)
 	}
-	return err
+	return nil
 }
 
 func (b *partitionBuild) recordDuplicate(entry *sortedrun.Entry) error {

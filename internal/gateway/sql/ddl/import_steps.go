@@ -79,7 +79,7 @@ func (i *Import) sealIfLoaded(ctx context.Context) error {
 	if err != nil || len(parts) < partCount {
 		return err
 	}
-	lostIndexes, err := i.job.Seal(ctx, parts)
+	lostIndexes, err := i.job.Seal(ctx, parts, items)
 	if len(lostIndexes) == 0 {
 		return err
 	}
