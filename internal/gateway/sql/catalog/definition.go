@@ -5,18 +5,11 @@ import (
 	"strconv"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
 // QuoteName returns name as an SQL identifier, in double quotes only if it needs them.
-func QuoteName(name string) string {
-	if scan, err := pg.Scan(name); err == nil && len(scan.Tokens) == 1 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
-		if token := scan.Tokens[0]; token.Token == pg.Token_IDENT || token.KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD {
-			return name
-		}
-	}
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
-}
+func QuoteName(name string) string { return parser.QuoteName(name) }
 
 // formatShortName returns the SQL that names entry under the default search path.
 func formatShortName(entry Entry) string {

@@ -24,6 +24,8 @@ import "C"
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 const (
@@ -37,12 +39,29 @@ var parseSemaphore = make(chan struct{}, maxParallelParseCount)
 
 func init() { C.limitRetainedMemory() }
 
-func parseInC(text string, tokenCount int) (*pg.ParseResult, error) {
+func parseInC(text string, tokenCount int) (tree *pg.ParseResult, err error) {
 	parseSemaphore <- struct{}{}
 	defer func() { <-parseSemaphore }()
-	tree, err := pg.Parse(text)
+	if err := runWithStack(tokenCount*stackBytesPerToken, func() { tree, err = pg.Parse(text) }); err != nil {
+		return nil, err
+	}
 	if tokenCount >= minTrimmedTokenCount {
 		C.releaseFreeMemory()
 	}
-	return tree, err
+	if err != nil {
+		return nil, convertError(text, err)
+	}
+	return tree, nil
+}
+
+func deparseInC(tree *pg.ParseResult) (text string, err error) {
+	parseSemaphore <- struct{}{}
+	defer func() { <-parseSemaphore }()
+	if err := runWithStack(syntaxtree.MeasureDepth(tree)*stackBytesPerMessage, func() { text, err = pg.Deparse(tree) }); err != nil {
+		return "", err
+	}
+	if err != nil {
+		return "", newUnstorableError().WithDetail(err.Error())
+	}
+	return text, nil
 }

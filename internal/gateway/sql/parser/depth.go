@@ -4,6 +4,9 @@ package parser
 //
 // Left-associative rules nest without using the parser's stack, so parentheses alone do not give the
 // height: a + b + c is as high as it has operators, on top of its highest operand. Lists, AND and OR are flat.
+//
+// Any keyword can be a column label, and JOIN also a function or type name. So only a reserved word ends an
+// operand, which it does as a label too, and a CASE is closed by any token that cannot be directly inside one.
 type depthEstimator struct {
 	// level is the innermost open parenthesis or CASE, or the statement. outer has those around it.
 	level nestingLevel
@@ -15,6 +18,8 @@ type nestingLevel struct {
 	operatorCount, childHeight int32
 	// operandHeight is the height of the highest finished operand.
 	operandHeight int32
+	// innerHeight is the height of the highest closed level inside this one.
+	innerHeight int32
 	// chainLength counts joins and set operations, which nest across operands.
 	chainLength int32
 	isCase      bool
@@ -50,9 +55,18 @@ func (d *depthEstimator) openLevel(isCase bool) {
 
 func (d *depthEstimator) closeLevel() {
 	if last := len(d.outer) - 1; last >= 0 {
-		height := d.level.getHeight() + 1
+		// The parentheses that FormatExpression puts around an operation add nothing to its height.
+		height := max(d.level.getHeight(), d.level.innerHeight+1)
 		d.level, d.outer = d.outer[last], d.outer[:last]
 		d.level.childHeight = max(d.level.childHeight, height)
+		d.level.innerHeight = max(d.level.innerHeight, height)
+	}
+}
+
+// closeCases closes the levels that a column label "case" has opened.
+func (d *depthEstimator) closeCases() {
+	for d.level.isCase {
+		d.closeLevel()
 	}
 }
 
@@ -66,7 +80,7 @@ func (d *depthEstimator) applyKeyword(word []byte) {
 			d.endOperand()
 		}
 		d.level.isInBetween = false
-	case "or", "when", "then", "else":
+	case "or", "when", "then", "else", "on":
 		d.endOperand()
 	case "case":
 		d.openLevel(true)
@@ -74,7 +88,10 @@ func (d *depthEstimator) applyKeyword(word []byte) {
 		if d.level.isCase {
 			d.closeLevel()
 		}
-	case "join", "union", "intersect", "except":
+	case "join":
+		d.level.chainLength++
+	case "union", "intersect", "except":
+		d.closeCases()
 		d.level.chainLength++
 		d.endOperand()
 	case "between":

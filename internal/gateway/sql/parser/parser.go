@@ -1,8 +1,9 @@
 // Package parser turns SQL text into PostgreSQL syntax trees, and finds the literals of a statement
 // without parsing it.
 //
-// The grammar is PostgreSQL's own (pg_query). Its tree serializer recurses on the C stack, where an
-// overflow would end the process, so Scan bounds the depth of the tree before the text reaches it.
+// The grammar is PostgreSQL's own (pg_query). Its serializer and deparser recurse on the C stack, so each
+// call gets a stack that suffices for any input of its size (stack.go). Scan refuses deep trees before that,
+// since serializing takes time in proportion to size times depth.
 package parser
 
 import (
@@ -47,7 +48,7 @@ func Parse(text string) ([]Statement, error) {
 	}
 	tree, err := parseInC(text, scanner.TokenCount)
 	if err != nil {
-		return nil, convertError(text, err)
+		return nil, err
 	}
 	statements := make([]Statement, len(tree.Stmts))
 	for i, raw := range tree.Stmts {

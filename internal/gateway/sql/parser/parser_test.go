@@ -65,6 +65,24 @@ func TestDeepStatementsAreRefused(t *testing.T) {
 	}
 }
 
+func TestKeywordsAsNamesDoNotHideDepth(t *testing.T) {
+	chain, unions := strings.Repeat("+1", 480), strings.Repeat(" UNION SELECT 1", 480)
+	for _, link := range []string{
+		chain + "+join(1)", chain + "+1::join", chain + "+(SELECT 1 AS case)", chain + "+(SELECT 1 case, 2 and)",
+		" AS case" + unions + " AS end UNION SELECT 1", strings.Repeat(" UNION SELECT 1_0.", 480),
+	} {
+		var scanner Scanner
+		require.True(t, sqlerror.HasCode(scanner.Scan("SELECT 1"+strings.Repeat(link, 60)), "54001"), link[len(link)-30:])
+	}
+}
+
+// TestStackSufficesWithoutDepthLimit passes the C parser trees that need more than the 8 MiB stack of a thread.
+func TestStackSufficesWithoutDepthLimit(t *testing.T) {
+	const operatorCount = 30_000
+	_, err := parseInC("SELECT 1"+strings.Repeat(" ISNULL", operatorCount), operatorCount+2)
+	require.Equal(t, "54001", sqlerror.Convert(err).Code)
+}
+
 func TestLongFlatStatementsAreAccepted(t *testing.T) {
 	for _, text := range []string{
 		"SELECT 1 WHERE a = 1" + strings.Repeat(" OR a = -1 AND b BETWEEN 1 AND 2", 5000),
@@ -72,6 +90,8 @@ func TestLongFlatStatementsAreAccepted(t *testing.T) {
 		"SELECT CASE" + strings.Repeat(" WHEN a = 1 THEN b + 1", 5000) + " END",
 		"SELECT 1" + strings.Repeat(" + 1", MaxDepth-10),
 		strings.Repeat("SELECT 1 UNION SELECT 2;", 2000),
+		"SELECT 1" + strings.Repeat(" AS case, 1", 1500),
+		"SELECT FROM t" + strings.Repeat(" JOIN t ON a = b", MaxDepth-10),
 	} {
 		_, err := Parse(text)
 		require.NoError(t, err, text[:40])
@@ -97,6 +117,7 @@ func checkLiterals(t require.TestingT, text string) {
 	if scanner.Scan(text) != nil || err != nil {
 		return
 	}
+	require.GreaterOrEqual(t, 2*scanner.TokenCount, len(tokens.Tokens), "the C stack is sized by the token count of %q", text)
 	var literals []Literal
 	for _, literal := range scanner.Literals {
 		if literal.Kind < IntegerListLiteral {

@@ -127,10 +127,13 @@ func (s *Scanner) scanToken(start int) int {
 	case first == '(' || first == '[':
 		s.depth.openLevel(false)
 	case first == ')' || first == ']':
+		s.depth.closeCases()
 		s.depth.closeLevel()
 	case first == ',':
+		s.depth.closeCases()
 		s.depth.endOperand()
 	case first == ';':
+		s.depth.closeCases()
 		s.depth.endStatement()
 	case first != '.':
 		s.depth.addOperator()
@@ -191,6 +194,16 @@ func (s *Scanner) readNumber(start int) (end int, kind LiteralKind) {
 
 func (s *Scanner) scanNumber(start int) int {
 	end, kind := s.readNumber(start)
+	if s.getByte(end) == '_' {
+		// The decimal point of a number such as 1_000. does not make the next keyword a name.
+		for s.getByte(end) == '_' {
+			end = s.skipDigits(end + 1)
+		}
+		if s.getByte(end) == '.' {
+			end++
+		}
+		return end
+	}
 	touchesPrevious := start > 0 && (isWordPart[s.text[start-1]] || s.text[start-1] == '.')
 	if next := s.getByte(end); !touchesPrevious && !isWordPart[next] && next != '.' && !changesTypeWithSign(s.text[start:end]) {
 		s.addLiteral(start, end, kind)

@@ -14,16 +14,5 @@ func walkMessage(message protoreflect.Message, visit func(*pg.Node) bool) {
 	if node, isNode := message.Interface().(*pg.Node); isNode && (node == nil || !visit(node)) {
 		return
 	}
-	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for i := range value.List().Len() {
-				walkMessage(value.List().Get(i).Message(), visit)
-			}
-		default:
-			walkMessage(value.Message(), visit)
-		}
-		return true
-	})
+	visitChildren(message, func(child protoreflect.Message) { walkMessage(child, visit) })
 }
