@@ -23,6 +23,7 @@ func (s *server) registerHandlers() {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
 	s.node.HandleAsyncCall(metapb.MethodSnapshot, s.handleSnapshot)
+	s.node.HandleStream(metapb.MethodStreamView, s.streamView)
 	s.node.HandleAsyncCall(metapb.MethodWitness, s.handleWitness)
 	s.handleInline(metapb.MethodGetStatuses, newHandler(s.getStatuses))
 	s.node.HandleAsyncCall(metapb.MethodPin, s.handlePin)

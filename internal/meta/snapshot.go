@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"context"
 	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
@@ -42,19 +43,11 @@ func (s *server) handleSnapshot(encoded []byte, responder transport.Responder) {
 func (s *server) sendSnapshot(since uint64, responder transport.Responder) {
 	scratch := snapshotScratches.Get().(*snapshotScratch)
 	defer snapshotScratches.Put(scratch)
-	// The claim is read before the state, which thus has everything acknowledged in its term so far.
-	claim := feed.Claim{ReplicaIDs: scratch.voterIDs[:0]}
-	claim.Term, scratch.members = s.replica.AppendMembers(scratch.members[:0])
-	if claim.Term == 0 || s.leader.Load() == nil {
-		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
+	claim, err := s.readClaim(scratch)
+	if err != nil {
+		responder.Reply(metapb.EncodeReply(nil, err))
 		return
 	}
-	for _, member := range scratch.members[1:] {
-		if member.IsVoter {
-			claim.ReplicaIDs = append(claim.ReplicaIDs, member.ReplicaID)
-		}
-	}
-	scratch.voterIDs = claim.ReplicaIDs
 	snapshotCount.Inc()
 	var isIncremental bool
 	scratch.reply, isIncremental = s.machine.AppendSnapshotReply(claim.AppendTo(append(scratch.reply[:0], metapb.ReplyOK)), since)
@@ -72,6 +65,35 @@ func (s *server) sendCompleteView(prefix []byte, responder transport.Responder) 
 		reply = metapb.EncodeReply(nil, err)
 	}
 	responder.Reply(reply)
+}
+
+// streamView sends a confirmed snapshot reply with the complete view.
+func (s *server) streamView(ctx context.Context, stream *transport.Stream) error {
+	if _, err := s.replica.ReadIndex(ctx); err != nil {
+		return err
+	}
+	claim, err := s.readClaim(&snapshotScratch{})
+	if err != nil {
+		return err
+	}
+	view := s.machine.GetView()
+	return feed.SendCompleteReply(claim.AppendTo(nil), &view, s.machine.GetClusterID(), stream.Send)
+}
+
+// readClaim must precede the reading of the state, which thus has everything acknowledged in the claim's term so far.
+func (s *server) readClaim(scratch *snapshotScratch) (feed.Claim, error) {
+	claim := feed.Claim{ReplicaIDs: scratch.voterIDs[:0]}
+	claim.Term, scratch.members = s.replica.AppendMembers(scratch.members[:0])
+	if claim.Term == 0 || s.leader.Load() == nil {
+		return claim, metapb.ErrRetry
+	}
+	for _, member := range scratch.members[1:] {
+		if member.IsVoter {
+			claim.ReplicaIDs = append(claim.ReplicaIDs, member.ReplicaID)
+		}
+	}
+	scratch.voterIDs = claim.ReplicaIDs
+	return claim, nil
 }
 
 // handleWitness tells a gateway this member's Raft ID and term.

@@ -3,7 +3,8 @@
 // Meta and every gateway hold a View and change it with the same events, so they agree by
 // construction. Meta encodes each event once, into a bounded Log. A snapshot request names the
 // gateway's timestamp, and the reply is a copy of the log's tail, so its cost does not depend on the
-// size of the cluster. A gateway that is behind the log gets the complete view.
+// size of the cluster. A gateway that is behind the log gets the complete view, as a stream if
+// it exceeds a frame.
 //
 //	request: timestamp (fixed64), has witnesses (byte)
 //	claim:   term (fixed64), counted Raft IDs (fixed64); it precedes the reply
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 const (
 	// maxLogBytes is the size above which a log drops its oldest segments.
 	maxLogBytes = 16 << 20
+	// maxReplyBytes leaves room in a frame for the claim and the header.
+	maxReplyBytes = transport.MaxPayloadBytes - 256
 	// segmentBytes is the size at which a segment ends. One buffer for the whole log would be copied
 	// whenever it grows, which stops all members at the same commit (journal/soak.md).
 	segmentBytes = 128 << 10
@@ -95,9 +99,12 @@ func (l *Log) AddUpdate(timestamp uint64, update *metapb.Update) (err error) {
 }
 
 func appendUpdate(data []byte, timestamp uint64, update *metapb.Update) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(appendUpdatePrefix(data, timestamp, update), update)
+}
+
+func appendUpdatePrefix(data []byte, timestamp uint64, update *metapb.Update) []byte {
 	data = binary.AppendUvarint(append(data, eventUpdate), timestamp)
-	data = binary.AppendUvarint(data, uint64(proto.Size(update)))
-	return proto.MarshalOptions{}.MarshalAppend(data, update)
+	return binary.AppendUvarint(data, uint64(proto.Size(update)))
 }
 
 func (l *Log) beginTimestamp(timestamp uint64) {
@@ -121,14 +128,16 @@ func (l *Log) closeSegment() {
 }
 
 // AppendReply appends the reply that brings a gateway from since to view, which is at the end of the
-// log. It returns false if the log does not reach back to since, or if since is 0.
+// log. It returns false if the log does not reach back to since, if since is 0, or if the reply exceeds a frame.
 func (l *Log) AppendReply(buffer []byte, since uint64, view *View, clusterID uint64) ([]byte, bool) {
 	base, firstIndex := l.current.base, len(l.closed)
+	replyBytes := len(l.current.getEventsAfter(since))
 	for since < base && firstIndex > 0 {
 		firstIndex--
 		base = l.closed[firstIndex].base
+		replyBytes += len(l.closed[firstIndex].getEventsAfter(since))
 	}
-	if since == 0 || since < base {
+	if since == 0 || since < base || replyBytes > maxReplyBytes {
 		return buffer, false
 	}
 	buffer = appendHeader(buffer, view, clusterID)
@@ -138,9 +147,43 @@ func (l *Log) AppendReply(buffer []byte, since uint64, view *View, clusterID uin
 	return append(buffer, l.current.getEventsAfter(since)...), true
 }
 
-// AppendCompleteReply appends the reply that brings any gateway to view.
+// AppendCompleteReply appends the reply that brings any gateway to view, or fails with metapb.ErrViewTooLarge.
 func AppendCompleteReply(buffer []byte, view *View, clusterID uint64) ([]byte, error) {
-	return appendUpdate(appendHeader(buffer, view, clusterID), view.Timestamp, view.BuildCompleteUpdate())
+	update := view.BuildCompleteUpdate()
+	if proto.Size(update) > maxReplyBytes {
+		return nil, metapb.ErrViewTooLarge
+	}
+	return appendUpdate(appendHeader(buffer, view, clusterID), view.Timestamp, update)
+}
+
+// SendCompleteReply is AppendCompleteReply for a view of any size. It passes buffer and the reply to send in
+// chunks, and encodes one table at a time, so that many gateways can load a large catalog at once.
+func SendCompleteReply(buffer []byte, view *View, clusterID uint64, send func(chunk []byte) error) (err error) {
+	const chunkBytes = 1 << 20
+	update := view.BuildCompleteUpdate()
+	buffer = appendUpdatePrefix(appendHeader(buffer, view, clusterID), view.Timestamp, update)
+	// Concatenated messages are a merged message.
+	parts := []*metapb.Update{update}
+	for table := range slices.Chunk(update.Tables, 1) {
+		parts = append(parts, &metapb.Update{Tables: table})
+	}
+	update.Tables = nil
+	for i, part := range parts {
+		buffer, err = proto.MarshalOptions{}.MarshalAppend(buffer, part)
+		if err != nil {
+			return err
+		}
+		if len(buffer) < chunkBytes && i < len(parts)-1 {
+			continue
+		}
+		for chunk := range slices.Chunk(buffer, chunkBytes) {
+			if err := send(chunk); err != nil {
+				return err
+			}
+		}
+		buffer = buffer[:0]
+	}
+	return nil
 }
 
 func appendHeader(buffer []byte, view *View, clusterID uint64) []byte {

@@ -16,9 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -29,6 +31,8 @@ const (
 	backgroundProbeDelay = 500 * time.Millisecond
 	// retryDelay separates repeated failures.
 	retryDelay = 10 * time.Millisecond
+	// maxRequestBytes is below the size limit of a log command. Meta's refusal of a larger one is no verdict, and would be repeated.
+	maxRequestBytes = 47 << 20
 )
 
 // ErrClosed is returned by the calls of a closed client.
@@ -86,10 +90,16 @@ func (c *Client) callProto(ctx context.Context, method transport.Method, probeDe
 }
 
 func (c *Client) callLeader(ctx context.Context, call *leaderCall) ([]byte, error) {
+	if err := checkRequestSize(call.request, maxRequestBytes); err != nil {
+		return nil, err
+	}
 	for attempt := 0; ; attempt++ {
 		leader := c.leaders.get()
 		payload, err := c.attemptCall(ctx, leader, call)
-		if _, refused := errors.AsType[*metapb.RefusedError](err); refused || err == nil || errors.Is(err, transport.ErrPayloadTooLarge) {
+		if errors.Is(err, metapb.ErrViewTooLarge) {
+			payload, err = c.streamView(ctx, leader, func() {})
+		}
+		if _, refused := errors.AsType[*metapb.RefusedError](err); refused || err == nil {
 			return payload, err
 		}
 		if cause := c.getStopCause(ctx); errors.Is(cause, context.DeadlineExceeded) {
@@ -104,6 +114,13 @@ func (c *Client) callLeader(ctx context.Context, call *leaderCall) ([]byte, erro
 			}
 		}
 	}
+}
+
+func checkRequestSize(request []byte, maxBytes int) error {
+	if len(request) > maxBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a change of the cluster's metadata has %d bytes, but can have at most %d", len(request), maxBytes)
+	}
+	return nil
 }
 
 func (c *Client) getStopCause(ctx context.Context) error {

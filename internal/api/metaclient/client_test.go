@@ -26,6 +26,8 @@ type mockMember struct {
 	address                    string
 	replicaID, term, timestamp uint64
 	isLeader                   bool
+	// hasLargeView makes a gateway read the view as a stream.
+	hasLargeView bool
 	// isPaused accepts requests and never answers them.
 	isPaused bool
 	// commitOutcome answers every commit. If it is unspecified, the leadership is lost once instead.
@@ -61,6 +63,11 @@ func newMockGroup(t *testing.T) *mockGroup {
 				})
 			})
 		}
+		node.HandleStream(metapb.MethodStreamView, func(_ context.Context, stream *transport.Stream) error {
+			var reply []byte
+			g.change(func() { reply = g.answerSnapshot(member, feed.Request{}.AppendTo(nil)) })
+			return stream.Send(reply[1:])
+		})
 		node.Serve()
 		g.members, config.MetaAddresses = append(g.members, member), append(config.MetaAddresses, node.Address())
 	}
@@ -94,6 +101,8 @@ func (g *mockGroup) answer(member *mockMember, method transport.Method, request 
 		return metapb.EncodeReply(nil, metapb.ErrRetry)
 	case method == metapb.MethodAwaitLeadership:
 		return metapb.EncodeReply(&metapb.LeaderReply{Term: member.term}, nil)
+	case method == metapb.MethodSnapshot && member.hasLargeView:
+		return metapb.EncodeReply(nil, metapb.ErrViewTooLarge)
 	case method == metapb.MethodSnapshot:
 		return g.answerSnapshot(member, request)
 	case method == metapb.MethodCommit && member.commitOutcome == metapb.Outcome_OUTCOME_UNSPECIFIED:
@@ -256,4 +265,17 @@ func TestUnknownOutcomes(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	_, err = g.client.Commit(g.newContext(0), &metapb.Commit{})
 	require.NotErrorIs(t, err, ErrOutcomeUnknown)
+}
+
+func TestLaggingMirrorReadsLargeViewAsStream(t *testing.T) {
+	g := newMockGroup(t)
+	mirror, err := g.client.OpenMirror(g.newContext(testTimeout), nil)
+	require.NoError(t, err)
+	t.Cleanup(mirror.Close)
+	g.change(func() { g.members[0].hasLargeView, g.members[0].timestamp = true, 5 })
+	snapshot := mirror.RequestSnapshot()
+	defer snapshot.Release()
+	view, err := snapshot.Wait(g.newContext(testTimeout))
+	require.NoError(t, err)
+	require.EqualValues(t, 5, view.Timestamp)
 }

@@ -43,6 +43,10 @@ func (c *Client) CommitPaced(ctx context.Context, commit *metapb.Commit, schedul
 	if err != nil {
 		return nil, err
 	}
+	// It must not fail the batch that it would join.
+	if err := checkRequestSize(encoded, maxRequestBytes-maxCommitBatchBytes); err != nil {
+		return nil, err
+	}
 	if err := c.getStopCause(ctx); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -79,7 +80,7 @@ type snapshotBatcher struct {
 	mutex sync.Mutex
 	// sent is the batch in flight and next the one that collects callers. Either may be nil.
 	sent, next *Snapshot
-	// callCount counts batches sent, so that supervise sees progress without a clock on the hot path.
+	// callCount counts batches sent and chunks received, so that supervise sees progress without a clock on the hot path.
 	callCount uint64
 	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
 	attempt   uint64
@@ -181,6 +182,11 @@ func (b *snapshotBatcher) startCall(attempt uint64, address string, method trans
 }
 
 func (b *snapshotBatcher) applyReplyAndUnlock(reply []byte, err error) {
+	if errors.Is(err, metapb.ErrViewTooLarge) {
+		go b.streamView(b.attempt, b.target)
+		b.mutex.Unlock()
+		return
+	}
 	if err == nil {
 		reply, err = b.witnesses.leaderClaim.Decode(reply)
 	}

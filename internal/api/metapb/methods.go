@@ -37,5 +37,8 @@ const (
 	MethodRelaySessions    transport.Method = 68 // SessionsRequest; SessionsReply
 )
 
+// MethodStreamView is a stream from the leader with a complete snapshot reply, for one that exceeds a frame.
+const MethodStreamView transport.Method = 58
+
 // MethodServeSessions is the call from the leader to a gateway: SessionsRequest; SessionsReply.
 const MethodServeSessions transport.Method = 69

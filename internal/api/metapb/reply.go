@@ -13,6 +13,7 @@ const (
 	replyRetry
 	replyUnknown
 	replyRefused
+	replyTooLarge
 )
 
 var (
@@ -20,6 +21,8 @@ var (
 	ErrRetry = errors.New("the meta member cannot serve the request")
 	// ErrUnknown means that the request may still take effect.
 	ErrUnknown = errors.New("the meta member lost its leadership during the request")
+	// ErrViewTooLarge answers MethodSnapshot if the view must be read with MethodStreamView.
+	ErrViewTooLarge = errors.New("the view exceeds the frame size limit")
 )
 
 // RefusedError is a final refusal of a request.
@@ -40,6 +43,8 @@ func EncodeReply(message proto.Message, err error) []byte {
 		return []byte{replyRetry}
 	case errors.Is(err, ErrUnknown):
 		return []byte{replyUnknown}
+	case errors.Is(err, ErrViewTooLarge):
+		return []byte{replyTooLarge}
 	default:
 		return append([]byte{replyRefused}, err.Error()...)
 	}
@@ -54,7 +59,7 @@ func DecodeReply(reply []byte, message proto.Message) error {
 	return proto.Unmarshal(payload, message)
 }
 
-// OpenReply returns the payload of reply, or ErrRetry, ErrUnknown or a *RefusedError.
+// OpenReply returns the payload of reply, or ErrRetry, ErrUnknown, ErrViewTooLarge or a *RefusedError.
 func OpenReply(reply []byte) ([]byte, error) {
 	if len(reply) == 0 {
 		return nil, ErrUnknown
@@ -64,6 +69,8 @@ func OpenReply(reply []byte) ([]byte, error) {
 		return reply[1:], nil
 	case replyRetry:
 		return nil, ErrRetry
+	case replyTooLarge:
+		return nil, ErrViewTooLarge
 	case replyRefused:
 		return nil, &RefusedError{Message: string(reply[1:])}
 	default:

@@ -149,6 +149,9 @@ func (m *Manager) commitChange(ctx context.Context, build func(*kv.Snapshot) (*m
 			if change == nil || err != nil {
 				return err
 			}
+			if err := checkCatalogSize(reader.Snapshot().Catalog, change); err != nil {
+				return err
+			}
 			transaction := m.client.BeginTransaction(reader)
 			defer transaction.Rollback()
 			transaction.SetCatalogChange(change)

@@ -214,6 +214,9 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit() error {
 	change, err := t.buildChange()
+	if err == nil {
+		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
+	}
 	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
 	}
