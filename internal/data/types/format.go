@@ -159,7 +159,7 @@ func (t Type) ApplyModifier(value Datum, isExplicit bool) (Datum, error) {
 	case t.Kind == KindInterval:
 		return NewIntervalResult(value.Interval().Truncate(datetime.ParseUnit(t.getIntervalField())), nil)
 	default:
-		return t.roundTimestamp(value), nil
+		return t.roundTimestamp(value)
 	}
 }
 

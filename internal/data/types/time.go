@@ -45,8 +45,8 @@ func ConvertDateTime(value int64, from, to Kind, location *time.Location) int64 
 	}
 }
 
-func (t Type) roundTimestamp(value Datum) Datum {
-	return NewInt(datetime.RoundTimestamp(value.Int(), min(int(t.Modifier()), maxSecondsPrecision)))
+func (t Type) roundTimestamp(value Datum) (Datum, error) {
+	return NewIntResult(datetime.CheckTimestamp(datetime.RoundTimestamp(value.Int(), min(int(t.Modifier()), maxSecondsPrecision))))
 }
 
 // explainParseError adds the type and the input to an error of the datetime parsers.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -47,7 +50,15 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return !index.IsPlain() }) {
 		version = computedIndexFormatVersion
 	}
-	return append([]byte{version}, body...), nil
+	return verifyDescriptor(t, append([]byte{version}, body...))
+}
+
+// verifyDescriptor returns the descriptor of entry if it can be decoded. No gateway could load a catalog with any other.
+func verifyDescriptor(entry Entry, descriptor []byte) ([]byte, error) {
+	if _, err := DecodeEntry(entry.GetID(), entry.GetVersion(), descriptor); err != nil {
+		return nil, sqlerror.Newf(pgerrcode.InvalidObjectDefinition, "%s cannot be stored", DescribeEntry(entry)).WithDetail(err.Error())
+	}
+	return descriptor, nil
 }
 
 // DecodeDescriptor returns the table that descriptor describes, with its layouts built.
@@ -139,7 +150,8 @@ func (c *Column) MarshalJSON() ([]byte, error) {
 	return json.Marshal(stored)
 }
 
-// UnmarshalJSON implements json.Unmarshaler.
+// UnmarshalJSON implements json.Unmarshaler. It enforces no limit on types or values: one refusal would make the
+// whole catalog unreadable.
 func (c *Column) UnmarshalJSON(data []byte) (err error) {
 	var stored storedColumn
 	if err := json.Unmarshal(data, &stored); err != nil {
@@ -147,11 +159,11 @@ func (c *Column) UnmarshalJSON(data []byte) (err error) {
 	}
 	*c = Column(stored.columnFields)
 	c.Type, err = stored.Decode()
-	if err != nil || c.Type.CheckColumnType() != nil {
-		return fmt.Errorf("column %q has unknown type OID %d", c.Name, stored.OID)
+	if err != nil {
+		return fmt.Errorf("column %q: %w", c.Name, err)
 	}
 	if stored.MissingValue != nil {
-		c.Missing, err = types.GetInputFunc(c.Type, types.BinaryFormat)(*stored.MissingValue, &types.Environment{})
+		c.Missing, err = types.DecodeStoredValue(c.Type, *stored.MissingValue)
 	}
 	return err
 }

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +52,42 @@ func TestDescriptorRoundTrip(t *testing.T) {
 	descriptor[0] = latestFormatVersion + 1
 	_, err = DecodeDescriptor(table.ID, table.Version, descriptor)
 	require.ErrorContains(t, err, "format version")
+}
+
+func TestViewWithAnyColumnTypeLoads(t *testing.T) {
+	// These are name, oid, "char", void, oid[], int2vector, oidvector and interval day.
+	for _, stored := range [][2]int{{19, -1}, {26, -1}, {18, -1}, {2278, -1}, {1028, -1}, {22, -1}, {30, -1}, {1186, 589823}} {
+		descriptor := fmt.Appendf([]byte{objectFormatVersion},
+			`{"kind":"view","name":"v","view":{"query":"","columns":[{"name":"c","type_oid":%d,"type_modifier":%d}]}}`, stored[0], stored[1])
+		view, err := DecodeEntry(1, 1, descriptor)
+		require.NoError(t, err)
+		encoded, err := view.EncodeDescriptor()
+		require.NoError(t, err)
+		require.Equal(t, descriptor, encoded)
+	}
+}
+
+func TestMissingValueOutsideInputLimitsLoads(t *testing.T) {
+	late := types.NewInt(math.MaxInt64 - 1)
+	deep := types.NewText(strings.Repeat("[", 200) + strings.Repeat("]", 200))
+	for columnType, value := range map[types.Type]types.Datum{
+		types.TimestampTZ: late, types.Timestamp.Array(): types.NewArray([]types.Datum{types.Null, late}), types.JSONB: deep, types.JSON: deep,
+	} {
+		table := newTestTable(t)
+		table.Columns[1].Type, table.Columns[1].Missing = columnType, value
+		descriptor, err := table.EncodeDescriptor()
+		require.NoError(t, err)
+		decoded, err := DecodeDescriptor(table.ID, table.Version, descriptor)
+		require.NoError(t, err)
+		require.Equal(t, value.AppendPacked(nil), decoded.Columns[1].Missing.AppendPacked(nil))
+	}
+}
+
+func TestDescriptorThatDoesNotLoadIsNotEncoded(t *testing.T) {
+	table := newTestTable(t)
+	table.Indexes[1].KeyColumns[0].Position = len(table.Columns)
+	_, err := table.EncodeDescriptor()
+	require.ErrorContains(t, err, "cannot be stored")
 }
 
 func TestFormatDefinition(t *testing.T) {

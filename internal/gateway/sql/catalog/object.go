@@ -99,7 +99,7 @@ func (o *Object) EncodeDescriptor() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of %s: %w", DescribeEntry(o), err)
 	}
-	return append([]byte{objectFormatVersion}, body...), nil
+	return verifyDescriptor(o, append([]byte{objectFormatVersion}, body...))
 }
 
 func decodeObject(id uint32, version uint64, descriptor []byte) (*Object, error) {

@@ -26,33 +26,24 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	}
 	action := node.Cmds[0].GetAlterTableCmd().Subtype
 	s.isAlone = s.isAlone && len(node.Cmds) == 1 && (action == pg.AlterTableType_AT_AddConstraint || action == pg.AlterTableType_AT_SetNotNull)
-	for _, command := range node.Cmds {
-		table, err := s.resolveTable(node.Relation)
-		if err != nil {
-			return s.skipIfUndefined(err, node.MissingOk)
-		}
-		if err := s.runAlterCommand(table, command.GetAlterTableCmd()); err != nil {
-			return err
-		}
+	table, err := s.resolveTable(node.Relation)
+	if err != nil {
+		return s.skipIfUndefined(err, node.MissingOk)
 	}
-	return nil
+	return s.runAlterPasses(table, node.Cmds)
 }
 
 func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTableCmd) (err error) {
 	before, next := s.schema, table.Clone()
 	switch command.Subtype {
-	case pg.AlterTableType_AT_AddColumn:
-		return s.addColumnToRows(table, command.Def.GetColumnDef(), command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn:
 		err = s.dropColumn(next, command.Name, command.MissingOk)
-	case pg.AlterTableType_AT_AlterColumnType:
-		return s.changeColumnType(table, command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_ColumnDefault:
 		return s.changeDefault(table, command.Name, command.Def)
 	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
 		err = s.alterIdentity(next, command)
 	case pg.AlterTableType_AT_DropConstraint:
-		if primary := table.GetPrimaryIndex(); primary.IsConstraint && primary.Name == command.Name {
+		if dropsPrimaryKey(table, command) {
 			return cmp.Or(s.dropPrimaryKey(table), s.dropDependents(before, command.Behavior))
 		}
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
@@ -61,9 +52,6 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 			return s.validateCheck(table, command.Name)
 		}
 		return s.validateConstraint(table, command.Name)
-	case pg.AlterTableType_AT_AddConstraint:
-		constraint := command.Def.GetConstraint()
-		return s.addConstraintToRows(table, tableConstraint{constraint, listNames(constraint.Keys)})
 	case pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
 		return s.changeNotNull(table, command.Name, command.Subtype == pg.AlterTableType_AT_SetNotNull)
 	default:
@@ -76,34 +64,31 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	return s.dropDependents(before, command.Behavior)
 }
 
-// addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value.
-func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, isOptional bool) error {
+// addColumnToRows adds a column without rewriting rows: those that lack it read its Missing value. It returns the
+// constraints that remain to be added.
+func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, isOptional bool) ([]tableConstraint, error) {
 	if _, isTaken := table.FindColumn(node.Colname); isTaken {
-		return s.skipOrFail(newDuplicateColumnError(table, node.Colname), isOptional)
+		return nil, s.skipOrFail(newDuplicateColumnError(table, node.Colname), isOptional)
 	}
 	next := table.Clone()
 	constraints, err := s.addColumn(next, node)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	column := &next.Columns[len(next.Columns)-1]
 	if column.Identity != catalog.IdentityNone {
-		return sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
+		return nil, sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
 	}
 	if column.Default != "" {
 		column.Missing, err = s.evaluateDefault(column)
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if s.replaceTable(table, next, false); column.NotNull && column.Missing.IsNull() {
 		err = s.validateRows(next)
 	}
-	for i := 0; i < len(constraints) && err == nil; i++ {
-		current, _ := s.schema.GetTable(table.GetKey())
-		err = s.addConstraintToRows(current, constraints[i])
-	}
-	return err
+	return constraints, err
 }
 
 func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
@@ -116,6 +101,13 @@ func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error)
 			WithHint("Add the column, then use ALTER COLUMN ... SET DEFAULT and UPDATE.")
 	}
 	value, err := expression.Eval(s.evaluation, nil)
+	if err != nil || value.IsNull() {
+		return types.Null, err
+	}
+	// A gateway of cluster version 2 cannot load a descriptor with a value that the input function refuses.
+	environment := &types.Environment{}
+	encoded := types.GetOutputFunc(column.Type, types.BinaryFormat)(nil, value, environment)
+	_, err = types.GetInputFunc(column.Type, types.BinaryFormat)(encoded, environment)
 	return value.Clone(), err
 }
 

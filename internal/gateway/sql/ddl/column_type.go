@@ -4,55 +4,130 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
-// changeColumnType changes only the descriptor if the new type includes the old one, and otherwise rewrites the table.
-func (s *statement) changeColumnType(table *catalog.Table, name string, node *pg.ColumnDef) error {
+// typeChange is an ALTER COLUMN ... TYPE, bound to the table as it was before the statement.
+type typeChange struct {
+	position int
+	// column has the new type and collation.
+	column     catalog.Column
+	conversion expr.Expr
+	// keepsValues reports that the stored values are also the converted ones.
+	keepsValues bool
+}
+
+func (s *statement) bindTypeChange(table *catalog.Table, name string, node *pg.ColumnDef) (change typeChange, err error) {
 	positions, err := findColumns(table, []string{name})
 	if err != nil {
-		return err
+		return change, err
 	}
-	next, position := table.Clone(), positions[0]
-	if err := s.checkNoViewReads(table, position); err != nil {
-		return err
-	}
-	column := &next.Columns[position]
+	change = typeChange{position: positions[0], column: catalog.Column{Name: name}}
 	// BindType refuses the serial types, which are no types here.
 	if _, err := planner.BindType(s.schema, node.TypeName); err != nil {
-		return err
+		return change, err
 	}
-	column.Collation = ""
-	if err := s.setColumnType(column, node); err != nil {
-		return err
+	if err := s.setColumnType(&change.column, node); err != nil {
+		return change, err
 	}
 	source := cmp.Or(node.RawDefault, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, node.Location))
-	conversion, err := planner.BindConversion(source, table, column)
-	if err != nil {
-		return err
-	}
-	keepsRows := column.Type.Includes(table.Columns[position].Type) && s.isPlainConversion(source, column) && keepsIndexEntries(table, position, column)
-	if !keepsRows {
-		column.Missing = types.Null
-		if err := s.redefineIndexExpressions(next, position); err != nil {
+	change.keepsValues = change.column.Type.Includes(table.Columns[change.position].Type) && s.isPlainConversion(source, &change.column)
+	change.conversion, err = planner.BindConversion(source, table, &change.column)
+	return change, err
+}
+
+// changeColumnTypes changes only the descriptor if that keeps all values and index entries, and otherwise rewrites the
+// table once. Every conversion reads the row of original, the table before the statement.
+func (s *statement) changeColumnTypes(original, table *catalog.Table, changes []typeChange) error {
+	next := table.Clone()
+	for _, change := range changes {
+		if err := s.applyTypeChange(table, next, change); err != nil {
 			return err
 		}
 	}
-	convertEnumDefault(column, table.Columns[position].Type)
+	keepsRows, needsValidation := true, false
+	for _, change := range changes {
+		if err := s.redefineIndexExpressions(next, change.position); err != nil {
+			return err
+		}
+		keepsRows = keepsRows && change.keepsValues && keepsIndexEntries(table, next, change.position)
+		needsValidation = needsValidation || mayChangeChecks(table, next, change.position)
+	}
 	s.replaceTable(table, next, false)
-	if err := s.checkTypeDependents(next, position, keepsRows); err != nil || keepsRows {
+	for _, change := range changes {
+		if err := s.checkTypeDependents(next, change); err != nil {
+			return err
+		}
+	}
+	switch {
+	case keepsRows && !needsValidation:
+		return nil
+	case slices.ContainsFunc(next.Checks, catalog.Check.IsPending):
+		// It may have been checked against the old rows only.
+		return newConcurrentChangeError(table)
+	case keepsRows:
+		return s.validateRows(next)
+	}
+	return s.convertRows(original, table, next, changes)
+}
+
+// applyTypeChange changes a column of next, a clone of table.
+func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChange) error {
+	previous, column := &table.Columns[change.position], &next.Columns[change.position]
+	if _, err := findColumns(table, []string{change.column.Name}); err != nil {
 		return err
 	}
-	return s.rewriteRows(table, next, next.Clone(), func(row []types.Datum) (err error) {
-		row[position], err = conversion.Eval(s.evaluation, row)
-		return err
+	if column.Type != previous.Type {
+		return sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot alter type of column "%s" twice`, column.Name)
+	}
+	column.SetType(change.column.Type)
+	column.Collation = change.column.Collation
+	if !change.keepsValues {
+		column.Missing = types.Null
+	}
+	convertEnumDefault(column, previous.Type)
+	return s.checkNoViewReads(table, change.position)
+}
+
+// convertRows rewrites the rows of table as those of next.
+func (s *statement) convertRows(original, table, next *catalog.Table, changes []typeChange) error {
+	// A conversion may read a column that the statement has dropped.
+	source := table.Clone()
+	for position, column := range original.Columns {
+		if source.Columns[position].IsDropped {
+			source.Columns[position] = column
+		}
+	}
+	source.BuildLayouts()
+	values := make([]types.Datum, len(changes))
+	return s.rewriteRows(source, next, next.Clone(), func(row []types.Datum) (err error) {
+		for i, change := range changes {
+			values[i], err = change.conversion.Eval(s.evaluation, row)
+			if err != nil {
+				return err
+			}
+		}
+		for i, change := range changes {
+			row[change.position] = values[i]
+		}
+		return nil
 	})
+}
+
+// mayChangeChecks reports whether a CHECK constraint may judge the same value of a column differently in next. Arithmetic
+// depends on the width of a number, comparisons on the kind of text, and case mapping on the collation.
+func mayChangeChecks(table, next *catalog.Table, position int) bool {
+	previous, column := &table.Columns[position], &next.Columns[position]
+	return (previous.Type.Kind != column.Type.Kind || previous.Collation != column.Collation) &&
+		slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(table.ListCheckColumns(check), position) })
 }
 
 // isPlainConversion reports whether node is column, or a cast of it to its new type.
@@ -65,7 +140,8 @@ func (s *statement) isPlainConversion(node *pg.Node, column *catalog.Column) boo
 }
 
 // checkTypeDependents verifies that the default, indexes and constraints of a column accept its new type.
-func (s *statement) checkTypeDependents(table *catalog.Table, position int, keepsRows bool) error {
+func (s *statement) checkTypeDependents(table *catalog.Table, change typeChange) error {
+	position := change.position
 	if column := &table.Columns[position]; column.Identity != catalog.IdentityNone && !column.Type.IsInteger() {
 		return newIdentityTypeError()
 	}
@@ -76,14 +152,10 @@ func (s *statement) checkTypeDependents(table *catalog.Table, position int, keep
 		return err
 	}
 	for _, key := range s.schema.ListReferences(table.GetKey()) {
-		if !keepsRows && (key.Child == table && slices.Contains(key.Columns, position) || key.Parent == table && slices.Contains(key.ParentColumns, position)) {
+		if !change.keepsValues && (key.Child == table && slices.Contains(key.Columns, position) || key.Parent == table && slices.Contains(key.ParentColumns, position)) {
 			return sqlerror.NewUnsupported("a change of type that rewrites a column of a foreign key").
 				WithHint(`Drop the constraint "` + key.Name + `", and add it again afterwards.`)
 		}
-	}
-	// A pending constraint may have been checked against the old rows only.
-	if !keepsRows && slices.ContainsFunc(table.Checks, catalog.Check.IsPending) {
-		return newConcurrentChangeError(table)
 	}
 	_, err := mutation.Compile(table)
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,8 @@ func TestSchemaChanges(t *testing.T) {
 		"a change and a writer cannot both commit":     testChangeRacesWithWriter,
 		"migrations succeed despite writes":            testMigrationsUnderWrites,
 		"a new constraint has no violations in races":  testConstraintRacesWithViolation,
+		"the catalog loads after any statement":        testCatalogStaysReadable,
+		"a change of type concerns its dependents":     testTypeChangeWithDependents,
 		"pre-split tables":                             testSplitOptions,
 		"a build reports a duplicate in another range": testDistantDuplicate,
 		"hash buckets":                              testHashBuckets,
@@ -86,6 +89,25 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	} {
 		client.Expect(text, "ERROR 0A000")
 	}
+}
+
+func testCatalogStaysReadable(_ *testing.T, first, second *sqltest.Client) {
+	first.MustRun("CREATE VIEW typed AS SELECT current_user, interval '30' day AS due, 1::oid AS id, 'r'::\"char\" AS kind")
+	first.MustRun("CREATE VIEW index_keys AS SELECT indkey FROM pg_index; CREATE VIEW activity AS SELECT * FROM pg_stat_activity")
+	first.Expect("CREATE VIEW sleeping AS SELECT pg_sleep(0)", "ERROR 42P16")
+	first.MustRun("CREATE TABLE expiring (id int)")
+	first.Expect("ALTER TABLE expiring ADD a timestamp(0) DEFAULT '294276-12-31 23:59:59.9'", "ERROR 22008")
+	first.Run("ALTER TABLE expiring ADD b jsonb DEFAULT " + strings.Repeat("jsonb_build_array(", 200) + strings.Repeat(")", 200))
+	second.Expect("SELECT due, id, kind FROM typed", "30 days|1|r")
+	second.MustRun("DROP VIEW typed, index_keys, activity")
+}
+
+func testTypeChangeWithDependents(_ *testing.T, client, _ *sqltest.Client) {
+	client.MustRun(`CREATE TABLE upper_codes (code text COLLATE "C" CHECK (code = upper(code))); INSERT INTO upper_codes VALUES ('é')`)
+	client.Expect("ALTER TABLE upper_codes ALTER code TYPE text", "ERROR 23514")
+	client.MustRun("CREATE TABLE labeled (id int, tags varchar(3)[]); CREATE UNIQUE INDEX ON labeled (id) WHERE tags @> '{a}'")
+	client.MustRun("INSERT INTO labeled VALUES (1, '{a}'); ALTER TABLE labeled ALTER tags TYPE text[]; INSERT INTO labeled VALUES (1, '{b}')")
+	client.Expect("INSERT INTO labeled VALUES (1, '{a,long}')", "ERROR 23505")
 }
 
 func testSplitOptions(_ *testing.T, client, _ *sqltest.Client) {

@@ -2,11 +2,14 @@ package ddl
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -83,10 +86,40 @@ func (s *statement) redefineIndexExpressions(table *catalog.Table, position int)
 	return err
 }
 
-// keepsIndexEntries reports whether the indexes' expressions give the same values after the column at position
-// has been widened to next. Arithmetic depends on the width of a number, and case mapping on the collation.
-func keepsIndexEntries(table *catalog.Table, position int, next *catalog.Column) bool {
-	previous := &table.Columns[position]
-	return previous.Collation == next.Collation && (previous.Type.Kind == next.Type.Kind || next.Type.Element().IsText()) ||
-		!slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return hasIndexExpressionOn(index, position) })
+// keepsIndexEntries reports whether the indexes' expressions give the same values in next, in which the column at
+// position has been widened. Arithmetic depends on the width of a number, and case mapping on the collation.
+func keepsIndexEntries(table, next *catalog.Table, position int) bool {
+	previous, column := &table.Columns[position], &next.Columns[position]
+	isSameKind := previous.Collation == column.Collation && (previous.Type.Kind == column.Type.Kind || column.Type.Element().IsText())
+	for i, index := range table.Indexes {
+		if hasIndexExpressionOn(index, position) && (!isSameKind || !reflect.DeepEqual(listTextTrees(index), listTextTrees(next.Indexes[i]))) {
+			return false
+		}
+	}
+	return true
+}
+
+// listTextTrees returns the expressions of index as they would be if varchar were text.
+func listTextTrees(index *catalog.Index) (trees []expr.Stored) {
+	_ = index.Clone().EditExpressions(func(expression *catalog.IndexExpression, _ bool) error {
+		trees = append(trees, removeTextCasts(expression.Tree.MapTypes(func(t types.Type) types.Type {
+			if t.Kind == types.KindVarchar && t == t.Base() {
+				t.Kind = types.KindText
+			}
+			return t
+		})))
+		return nil
+	})
+	return trees
+}
+
+// removeTextCasts removes the casts of columns to text from tree, a copy.
+func removeTextCasts(tree expr.Stored) expr.Stored {
+	if tree.Kind == "cast" && tree.Operands[0].Kind == "column" && (tree.Type == types.Text.Encode() || tree.Type == types.Text.Array().Encode()) {
+		return tree.Operands[0]
+	}
+	for i, operand := range tree.Operands {
+		tree.Operands[i] = removeTextCasts(operand)
+	}
+	return tree
 }

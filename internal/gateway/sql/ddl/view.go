@@ -8,6 +8,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
@@ -23,6 +25,9 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkViewColumns(view); err != nil {
+		return err
+	}
 	created, err := s.newObject(catalog.KindView, node.View)
 	if node.Replace && sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
 		return s.replaceView(node.View, view, dependencies)
@@ -31,6 +36,20 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	}
 	created.View, created.Dependencies = view, dependencies
 	s.replaceObject(nil, created)
+	return nil
+}
+
+// checkViewColumns refuses the types that a gateway of the cluster's version may be unable to load.
+func (s *statement) checkViewColumns(view *catalog.View) error {
+	for _, column := range view.Columns {
+		if column.Type.Kind == types.KindVoid {
+			return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" has pseudo-type void`, column.Name)
+		}
+		if (column.Type.CheckColumnType() != nil || column.Type.IsVector) && s.manager.client.Node.GetClusterVersion() < version.Integrity {
+			return sqlerror.Newf(pgerrcode.FeatureNotSupported, `view column "%s" of type %s requires cluster version %d`, column.Name, column.Type, version.Integrity).
+				WithHint("Cast the column to another type, or run ordex admin upgrade.")
+		}
+	}
 	return nil
 }
 
