@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -74,11 +75,39 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	if err := checkSameImport(ctx, joined, job.ItemDefinition, 0, definition); err != nil {
 		return 0, err
 	}
+	if err := m.failImportOfChangedTable(ctx, joined, table, descriptor); err != nil {
+		return 0, err
+	}
 	_, err = joined.Update(ctx, &metapb.UpdateJobRequest{AddedItems: []*metapb.JobItem{job.NewItem(job.ItemShard, uint64(shardIndex), shard)}})
 	if err != nil {
 		return 0, err
 	}
 	return joined.ID, checkSameImport(ctx, joined, job.ItemShard, uint64(shardIndex), shard)
+}
+
+// failImportOfChangedTable ends a job whose table has changed since the snapshot at which descriptor was encoded.
+// The change may be the publication of the import that the client meant to resume. After 40001 it joins again.
+func (m *Manager) failImportOfChangedTable(ctx context.Context, joined bulk.Job, table *catalog.Table, descriptor []byte) error {
+	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		schema, err := m.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		if _, isUnchanged := findImportTable(schema, table, descriptor); isUnchanged {
+			return nil
+		}
+		return joined.Fail(ctx, newConcurrentChangeError(table))
+	})
+}
+
+// findImportTable returns table as it is in schema, and whether it still has the import's descriptor.
+func findImportTable(schema *catalog.Catalog, table *catalog.Table, descriptor []byte) (current *catalog.Table, isUnchanged bool) {
+	current, found := schema.GetTable(table.GetKey())
+	if !found || current.ID != table.ID {
+		return nil, false
+	}
+	encoded, err := encodeImportDescriptor(current)
+	return current, err == nil && bytes.Equal(encoded, descriptor)
 }
 
 func getImportKey(tableID uint32) string { return fmt.Sprintf("import/%d", tableID) }

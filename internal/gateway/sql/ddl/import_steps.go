@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -123,12 +122,8 @@ func (i *Import) buildAndPublish(ctx context.Context, validate ImportValidator) 
 
 // buildPublication returns the change that replaces the table's indexes, if they are still empty at the commit.
 func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema *catalog.Catalog, parts []*bulkpb.Part) (*metapb.CatalogChange, error) {
-	current, found := schema.GetTable(i.Table.GetKey())
-	var descriptor []byte
-	if found && current.ID == i.Table.ID {
-		descriptor, _ = encodeImportDescriptor(current) // An error also means that the table has changed.
-	}
-	if !bytes.Equal(descriptor, i.definition.TableDescriptor) {
+	current, isUnchanged := findImportTable(schema, i.Table, i.definition.TableDescriptor)
+	if !isUnchanged {
 		return nil, newImportTableChangedError(i.Table.Name)
 	}
 	if hasRows, err := i.job.HasEntries(ctx, current.GetPrimaryIndex().ID, reader.Snapshot().Timestamp); hasRows || err != nil {
