@@ -47,6 +47,9 @@ func (s *server) registerTransferHandlers() {
 
 func (s *server) handleImport(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
 	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: []string{request.SourceAddress}}
+	if len(request.Extents) > 0 {
+		defer s.node.WatchLink(request.SourceAddress, s.meta.NewRelayLister(request.Move.GetSourceGroupId()))()
+	}
 	return s.proposeWithFiles(ctx, request.Move.GetDestinationGroupId(), mvcc.GetImportKind(request), request, fetch), nil
 }
 
@@ -184,7 +187,8 @@ func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportReques
 	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {
 		outcome := &storepb.Outcome{}
 		callContext, cancel := context.WithTimeout(ctx, importTimeout+copyTimeout)
-		err := t.server.node.GetPeer(addresses[t.leaderIndex], transport.ClassBulk).CallProto(callContext, storepb.MethodImport, request, outcome)
+		peer := t.server.node.GetPeer(addresses[t.leaderIndex], transport.ClassBulk)
+		err := peer.CallWithRelays(callContext, storepb.MethodImport, request, outcome, func(context.Context) []string { return addresses })
 		cancel()
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
 			t.reply.CopiedBytes += uint64(len(request.Versions))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,9 +85,19 @@ func isConnectionError(err error) bool {
 // lostAddresses has the stores that have not answered since a call gave up on them. Other jobs give up sooner.
 var lostAddresses sync.Map
 
+// listRelays returns the stores that share a group with the store at storeIndex.
+func (p *Plan) listRelays(ctx context.Context, storeIndex uint32) []string {
+	index := slices.IndexFunc(p.Partitions, func(partition *bulkpb.Partition) bool { return partition.StoreIndex == storeIndex })
+	if index < 0 {
+		return nil
+	}
+	return p.Job.Meta.NewRelayLister(p.Partitions[index].GroupId)(ctx)
+}
+
 // CallStore repeats a call until the store answers. If it stays unreachable, its runs count as lost,
 // and the error has SQLSTATE 40001.
-func CallStore(ctx context.Context, node *transport.Node, address string, method transport.Method, request, reply proto.Message) error {
+func (p *Plan) CallStore(ctx context.Context, node *transport.Node, storeIndex uint32, method transport.Method, request, reply proto.Message) error {
+	address, listRelays := p.StoreAddresses[storeIndex], func(ctx context.Context) []string { return p.listRelays(ctx, storeIndex) }
 	backoff := wait.NewBackoff(20*time.Millisecond, time.Second)
 	// A call may run for long before its connection breaks, so an attempt counts as a short outage at most.
 	const maxAttemptOutage = 5 * time.Second
@@ -96,7 +107,7 @@ func CallStore(ctx context.Context, node *transport.Node, address string, method
 	}
 	for outage := time.Duration(0); ; {
 		start := time.Now()
-		err := node.GetPeer(address, transport.ClassBulk).CallProto(ctx, method, request, reply)
+		err := node.GetPeer(address, transport.ClassBulk).CallWithRelays(ctx, method, request, reply, listRelays)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -184,7 +184,7 @@ func (s *Sender) sendRequest(storeIndex int, request *bulkpb.AppendRunsRequest) 
 	}
 	s.storeSlots <- struct{}{}
 	defer func() { <-s.storeSlots }()
-	err := CallStore(s.ctx, s.node, s.plan.StoreAddresses[storeIndex], bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{})
+	err := s.plan.CallStore(s.ctx, s.node, uint32(storeIndex), bulkpb.MethodAppendRuns, request, &bulkpb.AppendRunsReply{})
 	if !IsLossOfRuns(err) || !s.part.IsRepeatable {
 		return err
 	}

@@ -45,16 +45,25 @@ func (n *Node) enableRelays() {
 // SuggestRelay reports that address does not answer, although the node at relayAddress is in contact with it.
 // It does not block, and may be called often.
 func (n *Node) SuggestRelay(address, relayAddress string) {
-	key := address + " " + relayAddress
-	n.paths.mutex.Lock()
-	defer n.paths.mutex.Unlock()
-	if n.paths.isChecking[key] || address == relayAddress || n.paths.relays[address] == relayAddress {
+	if address == relayAddress || n.getRelay(address) == relayAddress {
 		return
 	}
-	n.paths.isChecking[key] = n.startGoroutine(func() {
+	n.startPathCheck(address+" "+relayAddress, func() {
 		if n.isRelayNeeded(address, relayAddress) && n.setRelay(address, relayAddress) == "" {
 			n.startGoroutine(func() { n.restoreDirectPath(address) })
 		}
+	})
+}
+
+// startPathCheck runs check in the background, unless one with the same key has run within pathCheckInterval.
+func (n *Node) startPathCheck(key string, check func()) {
+	n.paths.mutex.Lock()
+	defer n.paths.mutex.Unlock()
+	if n.paths.isChecking[key] {
+		return
+	}
+	n.paths.isChecking[key] = n.startGoroutine(func() {
+		check()
 		_ = wait.Sleep(n.ctx, pathCheckInterval)
 		n.paths.mutex.Lock()
 		defer n.paths.mutex.Unlock()
@@ -62,15 +71,20 @@ func (n *Node) SuggestRelay(address, relayAddress string) {
 	})
 }
 
-func (n *Node) isRelayNeeded(address, relayAddress string) bool {
-	// The context ends as soon as the current path answers.
+// startProbe returns a context that ends as soon as the current path to address answers.
+func (n *Node) startProbe(address string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(n.ctx)
-	defer cancel()
 	_ = n.GetPeer(address, ClassControl).StartCall(methodProbe, nil, func(_ []byte, err error) {
 		if err == nil {
 			cancel()
 		}
 	})
+	return ctx, cancel
+}
+
+func (n *Node) isRelayNeeded(address, relayAddress string) bool {
+	ctx, cancel := n.startProbe(address)
+	defer cancel()
 	if wait.Sleep(ctx, relayDelay) != nil {
 		return false
 	}

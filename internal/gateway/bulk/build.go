@@ -104,7 +104,7 @@ func (j Job) buildPartition(ctx context.Context, queue *buildQueue, task buildTa
 		}
 		request.RunStoreAddress = ""
 	}
-	err := job.CallStore(ctx, j.cluster.Node, task.owner.address, bulkpb.MethodBuild, request, reply)
+	err := queue.plan.CallStore(ctx, j.cluster.Node, queue.plan.Partitions[task.number-1].StoreIndex, bulkpb.MethodBuild, request, reply)
 	if stolenReply.DuplicateKey != nil {
 		return stolenReply, err
 	}

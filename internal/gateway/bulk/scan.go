@@ -165,7 +165,8 @@ func (s scan) runAtSnapshot(ctx context.Context, address string, source *bulkpb.
 
 // callOnce is for tasks that another replica can run.
 func (c *Client) callOnce(ctx context.Context, address string, method transport.Method, request, reply proto.Message) error {
-	err := c.cluster.Node.GetPeer(address, transport.ClassBulk).CallProto(ctx, method, request, reply)
+	listRelays := c.cluster.Mirror.GetLatestView().Topology.NewRelayLister(address)
+	err := c.cluster.Node.GetPeer(address, transport.ClassBulk).CallWithRelays(ctx, method, request, reply, listRelays)
 	return cmp.Or(context.Cause(ctx), err)
 }
 

@@ -82,7 +82,7 @@ func (j Job) countRuns(ctx context.Context, parts []*bulkpb.Part) (seal *bulkpb.
 	for storeIndex, numbers := range listPartitionsByStore(plan, reportedIndexes) {
 		group.Go(func() error {
 			request, reply := &bulkpb.CountRunsRequest{JobId: j.ID, PartitionNumbers: numbers, UploadIds: uploadIDs}, &bulkpb.CountRunsReply{}
-			err := job.CallStore(ctx, j.cluster.Node, plan.StoreAddresses[storeIndex], bulkpb.MethodCountRuns, request, reply)
+			err := plan.CallStore(ctx, j.cluster.Node, storeIndex, bulkpb.MethodCountRuns, request, reply)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if job.IsLossOfRuns(err) && areRepeatable(parts) {

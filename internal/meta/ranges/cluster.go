@@ -62,26 +62,26 @@ func (c Cluster) listAddresses(groupID uint32) []string {
 }
 
 // callLeader tries the stores of a group, once each, until one gives another outcome than CODE_NOT_LEADER.
-func (c Cluster) callLeader(ctx context.Context, groupID uint32, call func(context.Context, *transport.Peer) (*storepb.Outcome, error)) (*storepb.Outcome, error) {
+// getOutcome finds that in reply.
+func (c Cluster) callLeader(ctx context.Context, groupID uint32, method transport.Method, request, reply proto.Message, getOutcome func() *storepb.Outcome) error {
 	var errs error
 	addresses := c.listAddresses(groupID)
 	for _, address := range addresses {
-		stop := c.watchLink(address, addresses)
 		callContext, cancel := context.WithCancelCause(ctx)
 		go c.cancelAtLeaderChange(callContext, cancel, groupID, address)
-		outcome, err := call(callContext, c.Node.GetPeer(address, transport.ClassControl))
+		err := c.Node.GetPeer(address, transport.ClassControl).CallWithRelays(callContext, method, request, reply, func(context.Context) []string { return addresses })
 		cancel(err)
-		stop()
+		outcome := getOutcome()
 		switch {
 		case err != nil:
 			errs = errors.Join(errs, fmt.Errorf("group %d at %s: %w", groupID, address, context.Cause(callContext)))
 		case outcome.GetCode() == storepb.Code_CODE_OK && outcome != nil:
-			return outcome, nil
+			return nil
 		case outcome.GetCode() != storepb.Code_CODE_NOT_LEADER:
-			return outcome, errors.Join(errs, checkOutcome(groupID, outcome))
+			return errors.Join(errs, checkOutcome(groupID, outcome))
 		}
 	}
-	return nil, cmp.Or(errs, fmt.Errorf("group %d has no leader", groupID))
+	return cmp.Or(errs, fmt.Errorf("group %d has no leader", groupID))
 }
 
 // cancelAtLeaderChange ends a call to a store once another leads the group. A store whose disk blocks keeps its
@@ -99,20 +99,6 @@ func (c Cluster) cancelAtLeaderChange(ctx context.Context, cancel context.Cancel
 	}
 }
 
-// watchLink offers the other replicas as relays to address until stop is called, so that a broken link
-// cannot keep a source frozen.
-func (c Cluster) watchLink(address string, replicaAddresses []string) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		for err := error(nil); err == nil; err = wait.Sleep(ctx, time.Second) {
-			for _, relayAddress := range replicaAddresses {
-				c.Node.SuggestRelay(address, relayAddress)
-			}
-		}
-	}()
-	return cancel
-}
-
 // MeasureSpans asks the stores of a group, in turn, until one answers. The sizes include every commit
 // that topology requires.
 func MeasureSpans(ctx context.Context, node *transport.Node, topology *feed.Topology, request *storepb.MeasureRequest) (sizes []*storepb.SpanSize, err error) {
@@ -127,7 +113,7 @@ func MeasureSpans(ctx context.Context, node *transport.Node, topology *feed.Topo
 	addresses := listAddresses(topology, request.GroupId, firstStoreID)
 	for _, address := range addresses {
 		reply := &storepb.MeasureReply{}
-		err = node.GetPeer(address, transport.ClassBulk).CallProto(ctx, storepb.MethodMeasure, request, reply)
+		err = node.GetPeer(address, transport.ClassBulk).CallWithRelays(ctx, storepb.MethodMeasure, request, reply, topology.NewRelayLister(address))
 		if err == nil && len(reply.Sizes) == len(request.Spans) {
 			return reply.Sizes, nil
 		} else if err == nil {

@@ -160,10 +160,7 @@ func (r *moveRunner) transfer(ctx context.Context) ([]*metapb.Position, error) {
 		Move: r.move, DestinationAddresses: r.cluster.listAddresses(r.move.DestinationGroupId), AbortUndecided: !r.record.Automatic,
 	}
 	reply := &storepb.TransferReply{}
-	_, err := r.cluster.callLeader(ctx, r.move.SourceGroupId, func(ctx context.Context, peer *transport.Peer) (*storepb.Outcome, error) {
-		err := peer.CallProto(ctx, storepb.MethodTransfer, request, reply)
-		return reply.Source, err
-	})
+	err := r.cluster.callLeader(ctx, r.move.SourceGroupId, storepb.MethodTransfer, request, reply, reply.GetSource)
 	if err == nil {
 		err = checkOutcome(r.move.DestinationGroupId, reply.Destination)
 	}
@@ -187,10 +184,8 @@ func (r *moveRunner) finish(ctx context.Context) error {
 	for i, groupID := range groupIDs {
 		calls.Go(func() error {
 			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp}
-			outcome, err := r.cluster.callLeader(ctx, groupID, func(ctx context.Context, peer *transport.Peer) (*storepb.Outcome, error) {
-				outcome := &storepb.Outcome{}
-				return outcome, peer.CallProto(ctx, storepb.MethodFinishMove, request, outcome)
-			})
+			outcome := &storepb.Outcome{}
+			err := r.cluster.callLeader(ctx, groupID, storepb.MethodFinishMove, request, outcome, func() *storepb.Outcome { return outcome })
 			positions[i] = getPosition(groupID, outcome)
 			return err
 		})

@@ -84,7 +84,7 @@ func (s step) attach(ctx context.Context, request *storepb.AttachRequest) (*meta
 			continue
 		}
 		outcome := &storepb.Outcome{}
-		err := s.node.GetPeer(store.Address, transport.ClassBulk).CallProto(ctx, storepb.MethodAttach, request, outcome)
+		err := s.node.GetPeer(store.Address, transport.ClassBulk).CallWithRelays(ctx, storepb.MethodAttach, request, outcome, s.record.Meta.NewRelayLister(s.groupID))
 		switch {
 		case sqlerror.HasCode(err, pgerrcode.DiskFull):
 			return nil, err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -125,10 +127,14 @@ func callStores(view *feed.View, stage string, progress Progress, call func(*met
 	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 }
 
+func (c *Client) callStore(ctx context.Context, view *feed.View, store *metapb.Store, method transport.Method, request, reply proto.Message) error {
+	return c.node.GetPeer(store.Address, transport.ClassBulk).CallWithRelays(ctx, method, request, reply, view.Topology.NewRelayLister(store.Address))
+}
+
 func (c *checker) scrubStores(ctx context.Context, view *feed.View) {
 	for _, err := range callStores(view, "reading the files of stores", c.progress, func(store *metapb.Store) error {
 		reply := &storepb.ScrubReply{}
-		if err := c.client.node.GetPeer(store.Address, transport.ClassBulk).CallProto(ctx, storepb.MethodScrub, &storepb.ScrubRequest{}, reply); err != nil {
+		if err := c.client.callStore(ctx, view, store, storepb.MethodScrub, &storepb.ScrubRequest{}, reply); err != nil {
 			return fmt.Errorf("the files of store %d are unchecked: %w", store.Id, err)
 		}
 		for _, problem := range reply.Problems {

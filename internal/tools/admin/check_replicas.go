@@ -84,8 +84,7 @@ func (c *checker) callReplicas(ctx context.Context, view *feed.View, storeIDs []
 	for i, storeID := range storeIDs {
 		request, reply := getMessages(i)
 		calls.Go(func() error {
-			peer := c.client.node.GetPeer(view.Topology.GetStore(storeID).Address, transport.ClassBulk)
-			if err := peer.CallProto(ctx, method, request, reply); err != nil {
+			if err := c.client.callStore(ctx, view, view.Topology.GetStore(storeID), method, request, reply); err != nil {
 				return fmt.Errorf("store %d: %w", storeID, err)
 			}
 			return nil

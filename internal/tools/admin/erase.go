@@ -8,7 +8,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
@@ -55,7 +54,7 @@ func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress P
 		}
 	}
 	return errors.Join(callStores(view, "rewriting the files of stores", progress, func(store *metapb.Store) error {
-		if err := c.node.GetPeer(store.Address, transport.ClassBulk).CallProto(ctx, storepb.MethodErase, request, &storepb.EraseReply{}); err != nil {
+		if err := c.callStore(ctx, view, store, storepb.MethodErase, request, &storepb.EraseReply{}); err != nil {
 			return fmt.Errorf("store %d may still hold deleted rows: %w", store.Id, err)
 		}
 		return nil
