@@ -101,10 +101,35 @@ func ChooseSource(responses []Response) (source Response, found bool) {
 	return source, found
 }
 
+// chooseCompatibleSource is ChooseSource, except that entries of an epoch that nobody has applied do not outrank a
+// longer log of an earlier epoch. The replicas with that log would otherwise need snapshots.
+func (c *Coordinator) chooseCompatibleSource(ctx context.Context, groupID uint32, fenced []Response) (source Response, found bool) {
+	isHeld := func(position Position, nodes ...Node) bool {
+		_, isHeld := ChooseSource(c.Inspect(ctx, groupID, position, nodes))
+		return isHeld
+	}
+	// Position 1 of a term is covered by every applied entry of that term or a later one.
+	hasApplied := func(term uint64, nodes ...Node) bool { return isHeld(Position{Term: term, Index: 1}, nodes...) }
+	source, found = ChooseSource(fenced)
+	epoch := getEpoch(source.State.GetLast().GetTerm())
+	remaining := slices.DeleteFunc(slices.Clone(fenced), func(other Response) bool { return getEpoch(other.State.GetLast().GetTerm()) >= epoch })
+	for {
+		candidate, hasCandidate := ChooseSource(remaining)
+		if !hasCandidate {
+			return source, found
+		}
+		last := decodePosition(candidate.State.GetLast())
+		if !isHeld(last, source.Node) && hasApplied(getFirstTerm(last.Epoch()), candidate.Node) && !hasApplied(last.Term+1, ListResponders(fenced)...) {
+			return candidate, true
+		}
+		remaining = slices.DeleteFunc(remaining, func(other Response) bool { return other.Node == candidate.Node })
+	}
+}
+
 // Form starts epoch from the best of the fenced replicas. A source that is not
 // among voters is a voter too, until the group has replaced it.
 func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVersion uint64, voters []Node, fenced []Response) error {
-	source, found := ChooseSource(fenced)
+	source, found := c.chooseCompatibleSource(ctx, groupID, fenced)
 	if !found {
 		return errors.New("no fenced replica holds the required position")
 	}

@@ -52,7 +52,7 @@ func (h *Host) stopUnlessHalted(err error) {
 func (m *member) handleDamage() {
 	isHalted, tick := m.applier.isHalted(), m.host.tick.Load()
 	switch leader := m.configuration.getPeer(m.leaderID); {
-	case !isHalted && !m.isDamaged.Load():
+	case !isHalted && !m.isDamaged.Load() && m.relation != stateDiverged:
 		m.repair = repairSchedule{}
 	case m.leading != nil && isHalted:
 		m.startRaft(m.configuration.membership)
@@ -60,6 +60,10 @@ func (m *member) handleDamage() {
 		m.resign(m.canLeadWell)
 	case leader != nil && !m.isRestoring && tick >= m.repair.nextTick:
 		m.repair.intervalTicks = min(max(2*m.repair.intervalTicks, minRepairTicks), maxRepairTicks)
+		if m.relation == stateDiverged {
+			// The group may commit nothing until the snapshot has arrived.
+			m.repair.intervalTicks = minRepairTicks
+		}
 		m.repair.nextTick = tick + m.repair.intervalTicks
 		sendProto(leader.controlLink, methodJoin, &replicationpb.JoinRequest{
 			GroupId: m.groupID, Member: &replicationpb.Member{ReplicaId: m.replicaID}, IsDamaged: true,
@@ -67,11 +71,15 @@ func (m *member) handleDamage() {
 	}
 }
 
-// canRepairFrom reports whether a damaged replica may replace its state by the one at position, although it has
-// that entry. It applies the later ones again, so no truncation may rely on what it has applied (I7).
+// canRepairFrom reports whether a damaged replica may replace its state by the one at position, although it has that entry.
 func (m *member) canRepairFrom(position Position) bool {
-	return (m.isDamaged.Load() || m.applier.isHalted()) && m.log.Holds(position.Term, position.Index) &&
-		!m.host.isTruncating && !m.files.isTruncating
+	return (m.isDamaged.Load() || m.applier.isHalted()) && m.canReplayFrom(position)
+}
+
+// canReplayFrom reports whether the entries after position can be applied again. No truncation may then rely on what
+// the replica has applied (I7).
+func (m *member) canReplayFrom(position Position) bool {
+	return m.log.Holds(position.Term, position.Index) && !m.host.isTruncating && !m.files.isTruncating
 }
 
 // getBasePosition returns the position before the first entry of log.

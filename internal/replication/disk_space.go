@@ -146,7 +146,9 @@ func (m *member) cannotCatchUp(follower *peer) bool {
 
 func (m *member) needsRefusedSnapshot(follower *peer) bool {
 	firstIndex, _ := m.log.FirstIndex()
-	return m.leading.refusingReplicaID == follower.replicaID && m.getMatchIndex(follower)+1 < firstIndex
+	// A diverged follower acknowledges nothing, and needs a snapshot even from a complete log.
+	matchIndex := m.getMatchIndex(follower)
+	return m.leading.refusingReplicaID == follower.replicaID && (matchIndex == 0 || matchIndex+1 < firstIndex)
 }
 
 // cannotAdmitJoiners reports whether a restarted replica waits for a commit that needs a follower whose snapshot

@@ -22,8 +22,9 @@
 // lower epochs, and chooses one as the source. The source appends the first entry
 // of the epoch. Only a replica that holds such an entry may campaign, so every
 // leader of the epoch has the source's log. A replica that has applied entries
-// outside that log is wiped when it is admitted. For a store group the
-// coordinator is meta, and the source must hold the group's required position.
+// outside that log keeps them until a snapshot replaces its state (divergence.go).
+// For a store group the coordinator is meta, and the source must hold the group's
+// required position.
 // Meta's members coordinate their own group, and need one more than a majority of
 // its voters (meta_quorum.go).
 package replication

@@ -27,10 +27,11 @@ func sendProto(destination link, method transport.Method, message proto.Message)
 
 func (m *member) sendJoin(destination link) {
 	sendProto(destination, methodJoin, &replicationpb.JoinRequest{
-		GroupId:  m.groupID,
-		Member:   &replicationpb.Member{ReplicaId: m.replicaID, Node: m.host.self.encode(), IsLearner: true},
-		Applied:  m.GetAppliedPosition().encode(),
-		MinEpoch: m.getMinEpoch(),
+		GroupId:    m.groupID,
+		Member:     &replicationpb.Member{ReplicaId: m.replicaID, Node: m.host.self.encode(), IsLearner: true},
+		Applied:    m.GetAppliedPosition().encode(),
+		MinEpoch:   m.getMinEpoch(),
+		KeepsState: m.groupID != metaGroupID,
 	})
 }
 
@@ -64,6 +65,7 @@ func (m *member) broadcastJoin() {
 
 func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
 	if request.GetIsDamaged() {
+		m.applyEpochStart()
 		m.startSnapshot(m.configuration.getPeer(request.GetMember().GetReplicaId()))
 		return
 	}
@@ -91,11 +93,14 @@ func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
 
 // admit answers a joiner that is in the committed configuration.
 func (m *member) admit(admitted joiner) {
-	// Within one epoch, applied entries never differ. Across epochs, a position
-	// below the leader's log needs a snapshot, which replaces the state anyway.
+	// Within one epoch, applied entries never differ. Across epochs, the joiner
+	// verifies a position below this leader's log itself.
 	applied := decodePosition(admitted.request.GetApplied())
 	firstIndex, _ := m.log.FirstIndex()
 	hasDiverged := applied.Epoch() < m.configuration.getEpoch() && applied.Index+1 >= firstIndex && !m.log.Holds(applied.Term, applied.Index)
+	if hasDiverged && !admitted.request.GetKeepsState() && !m.mayWipe(admitted.request.GetMember().GetNode().GetId()) {
+		return
+	}
 	sendProto(admitted.source, methodAdmission, &replicationpb.Admission{
 		GroupId: m.groupID, ReplicaId: admitted.request.GetMember().GetReplicaId(), Membership: m.configuration.membership,
 		Applied: admitted.request.GetApplied(), HasDiverged: hasDiverged,
@@ -119,7 +124,7 @@ func (m *member) handleAdmission(admission *replicationpb.Admission) {
 	if applied != decodePosition(admission.GetApplied()) {
 		return
 	}
-	if admission.GetHasDiverged() {
+	if admission.GetHasDiverged() && m.groupID == metaGroupID {
 		m.logger.Warn("wiping the replica, which applied entries that the new epoch has discarded", "applied", applied, "epoch", membership.GetEpoch())
 		if err := m.applier.stateMachine.Wipe(); err != nil {
 			m.host.stopOnError(fmt.Errorf("wipe group %d: %w", m.groupID, err))
@@ -130,6 +135,12 @@ func (m *member) handleAdmission(admission *replicationpb.Admission) {
 		m.forgetCommittedChange()
 	}
 	m.enterEpoch(membership)
+	switch {
+	case admission.GetHasDiverged() && m.groupID != metaGroupID:
+		m.markDiverged()
+	case m.committed.Epoch() < membership.GetEpoch():
+		m.relation = stateUnverified
+	}
 }
 
 // enterEpoch makes the replica a member. The caller holds the applier's mutex.

@@ -42,6 +42,7 @@ type member struct {
 	term, leaderID uint64
 	// committed is the highest position that Raft has delivered as committed.
 	committed Position
+	relation  stateRelation
 	// replyLinks holds the connection on which each replica was last heard.
 	replyLinks map[uint64]link
 	nextRound  nextRound
@@ -89,6 +90,7 @@ func (m *member) restart() {
 	m.node = nil
 	m.term = 0
 	m.election = election{}
+	m.relation = stateMatches
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
 	m.resumeFromApplied(0)
@@ -210,7 +212,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
-		if m.isRestoring || m.applier.isHalted() || !m.admitAppend(message) {
+		if m.isRestoring || m.applier.isHalted() || !m.verifyAppend(message) || !m.admitAppend(message) {
 			return
 		}
 		m.recordAppend(message)

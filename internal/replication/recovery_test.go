@@ -132,7 +132,7 @@ func TestNewEpochElectsOnlyReplicasWithItsLog(t *testing.T) {
 	})
 }
 
-func TestReplicaThatAppliedDiscardedEntriesIsWiped(t *testing.T) {
+func TestReplicaThatAppliedDiscardedEntriesIsReplaced(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
 		backup := followers[0].disk.copyAfterPowerLoss(c.random)
@@ -148,7 +148,8 @@ func TestReplicaThatAppliedDiscardedEntriesIsWiped(t *testing.T) {
 		c.start(leader)
 		c.checkProgress()
 		assert.NotContains(t, leader.disk.getMachine(1).getState().Commands, "never committed in meta")
-		assert.Positive(t, c.counters.wipeCount.Load())
+		assert.Positive(t, c.counters.restoreCount.Load())
+		assert.Zero(t, c.counters.wipeCount.Load())
 	})
 }
 

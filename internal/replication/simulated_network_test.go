@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // simulatedSegmentBytes is small, so that truncation and snapshots are frequent.
@@ -27,6 +28,10 @@ var errUnreachable = errors.New("unreachable")
 type SimulatedNetwork struct {
 	// DropsAppends makes the network lose all of Raft's append messages.
 	DropsAppends atomic.Bool
+	// DelaysSnapshots keeps snapshots from arriving for as long as it is set.
+	DelaysSnapshots atomic.Bool
+	// ClearsKeepsState makes every JoinRequest look like one of a replica that wipes its state.
+	ClearsKeepsState atomic.Bool
 	// RoundInterval is the time.Duration that Config.GetRoundInterval returns in every store.
 	RoundInterval atomic.Int64
 
@@ -170,6 +175,11 @@ func (e *Endpoint) callControl(ctx context.Context, address string, request *rep
 }
 
 func (e *Endpoint) sendSnapshot(ctx context.Context, address string, write func(io.Writer) error) error {
+	for e.network.DelaysSnapshots.Load() {
+		if err := wait.Sleep(ctx, storeTickInterval); err != nil {
+			return err
+		}
+	}
 	remote := e.dial(address)
 	if remote == nil || !e.network.Travel(ctx, e.address, address) {
 		return errUnreachable
@@ -240,6 +250,11 @@ func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 	if method == methodRaft && c.from.network.DropsAppends.Load() {
 		_, message, _ := decodeRaftMessage(parts[0])
 		isDelivered = isDelivered && message.GetType() != raftpb.MsgApp
+	}
+	if request := (&replicationpb.JoinRequest{}); method == methodJoin && c.from.network.ClearsKeepsState.Load() && proto.Unmarshal(parts[0], request) == nil {
+		request.KeepsState = false
+		payload, _ := proto.Marshal(request)
+		parts = [][]byte{payload}
 	}
 	if !isDelivered || c.from.ctx.Err() != nil {
 		return nil

@@ -166,7 +166,12 @@ func (m *member) beginRestore(header *replicationpb.SnapshotHeader) (isNeeded bo
 		return false, fmt.Errorf("the snapshot of term %#x is not for this replica, whose term is %#x", header.GetTerm(), term)
 	case m.isRestoring:
 		return false, errRestoring
-	case (m.log.Holds(position.Term, position.Index) || m.committed.Covers(position)) && !m.canRepairFrom(position):
+	case m.relation == stateUnverified && !m.log.Holds(position.Term, position.Index) && m.committed.Covers(position):
+		m.markDiverged()
+		return false, errSnapshotTooOld
+	case m.relation == stateDiverged && !m.canReplaceDivergedState(position):
+		return false, errSnapshotTooOld
+	case m.relation != stateDiverged && (m.log.Holds(position.Term, position.Index) || m.committed.Covers(position)) && !m.canRepairFrom(position):
 		return false, nil
 	case m.host.incomingSnapshotCount >= maxConcurrentSnapshots:
 		return false, errTooManyStreams
@@ -199,6 +204,7 @@ func (m *member) finishRestore(header *replicationpb.SnapshotHeader, restoreErr 
 		return
 	}
 	m.SetDamaged(false)
+	m.relation = stateMatches
 	membership := m.configuration.membership
 	if header.GetMembership().GetIndex() > membership.GetIndex() {
 		membership = header.GetMembership()

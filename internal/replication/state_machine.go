@@ -37,7 +37,8 @@ type StateMachine interface {
 	OpenSnapshot() (Snapshot, error)
 	// RestoreSnapshot durably replaces the state by the stream that a Snapshot
 	// taken at position wrote. The reader returns io.EOF only after a complete
-	// stream. An error or a crash must leave the old state or the empty state.
+	// stream, and a store's old state stays until then (I23). An error or a crash must
+	// leave the old state or the empty state.
 	RestoreSnapshot(position Position, reader io.Reader) error
 	// Wipe durably and atomically resets the state to empty, at the zero Position.
 	Wipe() error

@@ -405,7 +405,9 @@ type JoinRequest struct {
 	Applied  *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	MinEpoch uint32                 `protobuf:"varint,4,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// is_damaged makes the message a member's request for a snapshot instead.
-	IsDamaged     bool `protobuf:"varint,10,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,10,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// keeps_state is false if the replica wipes its state when it is admitted with has_diverged.
+	KeepsState    bool `protobuf:"varint,11,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *JoinRequest) GetMinEpoch() uint32 {
 func (x *JoinRequest) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *JoinRequest) GetKeepsState() bool {
+	if x != nil {
+		return x.KeepsState
 	}
 	return false
 }
@@ -868,7 +877,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12I\n" +
-	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xd1\x01\n" +
+	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xf2\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
@@ -876,7 +885,9 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\tmin_epoch\x18\x04 \x01(\rR\bminEpoch\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\n" +
-	" \x01(\bR\tisDamaged\"\xe1\x01\n" +
+	" \x01(\bR\tisDamaged\x12\x1f\n" +
+	"\vkeeps_state\x18\v \x01(\bR\n" +
+	"keepsState\"\xe1\x01\n" +
 	"\tAdmission\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

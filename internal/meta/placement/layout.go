@@ -116,6 +116,7 @@ func (g *groupState) findLeader(seen *observations, now time.Time) {
 	if leader.GetEpoch() == g.record.GetEpoch() && leader.GetRecordVersion() == g.record.GetVersion() {
 		g.leader = leader
 	}
+	seen.updateStall(g.observed, now)
 	if leader != nil {
 		g.observed.lastLeaderTime = now
 	} else if g.observed.lastLeaderTime.IsZero() {

@@ -35,6 +35,9 @@ type observedGroup struct {
 	problem         string
 	// lastLeaderTime is the last round in which any replica knew a leader.
 	lastLeaderTime time.Time
+	// stalledTerm is the term of a leader that has been unable to commit since stalledSince, or 0.
+	stalledTerm  uint64
+	stalledSince time.Time
 	// isLost and lacksSpace are the last round's verdicts.
 	isLost, lacksSpace bool
 
@@ -43,6 +46,8 @@ type observedGroup struct {
 	nextTaskTime time.Time
 	// formCount counts the epochs formed since the group last had a leader.
 	formCount int
+	// fencedReplicaIDs lists the replicas with which the last epoch was formed.
+	fencedReplicaIDs []uint64
 }
 
 func (g *observedGroup) endRecovery(now time.Time) {
@@ -112,6 +117,19 @@ func (o *observations) findLeader(group *observedGroup, now time.Time) (storeID 
 		}
 	}
 	return storeID, leader
+}
+
+// updateStall records for how long the group's leader has been unable to commit.
+func (o *observations) updateStall(group *observedGroup, now time.Time) {
+	var term uint64
+	for storeID, report := range group.reports {
+		if isStalledLeader(storeID, report) && o.isLive(storeID, now) {
+			term = max(term, report.GetTerm())
+		}
+	}
+	if term != group.stalledTerm {
+		group.stalledTerm, group.stalledSince = term, now
+	}
 }
 
 // hasLeaderContact reports whether a live replica of epoch is in contact with a leader.

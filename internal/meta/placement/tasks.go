@@ -3,14 +3,10 @@ package placement
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"math"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -22,17 +18,19 @@ const (
 	// up to maxFormingDoublings times, in case disks or the network are slow.
 	formingDelay        = 2 * time.Second
 	maxFormingDoublings = 4
+	// stallDelay is how long a leader is unable to commit before the group is re-formed with a store that has returned.
+	stallDelay = 2 * time.Second
 )
 
-// task calls the stores of one group. It returns whether it formed an epoch, and
-// why the group is unavailable.
-type task func(ctx context.Context) (hasFormed bool, problem error)
+// task calls the stores of one group. It returns the replicas with which it formed an
+// epoch, if it did, and why the group is unavailable.
+type task func(ctx context.Context) (fencedReplicaIDs []uint64, problem error)
 
 func (r *run) startTask(ctx context.Context, group *observedGroup, execute task) {
 	group.isBusy = true
 	r.taskCount++
 	r.tasks.Go(func() {
-		hasFormed, problem := execute(ctx)
+		fencedReplicaIDs, problem := execute(ctx)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.taskCount--
@@ -42,7 +40,8 @@ func (r *run) startTask(ctx context.Context, group *observedGroup, execute task)
 		if problem != nil {
 			group.problem = problem.Error()
 		}
-		if hasFormed {
+		if len(fencedReplicaIDs) > 0 {
+			group.fencedReplicaIDs = fencedReplicaIDs
 			group.nextTaskTime = time.Now().Add(formingDelay << min(group.formCount, maxFormingDoublings))
 			group.leaderlessSince = time.Now()
 			group.formCount++
@@ -67,12 +66,15 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 	}
 	if obsolete != nil {
 		node, replicaID := obsolete.getNode(), observed.reports[obsolete.ID].GetReplicaId()
-		return func(ctx context.Context) (bool, error) {
+		return func(ctx context.Context) ([]uint64, error) {
 			_ = r.config.Coordinator.Remove(ctx, node, record, replicaID, maxIndex) // The store reports the replica until it is gone.
-			return false, nil
+			return nil, nil
 		}
 	}
-	if record.GetIsDropped() || group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now) {
+	hasLeader := group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now)
+	isStalled := observed.stalledTerm != 0 && now.Sub(observed.stalledSince) > stallDelay
+	mayEndStall := isStalled && hasUnfencedNonVoter(group, stores)
+	if record.GetIsDropped() || hasLeader && !mayEndStall {
 		return nil
 	}
 	// After a change of meta's leader, no group is inspected before its stores report.
@@ -80,16 +82,26 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 		observed.problem = fmt.Sprintf("none of stores %v is reachable", listStoreIDs(stores))
 		return nil
 	}
-	if observed.leaderlessSince.IsZero() {
+	if !hasLeader && observed.leaderlessSince.IsZero() {
 		observed.leaderlessSince = now
 	}
 	attempt := recovery{
 		config: r.config, record: record, leaderlessFor: now.Sub(observed.leaderlessSince),
+		isStalled: isStalled, requiresLeader: hasLeader, fencedReplicaIDs: observed.fencedReplicaIDs,
 		current: listNodes(l.getStores(record.GetStoreIds())), assigned: listNodes(group.assigned),
 		// A replica that is about to be removed may be the last with the required position.
 		candidates: listNodes(slices.Concat(stores, strays)),
 	}
 	return attempt.execute
+}
+
+// hasUnfencedNonVoter reports whether one of stores reports a replica that waits for a vote, and was not part of the last re-formation.
+func hasUnfencedNonVoter(group *groupState, stores []*storeState) bool {
+	return slices.ContainsFunc(stores, func(store *storeState) bool {
+		report := group.observed.reports[store.ID]
+		return store.isLive && report != nil && !isVoterOf(report, group.record.GetEpoch()) &&
+			!slices.Contains(group.observed.fencedReplicaIDs, report.GetReplicaId())
+	})
 }
 
 func listNodes(stores []*storeState) []replication.Node {
@@ -98,74 +110,4 @@ func listNodes(stores []*storeState) []replication.Node {
 		nodes[i] = store.getNode()
 	}
 	return nodes
-}
-
-// recovery is one attempt to give a group a leader (I11).
-type recovery struct {
-	config        Config
-	record        *replicationpb.GroupRecord
-	leaderlessFor time.Duration
-	// current and assigned are the group's stores before and after its move.
-	current, assigned, candidates []replication.Node
-}
-
-func (r recovery) execute(ctx context.Context) (hasFormed bool, problem error) {
-	groupID := r.record.GetId()
-	coordinator := r.config.Coordinator
-	directory := r.config.Directory
-	responses := coordinator.Inspect(ctx, groupID, directory.GetRequiredPosition(groupID), r.candidates)
-	survey := replication.SurveyGroup(responses, r.record.GetEpoch())
-	if survey.HasLeader && !isLeadershipDenied(responses) || 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {
-		return false, nil
-	}
-	voters, err := r.chooseVoters(responses)
-	if err != nil {
-		return false, err
-	}
-	fencedRecord := proto.CloneOf(r.record)
-	fencedRecord.Version, fencedRecord.Epoch = r.record.GetVersion()+1, survey.Epoch+1
-	if err := directory.PutGroups(ctx, []*replicationpb.GroupRecord{fencedRecord}); err != nil {
-		return false, fmt.Errorf("record epoch %d: %w", fencedRecord.GetEpoch(), err)
-	}
-	// Only now is the required position final.
-	required := directory.GetRequiredPosition(groupID)
-	fenced := coordinator.Fence(ctx, groupID, fencedRecord.GetEpoch(), required, replication.ListResponders(responses))
-	if err := coordinator.Form(ctx, groupID, fencedRecord.GetEpoch(), fencedRecord.GetVersion(), voters, fenced); err != nil {
-		return false, fmt.Errorf("form epoch %d: %w", fencedRecord.GetEpoch(), err)
-	}
-	if r.record.GetEpoch() > 0 {
-		slog.Info("re-formed a group", "group", groupID, "epoch", fencedRecord.GetEpoch(), "required", required)
-	}
-	return true, nil
-}
-
-// isLeadershipDenied reports whether each node that a response names as the leader has answered that it knows none.
-func isLeadershipDenied(responses []replication.Response) bool {
-	knowsNoLeader := map[uint32]bool{0: true}
-	for _, response := range responses {
-		knowsNoLeader[response.Node.ID] = response.State.GetReport().GetLeaderNodeId() == 0
-	}
-	return !slices.ContainsFunc(responses, func(response replication.Response) bool {
-		return !knowsNoLeader[response.State.GetReport().GetLeaderNodeId()]
-	})
-}
-
-// chooseVoters returns the first of current and assigned in which a quorum answers.
-func (r recovery) chooseVoters(responses []replication.Response) ([]replication.Node, error) {
-	source, found := replication.ChooseSource(responses)
-	if !found {
-		return nil, fmt.Errorf("no reachable replica holds acknowledged position %v; restart the missing stores among %v with their data",
-			r.config.Directory.GetRequiredPosition(r.record.GetId()), r.record.GetStoreIds())
-	}
-	responders := replication.ListResponders(responses)
-	for _, voters := range [][]replication.Node{r.current, r.assigned} {
-		if !slices.Contains(voters, source.Node) {
-			voters = append(slices.Clip(voters), source.Node)
-		}
-		absent := slices.DeleteFunc(slices.Clone(voters), func(node replication.Node) bool { return slices.Contains(responders, node) })
-		if 2*len(absent) < len(voters) {
-			return voters, nil
-		}
-	}
-	return nil, fmt.Errorf("fewer than a majority of stores %v are reachable", r.record.GetStoreIds())
 }
