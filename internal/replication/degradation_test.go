@@ -172,3 +172,46 @@ func TestOverloadedMetaKeepsItsLeader(t *testing.T) {
 		c.network.Heal()
 	})
 }
+
+func TestQuorumOfExhaustedDisksOmitsTheFollowerThatIsBehind(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		followers := c.listFollowers(1)
+		// Meta would replace the replica that is behind.
+		for _, meta := range c.metas {
+			c.crash(meta)
+			defer c.start(meta)
+		}
+		followers[0].disk.usedPercent.Store(99)
+		time.Sleep(2 * time.Second)
+		c.writeValues(1, 30)
+		followers[1].disk.usedPercent.Store(99)
+		time.Sleep(3 * time.Second)
+		c.writeValues(1, 1)
+		time.Sleep(time.Second)
+		assert.False(t, getReplica(followers[0], 1).TryApply(getReplica(c.findLeaderMachine(1), 1).GetAppliedPosition()))
+		followers[0].disk.usedPercent.Store(0)
+		followers[1].disk.usedPercent.Store(0)
+	})
+}
+
+func TestDeletionsUseHalfOfTheReserveAndThenAnAllowance(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		followers, leader := c.listFollowers(1), getReplica(c.findLeaderMachine(1), 1)
+		fillFollowers := func(usedPercent uint64) {
+			for _, follower := range followers {
+				follower.disk.usedPercent.Store(usedPercent)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		fillFollowers(99)
+		allowanceBytes := int(leader.GetHeadroomBytes() / 128)
+		assert.False(t, leader.AdmitDeletion(allowanceBytes+1))
+		assert.True(t, leader.AdmitDeletion(allowanceBytes))
+		assert.False(t, leader.AdmitDeletion(1))
+		// A refused DELETE gives its space back, and smaller ones must then work.
+		fillFollowers(96)
+		assert.True(t, leader.LacksSpace())
+		assert.True(t, leader.AdmitDeletion(allowanceBytes+1))
+		fillFollowers(0)
+	})
+}

@@ -31,17 +31,27 @@ func (h *Host) updateDiskLevel() {
 	}
 	usage, level := h.getDiskUsage(), diskHasSpace
 	h.headroomBytes.Store(usage.GetHeadroomBytes())
-	// A replica that has fallen behind catches up in a burst, which needs the whole reserve.
-	if usage.IsExhausted() || usage.IsAtReserve() && h.getDiskLevel() == diskExhausted {
+	if usage.IsExhausted() {
 		level = diskExhausted
 	} else if usage.IsAtReserve() {
 		level = diskAtReserve
 	}
+	h.wasExhausted.Store(level == diskExhausted || level == diskAtReserve && h.wasExhausted.Load())
 	if previous := h.diskLevel.Swap(level); level > previous {
 		h.diskWarnings.Do(func() {
 			slog.Warn(errAtReserve.Error(), "available_bytes", usage.AvailableBytes, "reserve_bytes", usage.GetReserveBytes())
 		})
 	}
+}
+
+// getReportedDiskLevel returns the level for the acknowledgment of a heartbeat. A replica that has fallen behind
+// catches up in a burst, so it stays exhausted until the whole reserve is free.
+func (r *Replica) getReportedDiskLevel(leaderIndex uint64) diskLevel {
+	isBehind := r.processedIndex.Load() < r.lastLeaderIndex.Swap(leaderIndex)
+	if isBehind && r.host.wasExhausted.Load() {
+		return diskExhausted
+	}
+	return r.host.getDiskLevel()
 }
 
 // AwaitsDiskReports reports whether a new leader, whose own disk is at its reserve, cannot yet answer LacksSpace.
@@ -54,12 +64,33 @@ func (r *Replica) AwaitsDiskReports() bool {
 
 // LacksSpace reports, on a leader, whether every quorum of the group includes a disk at its reserve. Commands
 // that add data must then be refused.
-func (r *Replica) LacksSpace() bool {
+func (r *Replica) LacksSpace() bool { return r.hasEveryQuorumAt(diskAtReserve) }
+
+// exhaustedDeletionShare is the part of the headroom that a group may log in deletions and locks while its disks
+// are exhausted. It is small because a disk holds many groups, and writes each key several times.
+const exhaustedDeletionShare = 128
+
+// AdmitDeletion reports, on a leader, whether a command of deletions and locks may be logged. They take space until
+// they are merged, so they may use only the first half of the reserve, and a fixed allowance beyond it (I24).
+func (r *Replica) AdmitDeletion(sizeBytes int) bool {
+	if !r.hasEveryQuorumAt(diskExhausted) {
+		r.exhaustedDeletionBytes.Store(0)
+		return true
+	}
+	if r.exhaustedDeletionBytes.Add(int64(sizeBytes)) > int64(r.GetHeadroomBytes()/exhaustedDeletionShare) {
+		r.exhaustedDeletionBytes.Add(-int64(sizeBytes))
+		return false
+	}
+	return true
+}
+
+// hasEveryQuorumAt reports, on a leader, whether every quorum of the group includes a disk at level or above.
+func (r *Replica) hasEveryQuorumAt(level diskLevel) bool {
 	current := r.getStatus()
 	voterCount := 1
 	fullCount := 0
 	silentCount := 0
-	if r.host.getDiskLevel() != diskHasSpace {
+	if r.host.getDiskLevel() >= level {
 		fullCount++
 	}
 	for _, voter := range current.configuration.peers {
@@ -69,7 +100,7 @@ func (r *Replica) LacksSpace() bool {
 		voterCount++
 		if !r.host.isResponsive(voter) {
 			silentCount++
-		} else if voter.diskLevel.Load() != diskHasSpace {
+		} else if voter.diskLevel.Load() >= level {
 			fullCount++
 		}
 	}
@@ -109,10 +140,16 @@ func (h *Host) admitAppendBytes(message *raftpb.Message) bool {
 	return true
 }
 
+// maxExhaustedLagCount is the number of entries by which an exhausted follower may trail another before it counts as behind.
+const maxExhaustedLagCount = 8
+
 // withholdsEntries reports whether the leader lets follower fall behind, rather than fill its disk and stop its process.
+// Of several exhausted followers, the quorum takes those with the longest logs, since catching up fills a disk.
 func (m *member) withholdsEntries(follower *peer) bool {
 	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
-		return other.diskLevel.Load() != diskExhausted && m.host.isResponsive(other)
+		isPreferred := other.diskLevel.Load() != diskExhausted ||
+			m.getMatchIndex(other) >= m.committed.Index && m.getMatchIndex(follower)+maxExhaustedLagCount < m.committed.Index
+		return isPreferred && m.host.isResponsive(other)
 	})
 }
 

@@ -95,10 +95,12 @@ type Host struct {
 	// process that was paused does not conclude that its peers were silent.
 	tick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
-	loopTick         atomic.Int64
-	diskSpeed        diskSpeed
-	getDiskUsage     func() diskspace.Usage
-	diskLevel        atomic.Uint32
+	loopTick     atomic.Int64
+	diskSpeed    diskSpeed
+	getDiskUsage func() diskspace.Usage
+	diskLevel    atomic.Uint32
+	// wasExhausted is set from diskExhausted until the whole reserve is free.
+	wasExhausted     atomic.Bool
 	headroomBytes    atomic.Uint64
 	getMemoryPercent func(pendingBytes int64) uint32
 	// proposedBytes counts the proposals of all groups that have no outcome yet.

@@ -96,7 +96,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		r.host.latencySlackTicks.Store(beat.latencySlackTicks)
 		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load()
-		beat.diskLevel, beat.headroomBytes = r.host.getDiskLevel(), r.host.headroomBytes.Load()
+		beat.diskLevel, beat.headroomBytes = replica.getReportedDiskLevel(beat.committed.Index), r.host.headroomBytes.Load()
 		beat.memoryPercent = r.host.getOwnMemoryPercent()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {

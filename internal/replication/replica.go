@@ -24,6 +24,10 @@ type Replica struct {
 	// are reflected in status.
 	processedIndex atomic.Uint64
 	stale          atomic.Pointer[staleReplica]
+	// lastLeaderIndex is the applied index in the leader's last heartbeat.
+	lastLeaderIndex atomic.Uint64
+	// exhaustedDeletionBytes is what AdmitDeletion has admitted since the group's disks were exhausted.
+	exhaustedDeletionBytes atomic.Int64
 	// needsNewEpoch makes a leader report that it knows none, so that meta re-forms the group.
 	needsNewEpoch atomic.Bool
 

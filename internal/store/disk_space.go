@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
@@ -59,17 +60,39 @@ func (s *server) runReclamation(ctx context.Context) {
 
 func newDiskFullError(groupID uint32) error {
 	return sqlerror.Newf(pgerrcode.DiskFull, "the disks of group %d are full", groupID).
-		WithHint("Delete rows, drop tables or add stores. 'ordex admin status' names the stores.")
+		WithHint("Drop or truncate tables, delete rows in smaller transactions, or add stores. 'ordex admin status' names the stores.")
 }
 
-// addsData reports whether packed writes need space that they do not give back.
-func addsData(writes []byte) bool {
+// spaceUse is how a command uses the disks of its group.
+type spaceUse uint8
+
+const (
+	// usesNoSpace is a command whose space was counted when its intents were admitted.
+	usesNoSpace spaceUse = iota
+	// deletesOrLocks takes space only until it is resolved and merged.
+	deletesOrLocks
+	addsData
+)
+
+// deletionCostFactor relates a request of bare keys to the intents, versions and tombstones that it becomes.
+const deletionCostFactor = 4
+
+// getSpaceUse classifies the packed writes of a prepare.
+func getSpaceUse(writes []byte) spaceUse {
 	for write, rest, err := storepb.NextWrite(writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
 		if write.Kind.HasValue() {
-			return true
+			return addsData
 		}
 	}
-	return false
+	return deletesOrLocks
+}
+
+// admitRate reports whether the free space of replica's group allows a request of sizeBytes now.
+func (s *server) admitRate(replica *replication.Replica, use spaceUse, sizeBytes int) bool {
+	if use == deletesOrLocks {
+		sizeBytes *= deletionCostFactor
+	}
+	return s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), sizeBytes)
 }
 
 // estimateGroupBytes returns what a copy of group takes on disk.

@@ -66,7 +66,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &server{config: config, memory: planMemory(&config, machine.GetMemoryBytes())}
-	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes))
+	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes), databaseDirectory, logDirectory, runDirectory)
+	if err := s.releaseBallast(); err != nil {
+		return err
+	}
 	s.config.Merger.ScaleToDisk(s.space.Get())
 	// Opening the database also locks the directory against a second process.
 	s.db, err = disk.Open(disk.Config{
@@ -83,6 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	go s.memory.limitHeap(ctx)
 	walkPacer := s.db.NewTaskPacer()
 	go s.space.Run(ctx, walkPacer.PauseIfDue)
+	go s.runBallastUpdates(ctx)
 	go func() { result <- s.closeDatabase(s.serve(ctx)) }()
 	select {
 	case err := <-result:

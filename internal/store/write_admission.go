@@ -29,9 +29,10 @@ const (
 type writeConditions struct {
 	// yieldsToResolutions keeps prepares from outrunning the resolution of spilled intents, or ever more would spill.
 	yieldsToResolutions bool
-	// needsCapacity refers to compactions, the log, and the disk's rate if needsSpace is set.
-	needsCapacity, needsSpace bool
-	needsInsertCheck          bool
+	// needsCapacity refers to compactions, the log, and the space and rate of the disks for spaceUse.
+	needsCapacity    bool
+	spaceUse         spaceUse
+	needsInsertCheck bool
 }
 
 // admitWrite returns the conditions of a request to a leader, or why it is refused.
@@ -41,19 +42,22 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 		return conditions, nil
 	}
 	writes := findWrites(request)
-	needsSpace := addsData(writes)
-	if needsSpace && w.replica.LacksSpace() {
+	use := getSpaceUse(writes)
+	if use == addsData && w.replica.LacksSpace() {
 		return conditions, errLacksSpace
 	}
-	if needsSpace && w.replica.AwaitsDiskReports() {
+	if w.replica.AwaitsDiskReports() {
 		return conditions, replication.ErrOverloaded
 	}
 	conditions.needsInsertCheck = w.group.NeedsInsertCheck(writes)
 	conditions.yieldsToResolutions = len(request) >= yieldingWriteBytes && w.group.IsResolving()
 	// A small prepare that exceeds the disk's rate waits like a large one.
-	conditions.needsCapacity = conditions.needsCapacity || conditions.yieldsToResolutions ||
-		needsSpace && !s.limiter.TryAdmit(time.Now(), w.replica.GetHeadroomBytes(), len(request))
-	conditions.needsSpace = conditions.needsCapacity && needsSpace
+	conditions.needsCapacity = conditions.needsCapacity || conditions.yieldsToResolutions || !s.admitRate(w.replica, use, len(request))
+	if conditions.needsCapacity {
+		conditions.spaceUse = use
+	} else if use == deletesOrLocks && !w.replica.AdmitDeletion(len(request)) {
+		return conditions, errLacksSpace
+	}
 	return conditions, nil
 }
 
@@ -106,7 +110,7 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 		w.propose()
 		return nil
 	}
-	_, result, err := s.proposeBulk(context.Background(), w.replica, w.command, conditions.needsSpace)
+	_, result, err := s.proposeBulk(context.Background(), w.replica, w.command, conditions.spaceUse)
 	if err == nil {
 		w.responder.Reply(result)
 	}
@@ -115,14 +119,17 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 
 // proposeBulk logs a large command once compactions and the log have capacity for it. If they have none
 // within bulkWriteTimeout, it returns replication.ErrOverloaded.
-func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, needsSpace bool) (replication.Position, []byte, error) {
+func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, use spaceUse) (replication.Position, []byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
 	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
-		if needsSpace && replica.LacksSpace() {
+		if use == addsData && replica.LacksSpace() {
 			return replication.Position{}, nil, errLacksSpace
 		}
-		if !needsSpace || !replica.IsLeader() || s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), len(command)) {
+		if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {
+			if use == deletesOrLocks && !replica.AdmitDeletion(len(command)) {
+				return replication.Position{}, nil, errLacksSpace
+			}
 			position, result, err := replica.Propose(ctx, addSpillDecision(replica, command))
 			if !errors.Is(err, replication.ErrOverloaded) {
 				return position, result, err

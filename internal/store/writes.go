@@ -151,7 +151,7 @@ func (s *server) proposeCommand(ctx context.Context, replica *replication.Replic
 	var result []byte
 	var err error
 	if needsCapacity {
-		_, result, err = s.proposeBulk(ctx, replica, command, false)
+		_, result, err = s.proposeBulk(ctx, replica, command, usesNoSpace)
 	} else {
 		_, result, err = replica.Propose(ctx, command)
 	}

@@ -6,10 +6,12 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
@@ -30,6 +32,8 @@ type Monitor struct {
 	// ownBytes is the size of the directory's files at the last walk.
 	ownBytes atomic.Uint64
 	latest   atomic.Pointer[reading]
+	// volumes monitor the subdirectories that are on other file systems.
+	volumes []*Monitor
 }
 
 type reading struct {
@@ -38,31 +42,53 @@ type reading struct {
 }
 
 // NewMonitor returns a monitor of directory, whose capacity is at most limitBytes unless that is 0.
-func NewMonitor(directory string, limitBytes uint64) *Monitor {
+// The named subdirectories may be on file systems of their own.
+func NewMonitor(directory string, limitBytes uint64, subdirectories ...string) *Monitor {
 	m := &Monitor{directory: directory, limitBytes: cmp.Or(limitBytes, math.MaxUint64)}
 	m.ownBytes.Store(SumFileBytes(directory))
 	m.latest.Store(&reading{})
+	for _, name := range subdirectories {
+		var own, other unix.Stat_t
+		path := filepath.Join(directory, name)
+		if unix.Stat(directory, &own) == nil && unix.Stat(path, &other) == nil && own.Dev != other.Dev {
+			m.volumes = append(m.volumes, NewMonitor(path, 0))
+		}
+	}
 	return m
 }
 
 // Run keeps the capacity current until ctx ends. It walks the directory when the capacity seems to have changed,
 // which is mostly the directory's own growth. It calls yield before each file, since a walk takes tens of milliseconds.
 func (m *Monitor) Run(ctx context.Context, yield func()) {
-	walkedAt, capacityBytes := time.Now(), float64(m.Get().CapacityBytes)
+	for _, volume := range m.volumes {
+		go volume.Run(ctx, runtime.Gosched)
+	}
+	walkedAt, capacityBytes := time.Now(), float64(m.getOwnUsage().CapacityBytes)
 	for pause := minWalkPause; wait.SleepAligned(ctx, pause) == nil; {
-		hasChanged := math.Abs(float64(m.Get().CapacityBytes)-capacityBytes) > capacityBytes/100
+		hasChanged := math.Abs(float64(m.getOwnUsage().CapacityBytes)-capacityBytes) > capacityBytes/100
 		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
 			walkedAt = time.Now()
 			m.ownBytes.Store(walkDirectory(m.directory, yield))
 			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), time.Second)
 			m.latest.Store(&reading{})
-			capacityBytes = float64(m.Get().CapacityBytes)
+			capacityBytes = float64(m.getOwnUsage().CapacityBytes)
 		}
 	}
 }
 
-// Get returns the current usage. It is safe for concurrent use, and rarely makes a system call.
+// Get returns the current usage of the file system that is nearest to its reserve. It is safe for concurrent use,
+// and rarely makes a system call.
 func (m *Monitor) Get() Usage {
+	fullest := m.getOwnUsage()
+	for _, volume := range m.volumes {
+		if usage := volume.Get(); usage.AvailableBytes+fullest.GetReserveBytes() < fullest.AvailableBytes+usage.GetReserveBytes() {
+			fullest = usage
+		}
+	}
+	return fullest
+}
+
+func (m *Monitor) getOwnUsage() Usage {
 	if latest := m.latest.Load(); time.Since(latest.takenAt) < maxUsageAge {
 		return latest.usage
 	}

@@ -46,11 +46,14 @@ func appendSpilledHeader(buffer []byte, transactionID uint64, kind storepb.Write
 }
 
 // EstimatePendingBytes returns what the intents will still write to db. Those in memory may be written twice,
-// by a checkpoint and as versions.
+// by a checkpoint and as versions. A spilled one becomes a version and a tombstone, each with the overhead of a key,
+// which for deletions and locks is several times their size in the prepare.
 func (t *Table) EstimatePendingBytes(db *disk.DB) uint64 {
 	pendingBytes := 2 * uint64(t.GetMemoryBytes())
 	if t.HasSpilled() {
-		pendingBytes += db.EstimateSpaceBytes(t.getSpace(spaceSpilledPrepares))
+		prepareBytes := db.EstimateSpaceBytes(t.getSpace(spaceSpilledPrepares))
+		intentBytes := db.EstimateSpaceBytes(t.getSpace(spaceSpilledIntents)) + db.EstimateSpaceBytes(t.getSpace(spaceSpilledLocks))
+		pendingBytes += prepareBytes + 2*(intentBytes-min(intentBytes, prepareBytes))
 	}
 	return pendingBytes
 }

@@ -30,12 +30,16 @@ func mountStoreDisks(t *testing.T, sizes ...int) string {
 	for index, size := range sizes {
 		path := filepath.Join(directory, fmt.Sprint("store-", index+1))
 		require.NoError(t, os.Mkdir(path, 0o700))
-		if err := unix.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprint("size=", size<<20)); err != nil {
-			t.Skipf("cannot mount a tmpfs: %v", err)
-		}
-		t.Cleanup(func() { assert.NoError(t, unix.Unmount(path, unix.MNT_DETACH)) })
+		mountDisk(t, path, size)
 	}
 	return directory
+}
+
+func mountDisk(t *testing.T, path string, sizeMiB int) {
+	if err := unix.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprint("size=", sizeMiB<<20)); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(path, unix.MNT_DETACH)) })
 }
 
 // formatRows returns 1 MB of rows that hardly compress. format takes an ID and a body.
