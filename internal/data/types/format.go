@@ -21,6 +21,8 @@ type Environment struct {
 	TransactionTime int64
 	// HasISOIntervals reports that the IntervalStyle setting is iso_8601.
 	HasISOIntervals bool
+	// DateOrder is the DATE_ORDER option of COPY. Elsewhere the month comes first.
+	DateOrder datetime.DateOrder
 }
 
 // Format is a wire format code.

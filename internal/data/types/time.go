@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
 
@@ -56,6 +57,9 @@ func explainParseError(err error, t Type, data []byte) error {
 		return nil
 	case errors.Is(err, datetime.ErrSyntax):
 		return newInputError(pgerrcode.InvalidDatetimeFormat, "invalid input syntax for type "+t.String()+": %s", data)
+	case errors.Is(err, datetime.ErrAmbiguous):
+		return sqlerror.Newf(pgerrcode.InvalidDatetimeFormat, "date %s is ambiguous", QuoteInput(data)).
+			WithHint("Write dates as YYYY-MM-DD, or add the option DATE_ORDER 'mdy' or DATE_ORDER 'dmy'.")
 	case errors.Is(err, datetime.ErrFieldRange) && t == Interval:
 		return newInputError(pgerrcode.IntervalFieldOverflow, "interval field value out of range: %s", data)
 	case errors.Is(err, datetime.ErrOffsetRange):
@@ -71,7 +75,7 @@ func appendDateText(buffer []byte, value Datum, _ *Environment) []byte {
 }
 
 func parseDateText(data []byte, environment *Environment) (Datum, error) {
-	date, err := datetime.ParseDate(viewString(data), environment.TransactionTime, environment.Location)
+	date, err := datetime.ParseDate(viewString(data), environment.DateOrder, environment.TransactionTime, environment.Location)
 	return NewInt(date), explainParseError(err, Date, data)
 }
 
@@ -93,7 +97,7 @@ func appendTimestampTZText(buffer []byte, value Datum, environment *Environment)
 
 func newTimestampTextInput(t Type) InputFunc {
 	return func(data []byte, environment *Environment) (Datum, error) {
-		timestamp, err := datetime.ParseTimestamp(viewString(data), t == TimestampTZ, environment.TransactionTime, environment.Location)
+		timestamp, err := datetime.ParseTimestamp(viewString(data), environment.DateOrder, t == TimestampTZ, environment.TransactionTime, environment.Location)
 		return NewInt(timestamp), explainParseError(err, t, data)
 	}
 }

@@ -26,7 +26,7 @@ func TestCalendarMatchesStandardLibrary(t *testing.T) {
 func TestAddIntervalKeepsLocalTimeOnlyForDays(t *testing.T) {
 	location, err := LoadSettingZone("Europe/Berlin")
 	require.NoError(t, err)
-	start, err := ParseTimestamp("2024-03-30 12:00", true, 0, location)
+	start, err := ParseTimestamp("2024-03-30 12:00", MonthFirst, true, 0, location)
 	require.NoError(t, err)
 	for expected, interval := range map[string]Interval{
 		"2024-03-31 12:00:00+02": {Days: 1}, "2024-03-31 13:00:00+02": {Microseconds: Day}, "2024-02-29 12:00:00+01": {Months: -1},

@@ -13,6 +13,17 @@ var (
 	ErrSyntax      = errors.New("invalid date or time syntax")
 	ErrFieldRange  = errors.New("date/time field value out of range")
 	ErrOffsetRange = errors.New("time zone displacement out of range")
+	ErrAmbiguous   = errors.New("the date is valid with either the day or the month first")
+)
+
+// DateOrder says how to read a date that has a numeric month and the year last.
+type DateOrder uint8
+
+// The orders. UnknownOrder reads the month first, but refuses a date that DayFirst would read as another.
+const (
+	MonthFirst DateOrder = iota
+	DayFirst
+	UnknownOrder
 )
 
 // literal holds the fields of a date or timestamp in text.
@@ -21,6 +32,7 @@ type literal struct {
 	numbers     [3]int64
 	widths      [3]int
 	numberCount int
+	order       DateOrder
 	// namedMonth is the month that was given by name, or 0.
 	namedMonth int
 	// specialWord is "now", "epoch", "today", "tomorrow", "yesterday", "infinity" or "-infinity".
@@ -92,7 +104,7 @@ func (l *literal) scanNumber(input *scanner) error {
 		// YYYYMMDD or YYMMDD, stored as month, day and year.
 		l.numbers = [3]int64{value / 100 % 100, value % 100, value / 10000}
 		l.widths = [3]int{2, 2, width - 4}
-		l.numberCount = 3
+		l.numberCount, l.order = 3, MonthFirst
 	default:
 		l.numbers[l.numberCount], l.widths[l.numberCount] = value, width
 		l.numberCount++
@@ -221,6 +233,10 @@ func (l *literal) getDate() (int64, error) {
 	}
 	if l.namedMonth != 0 {
 		month, day = int64(l.namedMonth), l.numbers[1-yearIndex]
+	} else if yearIndex > 0 && l.order == DayFirst {
+		month, day = day, month
+	} else if yearIndex > 0 && l.order == UnknownOrder && month != day && min(month, day) >= 1 && max(month, day) <= 12 {
+		return 0, ErrAmbiguous
 	}
 	year := l.numbers[yearIndex]
 	if l.widths[yearIndex] <= 2 && !l.isBC {
@@ -270,8 +286,8 @@ func (l *literal) resolve(now int64, location *time.Location) (int64, error) {
 }
 
 // ParseDate parses a date. now is the UTC timestamp to which words such as "today" refer.
-func ParseDate(text string, now int64, location *time.Location) (int64, error) {
-	var fields literal
+func ParseDate(text string, order DateOrder, now int64, location *time.Location) (int64, error) {
+	fields := literal{order: order}
 	if _, err := fields.parse(text, location); err != nil {
 		return 0, err
 	}
@@ -280,8 +296,8 @@ func ParseDate(text string, now int64, location *time.Location) (int64, error) {
 
 // ParseTimestamp parses a timestamp. If hasZone, the result is in UTC, and location applies to
 // text without a zone; otherwise a zone in text is ignored.
-func ParseTimestamp(text string, hasZone bool, now int64, location *time.Location) (int64, error) {
-	var fields literal
+func ParseTimestamp(text string, order DateOrder, hasZone bool, now int64, location *time.Location) (int64, error) {
+	fields := literal{order: order}
 	zone, err := fields.parse(text, location)
 	if err != nil {
 		return 0, err

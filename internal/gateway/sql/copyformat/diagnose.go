@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -120,35 +118,8 @@ func (r *Reader) getValueHint(code string, index int) string {
 		return "If this value means NULL, give it in the NULL option. For a quoted value, also use FORCE_NULL."
 	case column.Type.IsNumber() && groupedNumberPattern.Match(data):
 		return "Write numbers with a decimal point, and without thousands separators or units."
-	case column.Type.IsDateTime():
+	case column.Type.Element().IsDateTime():
 		return "Write dates as YYYY-MM-DD. If the day comes before the month, add the option DATE_ORDER 'dmy'."
 	}
 	return ""
-}
-
-// shortDatePattern matches the start of a date with the year last.
-var shortDatePattern = regexp.MustCompile(`^\s*(\d\d?)[-/.](\d\d?)([-/.]\d.*)$`)
-
-// newDateOrderParser wraps parse, which reads the month first, to apply the DATE_ORDER option.
-// Without the option it refuses a date that is valid in both orders.
-func newDateOrderParser(parse types.InputFunc, order string) types.InputFunc {
-	return func(data []byte, environment *types.Environment) (types.Datum, error) {
-		if order == "mdy" || len(data) > 4 && data[4] == '-' && data[2] >= '0' {
-			return parse(data, environment)
-		}
-		match := shortDatePattern.FindSubmatch(data)
-		if match == nil {
-			return parse(data, environment)
-		}
-		if order == "dmy" {
-			return parse(fmt.Appendf(nil, "%s/%s%s", match[2], match[1], match[3]), environment)
-		}
-		first, _ := strconv.Atoi(string(match[1]))
-		second, _ := strconv.Atoi(string(match[2]))
-		if first != second && max(first, second) <= 12 {
-			return types.Null, sqlerror.Newf(pgerrcode.InvalidDatetimeFormat, "date %s is ambiguous", types.QuoteInput(data)).
-				WithHint("Write dates as YYYY-MM-DD, or add the option DATE_ORDER 'mdy' or DATE_ORDER 'dmy'.")
-		}
-		return parse(data, environment)
-	}
 }

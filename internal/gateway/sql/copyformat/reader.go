@@ -8,7 +8,11 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
+
+// dateOrders has the meaning of each Config.dateOrder.
+var dateOrders = map[string]datetime.DateOrder{"": datetime.UnknownOrder, "mdy": datetime.MonthFirst, "dmy": datetime.DayFirst}
 
 // field is one value of a row before it is parsed.
 type field struct {
@@ -19,7 +23,7 @@ type field struct {
 // Reader parses COPY input.
 type Reader struct {
 	config      *Config
-	environment *types.Environment
+	environment types.Environment
 	parsers     []types.InputFunc
 	input       input
 	isStarted   bool
@@ -43,14 +47,11 @@ func NewReader(source io.Reader, config *Config, environment *types.Environment,
 	if config.characterSet != nil && !config.IsBinary() {
 		source = config.characterSet.NewDecoder().Reader(source)
 	}
-	reader := &Reader{config: config, environment: environment, input: input{source: source, maxRowBytes: maxRowBytes}}
+	reader := &Reader{config: config, environment: *environment, input: input{source: source, maxRowBytes: maxRowBytes}}
+	reader.environment.DateOrder = dateOrders[config.dateOrder]
 	reader.sourceName = "COPY " + config.tableName
 	for _, column := range config.columns {
-		parse := types.GetInputFunc(column.Type, config.getWireFormat())
-		if column.Type.IsDateTime() && !config.IsBinary() {
-			parse = newDateOrderParser(parse, config.dateOrder)
-		}
-		reader.parsers = append(reader.parsers, parse)
+		reader.parsers = append(reader.parsers, types.GetInputFunc(column.Type, config.getWireFormat()))
 	}
 	return reader
 }
@@ -77,7 +78,7 @@ func (r *Reader) ReadRow(row []types.Datum) error {
 			row[index] = types.Null
 			continue
 		}
-		value, err := parse(fields[index].data, r.environment)
+		value, err := parse(fields[index].data, &r.environment)
 		if err != nil {
 			return r.explainValueError(err, index)
 		}
