@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
 	"ordex.invalid/ordex.git/internal/base/objectstore"
@@ -105,8 +105,9 @@ func decompress(stored io.ReadCloser) (content io.ReadCloser, isCompressed bool,
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 	case bytes.HasPrefix(signature, []byte("\x1f\x8b")):
+		// The reader of github.com/klauspost/compress takes a file that ends in a member's header for a complete one.
 		content, err = gzip.NewReader(source)
-	case bytes.Equal(signature, []byte("\x28\xb5\x2f\xfd")):
+	case bytes.Equal(signature, []byte("\x28\xb5\x2f\xfd")) || isSkippableFrame(signature):
 		var decoder *zstd.Decoder
 		decoder, err = zstd.NewReader(source, zstd.WithDecoderConcurrency(1))
 		content = decoder.IOReadCloser()
@@ -118,6 +119,11 @@ func decompress(stored io.ReadCloser) (content io.ReadCloser, isCompressed bool,
 	}
 	decompressor := content
 	return readCloser{decompressor, func() error { return errors.Join(decompressor.Close(), stored.Close()) }}, true, nil
+}
+
+// isSkippableFrame recognizes the zstd frame with which each file of pzstd starts (RFC 8878, section 3.1.2).
+func isSkippableFrame(signature []byte) bool {
+	return len(signature) == 4 && signature[0]>>4 == 5 && string(signature[1:]) == "\x2a\x4d\x18"
 }
 
 // openContent returns the whole file, decompressed.
