@@ -10,12 +10,14 @@ package dump
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
@@ -25,6 +27,8 @@ const (
 	copySuffix    = " FROM STDIN;\n"
 	endOfDataLine = "\\.\n"
 	bufferBytes   = 1 << 20
+	// sessionStatements make the names and strings of a dump mean the same whatever the defaults of the loading session are.
+	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n"
 
 	// These psql commands skip the settings in a PostgreSQL database with another name.
 	settingsCondition = "SELECT current_database() = 'ordex' AS is_ordex"
@@ -42,14 +46,14 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; "+setSearchPath); err != nil {
 		return 0, err
 	}
-	tables, err := queryPairs(ctx, connection, "SELECT oid::regclass::text, definition FROM ordex_tables ORDER BY name")
+	tables, err := queryPairs(ctx, connection, "SELECT oid::regclass::text, definition FROM pg_catalog.ordex_tables ORDER BY name")
 	if err != nil {
 		return 0, fmt.Errorf("list tables: %w", err)
 	}
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)
-	fmt.Fprint(output, headerLine)
-	if err := writeStatements(ctx, connection, output, "SELECT statement FROM ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
+	fmt.Fprint(output, headerLine, sessionStatements)
+	if err := writeStatements(ctx, connection, output, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
 		return 0, fmt.Errorf("dump objects: %w", err)
 	}
 	for _, table := range tables {
@@ -59,7 +63,7 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		}
 		rowCount += tableRowCount
 	}
-	for _, query := range []string{finalConstraintsQuery, "SELECT statement FROM ordex_dump_statements WHERE is_after_tables"} {
+	for _, query := range []string{finalConstraintsQuery, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE is_after_tables"} {
 		if err := writeStatements(ctx, connection, output, query); err != nil {
 			return 0, fmt.Errorf("dump constraints and objects: %w", err)
 		}
@@ -86,41 +90,70 @@ func queryPairs(ctx context.Context, connection *pgx.Conn, text string) ([]pair,
 func writeStatements(ctx context.Context, connection *pgx.Conn, output io.Writer, query string, arguments ...any) error {
 	var statement string
 	rows, _ := connection.Query(ctx, query, arguments...) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&statement}, func() error {
-		_, err := fmt.Fprintf(output, "%s;\n", statement)
-		return err
-	})
+	_, err := pgx.ForEachRow(rows, []any{&statement}, func() error { return writeStatement(output, statement) })
+	return err
+}
+
+// writeStatement refuses text that is not exactly one statement. Every role can put names and expressions into it, and a
+// superuser runs it.
+func writeStatement(output io.Writer, text string) error {
+	statements, err := parser.Parse(text + ";\nSELECT")
+	if err == nil && (len(statements) != 2 || statements[1].Text != "SELECT") {
+		err = errors.New("it is not a single statement")
+	}
+	if err != nil {
+		return fmt.Errorf("the definition %q cannot be loaded: %w", text, err)
+	}
+	_, err = fmt.Fprintf(output, "%s;\n", text)
 	return err
 }
 
 // writeTable takes the quoted name and the definition of a table.
 func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, table pair) (rowCount int64, err error) {
-	fmt.Fprintf(output, "\n%s;\nCOPY %s%s", table.Value, table.Name, copySuffix)
+	if err := writeStatement(output, "\n"+table.Value); err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(output, "COPY %s%s", table.Name, copySuffix)
 	tag, err := connection.PgConn().CopyTo(ctx, output, "COPY "+table.Name+" TO STDOUT")
 	if err != nil {
 		return 0, err
 	}
 	fmt.Fprint(output, endOfDataLine)
-	return tag.RowsAffected(), writeStatements(ctx, connection, output, `SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = $1::text::regclass
-		AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
+	return tag.RowsAffected(), writeStatements(ctx, connection, output, `SELECT pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index WHERE indrelid = $1::text::regclass
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
 }
 
 // finalConstraintsQuery gives the foreign keys and the NOT VALID constraints, which must follow all rows.
 const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
-	FROM pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
+	FROM pg_catalog.pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
 
-// writeSequenceValues makes each sequence continue after every value that it has handed out. If it ascends without
-// cycling, it also continues after the values of the integer column that owns it.
+// sequencesQuery gives the name of each sequence, a query of the highest value in the integer column that owns it if it ascends
+// without cycling, and the table and column of which it is the only sequence. That has another name after a load if this one is taken.
+const sequencesQuery = `SELECT seqrelid::regclass::text, coalesce((
+		SELECT 'SELECT max(' || quote_ident(attname) || ') FROM ' || attrelid::regclass::text || ' WHERE ' || quote_ident(attname) || ' <= ' || seqmax
+		FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+		WHERE objid = seqrelid AND seqincrement > 0 AND NOT seqcycle AND atttypid IN (20, 21, 23)), 'NULL::bigint'), (
+		SELECT ARRAY[attrelid::regclass::text, attname::text]
+		FROM pg_catalog.pg_depend own JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+		WHERE objid = seqrelid AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend other JOIN pg_catalog.pg_sequence s ON s.seqrelid = other.objid
+			WHERE other.refobjid = own.refobjid AND other.refobjsubid = own.refobjsubid AND other.objid <> own.objid))
+	FROM pg_catalog.pg_sequence ORDER BY 1`
+
+// writeSequenceValues makes each sequence continue after every value that it has handed out, or that its column holds.
 func writeSequenceValues(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
-	sequences, err := queryPairs(ctx, connection, `SELECT seqrelid::regclass::text, coalesce((
-			SELECT 'SELECT max(' || quote_ident(attname) || ') FROM ' || attrelid::regclass::text || ' WHERE ' || quote_ident(attname) || ' <= ' || seqmax
-			FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-			WHERE objid = seqrelid AND seqincrement > 0 AND NOT seqcycle AND atttypid IN (20, 21, 23)), 'NULL::bigint')
-		FROM pg_sequence ORDER BY 1`)
+	rows, _ := connection.Query(ctx, sequencesQuery) // CollectRows returns the error.
+	sequences, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Name, HighestQuery string
+		TableAndColumn     []string
+	}])
 	for i := 0; i < len(sequences) && err == nil; i++ {
-		call := "SELECT setval(" + sqlclient.QuoteText(sequences[i].Name) + ", "
-		err = writeStatements(ctx, connection, output, fmt.Sprintf(`SELECT $1::text || greatest(last_value, highest) || ', ' ||
-			(is_called OR (highest >= last_value) IS TRUE)::text || ')' FROM %s, (SELECT (%s) AS highest) owner`, sequences[i].Name, sequences[i].Value), call)
+		sequence := sequences[i]
+		target := sqlclient.QuoteText(sequence.Name)
+		if owner := sequence.TableAndColumn; owner != nil {
+			target = "pg_get_serial_sequence(" + sqlclient.QuoteText(owner[0]) + ", " + sqlclient.QuoteText(owner[1]) + ")"
+		}
+		err = writeStatements(ctx, connection, output, fmt.Sprintf(`SELECT 'SELECT setval(' || $1::text || ', ' || greatest(last_value, highest) || ', ' ||
+			(is_called OR (highest >= last_value) IS TRUE)::text || ')' FROM %s AS state, (SELECT (%s) AS highest) owner`, sequence.Name, sequence.HighestQuery), target)
 	}
 	return err
 }

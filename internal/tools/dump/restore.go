@@ -36,6 +36,8 @@ type restorer struct {
 	// connections holds the idle connections.
 	connections chan *pgconn.PgConn
 	rowCount    atomic.Int64
+	// existingRelations has the schema and name of each relation that precedes the restore.
+	existingRelations map[[2]string]bool
 	// dropStatements undo the statements that have created something, last first.
 	dropStatements []string
 	// settingStatements run last and in one transaction, so that a failed restore changes no setting.
@@ -62,6 +64,9 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 			return 0, err
 		}
 		r.connections <- connection
+	}
+	if err := r.listExistingRelations(ctx); err != nil {
+		return 0, err
 	}
 	if err := r.runStatements(ctx); err != nil {
 		return 0, errors.Join(err, r.dropCreatedTables(ctx, dsn))
@@ -150,6 +155,11 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	if len(tree.Stmts) == 1 && tree.Stmts[0].Stmt.GetAlterDatabaseSetStmt() != nil {
 		r.settingStatements = append(r.settingStatements, statement)
 		return nil
+	}
+	for _, parsed := range tree.Stmts {
+		if err := r.checkSequenceNames(parsed.Stmt.GetCreateStmt()); err != nil {
+			return err
+		}
 	}
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()

@@ -23,6 +23,8 @@ const (
 	DatabaseName = "ordex"
 	// PublicSchemaName is the schema that a new database has.
 	PublicSchemaName = "public"
+	// SystemSchemaName is the schema of most system relations.
+	SystemSchemaName = "pg_catalog"
 )
 
 // CheckDatabase refuses the database part of a qualified name unless it is empty or DatabaseName.
@@ -38,6 +40,8 @@ type Catalog struct {
 	Version uint64
 	// SearchPath has only schemas that exist.
 	SearchPath []string
+	// systemSchemaIndex is the number of schemas in SearchPath that precede SystemSchemaName.
+	systemSchemaIndex int
 	*contents
 }
 

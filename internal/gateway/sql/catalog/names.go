@@ -17,6 +17,13 @@ const maxCachedSearchPathCount = 256
 
 var errInvalidName error = sqlerror.New(pgerrcode.InvalidName, "invalid name syntax")
 
+// systemRelationNames has the relations of SystemSchemaName.
+var systemRelationNames = map[string]bool{}
+
+// RegisterSystemRelation makes a relation of SystemSchemaName hide those of the same name in the search path, so that no
+// role can redirect another's query of it. It may be called only during initialization.
+func RegisterSystemRelation(name string) { systemRelationNames[name] = true }
+
 // JoinName returns the full name of a member of a schema: schema.name, or only name in the schema "public". So
 // "a.b" in that schema and b in the schema a cannot both exist.
 func JoinName(schema, name string) string {
@@ -51,6 +58,8 @@ func (c *Catalog) ResolveName(kind Kind, schema, name string) string {
 	candidates := c.SearchPath
 	if schema != "" || !kind.IsInSchema() {
 		candidates = []string{schema}
+	} else if kind.getKey(name) == name && systemRelationNames[name] {
+		candidates = candidates[:min(c.systemSchemaIndex, len(candidates))]
 	}
 	for _, candidate := range candidates {
 		fullName := JoinName(candidate, name)
@@ -74,6 +83,8 @@ func (c *Catalog) ResolveRelation(schema, name string) (Entry, error) {
 		return entry, nil
 	case entry != nil:
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, `"%s" is an index`, name)
+	case cmp.Or(schema, SystemSchemaName) == SystemSchemaName && systemRelationNames[name]:
+		return nil, sqlerror.Newf(pgerrcode.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name)
 	case schema != "":
 		name = schema + "." + name
 	}
@@ -104,7 +115,7 @@ func (c *Catalog) ResolveRelationText(text string) (Entry, error) {
 func (c *Catalog) ResolveTable(schema, name string) (*Table, error) {
 	entry, err := c.ResolveRelation(schema, name)
 	table, isTable := entry.(*Table)
-	if !isTable && !sqlerror.HasCode(err, pgerrcode.UndefinedTable) {
+	if !isTable && (err == nil || sqlerror.HasCode(err, pgerrcode.WrongObjectType)) {
 		return nil, KindTable.NewWrongKindError(name)
 	}
 	return table, err
@@ -145,6 +156,9 @@ func (c *Catalog) WithSearchPath(setting SearchPathSetting, userName string) *Ca
 		}
 	}
 	result := &Catalog{Version: c.Version, SearchPath: c.filterSearchPath(setting.Schemas, userName), contents: c.contents}
+	if index := slices.Index(setting.Schemas, SystemSchemaName); index > 0 {
+		result.systemSchemaIndex = len(c.filterSearchPath(setting.Schemas[:index], userName))
+	}
 	extended := map[searchPathKey]*Catalog{key: result}
 	if cached != nil && len(*cached) < maxCachedSearchPathCount {
 		maps.Copy(extended, *cached)

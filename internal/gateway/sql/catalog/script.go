@@ -75,13 +75,16 @@ func (s *script) addEnum(enum *Object) {
 func (s *script) addSequence(sequence *Object) {
 	name, options := FormatName(sequence), sequence.Sequence.FormatOptions()
 	table, position := s.FindOwningColumn(sequence)
-	if table != nil {
-		options += " OWNED BY " + FormatName(table) + "." + QuoteName(table.Columns[position].Name)
-	}
 	switch {
 	case sequence.IsInTable && table.Columns[position].hasDefaultSerialName():
-		s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
+		// CREATE TABLE has made the sequence, under another name if this one is taken. So only what differs is set.
+		if options != (&Sequence{Start: 1, Increment: 1}).FormatOptions() {
+			s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
+		}
 	case !sequence.IsInTable || table.Columns[position].SequenceObject.IsSerial:
+		if table != nil {
+			options += " OWNED BY " + FormatName(table) + "." + QuoteName(table.Columns[position].Name)
+		}
 		s.add(AfterTables, "CREATE SEQUENCE %s AS %s %s", name, sequence.Sequence.GetType(), options)
 	}
 }

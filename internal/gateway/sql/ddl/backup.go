@@ -23,6 +23,8 @@ type BackupSummary struct {
 	ByteCount uint64
 	// OmittedForeignKeys are the keys to other tables of a table that was restored alone.
 	OmittedForeignKeys []backup.ForeignKey
+	// DifferingObjects are the existing schemas and roles that a restore left unchanged, although the backup has others.
+	DifferingObjects []string
 }
 
 // BackUp writes all tables to an initialized location, at one snapshot.

@@ -160,17 +160,6 @@ func matchRestoredEnum(saved, existing *catalog.Object) error {
 	return nil
 }
 
-// listEnumOIDs returns the OIDs of the enums by their indexes in r.objects.
-func (r *restoredCatalog) listEnumOIDs() map[int]uint32 {
-	oids := map[int]uint32{}
-	for index, change := range r.objects {
-		if change.working.Kind == catalog.KindType {
-			oids[index] = change.working.GetEnumType().OID()
-		}
-	}
-	return oids
-}
-
 // convertEnumDefault turns a label that is the default of column into text if the column no longer has that enum.
 func convertEnumDefault(column *catalog.Column, oldType types.Type) {
 	if literal, isCast := strings.CutSuffix(column.Default, "'::"+oldType.String()); isCast && column.TypeID != catalog.GetTypeID(oldType) {

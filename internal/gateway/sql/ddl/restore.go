@@ -41,8 +41,15 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 	if err != nil {
 		return summary, err
 	}
+	summary.DifferingObjects = restored.listDifferingObjects()
 	if len(restored.tables) == 0 {
-		return summary, m.commitChange(ctx, restored.buildChange)
+		return summary, m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+			schema, err := m.LoadCatalog(snapshot)
+			if err != nil {
+				return nil, err
+			}
+			return restored.buildChange(snapshot, schema)
+		})
 	}
 	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_RESTORE, Description: location, State: job.StateSampling, IndexIds: slices.Sorted(maps.Values(newIndexIDs))}
 	err = m.runJob(ctx, definition, func(running bulk.Job) error {
@@ -54,8 +61,8 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 			return err
 		}
 		summary.ByteCount = status.Job.ByteCount
-		return m.commitJobChange(ctx, running, job.StateSucceeded, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
-			return restored.buildChange(reader.Snapshot())
+		return m.commitJobChange(ctx, running, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
+			return restored.buildChange(reader.Snapshot(), schema)
 		})
 	})
 	return summary, err

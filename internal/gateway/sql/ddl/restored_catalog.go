@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -22,61 +21,56 @@ import (
 
 // restoredCatalog is what a restore adds to the catalog.
 type restoredCatalog struct {
-	tables  []*catalog.Table
-	objects []objectChange
-	// isPartial reports that objects has only what one table needs.
+	saved  *catalog.Catalog
+	tables []*catalog.Table
+	// objects are created, or replace the built-in objects of an empty cluster.
+	objects []*catalog.Object
+	reused  []reusedObject
+	// requiredIDs are the objects of saved from which selectObjects starts.
+	requiredIDs []uint32
+	// isPartial reports that only one table, and what it needs, is restored.
 	isPartial   bool
 	omittedKeys []backup.ForeignKey
 	settings    map[string]string
 }
 
 func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName string) (*restoredCatalog, error) {
-	if newTableName != "" && (tableName == "" || len(newTableName) > maxNameBytes) {
-		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore, and has at most %d bytes", maxNameBytes)
-	}
 	saved, err := decodeManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
-	restored := &restoredCatalog{tables: saved.ListTables(), settings: manifest.DatabaseSettings}
-	var requiredIDs []uint32
-	if tableName != "" {
-		table, isFound := saved.GetTable(tableName)
-		if !isFound {
-			return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
+	// The foreign keys that the client adds must mean the same under any search path.
+	saved.SearchPath = nil
+	if tableName == "" && newTableName == "" {
+		restored := &restoredCatalog{saved: saved, tables: saved.ListTables(), settings: manifest.DatabaseSettings}
+		restored.requiredIDs = slices.Clone(manifest.DescriptorIds)
+		for _, table := range restored.tables {
+			restored.requiredIDs = append(restored.requiredIDs, listRestoredRequirements(saved, table)...)
 		}
-		restored = &restoredCatalog{tables: []*catalog.Table{table}, isPartial: true}
-		for _, key := range keepOwnForeignKeys(table, cmp.Or(newTableName, table.Name)) {
-			reference := &catalog.Reference{ForeignKey: &key, Child: table}
-			reference.Parent, _ = saved.GetTable(key.ParentName)
-			restored.omittedKeys = append(restored.omittedKeys, backup.ForeignKey{
-				TableName: []string{table.GetSchemaName(), table.Name}, Name: key.Name, Definition: reference.FormatConstraint(saved), IsNotValid: key.IsNotValid,
-			})
-		}
-		requiredIDs = listRequiredIDs(saved, table)
-		if newTableName != "" {
-			renameRestoredTable(table, newTableName)
-		}
+		return restored, nil
 	}
-	for i := 0; i < len(requiredIDs); i++ {
-		if object := saved.GetObject(requiredIDs[i]); object != nil && !slices.Contains(requiredIDs[:i], object.ID) {
-			requiredIDs = append(requiredIDs, listRequiredIDs(saved, object)...)
-		}
+	if tableName == "" {
+		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore")
 	}
-	if !restored.isPartial {
-		requiredIDs = manifest.DescriptorIds
+	table, isFound := saved.GetTable(strings.TrimPrefix(tableName, catalog.PublicSchemaName+"."))
+	if !isFound {
+		return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
 	}
-	slices.Sort(requiredIDs)
-	for _, id := range slices.Compact(requiredIDs) {
-		object := saved.GetObject(id)
-		if object == nil || object.IsInTable && object.Dependencies[0].ID == restored.tables[0].ID {
-			continue
-		}
-		if restored.isPartial {
-			// A sequence may be owned by a table that is not restored.
-			object.Dependencies = slices.DeleteFunc(object.Dependencies, func(owner catalog.Dependency) bool { return owner.ID != restored.tables[0].ID })
-		}
-		restored.objects = append(restored.objects, objectChange{working: object})
+	newTableName = strings.TrimPrefix(newTableName, table.GetSchemaName()+".")
+	if len(newTableName) > maxNameBytes || strings.Contains(newTableName, ".") {
+		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, `the new table name "%s" must have at most %d bytes, and no other schema than "%s"`,
+			newTableName, maxNameBytes, table.GetSchemaName())
+	}
+	restored := &restoredCatalog{saved: saved, tables: []*catalog.Table{table}, isPartial: true, requiredIDs: listRestoredRequirements(saved, table)}
+	for _, key := range keepOwnForeignKeys(table, cmp.Or(newTableName, table.Name)) {
+		reference := &catalog.Reference{ForeignKey: &key, Child: table}
+		reference.Parent, _ = saved.GetTable(key.ParentName)
+		restored.omittedKeys = append(restored.omittedKeys, backup.ForeignKey{
+			TableName: []string{table.GetSchemaName(), table.Name}, Name: key.Name, Definition: reference.FormatConstraint(saved), IsNotValid: key.IsNotValid,
+		})
+	}
+	if newTableName != "" {
+		renameRestoredTable(table, newTableName)
 	}
 	return restored, nil
 }
@@ -98,6 +92,14 @@ func decodeManifest(manifest *bulkpb.Manifest) (*catalog.Catalog, error) {
 		}
 		entries[i] = entry
 	}
+	for _, builtIn := range catalog.New(0, nil).ListObjects() {
+		if !slices.Contains(manifest.DescriptorIds, builtIn.ID) {
+			// A restore edits its objects, and all catalogs share these.
+			clone := builtIn.Clone()
+			clone.Grants = slices.Clone(clone.Grants)
+			entries = append(entries, clone)
+		}
+	}
 	return catalog.NewFromEntries(0, entries), nil
 }
 
@@ -109,49 +111,36 @@ func renameRestoredTable(table *catalog.Table, name string) {
 		suffix := strings.TrimPrefix(index.Name, table.Name+"_")
 		index.Name = chooseName([]string{name}, strings.ToValidUTF8(suffix[max(len(suffix)-maxSuffixBytes, 0):], ""), isTaken)
 	}
-	for position := range table.Columns {
-		table.Columns[position].SequenceObject.Name = ""
-	}
 	table.Name = name
-}
-
-// matchExistingNames fails early for a name that the commit would find taken. An existing schema or role, and
-// anything that a single table needs, is used as it is. The result maps the IDs of those in the backup to their own.
-func (r *restoredCatalog) matchExistingNames(schema *catalog.Catalog) (map[uint32]uint32, error) {
-	for _, table := range r.tables {
-		if index := slices.IndexFunc(table.ListRelationNames(), schema.HasRelation); index >= 0 {
-			return nil, newDuplicateRelationError(table.ListRelationNames()[index])
-		}
-	}
-	existingIDs := map[uint32]uint32{}
-	for i, change := range r.objects {
-		saved := change.working
-		switch existing := schema.FindObject(saved.Kind, catalog.JoinName(saved.Schema, saved.Name)); {
-		case catalog.IsBuiltIn(saved.ID) && !r.isPartial && !saved.IsDropped && schema.GetObject(saved.ID).Name == saved.Name:
-			r.objects[i].committed = schema.GetObject(saved.ID)
-		case saved.IsDropped:
-			r.objects[i] = objectChange{schema.GetObject(saved.ID), schema.GetObject(saved.ID)}
-		case existing != nil && (r.isPartial || !saved.Kind.IsInSchema()):
-			if err := matchRestoredEnum(saved, existing); err != nil {
-				return nil, err
+	var sequenceNames []string
+	for position := range table.Columns {
+		if column := &table.Columns[position]; column.HasVisibleSequence() {
+			column.SequenceObject.Name = ""
+			chosen := chooseName([]string{name, column.Name}, "seq", func(candidate string) bool {
+				return isTaken(candidate) || slices.Contains(sequenceNames, candidate)
+			})
+			if chosen != table.GetSequenceName(position) {
+				column.SequenceObject.Name = chosen
 			}
-			existingIDs[saved.ID] = existing.ID
-			r.objects[i] = objectChange{existing, existing}
-		case schema.HasName(saved.Kind, catalog.JoinName(saved.Schema, saved.Name)):
-			return nil, saved.Kind.NewDuplicateError(saved.Name)
+			sequenceNames = append(sequenceNames, chosen)
 		}
 	}
-	r.objects = slices.DeleteFunc(r.objects, func(change objectChange) bool { return change.committed != nil && change.committed.IsInTable })
-	return existingIDs, nil
 }
 
 // assignRestoredIDs gives the restored entries IDs of this cluster, and maps their old index IDs to the new ones. An index
 // keeps its ID if the cluster has never used it, because its files can then be attached without being rewritten.
 func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog, restored *restoredCatalog) (map[uint32]uint32, error) {
-	savedEnumOIDs := restored.listEnumOIDs()
-	newIDs, err := restored.matchExistingNames(schema)
-	if err != nil {
+	if err := cmp.Or(restored.selectObjects(schema), restored.checkNames(schema)); err != nil {
 		return nil, err
+	}
+	newIDs := map[uint32]uint32{}
+	// enumsByOID has the object that takes the place of each enum in the backup.
+	enumsByOID := map[uint32]*catalog.Object{}
+	for _, object := range restored.reused {
+		newIDs[object.saved.ID] = object.existing.ID
+		if object.saved.Kind == catalog.KindType {
+			enumsByOID[object.saved.GetEnumType().OID()] = object.existing
+		}
 	}
 	var entries []catalog.Entry
 	var replacedIDs []*uint32
@@ -164,12 +153,13 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 			highestID = max(highestID, uint64(index.ID))
 		}
 	}
-	for _, change := range restored.objects {
-		if change.committed == nil {
-			replacedIDs = append(replacedIDs, &change.working.ID)
+	for _, object := range restored.objects {
+		entries = append(entries, object)
+		if !catalog.IsBuiltIn(object.ID) || !restored.canReplaceBuiltIn(schema, object.ID) {
+			replacedIDs = append(replacedIDs, &object.ID)
 		}
-		if change.committed != change.working {
-			entries = append(entries, change.working)
+		if object.Kind == catalog.KindType {
+			enumsByOID[object.GetEnumType().OID()] = object
 		}
 	}
 	for _, entry := range entries {
@@ -198,43 +188,54 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 		}
 	}
 	freshIDs, err := m.reserveIDs(ctx, len(replacedIDs))
+	if err != nil {
+		return nil, err
+	}
 	for i, id := range replacedIDs {
 		newIDs[*id] = freshIDs[i]
 		*id = freshIDs[i]
 	}
 	enums := map[uint32]types.Type{}
-	for index, oid := range savedEnumOIDs {
-		enums[oid] = restored.objects[index].working.GetEnumType()
+	for oid, enum := range enumsByOID {
+		enums[oid] = enum.GetEnumType()
 	}
+	replaceID := func(id *uint32) { *id = cmp.Or(newIDs[*id], *id) }
 	for _, entry := range entries {
 		catalog.ReplaceEnums(entry, enums)
-		entry.VisitReferences(func(id *uint32) { *id = cmp.Or(newIDs[*id], *id) })
+		entry.VisitReferences(replaceID)
+	}
+	for _, object := range restored.reused {
+		object.saved.VisitReferences(replaceID)
 	}
 	newIndexIDs := map[uint32]uint32{}
 	for oldID, index := range indexesByOldID {
 		newIndexIDs[oldID] = index.ID
 	}
-	return newIndexIDs, err
+	return newIndexIDs, nil
 }
 
 // buildChange creates the entries, and merges the settings into those of snapshot. It returns nil if there are none.
-func (r *restoredCatalog) buildChange(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-	change := &metapb.CatalogChange{}
-	var errs error
+func (r *restoredCatalog) buildChange(snapshot *kv.Snapshot, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
+	reservations, err := r.reserveReusedObjects(schema)
+	errs := cmp.Or(err, r.checkNames(schema))
+	change := &metapb.CatalogChange{Tables: reservations}
 	for _, table := range r.tables {
 		created, err := newTableChange(nil, table, false)
-		change.Tables, errs = append(change.Tables, created), errors.Join(errs, err)
+		change.Tables, errs = append(change.Tables, created), cmp.Or(errs, err)
 	}
 	for _, object := range r.objects {
-		created, err := object.encode()
-		change.Tables, errs = append(change.Tables, created), errors.Join(errs, err)
+		if catalog.IsBuiltIn(object.ID) && !r.canReplaceBuiltIn(schema, object.ID) {
+			return nil, newConcurrentChangeError(object)
+		}
+		created, err := objectChange{schema.GetObject(object.ID), object}.encode()
+		change.Tables, errs = append(change.Tables, created), cmp.Or(errs, err)
 	}
 	if len(r.settings) > 0 {
 		current := snapshot.Catalog.GetSettings()
 		values, err := settings.MergeDefaults(current.Values, r.settings)
-		change.Settings, errs = &metapb.DatabaseSettings{Version: current.Version + 1, Values: values}, errors.Join(errs, err)
+		change.Settings, errs = &metapb.DatabaseSettings{Version: current.Version + 1, Values: values}, cmp.Or(errs, err)
 	} else if len(change.Tables) == 0 {
-		return nil, nil
+		return nil, errs
 	}
 	return change, errs
 }

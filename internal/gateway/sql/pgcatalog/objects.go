@@ -19,7 +19,7 @@ const (
 )
 
 // SchemaName is the schema of most system relations.
-const SchemaName = "pg_catalog"
+const SchemaName = catalog.SystemSchemaName
 
 // ConvertIDToOID returns the OID of a catalog entry or an index.
 func ConvertIDToOID(id uint32) int64 {

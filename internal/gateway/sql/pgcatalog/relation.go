@@ -52,6 +52,12 @@ type row map[string]types.Datum
 // rowIterator returns nil after the last row.
 type rowIterator func() row
 
+func init() {
+	for name := range relations {
+		catalog.RegisterSystemRelation(name)
+	}
+}
+
 // IsSystemSchema reports whether name is the schema of system relations.
 func IsSystemSchema(name string) bool { return name == SchemaName || name == standardSchemaName }
 

@@ -19,8 +19,10 @@ var errCatalogFunctionOutsideQuery = sqlerror.NewUnsupported("a catalog function
 // bindSystemRelation adds a virtual table to s.block. It returns nil if node names no system relation.
 func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error) {
 	relation := pgcatalog.FindRelation(node.Schemaname, node.Relname)
+	// Stored text qualifies the name of every other relation.
+	isStored := b.stored != nil && !b.stored.isBeingDefined
 	switch {
-	case node.Catalogname != "" || b.catalog.ResolveName(catalog.KindTable, node.Schemaname, node.Relname) != "":
+	case node.Catalogname != "" || !isStored && b.catalog.ResolveName(catalog.KindTable, node.Schemaname, node.Relname) != "":
 		return nil, nil
 	case relation == nil && pgcatalog.IsSystemSchema(node.Schemaname):
 		return nil, newUnsupportedError(node.Location, "the system relation "+node.Schemaname+"."+node.Relname)

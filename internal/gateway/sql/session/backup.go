@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -25,6 +27,9 @@ func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
 	summary, err := p.engine.services.Schemas.Restore(p.getContext(), getText(0), getText(1), getText(2), getText(3))
 	if err != nil {
 		return nil, err
+	}
+	for _, description := range summary.DifferingObjects {
+		p.sendWarning(pgerrcode.Warning, description+" already exists and is unchanged, although its properties differ in the backup")
 	}
 	omittedKeys, err := json.Marshal(summary.OmittedForeignKeys)
 	return formatRow(summary.Name, summary.TableCount, summary.ByteCount, string(omittedKeys)), err

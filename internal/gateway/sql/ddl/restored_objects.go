@@ -1,0 +1,139 @@
+package ddl
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// reusedObject is an object of a backup whose place an existing one with the same name takes. A restore never changes it.
+type reusedObject struct{ saved, existing *catalog.Object }
+
+// listRestoredRequirements is listRequiredIDs with the built-in schema, which the target may have dropped.
+func listRestoredRequirements(saved *catalog.Catalog, entry catalog.Entry) []uint32 {
+	ids := listRequiredIDs(saved, entry)
+	if schema := saved.GetSchemaOf(entry); schema != nil {
+		ids = append(ids, schema.ID)
+	}
+	return ids
+}
+
+// selectObjects decides which objects are created and which are reused: an existing schema or role, and anything that a
+// single table needs. What only a reused object needs in the backup is left out.
+func (r *restoredCatalog) selectObjects(schema *catalog.Catalog) error {
+	isVisited := map[uint32]bool{}
+	for pendingIDs := r.requiredIDs; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
+		object := r.saved.GetObject(pendingIDs[0])
+		if object == nil || isVisited[object.ID] || object.IsInTable && (!r.isPartial || object.Dependencies[0].ID == r.tables[0].ID) {
+			continue
+		}
+		isVisited[object.ID] = true
+		switch existing := r.findExisting(schema, object); {
+		case catalog.IsBuiltIn(object.ID) && r.canReplaceBuiltIn(schema, object.ID):
+		case object.IsDropped:
+			continue
+		case existing != nil && (r.isPartial || !object.Kind.IsInSchema()):
+			if err := matchRestoredEnum(object, existing); err != nil {
+				return err
+			}
+			r.reused = append(r.reused, reusedObject{object, existing})
+			continue
+		}
+		if r.isPartial {
+			// A sequence may be owned by a table that is not restored.
+			object.Dependencies = slices.DeleteFunc(object.Dependencies, func(owner catalog.Dependency) bool { return owner.ID != r.tables[0].ID })
+		}
+		r.objects = append(r.objects, object)
+		pendingIDs = append(pendingIDs, listRestoredRequirements(r.saved, object)...)
+	}
+	slices.SortFunc(r.objects, func(a, b *catalog.Object) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
+}
+
+// findExisting returns the object of schema that has the name of saved, unless the restore replaces that object.
+func (r *restoredCatalog) findExisting(schema *catalog.Catalog, saved *catalog.Object) *catalog.Object {
+	existing := schema.FindObject(saved.Kind, catalog.JoinName(saved.Schema, saved.Name))
+	if existing != nil && catalog.IsBuiltIn(existing.ID) && r.canReplaceBuiltIn(schema, existing.ID) {
+		return nil
+	}
+	return existing
+}
+
+// canReplaceBuiltIn reports whether a built-in object takes its state from the backup. That needs a cluster in which
+// it has its initial state, and in which there is no table or role that a change could affect.
+func (r *restoredCatalog) canReplaceBuiltIn(schema *catalog.Catalog, id uint32) bool {
+	return !r.isPartial && catalog.IsBuiltIn(schema.ListEntries()[0].GetID()) && haveSameDescriptor(schema.GetObject(id), catalog.New(0, nil).GetObject(id))
+}
+
+func haveSameDescriptor(a, b *catalog.Object) bool {
+	first, firstErr := a.EncodeDescriptor()
+	second, secondErr := b.EncodeDescriptor()
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
+}
+
+// checkNames fails for a name that the restore would create and schema has.
+func (r *restoredCatalog) checkNames(schema *catalog.Catalog) error {
+	for _, table := range r.tables {
+		if index := slices.IndexFunc(table.ListRelationNames(), schema.HasRelation); index >= 0 {
+			return newDuplicateRelationError(table.ListRelationNames()[index])
+		}
+	}
+	for _, object := range r.objects {
+		// Only relations share their names with other kinds.
+		isTaken := r.findExisting(schema, object) != nil || object.Kind.IsInSchema() && schema.HasName(object.Kind, catalog.JoinName(object.Schema, object.Name))
+		if isTaken && !object.IsDropped {
+			return object.Kind.NewDuplicateError(object.Name)
+		}
+	}
+	return nil
+}
+
+// reserveReusedObjects returns changes that give each reused object a new version and the same content, so that the restore and
+// a concurrent DROP cannot both commit. It also gives the restored tables the current labels of reused enums.
+func (r *restoredCatalog) reserveReusedObjects(schema *catalog.Catalog) (changes []*metapb.TableChange, err error) {
+	enums := map[uint32]types.Type{}
+	for _, object := range r.reused {
+		current := schema.GetObject(object.existing.ID)
+		if current == nil || current.GetKey() != object.existing.GetKey() {
+			return nil, newConcurrentChangeError(object.existing)
+		}
+		if err := matchRestoredEnum(object.saved, current); err != nil {
+			return nil, err
+		}
+		if current.Kind == catalog.KindType {
+			enums[current.GetEnumType().OID()] = current.GetEnumType()
+		}
+		var change *metapb.TableChange
+		if current.IsInTable {
+			table, _ := schema.FindOwningColumn(current)
+			change, err = newTableChange(table, table, true)
+		} else {
+			change, err = objectChange{current, current}.encode()
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(changes, func(other *metapb.TableChange) bool { return other.TableId == change.TableId }) {
+			changes = append(changes, change)
+		}
+	}
+	for _, table := range r.tables {
+		catalog.ReplaceEnums(table, enums)
+	}
+	return changes, nil
+}
+
+// listDifferingObjects describes the reused schemas and roles of a full restore whose privileges or settings are not those
+// in the backup. It must follow assignRestoredIDs.
+func (r *restoredCatalog) listDifferingObjects() (descriptions []string) {
+	for _, object := range r.reused {
+		if !r.isPartial && !haveSameDescriptor(object.saved, object.existing) {
+			descriptions = append(descriptions, catalog.DescribeEntry(object.existing))
+		}
+	}
+	return descriptions
+}

@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// backUpNewCluster runs definition in a new cluster, and writes a backup of it.
+func backUpNewCluster(t *testing.T, definition string) (*sqltest.Client, Options) {
+	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}
+	client := sqltest.Connect(t, options.DSN)
+	client.MustRun(definition)
+	_, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	return client, options
+}
+
+func TestRestoredTableUsesTheRightExistingObjects(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, `CREATE TABLE orders (id serial PRIMARY KEY);
+		CREATE SCHEMA staging; CREATE TABLE staging.orders (id int PRIMARY KEY);
+		CREATE TYPE state AS ENUM ('open', 'paid'); CREATE TYPE priority AS ENUM ('low', 'high');
+		CREATE ROLE contractor SUPERUSER; GRANT USAGE ON SCHEMA staging TO contractor;
+		CREATE TABLE refunds (id int DEFAULT nextval('orders_id_seq'), state state, priority priority, order_id int REFERENCES orders ON DELETE CASCADE);
+		INSERT INTO orders VALUES (1); INSERT INTO staging.orders VALUES (1); INSERT INTO refunds VALUES (7, 'paid', 'low', 1)`)
+	client.MustRun("DROP TABLE refunds; DROP OWNED BY contractor; DROP ROLE contractor; ALTER DATABASE ordex SET search_path = staging, public")
+	for _, selection := range []Selection{{TableName: "refunds"}, {TableName: "staging.orders", NewTableName: "staging.copies"}} {
+		_, err := Restore(t.Context(), options, selection)
+		require.NoError(t, err)
+	}
+	client.MustRun("DELETE FROM staging.orders")
+	client.Expect("SELECT state, priority FROM public.refunds; TABLE staging.copies", "paid|low\n1")
+	client.Expect("SELECT count(*) FROM pg_roles WHERE rolname = 'contractor'", "0")
+	_, err := Restore(t.Context(), options, Selection{TableName: "refunds", NewTableName: "staging.refunds"})
+	require.Equal(t, "22023", sqltest.GetCode(err))
+}
+
+func TestOnlyEmptyClusterTakesBuiltInObjectsFromBackup(t *testing.T) {
+	t.Parallel()
+	const query = `SELECT has_schema_privilege('service', 'public', 'CREATE'), has_schema_privilege('outsider', 'public', 'USAGE'), current_setting('lock_timeout')`
+	for _, reset := range []string{"REVOKE ALL ON SCHEMA public FROM PUBLIC", "DROP SCHEMA public; CREATE SCHEMA public"} {
+		_, options := backUpNewCluster(t, reset+`; CREATE ROLE service; CREATE ROLE outsider; GRANT CREATE ON SCHEMA public TO service;
+			ALTER ROLE ordex SET lock_timeout = '5s'; CREATE TABLE public.orders (id int)`)
+		for _, test := range []struct {
+			definition, expected string
+			warningCount         int
+		}{{"", "t|f|5s", 0}, {"CREATE ROLE outsider", "f|t|0", 2}} {
+			options.DSN = sqltest.StartCluster(t).DSNs[0]
+			sqltest.Connect(t, options.DSN).MustRun("SELECT;" + test.definition)
+			result, err := Restore(t.Context(), options, Selection{})
+			require.NoError(t, err)
+			require.Len(t, result.Warnings, test.warningCount)
+			sqltest.Connect(t, options.DSN).Expect(query, test.expected)
+		}
+	}
+}
+
+func TestRestoreEndsAfterReusedObjectsChange(t *testing.T) {
+	t.Parallel()
+	servers := sqltest.StartCluster(t)
+	options := Options{DSN: servers.DSNs[0], Location: t.TempDir()}
+	client := sqltest.Connect(t, options.DSN)
+	client.MustRun("CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (state state); INSERT INTO orders VALUES ('open')")
+	_, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	for _, store := range servers.Stores {
+		store.Pause()
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := Restore(t.Context(), options, Selection{TableName: "orders", NewTableName: "copies"})
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return strings.Contains(client.MustRun("CALL ordex_list_jobs()"), "|restore|") }, sqltest.Timeout, 10*time.Millisecond)
+	client.MustRun("ALTER TYPE state ADD VALUE 'paid'")
+	for _, store := range servers.Stores {
+		store.Resume()
+	}
+	select {
+	case err := <-result:
+		require.NoError(t, err)
+	case <-time.After(sqltest.Timeout):
+		t.Fatal("the restore has not ended")
+	}
+	client.Expect("INSERT INTO copies VALUES ('paid'); TABLE copies ORDER BY 1", "INSERT 0 1\nopen\npaid")
+}
