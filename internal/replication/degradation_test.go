@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -181,12 +182,14 @@ func TestQuorumOfExhaustedDisksOmitsTheFollowerThatIsBehind(t *testing.T) {
 			c.crash(meta)
 			defer c.start(meta)
 		}
-		followers[0].disk.usedPercent.Store(99)
-		time.Sleep(2 * time.Second)
-		c.writeValues(1, 30)
-		followers[1].disk.usedPercent.Store(99)
-		time.Sleep(3 * time.Second)
-		c.writeValues(1, 1)
+		for _, follower := range followers {
+			follower.disk.usedPercent.Store(99)
+			time.Sleep(3 * time.Second)
+			for range 30 {
+				_, _, err := getReplica(c.findLeaderMachine(1), 1).Propose(t.Context(), fmt.Append(nil, "value", c.nextValue.Add(1)))
+				assert.NoError(t, err)
+			}
+		}
 		time.Sleep(time.Second)
 		assert.False(t, getReplica(followers[0], 1).TryApply(getReplica(c.findLeaderMachine(1), 1).GetAppliedPosition()))
 		followers[0].disk.usedPercent.Store(0)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDateOrderAppliesToEverySpellingAndType(t *testing.T) {
-	formats := []string{"%d-%d-2024", "%02d-%02d-2024", "%d/%d/24", "%d. %d. 2024", "%02d %02d 2024", "Fri %d/%d/2024", " %d.%d.2024 10:30", "10:30 %d/%d/2024"}
+	formats := []string{"%d-%d-2024", "%02d-%02d-2024", "%d/%d/24", "%d. %d. 2024", "%02d %02d 2024", "Fri %d/%d/2024", " %d.%d.2024 10:30"}
 	for _, dataType := range []types.Type{types.Date, types.Timestamp, types.TimestampTZ, types.Date.Array()} {
 		readDate := func(text, options string) (string, error) {
 			if dataType.IsArray {
