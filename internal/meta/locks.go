@@ -18,9 +18,17 @@ func (s *server) registerLockHandlers() {
 	s.handleBlocking(metapb.MethodAddAdvisoryOwner, newLeaderHandler(s, (*leader).addAdvisoryOwner))
 	s.handleBlocking(metapb.MethodChangeAdvisoryLocks, newLeaderHandler(s, (*leader).changeAdvisoryLocks))
 	s.handleBlocking(metapb.MethodRemoveAdvisoryOwners, newLeaderHandler(s, (*leader).removeAdvisoryOwners))
+	s.handleBlocking(metapb.MethodConfirmStatuses, newLeaderHandler(s, (*leader).confirmStatuses))
 	s.handleInline(metapb.MethodGetLastWrite, newHandler(func(_ context.Context, request *metapb.LastWriteRequest) (*metapb.LastWriteReply, error) {
 		return s.machine.GetLastWrite(request)
 	}))
+}
+
+func (l *leader) confirmStatuses(ctx context.Context, request *metapb.StatusRequest) (*metapb.StatusReply, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return l.machine.GetStatuses(request.Transactions), nil
 }
 
 func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {

@@ -52,3 +52,9 @@ func (c *Client) ChangeAdvisoryLocks(ctx context.Context, change *metapb.Advisor
 func (c *Client) RemoveAdvisoryOwner(ctx context.Context, id uint64) error {
 	return c.callProto(ctx, metapb.MethodRemoveAdvisoryOwners, queryProbeDelay, &metapb.AdvisoryOwnerIds{Ids: []uint64{id}}, &metapb.Empty{})
 }
+
+// ConfirmStatuses returns statuses that reflect every earlier commit and abort. It needs version.Integrity.
+func (c *Client) ConfirmStatuses(ctx context.Context, transactions []*metapb.TransactionRef) (*metapb.StatusReply, error) {
+	reply := &metapb.StatusReply{}
+	return reply, c.callProto(ctx, metapb.MethodConfirmStatuses, queryProbeDelay, &metapb.StatusRequest{Transactions: transactions}, reply)
+}

@@ -20,6 +20,10 @@ const (
 // MethodGetLastWrite stands in for a table lock: LastWriteRequest; LastWriteReply.
 const MethodGetLastWrite transport.Method = 123
 
+// MethodConfirmStatuses is MethodGetStatuses on a confirmed leader, from version.Integrity on. An abort has no timestamp, so
+// no other member can tell that a transaction still has its locks.
+const MethodConfirmStatuses transport.Method = 128
+
 // NewTransactionRef returns the reference to the owner of intents.
 func NewTransactionRef(record *storepb.Transaction) *TransactionRef {
 	return &TransactionRef{Id: record.GetId(), GatewayId: record.GetGatewayId(), Snapshot: record.GetSnapshot()}

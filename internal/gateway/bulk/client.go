@@ -93,6 +93,7 @@ func (j Job) Commit(ctx context.Context, state metapb.JobState, snapshot uint64,
 	// Attachments do not invalidate the gateways' caches, so the commit counts as a write to the job's indexes.
 	update := &metapb.UpdateJobRequest{State: state, Commit: &metapb.Commit{
 		Transaction: &metapb.TransactionRef{Id: rand.Uint64() | 1, Snapshot: snapshot}, CatalogChange: change, WrittenIndexIds: current.Job.IndexIds,
+		AdvisoryVersion: route.GetAdvisoryVersion(ctx),
 	}}
 	reply, err := j.Update(ctx, update)
 	switch outcome := reply.GetCommitResult().GetOutcome(); {
@@ -103,6 +104,8 @@ func (j Job) Commit(ctx context.Context, state metapb.JobState, snapshot uint64,
 		return false, err
 	case outcome == metapb.Outcome_OUTCOME_NAME_TAKEN:
 		return false, sqlerror.Newf(pgerrcode.DuplicateTable, `relation "%s" already exists`, reply.CommitResult.Detail)
+	case outcome == metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST:
+		return false, route.ErrAdvisoryLocksLost
 	case outcome == metapb.Outcome_OUTCOME_INVALID:
 		return false, errors.New("meta refused the job's catalog change: " + reply.CommitResult.Detail)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // AdvisoryLocks counts a session's uses of advisory locks. Meta learns only of the first and the last use of each.
@@ -30,14 +31,18 @@ func (c *Client) NewAdvisoryLocks() *AdvisoryLocks {
 
 // Acquire adds a use of a lock. It reports false if the lock is taken and the request does not wait.
 func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (isGranted bool, err error) {
-	if l.uses[request.Key] == nil {
+	if l.uses[request.Key] != nil {
+		if err := l.CheckNotLost(ctx); err != nil {
+			return false, err
+		}
+	} else {
 		isGranted, err = l.owner.acquire(ctx, request)
-		if errors.Is(err, errAdvisoryLocksLost) && len(l.uses) == 0 {
+		if errors.Is(err, route.ErrAdvisoryLocksLost) && len(l.uses) == 0 {
 			l.owner.id.Store(0)
 			isGranted, err = l.owner.acquire(ctx, request)
 		}
 		if !isGranted {
-			return false, err
+			return false, l.convertLoss(err)
 		}
 		l.uses[request.Key] = &lockUses{}
 	}
@@ -55,7 +60,34 @@ func (l *AdvisoryLocks) CheckNotLost(ctx context.Context) error {
 	if len(l.uses) == 0 {
 		return nil
 	}
-	return l.owner.checkExists(ctx)
+	return l.convertLoss(l.owner.checkExists(ctx))
+}
+
+// hasClientLock reports whether the session uses a lock other than that of a table.
+func (l *AdvisoryLocks) hasClientLock() bool {
+	for key := range l.uses {
+		if key.PartCount != metapb.TableLockPartCount {
+			return true
+		}
+	}
+	return false
+}
+
+// convertLoss turns the loss of table locks alone into 40001, since a retry takes them again. l may be nil.
+func (l *AdvisoryLocks) convertLoss(err error) error {
+	if l != nil && errors.Is(err, route.ErrAdvisoryLocksLost) && !l.hasClientLock() {
+		return errTableLocksLost
+	}
+	return err
+}
+
+// GuardCommits returns a context under which every commit, such as that of setval or of a step of CREATE INDEX, fails
+// if meta has released the client's locks.
+func (l *AdvisoryLocks) GuardCommits(ctx context.Context) context.Context {
+	if !l.hasClientLock() {
+		return ctx
+	}
+	return route.WithAdvisoryOwner(ctx, l.owner.id.Load())
 }
 
 func (l *AdvisoryLocks) changeUses(key metapb.AdvisoryKey) *lockUses {
@@ -65,13 +97,17 @@ func (l *AdvisoryLocks) changeUses(key metapb.AdvisoryKey) *lockUses {
 	return l.uses[key]
 }
 
-// Unlock removes one of the session's uses of key, and reports whether there was one.
-func (l *AdvisoryLocks) Unlock(key metapb.AdvisoryKey) bool {
+// Unlock removes one of the session's uses of key. It reports whether there was one, and meta had not released the lock.
+func (l *AdvisoryLocks) Unlock(ctx context.Context, key metapb.AdvisoryKey) (wasHeld bool, err error) {
 	if l.uses[key] == nil || l.uses[key].sessionCount == 0 {
-		return false
+		return false, nil
+	}
+	err = l.owner.checkExists(ctx)
+	if err != nil && !errors.Is(err, route.ErrAdvisoryLocksLost) {
+		return false, err
 	}
 	l.changeUses(key).sessionCount--
-	return true
+	return err == nil, nil
 }
 
 // UnlockAll removes all uses but those of the transaction.

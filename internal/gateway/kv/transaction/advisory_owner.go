@@ -84,7 +84,7 @@ func (o *advisoryOwner) tryAcquire(ctx context.Context, request AdvisoryRequest)
 	case err != nil:
 		return false, route.ConvertMetaError(ctx, err)
 	case result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED:
-		return false, errAdvisoryLocksLost
+		return false, route.ErrAdvisoryLocksLost
 	case result == metapb.AdvisoryResult_ADVISORY_RESULT_FULL:
 		return false, errAdvisoryTableFull
 	default:
@@ -117,7 +117,7 @@ func (o *advisoryOwner) checkExists(ctx context.Context) error {
 	defer cancel()
 	result, err := o.client.Meta.ChangeAdvisoryLocks(callContext, &metapb.AdvisoryChange{Version: &metapb.AdvisoryVersion{OwnerId: o.id.Load()}})
 	if result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED {
-		return errAdvisoryLocksLost
+		return route.ErrAdvisoryLocksLost
 	}
 	return route.ConvertMetaError(ctx, err)
 }

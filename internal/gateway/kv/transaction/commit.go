@@ -32,7 +32,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
 	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
-	if locks := t.advisoryLocks.Load(); locks != nil && len(locks.uses) > 0 {
+	commit.AdvisoryVersion = route.GetAdvisoryVersion(ctx)
+	locks := t.advisoryLocks.Load()
+	if locks != nil && len(locks.uses) > 0 {
 		commit.AdvisoryVersion = locks.owner.getVersion()
 	}
 	result, err := t.sendCommit(commit)
@@ -44,7 +46,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	case err != nil:
 		return t.Fail(route.ConvertMetaError(ctx, err))
 	case result.Outcome != metapb.Outcome_OUTCOME_COMMITTED:
-		return t.Fail(convertRefusal(result))
+		return t.Fail(locks.convertLoss(convertRefusal(result)))
 	}
 	commits.Inc()
 	t.reader.RecordCommit(result.Timestamp)
@@ -83,7 +85,7 @@ func convertRefusal(result *metapb.CommitResult) error {
 	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
 		return errEpochChanged
 	case metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST:
-		return errAdvisoryLocksLost
+		return route.ErrAdvisoryLocksLost
 	case metapb.Outcome_OUTCOME_NAME_TAKEN:
 		return sqlerror.Newf(pgerrcode.DuplicateTable, "relation %q already exists", result.Detail)
 	default:

@@ -39,8 +39,7 @@ var (
 var (
 	errAdvisoryDeadlock  = errDeadlock.WithDetail("The wait for an advisory lock is in a cycle of sessions that wait for each other's locks.")
 	errAdvisoryTableFull = sqlerror.Newf(pgerrcode.OutOfMemory, "the cluster has reached its limit of %d advisory locks", metapb.MaxAdvisoryLockCount)
-	errAdvisoryLocksLost = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the session's advisory locks were released").
-				WithDetail("Meta had lost contact with the gateway.").WithHint("Roll back and unlock them, or reconnect.")
+	errTableLocksLost    = newRetryError("Meta had lost contact with the gateway, and has released its table locks.")
 )
 
 func newRetryError(detail string) *sqlerror.Error {

@@ -1,10 +1,12 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
@@ -25,11 +27,19 @@ func (t *Transaction) CheckStillPending() error {
 	client := t.client
 	ctx, cancel := context.WithTimeout(client.Context(), client.UnavailableTimeout)
 	defer cancel()
-	view, err := client.RefreshView(ctx)
-	if err != nil {
-		return route.ConvertMetaError(client.Context(), err)
+	references := []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}
+	snapshot := client.Mirror.RequestSnapshot()
+	defer snapshot.Release()
+	var reply *metapb.StatusReply
+	var err error
+	if client.Node.GetClusterVersion() >= version.Integrity {
+		reply, err = client.Meta.ConfirmStatuses(ctx, references)
 	}
-	reply, err := client.Meta.GetStatuses(ctx, []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}, view.Timestamp)
+	view, viewError := snapshot.Wait(ctx)
+	err = cmp.Or(err, viewError)
+	if err == nil && reply == nil {
+		reply, err = client.Meta.GetStatuses(ctx, references, view.Timestamp)
+	}
 	if err != nil {
 		return route.ConvertMetaError(client.Context(), err)
 	}

@@ -26,7 +26,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error
 	t.startUndo(savepoint, false)
 	if t.waitForTasks(ctx, 0) == nil {
 		t.visibleSequence = t.sequence
-		t.waiter.statementWaits = statementWaits{}
+		t.waiter.statementWaits, t.restartCount = statementWaits{}, 0
 	}
 	return t.err
 }

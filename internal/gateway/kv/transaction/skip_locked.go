@@ -7,24 +7,38 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
-// rerouteDelay separates the attempts to lock keys that are being moved.
-const rerouteDelay = 25 * time.Millisecond
+const (
+	// rerouteDelay separates the attempts to lock keys that are being moved.
+	rerouteDelay = 25 * time.Millisecond
+	// maxSkipRestartCount is the number of restarts after which a statement also skips the keys that were locked at any
+	// time since its snapshot. In a busy queue every attempt meets one.
+	maxSkipRestartCount = 2
+)
 
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
 // their indexes. keys may repeat.
 //
-// A key is unavailable if another transaction holds it. If the statement could change its snapshot, so is a
-// key that has changed since: it was locked while the statement ran, and a restart would meet the next such key.
+// A key is unavailable if another transaction holds it during the call. One that changed earlier is locked, and
+// restarts the statement.
 func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error) {
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return nil, err
 	}
+	// A statement that can restart skips the keys with a version above its read timestamp.
+	statement := t.statement
+	if statement.restartsOnConflict() && t.restartCount < maxSkipRestartCount && len(keys) > 0 {
+		statement.readTimestamp, err = t.client.getLatestTimestamp(ctx)
+		if err != nil {
+			return nil, t.Fail(err)
+		}
+	}
 	isLocked := map[string]bool{}
 	for index := 0; index < len(keys) && len(indexes) < maxCount; index++ {
 		for _, isKnown := isLocked[string(keys[index])]; !isKnown; _, isKnown = isLocked[string(keys[index])] {
-			if err := t.tryLocks(ctx, keys[index:], mode, maxCount-len(indexes), isLocked); err != nil {
+			if err := t.tryLocks(ctx, statement, keys[index:], mode, maxCount-len(indexes), isLocked); err != nil {
 				return nil, t.Fail(err)
 			}
 		}
@@ -32,13 +46,29 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 			indexes = append(indexes, index)
 		}
 	}
+	if statement.readTimestamp > t.statement.readTimestamp {
+		// These locks are held already, so their flush only looks for versions above the snapshot.
+		for _, index := range indexes {
+			t.Lock(keys[index], mode)
+		}
+	}
 	return indexes, nil
 }
 
+func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
+	callContext, cancel := context.WithTimeout(ctx, c.UnavailableTimeout)
+	defer cancel()
+	view, err := c.RefreshView(callContext)
+	if err != nil {
+		return 0, route.ConvertMetaError(ctx, err)
+	}
+	return view.Timestamp, nil
+}
+
 // tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to isLocked.
-func (t *Transaction) tryLocks(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int, isLocked map[string]bool) error {
+func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys [][]byte, mode storepb.LockMode, maxCount int, isLocked map[string]bool) error {
 	t.sequence++
-	f := &flush{transaction: t, statement: t.statement, sequence: t.sequence}
+	f := &flush{transaction: t, statement: statement, sequence: t.sequence}
 	candidates, maxCount := listCandidates(keys, maxCount, isLocked)
 	requests, err := f.buildLockRequests(candidates, mode, maxCount)
 	if err == nil {
@@ -114,7 +144,7 @@ func (f *flush) buildLockRequests(candidates [][]byte, mode storepb.LockMode, ma
 }
 
 // checkSkippedKeys reports whether the outcome of request stands. It does not if the route was outdated, or
-// if a key was skipped for the unresolved intent of a transaction that may have ended before the statement began.
+// if a key was skipped for the unresolved intent of a transaction that may have ended by the read timestamp.
 func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (isCurrent bool, err error) {
 	client := f.transaction.client
 	if request.needsRerouting() {

@@ -55,7 +55,7 @@ func (t *Transaction) EndStatement(ctx context.Context) error {
 		return t.Fail(ErrRestartStatement)
 	}
 	t.visibleSequence, t.buffer = t.sequence, writeBuffer{}
-	t.waiter.statementWaits = statementWaits{}
+	t.waiter.statementWaits, t.restartCount = statementWaits{}, 0
 	if t.waiter.grantedKey != nil {
 		t.leaveQueues(ctx)
 	}
@@ -66,6 +66,7 @@ func (t *Transaction) EndStatement(ctx context.Context) error {
 // then takes a new snapshot, if it may, and runs the statement again.
 func (t *Transaction) RestartStatement(ctx context.Context) error {
 	statementRestarts.Inc()
+	t.restartCount++
 	if t.waiter.deadlocked == nil {
 		t.startUndo(t.statement.start, true)
 		return nil

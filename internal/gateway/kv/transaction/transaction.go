@@ -45,6 +45,8 @@ type Transaction struct {
 	advisoryLocks atomic.Pointer[AdvisoryLocks]
 
 	statement Statement
+	// restartCount is the number of earlier attempts of the statement.
+	restartCount int
 	// hasConflict reports that the statement has to restart. It first runs to its end and locks all its
 	// keys, so that one restart is enough.
 	hasConflict atomic.Bool

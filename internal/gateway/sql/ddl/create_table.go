@@ -78,7 +78,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 			return err
 		}
 	}
-	return nil
+	return checkKeysAreConvertible(s.schema.ListReferences(table.GetKey()))
 }
 
 // addElements adds the columns among elements to table, and returns the constraints.

@@ -173,10 +173,10 @@ type tableEdit struct {
 	keepsWriters bool
 }
 
-// buildChange returns the change that applies e to the version of target in schema.
+// buildChange returns the change that applies e to the version of target in schema, which may have another name.
 func (e tableEdit) buildChange(schema *catalog.Catalog, target *catalog.Table) (*metapb.CatalogChange, error) {
-	current, found := schema.GetTable(target.GetKey())
-	if !found || current.ID != target.ID {
+	current, found := schema.GetEntry(target.ID).(*catalog.Table)
+	if !found {
 		return nil, newConcurrentChangeError(target)
 	}
 	next := current.Clone()

@@ -3,7 +3,6 @@ package ddl
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -103,11 +102,9 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 		err = s.manager.editTable(s.ctx, table, publication)
 	}
 	if err != nil && pending.IsPending() {
-		ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
-		defer cancel()
-		if err := s.manager.editTable(ctx, table, newPendingCheckEdit(pending, removeCheck)); err != nil {
-			slog.Warn("cannot remove the constraint of a failed statement until the GC watermark passes it", "constraint", pending.Name, "error", err)
-		}
+		s.manager.undoStep(func(ctx context.Context) error {
+			return s.manager.editTable(ctx, table, newPendingCheckEdit(pending, removeCheck))
+		})
 	}
 	return err
 }
@@ -118,8 +115,8 @@ func (s *statement) validatePendingCheck(reader *kv.Reader, table *catalog.Table
 	if err != nil {
 		return err
 	}
-	current, isFound := schema.GetTable(table.GetKey())
-	if !isFound || current.ID != table.ID {
+	current, isFound := schema.GetEntry(table.ID).(*catalog.Table)
+	if !isFound {
 		return newConcurrentChangeError(table)
 	}
 	current = current.Clone()

@@ -1,7 +1,6 @@
 package foreignkey
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -17,9 +16,10 @@ const allConstraints = ""
 
 // Queue holds the deferred checks of a transaction. A copy is a savepoint, since nothing is changed in place.
 type Queue struct {
-	deferred   []*batch
-	sizeBytes  int
-	ownParents []ownParent
+	deferred          []*batch
+	sizeBytes         int
+	ownParents        []ownParent
+	unvalidatedWrites []unvalidatedWrite
 	// isDeferredByName has the effects of SET CONSTRAINTS.
 	isDeferredByName map[string]bool
 }
@@ -49,8 +49,13 @@ func (q *Queue) Enforce(host Host, changes *Recorder) error {
 	q.sizeBytes += changes.sizeBytes
 	q.ownParents = append(q.ownParents, changes.ownParents...)
 	q.ownParents = q.ownParents[max(len(q.ownParents)-maxOwnParentCount, 0):]
+	q.unvalidatedWrites = append(q.unvalidatedWrites, changes.unvalidatedWrites...)
+	var moves rowMoves
+	if slices.ContainsFunc(changes.batches, func(b *batch) bool { return b.change == parentUpdated }) && changes.reusesKeys() {
+		moves = rowMoves{}
+	}
 	var checks []*batch
-	hasRunAction := false
+	actionCount, moveBytes := 0, 0
 	for pending := changes.batches; len(pending) > 0; pending = pending[1:] {
 		b := pending[0]
 		if b.change != childWritten {
@@ -60,16 +65,28 @@ func (q *Queue) Enforce(host Host, changes *Recorder) error {
 			checks = append(checks, b)
 			continue
 		}
-		further, err := b.runAction(host)
+		further, err := b.runAction(host, moves)
 		if err != nil {
 			return err
 		}
-		hasRunAction = hasRunAction || b.getAction() != catalog.Restrict
 		q.sizeBytes += further.GetSizeBytes() - b.sizeBytes
 		b.columns = nil
-		pending = append(pending, cmp.Or(further, &Recorder{}).batches...)
+		if further == nil {
+			continue
+		}
+		actionCount++
+		for _, next := range further.batches {
+			next.sourceNumber = actionCount
+		}
+		if further.moves != nil {
+			further.moves.apply()
+			moveBytes += further.moves.sizeBytes
+		}
+		q.unvalidatedWrites = append(q.unvalidatedWrites, further.unvalidatedWrites...)
+		pending = append(pending, further.batches...)
 	}
-	return q.checkOrDefer(host, checks, hasRunAction)
+	q.sizeBytes -= moveBytes
+	return q.checkOrDefer(host, checks, actionCount > 0)
 }
 
 // checkOrDefer makes the checks that are due. mayBeOutdated reports that rows may have changed again since their batch.
@@ -80,13 +97,30 @@ func (q *Queue) checkOrDefer(host Host, checks []*batch, mayBeOutdated bool) err
 			continue
 		}
 		if !q.hasOwnParents(b) {
-			if err := b.check(host, mayBeOutdated); err != nil {
+			if err := q.checkBatch(host, b, mayBeOutdated); err != nil {
 				return err
 			}
 		}
 		q.sizeBytes -= b.sizeBytes
 	}
 	return nil
+}
+
+func (q *Queue) checkBatch(host Host, b *batch, mayBeOutdated bool) error {
+	if b.change != childWritten {
+		return b.checkNoChild(host)
+	}
+	orphans, err := b.listOrphans(host)
+	if err == nil && len(orphans) > 0 && b.IsNotValid && b.IsDeferrable {
+		orphans = q.removeUndoneKeys(b, orphans)
+	}
+	switch {
+	case err != nil || len(orphans) == 0:
+		return err
+	case !mayBeOutdated:
+		return b.newViolation(orphans[0])
+	}
+	return b.selectKeys(orphans).checkChildrenAreGone(host)
 }
 
 // DiscardChecks follows the end of all writes. The effects of SET CONSTRAINTS stay, for a retry.

@@ -39,6 +39,8 @@ type batch struct {
 	// columns has the values of each key column. For parentUpdated, those of the new keys follow the old.
 	columns   [][]types.Datum
 	sizeBytes int
+	// sourceNumber tells apart the statements of one Enforce whose changes made the batches.
+	sourceNumber int
 }
 
 // Recorder collects the changes of one attempt of a statement. It implements mutation.RowObserver.
@@ -50,15 +52,25 @@ type Recorder struct {
 	batches     []*batch
 	ownParents  []ownParent
 	sizeBytes   int
+	// rowCount includes the rows that AcceptsUpdate has refused.
+	rowCount int
+	// moves is nil unless the statement is an action whose rows are tracked.
+	moves             *statementMoves
+	unvalidatedWrites []unvalidatedWrite
 }
 
-// NewRecorder returns a recorder of the rows of table, or nil if no foreign key concerns it.
-func NewRecorder(schema *catalog.Catalog, table *catalog.Table) *Recorder {
+// NewRecorder returns a recorder of the rows of table, or nil if no foreign key concerns it. statement is nil
+// for a client's statement.
+func NewRecorder(schema *catalog.Catalog, table *catalog.Table, statement *Statement) *Recorder {
 	references := schema.ListReferences(table.GetKey())
 	if len(references) == 0 {
 		return nil
 	}
-	return &Recorder{table: table, references: references, openBatches: make([][changeCount]*batch, len(references))}
+	r := &Recorder{table: table, references: references, openBatches: make([][changeCount]*batch, len(references))}
+	if statement != nil && statement.earlierMoves != nil {
+		r.moves = &statementMoves{action: statement.batch, earlier: statement.earlierMoves, added: rowMoves{}}
+	}
+	return r
 }
 
 // GetSizeBytes returns the memory of the keys. It is 0 if there are none, or r is nil.
@@ -71,6 +83,10 @@ func (r *Recorder) GetSizeBytes() int {
 
 // ObserveRow records a change. oldRow is nil for an insert, and newRow for a deletion.
 func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
+	r.rowCount++
+	if r.moves != nil && newRow != nil {
+		r.sizeBytes += r.moves.record(r.table, oldRow, newRow)
+	}
 	for index, reference := range r.references {
 		if reference.Parent.ID == r.table.ID && oldRow == nil {
 			r.addOwnParent(reference, newRow)
@@ -78,19 +94,53 @@ func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
 		if positions := reference.ParentColumns; reference.Parent.ID == r.table.ID && oldRow != nil && countNulls(oldRow, positions) == 0 {
 			if newRow == nil {
 				r.addKey(index, parentDeleted, positions, oldRow)
-			} else if r.isKeyChanged(oldRow, newRow, positions) {
+			} else if len(listChangedColumns(oldRow, newRow, positions)) > 0 {
 				r.addKey(index, parentUpdated, positions, oldRow, newRow)
 			}
 		}
-		if positions := reference.Columns; reference.Child.ID == r.table.ID && newRow != nil {
-			// A partly NULL key matches no parent.
-			nullCount := countNulls(newRow, positions)
-			needsParent := nullCount == 0 || reference.IsMatchFull && nullCount < len(positions)
-			if needsParent && (oldRow == nil || r.isKeyChanged(oldRow, newRow, positions)) {
-				r.addKey(index, childWritten, positions, newRow)
-			}
+		if reference.Child.ID == r.table.ID {
+			r.observeChild(index, oldRow, newRow)
 		}
 	}
+}
+
+func (r *Recorder) observeChild(referenceIndex int, oldRow, newRow []types.Datum) {
+	reference, needsCheck := r.references[referenceIndex], false
+	if positions := reference.Columns; newRow != nil && (oldRow == nil || r.isKeyChanged(oldRow, newRow, positions)) {
+		// A partly NULL key matches no parent.
+		nullCount := countNulls(newRow, positions)
+		needsCheck = nullCount == 0 || reference.IsMatchFull && nullCount < len(positions)
+		if needsCheck {
+			r.addKey(referenceIndex, childWritten, positions, newRow)
+		}
+	}
+	if reference.IsNotValid && reference.IsDeferrable {
+		r.addUnvalidatedWrite(reference, oldRow, newRow, needsCheck)
+	}
+}
+
+// AcceptsUpdate implements mutation.RowObserver.
+func (r *Recorder) AcceptsUpdate(oldRow, newRow []types.Datum) bool {
+	if r.moves == nil || !r.moves.isRepeated(r.table, oldRow, newRow) {
+		return true
+	}
+	r.rowCount++
+	return false
+}
+
+// listChangedColumns returns those of positions whose values differ, even if they compare as equal, like 1 and 1.00.
+func listChangedColumns(oldRow, newRow []types.Datum, positions []int) (changed []int) {
+	for _, position := range positions {
+		if !oldRow[position].IsIdentical(newRow[position]) {
+			changed = append(changed, position)
+		}
+	}
+	return changed
+}
+
+func encodeRowKey(table *catalog.Table, row []types.Datum) string {
+	key, _ := table.GetPrimaryIndex().Layout.AppendKey(nil, row)
+	return string(key)
 }
 
 func countNulls(row []types.Datum, positions []int) (count int) {
@@ -115,7 +165,7 @@ func (r *Recorder) isKeyChanged(oldRow, newRow []types.Datum, positions []int) b
 
 func (r *Recorder) isLastKey(b *batch, row []types.Datum, positions []int) bool {
 	for i, position := range positions {
-		if values := b.columns[i]; r.isDistinct(position, values[len(values)-1], row[position]) {
+		if values := b.columns[i]; !values[len(values)-1].IsIdentical(row[position]) {
 			return false
 		}
 	}

@@ -23,13 +23,15 @@ type Statement struct {
 	NeedsNewSnapshot bool
 	// KeepsSnapshot makes it part of the client's statement, also at READ COMMITTED.
 	KeepsSnapshot bool
-	// reference has the names in Text.
-	reference *catalog.Reference
+	// batch has the reference whose names are in Text.
+	batch *batch
+	// earlierMoves is nil unless the rows that the statement updates are tracked.
+	earlierMoves rowMoves
 }
 
 // CheckCatalog fails with 40001 unless the statement's constraint exists in schema, and Text names its tables and columns.
 func (s *Statement) CheckCatalog(schema *catalog.Catalog) error {
-	earlier, current := s.reference, schema.FindReference(s.reference)
+	earlier, current := s.batch.Reference, schema.FindReference(s.batch.Reference)
 	if current == nil || !haveSameNames(earlier.Child, current.Child, earlier.Columns) || !haveSameNames(earlier.Parent, current.Parent, earlier.ParentColumns) {
 		return sqlerror.Newf(pgerrcode.SerializationFailure, `constraint "%s" was changed by a concurrent transaction`, earlier.Name)
 	}
@@ -70,13 +72,23 @@ func formatEach(table *catalog.Table, positions []int, format, separator string)
 	return strings.Join(parts, separator)
 }
 
-func (b *batch) formatChildMatch() string {
-	return formatEach(b.Child, b.Columns, "c.%s = k.key%d", " AND ")
+// formatMatch compares the keys with the columns of table at positions. As in PostgreSQL, a child that refers to a real is
+// rounded to one, unless it is a float itself.
+func (b *batch) formatMatch(alias string, table *catalog.Table, positions []int, operator string) string {
+	parts := make([]string, len(positions))
+	for i, position := range positions {
+		cast := ""
+		if child := b.Child.Columns[b.Columns[i]].Type; b.Parent.Columns[b.ParentColumns[i]].Type == types.Float4 && child != types.Float4 && child != types.Float8 {
+			cast = "::pg_catalog.float4"
+		}
+		parts[i] = fmt.Sprintf("%s.%s%s %s k.key%d%s", alias, quoteName(table.Columns[position].Name), cast, operator, i, cast)
+	}
+	return strings.Join(parts, " AND ")
 }
 
-func (b *batch) formatParentMatch() string {
-	return formatEach(b.Parent, b.ParentColumns, "p.%s = k.key%d", " AND ")
-}
+func (b *batch) formatChildMatch() string { return b.formatMatch("c", b.Child, b.Columns, "=") }
+
+func (b *batch) formatParentMatch() string { return b.formatMatch("p", b.Parent, b.ParentColumns, "=") }
 
 // getSource returns the table and the columns from which the keys come.
 func (b *batch) getSource() (*catalog.Table, []int) {
@@ -93,7 +105,7 @@ func (b *batch) newStatement(prefix, suffix string) Statement {
 	for index := range indexes {
 		indexes[index] = types.NewInt(int64(index))
 	}
-	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}, reference: b.Reference}
+	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}, batch: b}
 	arguments, names := "$1", "index"
 	for i, values := range b.columns {
 		statement.ParameterTypes = append(statement.ParameterTypes, table.Columns[positions[i%len(positions)]].Type.Base().Array())
@@ -103,13 +115,6 @@ func (b *batch) newStatement(prefix, suffix string) Statement {
 	}
 	statement.Text = prefix + " unnest(" + arguments + ") k (" + names + ") " + suffix
 	return statement
-}
-
-func (b *batch) check(host Host, mayBeOutdated bool) error {
-	if b.change == childWritten {
-		return b.lockParents(host, mayBeOutdated)
-	}
-	return b.checkNoChild(host)
 }
 
 // listOrphans locks the parents, and returns the indexes of the keys that have none.
@@ -128,17 +133,6 @@ func (b *batch) listOrphans(host Host) (indexes []int, err error) {
 	return indexes, err
 }
 
-func (b *batch) lockParents(host Host, mayBeOutdated bool) error {
-	orphans, err := b.listOrphans(host)
-	if err != nil || len(orphans) == 0 {
-		return err
-	}
-	if !mayBeOutdated {
-		return b.newViolation(orphans[0])
-	}
-	return b.selectKeys(orphans).checkChildrenAreGone(host)
-}
-
 func (b *batch) selectKeys(indexes []int) *batch {
 	selected := &batch{Reference: b.Reference, change: b.change, columns: make([][]types.Datum, len(b.columns))}
 	for i, values := range b.columns {
@@ -152,7 +146,7 @@ func (b *batch) selectKeys(indexes []int) *batch {
 func (b *batch) checkChildrenAreGone(host Host) error {
 	match := b.formatChildMatch()
 	if b.IsMatchFull {
-		match = formatEach(b.Child, b.Columns, "c.%s IS NOT DISTINCT FROM k.key%d", " AND ")
+		match = b.formatMatch("c", b.Child, b.Columns, "IS NOT DISTINCT FROM")
 	}
 	return b.requireNoRow(host, b.newStatement("SELECT k.index FROM", "JOIN "+quoteTable(b.Child)+" c ON "+match+" LIMIT 1"))
 }
@@ -176,27 +170,50 @@ func (b *batch) requireNoRow(host Host, statement Statement) error {
 	return err
 }
 
-// runAction returns the changes that it has made to the child.
-func (b *batch) runAction(host Host) (*Recorder, error) {
+// countLatestChildren counts the rows that refer to the keys, including those that the transaction's snapshot lacks.
+func (b *batch) countLatestChildren(host Host) (int, error) {
+	statement := b.newStatement("SELECT count(*) FROM", "JOIN "+quoteTable(b.Child)+" c ON "+b.formatChildMatch())
+	statement.NeedsNewSnapshot = true
+	rows, _, err := host.RunStatement(statement)
+	if err != nil {
+		return 0, err
+	}
+	return int(rows[0][0].Int()), nil
+}
+
+// runAction returns the changes that it has made to the child, or nil for RESTRICT. moves may be nil.
+func (b *batch) runAction(host Host, moves rowMoves) (changes *Recorder, err error) {
 	action, child := b.getAction(), quoteTable(b.Child)
 	if action == catalog.Restrict {
 		return nil, b.checkNoChild(host)
+	}
+	// The action fails if a child in its snapshot has changed, so any other is new. A search afterwards could not
+	// tell such a child from one that the action has moved to its key.
+	childCount := 0
+	if !host.IsReadCommitted() {
+		childCount, err = b.countLatestChildren(host)
+		if err != nil {
+			return nil, err
+		}
 	}
 	prefix := "DELETE FROM " + child + " c USING"
 	if action != catalog.Cascade || b.change == parentUpdated {
 		format := map[catalog.Action]string{catalog.Cascade: "%s = k.new_key%d", catalog.SetNull: "%[1]s = NULL", catalog.SetDefault: "%[1]s = DEFAULT"}[action]
 		prefix = "UPDATE " + child + " c SET " + formatEach(b.Child, b.Columns, format, ", ") + " FROM"
 	}
-	_, changes, err := host.RunStatement(b.newStatement(prefix, "WHERE "+b.formatChildMatch()))
-	// A default can be the removed key itself, and an old snapshot can lack children.
-	if err != nil || action != catalog.SetDefault && host.IsReadCommitted() {
-		return changes, err
-	}
-	err = b.checkNoChild(host)
-	if action != catalog.SetDefault && sqlerror.HasCode(err, pgerrcode.ForeignKeyViolation) {
+	statement := b.newStatement(prefix, "WHERE "+b.formatChildMatch())
+	statement.earlierMoves = moves
+	_, changes, err = host.RunStatement(statement)
+	switch {
+	case err != nil:
+		return nil, err
+	case childCount > changes.rowCount:
 		return nil, errConcurrentChange
+	case action == catalog.SetDefault:
+		// A default can be the removed key itself.
+		return changes, b.checkNoChild(host)
 	}
-	return changes, err
+	return changes, nil
 }
 
 // Validate checks all rows of a constraint's child.
@@ -209,7 +226,7 @@ func Validate(host Host, reference *catalog.Reference) error {
 	text := fmt.Sprintf("SELECT * FROM (SELECT %s FROM %s WHERE %s) k WHERE NOT EXISTS (SELECT FROM %s p WHERE %s) LIMIT 1",
 		formatEach(b.Child, b.Columns, "%s AS key%d", ", "), quoteTable(b.Child), formatEach(b.Child, b.Columns, "%[1]s IS NOT NULL", separator),
 		quoteTable(b.Parent), b.formatParentMatch())
-	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true, reference: reference})
+	rows, _, err := host.RunStatement(Statement{Text: text, KeepsSnapshot: true, batch: b})
 	if len(rows) == 0 {
 		return err
 	}

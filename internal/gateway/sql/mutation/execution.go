@@ -64,6 +64,8 @@ func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
 	case e.statement.Kind == planner.Delete:
 		e.DeleteRow(mutation.Table, row[mutation.OldOffset:])
 		return true, nil
+	case e.statement.Kind == planner.Update && e.Observer != nil && !e.Observer.AcceptsUpdate(row[mutation.OldOffset:], row[mutation.NewOffset:]):
+		return false, nil
 	}
 	return true, e.writeRow(mutation, row, e.statement.Kind == planner.Update)
 }

@@ -33,14 +33,15 @@ func (e *Execution) bufferLocks(locks []planner.RowLock, row []types.Datum) {
 			e.key = appendLockKey(e.key[:0], lock, row)
 			e.lockKey(lock.Mode)
 		}
-		if len(lock.UniqueIndexes) > 0 && !e.Sink.RestartsOnConflict() {
+		if len(lock.UniqueIndexes) > 0 && (lock.WaitPolicy == planner.SkipLocked || !e.Sink.RestartsOnConflict()) {
 			e.lockUniqueEntries(lock, row)
 		}
 	}
 }
 
 // lockUniqueEntries makes a KEY SHARE lock conflict with a change of a unique key since the snapshot. The store
-// cannot tell that change from another update of the row, so it accepts both unless the statement can restart.
+// cannot tell that change from another update of the row, so it accepts both unless the statement can restart and
+// does not hold the lock yet.
 func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 	tableRow := make([]types.Datum, len(lock.Table.Columns))
 	for i, position := range lock.ListKeyPositions() {

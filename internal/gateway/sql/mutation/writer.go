@@ -2,6 +2,7 @@ package mutation
 
 import (
 	"bytes"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -28,6 +29,8 @@ type Sink interface {
 // RowObserver learns of each changed row. oldRow is nil for an insert, and newRow for a deletion.
 type RowObserver interface {
 	ObserveRow(oldRow, newRow []types.Datum)
+	// AcceptsUpdate precedes the update of a row by a statement, and reports false to leave the row as it is.
+	AcceptsUpdate(oldRow, newRow []types.Datum) bool
 }
 
 // Writer encodes index entries into Sink. It checks no constraint other than the size limits.
@@ -81,12 +84,17 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 		if err != nil {
 			return err
 		}
-		changesKey = changesKey || changesUniqueKey && index.IsPlain()
+		changesKey = changesKey || index.Unique && index.IsPlain() && (changesUniqueKey || changesKeyRepresentation(index, oldRow, newRow))
 	}
 	if changesKey {
 		w.lockTableRow(table, oldRow, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
 	return nil
+}
+
+// changesKeyRepresentation also detects a change to an equal value, such as from 1 to 1.00, which runs the actions of foreign keys.
+func changesKeyRepresentation(index *catalog.Index, oldRow, newRow []types.Datum) bool {
+	return slices.ContainsFunc(index.KeyColumns, func(key catalog.KeyColumn) bool { return !oldRow[key.Position].IsIdentical(newRow[key.Position]) })
 }
 
 func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRow []types.Datum) (changesUniqueKey bool, err error) {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -54,7 +55,7 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	if err != nil {
 		return nil, err
 	}
-	if !expr.IsImmutable(value) {
+	if !expr.IsImmutable(value) || readsEnumLabels(node) {
 		return nil, sqlerror.New(pgerrcode.InvalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
 	}
 	result := &catalog.IndexExpression{}
@@ -64,6 +65,17 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	}
 	result.Text, err = parser.FormatExpression(node)
 	return result, err
+}
+
+// readsEnumLabels reports whether node calls a function that is bound to a constant, but changes with ALTER TYPE.
+func readsEnumLabels(node *pg.Node) (isFound bool) {
+	syntaxtree.Walk(node, func(node *pg.Node) bool {
+		if names := node.GetFuncCall().GetFuncname(); len(names) > 0 {
+			isFound = isFound || strings.HasPrefix(names[len(names)-1].GetString_().GetSval(), "enum_")
+		}
+		return !isFound
+	})
+	return isFound
 }
 
 // GetIndexKeyName returns what a key contributes to the default name of its index.

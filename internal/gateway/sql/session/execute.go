@@ -75,7 +75,7 @@ func (p *portal) startAdmitted(isLast bool) error {
 // transaction that it began. isLast reports that it ends an implicit transaction.
 func (p *portal) start(isLast bool) error {
 	p.markStarted()
-	isFirst := !p.transaction.IsSnapshotUsed()
+	isFirst, initialSettings := !p.transaction.IsSnapshotUsed(), p.settings.GetSavepoint()
 	for attemptCount := 1; ; attemptCount++ {
 		err := p.startWithRestarts(isLast)
 		if err == nil {
@@ -85,6 +85,7 @@ func (p *portal) start(isLast bool) error {
 			return err
 		}
 		retryCount.Inc()
+		p.settings.RollBackTo(initialSettings)
 		p.transaction.RestoreAdvisoryCounts()
 		p.releaseResult()
 		p.transaction.ReleaseSnapshot()
@@ -106,9 +107,13 @@ func (p *portal) markStarted() {
 // startWithRestarts repeats the statement, within its transaction, for as long as its writes ask for that.
 // Each restart follows another transaction's progress, so their number needs no limit.
 func (p *portal) startWithRestarts(isLast bool) error {
+	initialSettings := p.settings.GetSavepoint()
 	for {
 		p.result = result{rowCount: NoRowCount}
 		err := p.startStatement(p.prepared, isLast)
+		if err == nil && p.columns != nil && p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {
+			return errResultTypeChanged
+		}
 		if err == nil && !p.isInternal {
 			err = p.transaction.EnforceForeignKeys()
 		}
@@ -121,6 +126,7 @@ func (p *portal) startWithRestarts(isLast bool) error {
 			return err
 		}
 		p.releaseResult()
+		p.settings.RollBackTo(initialSettings)
 		if !p.isInternal {
 			p.transaction.RestoreAdvisoryCounts()
 		}
@@ -228,9 +234,6 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			p.finalError = errPortalFinished
 		}
 		return p.client.SendCompletion(p.command, p.rowCount)
-	}
-	if p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {
-		return errResultTypeChanged
 	}
 	p.client.BeginRows(p.columns, p.resultFormats, &p.context.Environment)
 	ctx := p.getContext()

@@ -56,7 +56,7 @@ func (p *portal) advanceImport(arguments []types.Datum) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return formatRow(job.Status.Id), job.Advance(p.getContext(), p.transaction.ValidateImportedTable)
+	return formatRow(job.Status.Id), job.Advance(p.transaction.GuardCommits(p.getContext()), p.transaction.ValidateImportedTable)
 }
 
 // cancelImport takes a table name. It returns no row if the table has no open import.

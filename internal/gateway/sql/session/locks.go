@@ -26,7 +26,10 @@ func (h functionHost) AcquireAdvisoryLock(lock expr.AdvisoryLock) (bool, error) 
 
 func (h functionHost) ReleaseAdvisoryLock(lock expr.AdvisoryLock) (wasHeld bool, err error) {
 	key := newAdvisoryKey(lock)
-	err = h.transaction.ReleaseAdvisoryLocks(h.getContext(), func(locks *kv.AdvisoryLocks) { wasHeld = locks.Unlock(key) })
+	err = h.transaction.ReleaseAdvisoryLocks(h.getContext(), func(locks *kv.AdvisoryLocks) (err error) {
+		wasHeld, err = locks.Unlock(h.getContext(), key)
+		return err
+	})
 	if err == nil && !wasHeld {
 		h.sendWarning(pgerrcode.Warning, "you don't own a lock of type "+key.GetModeName())
 	}
@@ -34,7 +37,10 @@ func (h functionHost) ReleaseAdvisoryLock(lock expr.AdvisoryLock) (wasHeld bool,
 }
 
 func (h functionHost) ReleaseAllAdvisoryLocks() error {
-	return h.transaction.ReleaseAdvisoryLocks(h.getContext(), (*kv.AdvisoryLocks).UnlockAll)
+	return h.transaction.ReleaseAdvisoryLocks(h.getContext(), func(locks *kv.AdvisoryLocks) error {
+		locks.UnlockAll()
+		return nil
+	})
 }
 
 func (h functionHost) ListLocks() ([]*metapb.LockStatus, error) {

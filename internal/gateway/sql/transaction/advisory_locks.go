@@ -18,15 +18,23 @@ func (t *Transaction) AcquireAdvisoryLock(ctx context.Context, request kv.Adviso
 }
 
 // ReleaseAdvisoryLocks calls unlock. A statement that may restart keeps the locks until it ends.
-func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.AdvisoryLocks)) error {
+func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.AdvisoryLocks) error) error {
 	if err := t.ConfirmSnapshot(ctx); err != nil {
 		return err
 	}
-	unlock(t.getAdvisoryLocks())
+	err := unlock(t.getAdvisoryLocks())
 	if t.writes == nil {
 		t.advisoryLocks.ReleaseUnused()
 	}
-	return nil
+	return err
+}
+
+// GuardCommits is kv.AdvisoryLocks.GuardCommits.
+func (t *Transaction) GuardCommits(ctx context.Context) context.Context {
+	if t.advisoryLocks == nil {
+		return ctx
+	}
+	return t.advisoryLocks.GuardCommits(ctx)
 }
 
 // CheckAdvisoryLocks precedes a command that may commit by itself. It fails if the session has lost its advisory locks.

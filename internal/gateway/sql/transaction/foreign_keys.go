@@ -13,7 +13,7 @@ import (
 
 // ObserveRows follows BeginWrites, and returns the observer of the statement's changes to table, or nil.
 func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
-	t.keyChanges = foreignkey.NewRecorder(t.schema, table)
+	t.keyChanges = foreignkey.NewRecorder(t.schema, table, t.keyStatement)
 	if t.keyChanges == nil {
 		return nil
 	}

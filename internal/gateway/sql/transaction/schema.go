@@ -44,7 +44,7 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 
 // ChangeSchema runs a schema statement. isAlone reports that it is the only statement of the transaction.
 func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) (isRetryable bool, err error) {
-	err = t.schemaChanges.Execute(ctx, node, evaluation, isAlone)
+	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isAlone)
 	t.schema = t.schemaChanges.GetCatalog()
 	// A retry would scan the table again, only to meet the same writers.
 	return !t.schemaChanges.RequiresNoWrites(), err
@@ -54,7 +54,7 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 // changed the sequence or its table.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (committed *catalog.Sequence, err error) {
 	if t.schemaChanges == nil || !t.schemaChanges.HasChangedSequence(target.ID) {
-		return t.services.Schemas.AssignSequence(ctx, t, target, value, isCalled)
+		return t.services.Schemas.AssignSequence(t.GuardCommits(ctx), t, target, value, isCalled)
 	}
 	_, err = t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
 	t.schema = t.schemaChanges.GetCatalog()

@@ -1,0 +1,30 @@
+package ddl_test
+
+import (
+	"sync"
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestOnlineCheckFollowsARenameOfItsTable(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, test := range []struct{ amount, changeResult, insertResult string }{{"1", "ALTER TABLE", "ERROR 23514"}, {"0", "ERROR 23514", "INSERT 0 1"}} {
+		other.MustRun("DROP TABLE IF EXISTS renamed; CREATE TABLE items (amount int); INSERT INTO items VALUES (" + test.amount + ")")
+		// With the stores paused, the statement stops after it has added the constraint.
+		for _, store := range c.Stores {
+			store.Pause()
+		}
+		var migration sync.WaitGroup
+		migration.Go(func() { migrator.Expect("ALTER TABLE items ADD CHECK (amount > 0)", test.changeResult) })
+		other.WaitUntil("SELECT relchecks FROM pg_class WHERE relname = 'items'", "1")
+		other.MustRun("ALTER TABLE items RENAME TO renamed")
+		for _, store := range c.Stores {
+			store.Resume()
+		}
+		migration.Wait()
+		other.Expect("INSERT INTO renamed VALUES (-1)", test.insertResult)
+	}
+}

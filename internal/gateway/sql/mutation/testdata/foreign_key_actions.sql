@@ -1,0 +1,46 @@
+-- Two constraints share a column, and the statement reuses keys.
+CREATE TABLE tenants (id int PRIMARY KEY, name text)
+CREATE TABLE members (tenant_id int REFERENCES tenants ON UPDATE CASCADE, id int, PRIMARY KEY (tenant_id, id))
+CREATE TABLE projects (tenant_id int REFERENCES tenants ON UPDATE CASCADE, id int, PRIMARY KEY (tenant_id, id))
+CREATE TABLE memberships (tenant_id int, member_id int, project_id int, tenant_name text,
+	FOREIGN KEY (tenant_id, member_id) REFERENCES members ON UPDATE CASCADE, FOREIGN KEY (tenant_id, project_id) REFERENCES projects ON UPDATE CASCADE)
+INSERT INTO tenants VALUES (1, 'a'), (2, 'b'), (3, 'c')
+INSERT INTO members SELECT id, 1 FROM tenants; INSERT INTO projects SELECT id, 1 FROM tenants
+INSERT INTO memberships SELECT id, 1, 1, name FROM tenants; INSERT INTO memberships SELECT id, NULL, 1, name FROM tenants
+UPDATE tenants SET id = id - 1
+SELECT * FROM memberships ORDER BY tenant_name, member_id
+
+-- A key changes to an equal value.
+CREATE TABLE periods (period interval PRIMARY KEY, rate numeric UNIQUE)
+CREATE TABLE subscriptions (period interval REFERENCES periods ON UPDATE CASCADE, rate numeric REFERENCES periods (rate) ON UPDATE SET NULL)
+INSERT INTO periods VALUES ('30 days', 7.5); INSERT INTO subscriptions VALUES ('30 days', 7.5)
+UPDATE periods SET period = '30 days', rate = 7.5
+SELECT * FROM subscriptions
+UPDATE periods SET period = '1 month', rate = 7.50
+SELECT * FROM subscriptions
+
+-- A child is rounded to the real that it refers to.
+CREATE TABLE weights (weight real PRIMARY KEY); INSERT INTO weights VALUES (0.1), (16777216)
+CREATE TABLE parcels (weight numeric REFERENCES weights ON DELETE CASCADE, count bigint REFERENCES weights, exact float8 REFERENCES weights)
+INSERT INTO parcels VALUES (0.1, NULL, NULL), (NULL, 16777217, NULL)
+INSERT INTO parcels VALUES (NULL, NULL, 0.1)
+DELETE FROM weights WHERE weight > 1
+DELETE FROM weights WHERE weight < 1
+SELECT * FROM parcels
+
+-- A deferred check is only for the rows that the transaction has written.
+CREATE TABLE kinds (id numeric PRIMARY KEY); CREATE TABLE legacy (id int PRIMARY KEY, kind_id numeric); INSERT INTO legacy VALUES (1, 9)
+ALTER TABLE legacy ADD FOREIGN KEY (kind_id) REFERENCES kinds DEFERRABLE INITIALLY DEFERRED NOT VALID
+BEGIN; INSERT INTO legacy VALUES (2, 9); DELETE FROM legacy WHERE id = 2; COMMIT
+BEGIN; INSERT INTO legacy VALUES (2, 9); UPDATE legacy SET kind_id = NULL WHERE id = 2; COMMIT
+BEGIN; INSERT INTO legacy VALUES (3, 9); DELETE FROM legacy WHERE id = 1; COMMIT
+BEGIN; INSERT INTO legacy VALUES (3, 9), (4, 9.0); DELETE FROM legacy WHERE id = 3; COMMIT
+BEGIN; INSERT INTO legacy VALUES (3, 9); SAVEPOINT s; DELETE FROM legacy WHERE id = 3; ROLLBACK TO s; COMMIT
+BEGIN; INSERT INTO legacy VALUES (3, 9); UPDATE legacy SET id = id + 10; INSERT INTO legacy VALUES (3, NULL); COMMIT
+SELECT * FROM legacy ORDER BY id
+
+-- Definitions that could not be enforced.
+CREATE TABLE approximate (kind_id float8 REFERENCES kinds)
+CREATE TABLE fractional (tenant_id numeric REFERENCES tenants)
+CREATE TYPE stage AS ENUM ('open', 'shipped'); CREATE TABLE shipments (code int, stage stage)
+CREATE UNIQUE INDEX ON shipments (code) WHERE stage < enum_last(stage)
