@@ -1,10 +1,6 @@
 package expr
 
-import (
-	"slices"
-
-	"ordex.invalid/ordex.git/internal/data/types"
-)
+import "slices"
 
 // infallibleFunctions names the functions and operators that accept all values.
 var infallibleFunctions = []string{
@@ -52,15 +48,4 @@ func IsStrict(node Expr) bool {
 		return !node.function.acceptsNull
 	}
 	return false
-}
-
-// CanFailWithoutOverflow is CanFail, except for sums, products, widening casts and truncated times that leave their range.
-func CanFailWithoutOverflow(root Expr) bool {
-	call, isCall := root.(*Call)
-	if isCall && !slices.Contains([]string{"+", "-", "*", "date_trunc"}, call.function.name) &&
-		(call.function.syntax != castSyntax || !call.Arguments[0].Type().IsInteger() || call.Type() != types.Int8 && call.Type() != types.Numeric) {
-		return CanFail(root)
-	}
-	_, isLike := root.(*Like)
-	return isLike && CanFail(root) || slices.ContainsFunc(root.Operands(), CanFailWithoutOverflow)
 }

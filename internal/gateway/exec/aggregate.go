@@ -25,6 +25,8 @@ type aggregator struct {
 	// parts has an element for each call, for the current row.
 	parts  []combinedValues
 	passes hashPasses
+	// order is nil if the groups are emitted in order of first appearance.
+	order *partitionOrder
 }
 
 func (q *Query) buildAggregator(s *stage, step *plan.Aggregate) *aggregator {
@@ -48,6 +50,10 @@ type combinedValues struct {
 
 func (a *aggregator) open(output demand) demand {
 	a.passes.reset(&a.query.budget)
+	a.order = nil
+	if a.step.HasStableOrder && a.passes.isEnabled {
+		a.order = &partitionOrder{}
+	}
 	if a.step.PresortedCount == 0 {
 		return demand{}
 	}
@@ -67,6 +73,9 @@ func (a *aggregator) add() error {
 	if groupIndex == a.firstRows.rowCount {
 		byteCount += a.firstRows.appendRow(q.row)
 		a.states.AddGroup()
+		if a.order != nil {
+			byteCount += a.order.addGroup(a.key.encode(q.row))
+		}
 	}
 	a.parts = a.parts[:0]
 	if p := a.step.Partial; p != nil && !q.row[p.Slot].IsNull() {
@@ -170,6 +179,9 @@ func (a *aggregator) finish(isGroupEnd bool) (int, error) {
 
 func (a *aggregator) emit(index int) (err error) {
 	row := a.query.row
+	if a.order != nil {
+		index = a.order.takeGroup()
+	}
 	if index < a.firstRows.rowCount {
 		a.firstRows.restoreRow(index, row)
 	}
@@ -197,6 +209,9 @@ func (a *aggregator) startNextPass() bool {
 }
 
 func (a *aggregator) reset() {
+	if a.order != nil {
+		*a.order = partitionOrder{}
+	}
 	a.groups.Reset()
 	a.distinctValues.Reset()
 	a.firstRows.close()

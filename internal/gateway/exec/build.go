@@ -61,7 +61,9 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 			runs: runDetector{key: rowKey{columns: step.Keys[:step.PresortedCount]}}, key: rowKey{columns: step.Keys[step.PresortedCount:]},
 		}
 	case *plan.Sort:
-		return q.buildCollect(p, input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
+		sort := q.buildCollect(p, input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
+		sort.runOrder = buildRunOrder(step.Keys[:step.PresortedCount])
+		return sort
 	case *plan.Aggregate:
 		return q.buildCollect(p, input, s, step.Keys[:step.PresortedCount], q.buildAggregator(s, step))
 	}
@@ -96,11 +98,23 @@ func (q *Query) buildExpansion(s *stage) expansion {
 	panic(fmt.Sprintf("no operator for the plan step %T", s.step))
 }
 
-func (q *Query) buildCollect(p *pipeline, input operator, s *stage, presorted []plan.Column, collector collector) operator {
+func (q *Query) buildCollect(p *pipeline, input operator, s *stage, presorted []plan.Column, collector collector) *collect {
 	return &collect{
 		input: input, query: q, depth: s.depth, collector: collector, inputOperators: slices.Clip(p.operators),
 		runs: runDetector{key: rowKey{columns: presorted}}, heldRow: newHeldRow(s.liveSlots),
 	}
+}
+
+// buildRunOrder returns nil if there are no keys.
+func buildRunOrder(keys []plan.SortKey) *runOrder {
+	if len(keys) == 0 {
+		return nil
+	}
+	result := &runOrder{}
+	for index, key := range keys {
+		result.keys = append(result.keys, sortKey{SortKey: key, columnIndex: index, compare: types.GetComparator(key.Type)})
+	}
+	return result
 }
 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {

@@ -68,6 +68,10 @@ func isPrefixSpan(span *position) bool {
 
 // tryCoalesce adds the positions of p to its batch as one span, if they are adjacent.
 func (f *fetcher) tryCoalesce(p *page, sizer *pageSizer) bool {
+	if f.step.MustExist && hasStoreFilter(f.step) {
+		// The reply to a span does not tell a missing row from one that the filter drops (I13).
+		return false
+	}
 	// A page query keeps its points, which caches can answer.
 	if len(p.positions) < minCoalescedPositions || f.examinedKeyCount < minCoalescedPositions || p.spanCount%len(p.positions) != 0 ||
 		f.step.Merge || f.step.Pushdown != nil && f.step.Pushdown.HasAggregation() {
@@ -147,7 +151,7 @@ func (f *fetcher) settleCoalescedPage(p *page) (dataBytes int, err error) {
 		if span.Status != kv.Complete && !f.isBeforeResumeKey(member, span.ResumeKey) {
 			result = kv.Result{Status: kv.Resume}
 			unfinishedCount++
-		} else if f.step.MustExist && !result.Found && !hasStoreFilter(f.step) {
+		} else if f.step.MustExist && !result.Found {
 			return 0, f.newMissingRowError(member)
 		}
 		f.settle(member, &result)

@@ -1,6 +1,12 @@
 package exec
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
 
 // collector turns a run of input rows into output rows.
 type collector interface {
@@ -29,6 +35,8 @@ type collect struct {
 	collector collector
 	runs      runDetector
 	hasRows   bool
+	// runOrder is set for a sort whose input has a part of its order.
+	runOrder *runOrder
 	// inputOperators are all that come before the collect in its pipeline.
 	inputOperators []operator
 	// heldEvent ended the run that is being emitted, and is eventPending at other times.
@@ -67,8 +75,7 @@ func (c *collect) next(isRequired bool) (event, error) {
 	if e != eventRow {
 		return e, nil
 	}
-	c.hasRows = true
-	if err := c.collector.add(); err != nil {
+	if err := c.addRow(); err != nil {
 		return eventPending, err
 	}
 	return c.next(isRequired)
@@ -84,11 +91,13 @@ func (c *collect) takeInput(isRequired bool) error {
 		if e != eventRow || c.runs.startsRun(c.query.row) && c.hasRows {
 			c.heldEvent = e
 			c.heldRow.save(c.query.row)
+			if e == eventRow && c.runOrder != nil && !c.runOrder.precedes(c.query.row) {
+				return sqlerror.New(pgerrcode.InternalError, "the input of an incremental sort is not ordered by its presorted keys")
+			}
 			c.outputEnd, err = c.collector.finish(int(e) == c.depth)
 			return err
 		}
-		c.hasRows = true
-		if err := c.collector.add(); err != nil {
+		if err := c.addRow(); err != nil {
 			if !errors.Is(err, errPassAbandoned) {
 				return err
 			}
@@ -96,6 +105,14 @@ func (c *collect) takeInput(isRequired bool) error {
 			c.restartInput()
 		}
 	}
+}
+
+func (c *collect) addRow() error {
+	if !c.hasRows && c.runOrder != nil {
+		c.runOrder.save(c.query.row)
+	}
+	c.hasRows = true
+	return c.collector.add()
 }
 
 func (c *collect) restartInput() {

@@ -12,8 +12,10 @@ type hashTable struct {
 	build    *pipeline
 	buildKey rowKey
 	isBuilt  bool
-	keys     keyTable
-	rows     rowBuffer
+	// mayRebuild is plan.HashJoin.MayRebuild.
+	mayRebuild bool
+	keys       keyTable
+	rows       rowBuffer
 	// firstRows and lastRows have those of each key, and nextRows links the rows of a key in order.
 	firstRows, lastRows, nextRows []int32
 	// userCount is the number of open expansions.
@@ -26,7 +28,7 @@ func (q *Query) getHashTable(s *stage, step *plan.HashJoin) *hashTable {
 	return getStageState(q, s, func() *hashTable {
 		return &hashTable{
 			query: q, account: q.newAccount(s, memoryForRows), build: q.buildPipeline(&heldRow{}, s.children),
-			buildKey: rowKey{columns: step.BuildKeys}, rows: rowBuffer{slots: s.keptSlots},
+			buildKey: rowKey{columns: step.BuildKeys}, rows: rowBuffer{slots: s.keptSlots}, mayRebuild: step.MayRebuild,
 		}
 	})
 }
@@ -77,9 +79,9 @@ func (h *hashTable) shareEqualRows() {
 	}
 }
 
-// discardReadAhead drops the whole table of a branch that no longer runs.
+// discardReadAhead drops a table that no expansion has open. Its branch has lost, or a later task builds it again.
 func (h *hashTable) discardReadAhead() {
-	if h.userCount == 0 {
+	if h.userCount == 0 && (h.mayRebuild || h.probeCount == 0) {
 		h.close()
 	}
 	h.build.discardReadAhead()

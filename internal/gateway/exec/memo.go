@@ -60,11 +60,7 @@ type memoExpansion struct {
 
 func (m *memoExpansion) start() error {
 	t := m.table
-	// Unlike a key encoding, the packed form tells 1.0 from 1.00.
-	t.key = t.key[:0]
-	for _, slot := range m.inputSlots {
-		t.key = m.query.row[slot].AppendPacked(t.key)
-	}
+	t.key = appendIdentityKey(t.key[:0], m.query.row, m.inputSlots)
 	m.entry, m.emittedCount = t.entries[string(t.key)], 0
 	if m.entry != nil && (m.entry.isComplete || m.entry.isRecording) {
 		t.missCount = 0

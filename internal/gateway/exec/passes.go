@@ -54,7 +54,45 @@ func (p *hashPasses) reset(b *budget) {
 
 // excludes reports whether the key of a group or a value belongs to another pass.
 func (p *hashPasses) excludes(key []byte) bool {
-	return xxhash.Sum64(key)%maxPassCount-p.firstPartition >= p.partitionCount
+	return getPartition(key)-p.firstPartition >= p.partitionCount
+}
+
+func getPartition(key []byte) uint64 { return xxhash.Sum64(key) % maxPassCount }
+
+// partitionOrder lists the groups of a pass by partition, and within one in order of first appearance. Since a pass has
+// consecutive partitions, any division into passes gives the same sequence.
+type partitionOrder struct {
+	// nextGroups links the groups of a partition. All three hold group indexes plus 1, or 0.
+	firstGroups, lastGroups [maxPassCount]int32
+	nextGroups              []int32
+	// The next group to emit is cursor, or the first of the partitions from nextPartition on.
+	cursor        int32
+	nextPartition int
+}
+
+// addGroup appends the group with key, and returns the bytes that it took.
+func (o *partitionOrder) addGroup(key []byte) int {
+	o.nextGroups = append(o.nextGroups, 0)
+	partition, number := getPartition(key), int32(len(o.nextGroups))
+	if last := o.lastGroups[partition]; last == 0 {
+		o.firstGroups[partition] = number
+	} else {
+		o.nextGroups[last-1] = number
+	}
+	o.lastGroups[partition] = number
+	const linkBytes = 4
+	return linkBytes
+}
+
+// takeGroup returns the index of the next group, which must exist.
+func (o *partitionOrder) takeGroup() int {
+	for o.cursor == 0 {
+		o.cursor = o.firstGroups[o.nextPartition]
+		o.nextPartition++
+	}
+	index := o.cursor - 1
+	o.cursor = o.nextGroups[index]
+	return int(index)
 }
 
 // tryNarrow halves the partitions of the current pass, which holds usedBytes in groupCount groups, if it can start again.
@@ -102,13 +140,7 @@ type sortPasses struct {
 
 // compareWithRow compares the shared row with values, which are in the order of the sorter's slots.
 func (s *sorter) compareWithRow(values []types.Datum) int {
-	for i := range s.keys {
-		key := &s.keys[i]
-		if comparison := key.compareValues(s.query.row[key.Slot], values[key.columnIndex]); comparison != 0 {
-			return comparison
-		}
-	}
-	return 0
+	return compareWithValues(s.keys, s.query.row, values)
 }
 
 // isInPass reports whether the shared row belongs to the current pass.

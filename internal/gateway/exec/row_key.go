@@ -24,6 +24,14 @@ func (k *rowKey) encode(row []types.Datum) []byte {
 	return k.buffer
 }
 
+// appendIdentityKey appends bytes that are equal only for identical values of slots. Unlike a rowKey, it tells 1.0 from 1.00.
+func appendIdentityKey(key []byte, row []types.Datum, slots []int) []byte {
+	for _, slot := range slots {
+		key = row[slot].AppendPacked(key)
+	}
+	return key
+}
+
 // appendEqualityKey uses the packed form, which is faster to build than an index key, where equal values are identical.
 func appendEqualityKey(key []byte, valueType types.Type, value types.Datum) []byte {
 	if valueType.IsInteger() || types.HaveSameRepresentation(valueType.GetPhysicalType(), types.Text) || valueType.IsDateTime() {

@@ -12,7 +12,7 @@ type sharedResult struct {
 	pipeline *pipeline
 	inputRow heldRow
 	// keys numbers the distinct inputs, and inputs holds their values.
-	key    rowKey
+	key    []byte
 	keys   keyTable
 	inputs rowBuffer
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
@@ -27,7 +27,7 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 	return getStageState(q, source, func() *sharedResult {
 		inputSlots := appendColumnSlots(nil, source.Inputs)
 		result := &sharedResult{
-			query: q, account: q.newAccount(s, memoryForRows), key: rowKey{columns: source.Inputs}, rowStarts: []int{0},
+			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0},
 			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
 		}
 		result.pipeline = q.buildPipeline(&result.inputRow, s.sharedStages)
@@ -35,9 +35,15 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 	})
 }
 
+// encodeInput returns the key of the input in the shared row, which is valid until the next call.
+func (r *sharedResult) encodeInput() []byte {
+	r.key = appendIdentityKey(r.key[:0], r.query.row, r.inputs.slots)
+	return r.key
+}
+
 // addInput returns the number of the input in the shared row.
 func (r *sharedResult) addInput() (int, error) {
-	index, byteCount := r.keys.add(r.key.encode(r.query.row))
+	index, byteCount := r.keys.add(r.encodeInput())
 	if byteCount > 0 {
 		byteCount += r.inputs.appendRow(r.query.row)
 	}
@@ -96,7 +102,7 @@ func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 	r := s.result
 	if s.inputIndex < 0 {
 		// Every input is evaluated, so a speculative task may not add one.
-		if _, isFound := r.keys.Find(r.key.encode(r.query.row)); !isFound && r.query.budget.isSpeculative {
+		if _, isFound := r.keys.Find(r.encodeInput()); !isFound && r.query.budget.isSpeculative {
 			return eventPending, nil
 		}
 		s.inputIndex, err = r.addInput()

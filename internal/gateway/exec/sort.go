@@ -155,3 +155,34 @@ func (s *sorter) close() {
 	s.spare.close()
 	s.passes.start, s.passes.end = nil, nil
 }
+
+// runOrder checks the order that the planner claims for the input of an incremental sort.
+type runOrder struct {
+	keys []sortKey
+	// values has the presorted keys of the current run, whose bytes are in buffer.
+	values []types.Datum
+	buffer []byte
+}
+
+func (o *runOrder) save(row []types.Datum) {
+	o.values, o.buffer = o.values[:0], resetSlice(o.buffer)
+	for _, key := range o.keys {
+		o.values = append(o.values, row[key.Slot].CopyTo(&o.buffer))
+	}
+}
+
+// precedes reports whether the current run belongs before row.
+func (o *runOrder) precedes(row []types.Datum) bool {
+	return compareWithValues(o.keys, row, o.values) >= 0
+}
+
+// compareWithValues compares the slots of keys in row with values, which are indexed by columnIndex.
+func compareWithValues(keys []sortKey, row, values []types.Datum) int {
+	for i := range keys {
+		key := &keys[i]
+		if comparison := key.compareValues(row[key.Slot], values[key.columnIndex]); comparison != 0 {
+			return comparison
+		}
+	}
+	return 0
+}

@@ -109,6 +109,8 @@ type Aggregate struct {
 	Partial *Partial
 	// MayRepeatInput is as in Sort. The groups then come in no particular order.
 	MayRepeatInput bool
+	// HasStableOrder makes that order independent of the number of passes, and so of the free memory.
+	HasStableOrder bool
 }
 
 // Partial links a Lookup whose entries the stores combine with the Aggregate that merges the parts.
@@ -135,6 +137,8 @@ type HashJoin struct {
 	// IsSorted makes it a merge join: Build and the input both ascend in their one key, so only the
 	// rows of the current key are kept. Build starts again if the input's key falls.
 	IsSorted bool
+	// MayRebuild reports that every run of Build gives the same rows, so that they can be dropped while memory is short.
+	MayRebuild bool
 	// FilterKeyCount, unless 0, makes it an optional filter, and estimates the keys that Build reads. It then writes no
 	// slot, and may pass rows without a match, which a later step drops.
 	FilterKeyCount int

@@ -197,9 +197,7 @@ func (e *groupingExpansion) keepEmptySets() (err error) {
 	if !slices.ContainsFunc(e.result.groupingSets, logical.SlotSet.IsEmpty) && !query.IsVolatile() {
 		return nil
 	}
-	input := query.GetJoins(nil)
-	query.Relations = slices.DeleteFunc(query.Relations, func(r *logical.Relation) bool { return slices.Contains(input.Relations, r) })
-	query.Definitions = slices.DeleteFunc(query.Definitions, func(d logical.Definition) bool { return slices.Contains(input.Definitions, d) })
+	input := detachJoins(query)
 	hasRow, isGrouped := e.slots.Define(input, "has input", expr.NewBoolean(true)), e.slots.Add("is grouped", types.Bool)
 	query.Relations = append(query.Relations, &logical.Relation{Join: plan.Left, Query: input, IsCosted: true})
 	query.Conditions = []expr.Expr{isGrouped}

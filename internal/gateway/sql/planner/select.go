@@ -118,7 +118,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		if s.query.IsGrouped {
 			return nil, newUnsupportedError(noLocation, "a set-returning function in the select list of an aggregate query")
 		}
-		addSelectListFunctions(s.query, s.setFunctions.NewRelation())
+		b.addSelectListFunctions(s.query, s.setFunctions.NewRelation())
 	}
 	if err := b.checkGrouping(result); err != nil {
 		return nil, err

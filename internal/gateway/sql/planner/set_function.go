@@ -16,7 +16,10 @@ import (
 
 // addSelectListFunctions joins the set-returning functions of a select list to query. As in PostgreSQL,
 // they run after an ordered DISTINCT ON, unless a key depends on them.
-func addSelectListFunctions(query *logical.Query, functions *logical.Relation) {
+func (b *binder) addSelectListFunctions(query *logical.Query, functions *logical.Relation) {
+	if functions.IsVolatile() || query.IsVolatile() || len(query.Relations) > 1 && functions.ContainsExpression(expr.CanFail) {
+		b.nestJoins(query, functions)
+	}
 	if query.IsDistinctOn && len(query.Order) > 0 {
 		if outer := postponeFunctions(*query, functions); outer != nil {
 			*query = *outer
@@ -24,6 +27,24 @@ func addSelectListFunctions(query *logical.Query, functions *logical.Relation) {
 		}
 	}
 	query.Relations = append(query.Relations, functions)
+}
+
+// nestJoins moves the joins and conditions of query into a subquery, and makes functions depend on its rows. The optimizer
+// can then neither call functions once for all rows, nor evaluate a volatile condition for each of their results.
+func (b *binder) nestJoins(query *logical.Query, functions *logical.Relation) {
+	input := detachJoins(query)
+	input.IsMaterialized = true
+	functions.Arguments = append(slices.Clip(functions.Arguments), b.slots.Define(input, "has input", expr.NewBoolean(true)))
+	query.Relations = append(query.Relations, &logical.Relation{Query: input})
+}
+
+// detachJoins removes from query what GetJoins has, and returns that.
+func detachJoins(query *logical.Query) *logical.Query {
+	input := query.GetJoins(nil)
+	query.Relations = slices.DeleteFunc(query.Relations, func(r *logical.Relation) bool { return slices.Contains(input.Relations, r) })
+	query.Definitions = slices.DeleteFunc(query.Definitions, func(d logical.Definition) bool { return slices.Contains(input.Definitions, d) })
+	query.Conditions = nil
+	return input
 }
 
 // postponeFunctions returns a query that joins functions, and what depends on them, to the rows of inner

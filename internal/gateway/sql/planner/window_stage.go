@@ -8,7 +8,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
-	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
@@ -79,7 +78,7 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 		column := b.slots.GetColumn(partitions, key)
 		partitions.GroupKeys = appendKey(partitions.GroupKeys, column)
 		// A key whose equal values are identical keeps its slot, so that a condition on it can choose the partitions.
-		if keyType := key.Type(); keyType.IsScalar() && !keyType.IsFloat() || keyType.GetPhysicalType().IsText() && keyType.Kind != types.KindBpchar || keyType == types.UUID {
+		if logical.AreEqualValuesIdentical(key.Type()) {
 			carried.RemoveAll(logical.GetInputSlots(column))
 		}
 	}

@@ -220,6 +220,11 @@ func IsVolatile(expressions ...expr.Expr) bool {
 }
 
 func isVolatileExpression(expression expr.Expr) bool {
-	_, hasSideEffect := expression.(SideEffect)
+	hasSideEffect := false
+	expr.Walk(expression, func(node expr.Expr) bool {
+		_, isMarked := node.(SideEffect)
+		hasSideEffect = hasSideEffect || isMarked
+		return !hasSideEffect
+	})
 	return hasSideEffect || expr.IsVolatile(expression)
 }

@@ -171,3 +171,8 @@ func (s *SlotSet) AddAll(other SlotSet) {
 		(*s)[i] |= word
 	}
 }
+
+// AreEqualValuesIdentical reports whether no expression can tell two equal values of valueType apart.
+func AreEqualValuesIdentical(valueType types.Type) bool {
+	return valueType.IsScalar() && !valueType.IsFloat() || valueType.GetPhysicalType().IsText() && valueType.Kind != types.KindBpchar || valueType == types.UUID
+}

@@ -155,8 +155,8 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 	if !g.isPage() || best.joins.driver == nil || g.usage.isSkipScan || g.avoidsBuffers || g.query.IsVolatile() {
 		return nil
 	}
-	// All executions of such a query must give the same rows.
-	if inputs, _ := (&logical.Relation{Query: g.query}).GetSlots(); g.usage.isRepeated && inputs.IsEmpty() {
+	// All executions of an uncorrelated query must give the same rows, also if it is nested in this one.
+	if g.usage.isRepeated && (isUncorrelated(g.query) || g.query.ContainsQuery(isUncorrelatedSample)) {
 		return nil
 	}
 	// A ranking of groups is a report: every plan reads all matches, so a competitor would double its cost.
@@ -194,6 +194,16 @@ func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives 
 		}
 	}
 	return alternatives
+}
+
+func isUncorrelated(query *logical.Query) bool {
+	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
+	return inputs.IsEmpty()
+}
+
+// isUncorrelatedSample reports whether query must have one result in a statement, but two evaluations of it can differ.
+func isUncorrelatedSample(query *logical.Query) bool {
+	return !query.IsDeterministic() && isUncorrelated(query)
 }
 
 // isScanOfDriver reports whether other scans the table of which p may fetch a large part row by row. That is

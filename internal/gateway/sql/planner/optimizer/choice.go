@@ -191,7 +191,7 @@ func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 }
 
 func (g *joinGraph) newSubqueryChoice(node *joinNode, child *queryPlan, filters []expr.Expr) *joinChoice {
-	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.ordering, filters: filters}
+	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.restrictOrdering(node.outputs), filters: filters}
 	if node.Join == plan.Inner && child.graph.usage.isRepeated && !child.original.IsScalarAggregate() {
 		choice.rowCount = min(choice.rowCount, choice.matchCount)
 	}
@@ -229,7 +229,8 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 		canPush := g.getExpressionDependencies(condition)&afterJoins == 0 && (!query.IsMaterialized || !canFailInside(&query, condition))
 		for slot := range logical.GetInputSlots(condition).All() {
 			if g.dependencies[slot]&node.bit != 0 {
-				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot)
+				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot) &&
+					(len(query.GroupKeys)+len(query.DistinctKeys) == 0 || treatsEqualValuesAlike(condition, slot))
 			}
 		}
 		switch {
@@ -245,6 +246,22 @@ func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*log
 		return node.Query, conditions
 	}
 	return &query, remaining
+}
+
+// treatsEqualValuesAlike reports whether condition has one result for all values of slot that are equal, such as 1.0 and 1.00.
+func treatsEqualValuesAlike(condition expr.Expr, slot int) bool {
+	if column, isColumn := condition.(*expr.Column); isColumn {
+		return column.Slot != slot || logical.AreEqualValuesIdentical(column.Type())
+	}
+	isComparison := false
+	switch condition.(type) {
+	case *expr.Comparison, *expr.RowComparison, *expr.Quantified, *expr.NullTest:
+		isComparison = true
+	}
+	return !slices.ContainsFunc(condition.Operands(), func(operand expr.Expr) bool {
+		_, isColumn := operand.(*expr.Column)
+		return operand != nil && (!isComparison || !isColumn) && !treatsEqualValuesAlike(operand, slot)
+	})
 }
 
 // canFailInside reports whether condition, or a slot of query that it reads, can fail for a row that query drops.

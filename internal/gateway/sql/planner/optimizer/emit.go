@@ -224,6 +224,10 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 		p.addFilter(query.Having)
 	}
 	p.emitSortAndDistinct(best)
+	if query.Offset != nil && query.Locker == nil {
+		// As in PostgreSQL, the rows that OFFSET skips have their side effects.
+		p.require(volatileSlots...)
+	}
 	if query.HasLimit() {
 		p.add(&plan.Limit{Count: query.Limit, Offset: query.Offset, Locker: query.Locker})
 	}
@@ -278,9 +282,15 @@ func (p *pipeline) delayComputedSlots(g *joinGraph, joined *relationSet) (volati
 	}
 	for _, node := range g.delayed {
 		p.delay(&delayedStep{
-			emit:    func() { p.emitDelayedRelation(g, node) },
-			isReady: func() bool { return node.required != 0 && joined.contains(node.required) },
+			emit: func() { p.emitDelayedRelation(g, node) },
+			isReady: func() bool {
+				return node.required != 0 && joined.contains(g.getDependencies(node.outputs)) &&
+					!g.readsFailingSlot(node.inputs) && !g.readsFailingSlot(node.outputs)
+			},
 		}, node.outputs)
+		if isVolatilePerRow(node.Relation) {
+			volatileSlots = slices.AppendSeq(volatileSlots, node.outputs.All())
+		}
 	}
 	return volatileSlots
 }

@@ -22,14 +22,18 @@ func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 		p.err = err
 		return
 	}
-	if !runsOnce {
+	switch {
+	case !runsOnce && node.IsVolatile():
+		p.add(p.buildNested(choice))
+		return
+	case !runsOnce:
 		p.addOptional(p.buildNested(choice), node.outputs)
 		return
 	}
 	inner := p.newRootPipeline()
 	inner.emitQuery(choice.child)
 	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
-	if node.Query.CanFail() || node.Join == plan.Single && !hasAtMostOneRow(node.Query) {
+	if canSubqueryFail(node.Relation) {
 		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
 		return
 	}
@@ -129,6 +133,7 @@ func (p *pipeline) emitHashJoin(choice *joinChoice) {
 		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe))
 	}
 	join.Build = build.finish()
+	join.MayRebuild = !choice.node.IsVolatile() && isRepeatable(join)
 	p.add(join)
 	if kind := choice.node.Join; kind != plan.Inner {
 		p.steps[len(p.steps)-1] = &plan.Nested{Kind: kind, Steps: []plan.Step{join}}

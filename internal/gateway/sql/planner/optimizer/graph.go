@@ -45,6 +45,8 @@ type joinGraph struct {
 	classOf      map[int]*equivalenceClass
 	// constantSlots has the slots that a condition limits to one value.
 	constantSlots logical.SlotSet
+	// outerSlots and failingSlots are computed on first use, by getSlotDependencies and readsFailingSlot.
+	outerSlots, failingSlots *logical.SlotSet
 	// valuesOfColumn has the skip scans, by the slots of their columns.
 	valuesOfColumn map[int]*columnValues
 }
@@ -56,6 +58,8 @@ type joinNode struct {
 	inputs, outputs logical.SlotSet
 	// required has the nodes that must be joined before this one.
 	required relationSet
+	// readsVolatileSlot reports that inputs has a slot that is computed anew for each input row.
+	readsVolatileSlot bool
 	// neighbors has the nodes whose presence changes the conditions on this one.
 	neighbors relationSet
 	choices   map[choiceKey][]*joinChoice
@@ -81,7 +85,7 @@ func (o *optimizer) newJoinGraph(query *logical.Query, usage usage) (*joinGraph,
 	for _, relation := range query.Relations {
 		node := &joinNode{Relation: relation}
 		node.inputs, node.outputs = relation.GetSlots()
-		if relation.Join == plan.First || relation.Join == plan.Single || relation.Join == plan.Left && !relation.IsCosted && hasAtMostOneRow(relation.Query) {
+		if isExpressionSubquery(relation) || relation.Join == plan.Left && !relation.IsCosted && hasAtMostOneRow(relation.Query) && !relation.IsVolatile() {
 			g.delayed = append(g.delayed, node)
 			continue
 		}
@@ -123,14 +127,33 @@ func (g *joinGraph) resolveDependencies() {
 		}
 		for _, node := range g.delayed {
 			node.required = g.getDependencies(node.inputs)
+			// A subquery in a condition belongs to the relations that it reads, and any other to the rows of all joins.
+			isVolatile := isVolatilePerRow(node.Relation) && !slices.Contains(g.query.GetJoins(nil).Relations, node.Relation)
 			for slot := range node.outputs.All() {
-				update(slot, node.required, false)
+				update(slot, node.required, isVolatile)
 			}
 		}
 	}
 	for _, node := range g.nodes {
-		node.required = g.getDependencies(node.inputs) &^ afterJoins
+		node.required = g.getDependencies(node.inputs)
 	}
+	g.postponeVolatileReaders()
+}
+
+// getSlotDependencies returns afterJoins for a slot that belongs neither to the query nor to an enclosing one, such
+// as a slot that a rewrite has added to a subquery.
+func (g *joinGraph) getSlotDependencies(slot int) relationSet {
+	if relations, isOwn := g.dependencies[slot]; isOwn {
+		return relations
+	}
+	if g.outerSlots == nil {
+		inputs, _ := (&logical.Relation{Query: g.query}).GetSlots()
+		g.outerSlots = &inputs
+	}
+	if g.outerSlots.Has(slot) {
+		return 0
+	}
+	return afterJoins
 }
 
 func (g *joinGraph) getDependencies(slots logical.SlotSet) relationSet {

@@ -67,7 +67,7 @@ func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isM
 	}
 	choice.rowCount = choice.child.rowCount * g.estimateSelectivity(parts.equalities, node.outputs)
 	choice.matchCount, choice.total = choice.rowCount, (1+choice.rowCount)*rowCost
-	choice.ordering.isUnique = isDetermined(build.Relations[0], conditions, node.outputs)
+	choice.ordering.isUnique = hasAtMostOneRow(&logical.Query{Relations: build.Relations, Definitions: build.Definitions, Conditions: conditions})
 	g.applyJoinKind(choice)
 	return choice
 }

@@ -38,9 +38,9 @@ func (o *optimizer) normalize(query *logical.Query) {
 	limitRankings(query)
 }
 
-// simplifyExistenceTest drops the clauses that cannot change whether query has a row.
+// simplifyExistenceTest drops the clauses that cannot change whether query has a row, or which rows it locks.
 func simplifyExistenceTest(query *logical.Query) {
-	if query.Offset != nil {
+	if query.Offset != nil || query.Locker != nil {
 		return
 	}
 	if count, ok := getConstantCount(query.Limit); ok && count > 0 {
@@ -96,15 +96,16 @@ func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 // canFlatten keeps the ORDER BY of child in effect unless parent replaces that order, because
 // applications rely on it.
 func canFlatten(parent, child *logical.Query) bool {
-	if child.IsMaterialized || child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && len(parent.Order) == 0 {
+	if child.IsMaterialized || child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && !replacesOrder(parent) {
 		return false
 	}
-	for expression := range child.ListExpressions() {
-		if logical.IsVolatile(expression) {
-			return false
-		}
-	}
-	return len(parent.Relations)+len(child.Relations) <= maxRelationCount
+	return len(parent.Relations)+len(child.Relations) <= maxRelationCount && !hasVolatileRows(child) && !readsVolatileSlot(parent, child)
+}
+
+// replacesOrder reports whether the order in which query reads its input cannot show in its result.
+func replacesOrder(query *logical.Query) bool {
+	return len(query.Order) > 0 && !query.IsDistinctOn &&
+		!slices.ContainsFunc(query.Aggregates, func(call plan.AggregateCall) bool { return call.Function.DependsOnOrder() })
 }
 
 // convertToSemiJoin turns an EXISTS test that is a whole condition into a semi-join or an anti-join.

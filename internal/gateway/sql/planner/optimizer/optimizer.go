@@ -107,6 +107,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	}
 	if !query.IsVolatile() {
 		o.allowPasses(steps, true)
+		stabilizeGroupOrders(steps, false, false)
 	}
 	if !hasChoice {
 		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeTruth })

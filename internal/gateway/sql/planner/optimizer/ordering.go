@@ -54,6 +54,23 @@ func newSortedOrdering(keys []plan.SortKey) ordering {
 	return result
 }
 
+// restrictOrdering returns the ordering of p in terms of outputs. A rewrite may order the rows by slots of its own.
+func (p *queryPlan) restrictOrdering(outputs logical.SlotSet) ordering {
+	result := p.ordering
+	result.keys = slices.Clone(result.keys)
+	for i, key := range result.keys {
+		if outputs.Has(key.slot) {
+			continue
+		}
+		column := p.graph.findEquivalent(key.slot, &joinNode{outputs: outputs})
+		if column == nil {
+			return ordering{keys: result.keys[:i]}
+		}
+		result.keys[i].slot = column.Slot
+	}
+	return result
+}
+
 // orderCursor walks the keys of an ordering, and tracks what rows that tie so far have in common.
 type orderCursor struct {
 	graph     *joinGraph
@@ -72,7 +89,7 @@ func (g *joinGraph) newOrderCursor(provided ordering) orderCursor {
 // isDetermined reports whether rows that tie in the consumed keys have equal values in slot.
 func (c *orderCursor) isDetermined(slot int) bool {
 	g := c.graph
-	if c.isUnique && len(c.remaining) == 0 || g.constantSlots.Has(slot) || c.relations.contains(g.dependencies[slot]) {
+	if c.isUnique && len(c.remaining) == 0 || g.constantSlots.Has(slot) || c.relations.contains(g.getSlotDependencies(slot)) {
 		return true
 	}
 	if class := g.classOf[slot]; class != nil {
@@ -150,7 +167,7 @@ func (g *joinGraph) matchGrouping(provided ordering, keys []plan.Column) groupin
 	confirmed := cursor
 	for len(cursor.remaining) > 0 {
 		if slot := cursor.remaining[0].slot; !isKey(slot) {
-			if !identified.contains(g.dependencies[slot]) {
+			if !identified.contains(g.getSlotDependencies(slot)) {
 				break
 			}
 			unconfirmed |= g.dependencies[slot]

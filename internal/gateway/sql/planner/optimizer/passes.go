@@ -28,6 +28,30 @@ func (o *optimizer) allowPasses(steps []plan.Step, allowsSorts bool) {
 	}
 }
 
+// stabilizeGroupOrders sets HasStableOrder where the order of groups decides the rows of a step that runs several times.
+// isRepeated reports that a later step may run steps again, and needsStableOrder that the order of their rows then matters.
+func stabilizeGroupOrders(steps []plan.Step, isRepeated, needsStableOrder bool) {
+	for _, step := range slices.Backward(steps) {
+		switch step := step.(type) {
+		case *plan.Aggregate:
+			hasKeys := len(step.Keys) > 0
+			step.HasStableOrder = needsStableOrder && step.MayRepeatInput && hasKeys
+			isRepeated = isRepeated || step.MayRepeatInput && (hasKeys || slices.ContainsFunc(step.Calls, func(call plan.AggregateCall) bool { return call.Distinct }))
+			needsStableOrder = isRepeated
+		case *plan.Sort:
+			isRepeated = isRepeated || step.MayRepeatInput
+		case *plan.Limit, *plan.Distinct:
+			needsStableOrder = isRepeated
+		case *plan.Alternatives:
+			for _, branch := range step.Branches {
+				stabilizeGroupOrders(branch, isRepeated, needsStableOrder)
+			}
+		case *plan.HashJoin:
+			stabilizeGroupOrders(step.Build, step.MayRebuild, step.MayRebuild)
+		}
+	}
+}
+
 // isRepeatable reports whether step gives the same rows each time, if no expression is volatile. Competing plans
 // can break the ties of a LIMIT differently.
 func isRepeatable(step plan.Step) bool {
@@ -38,6 +62,11 @@ func isRepeatable(step plan.Step) bool {
 		}
 	case *plan.Limit:
 		return step.Locker == nil
+	case *plan.Aggregate:
+		// Passes over the distinct values change the order in which floats are added.
+		return !slices.ContainsFunc(step.Calls, func(call plan.AggregateCall) bool {
+			return call.Distinct && call.Function.Type().IsFloat() && call.Function.DependsOnOrder()
+		})
 	}
 	return !slices.ContainsFunc(slices.Concat(plan.ListPipelines(step)...), func(inner plan.Step) bool { return !isRepeatable(inner) })
 }

@@ -46,7 +46,8 @@ func (g *joinGraph) splitCorrelation(node *joinNode, conditions []expr.Expr) (re
 // needs nothing else. Any other subquery still runs for each row, so the keys come from a copy.
 func (g *joinGraph) rewriteCorrelatedSubquery(node *joinNode) *logical.Query {
 	child := node.Query
-	if child == nil || node.Join != plan.Semi && node.Join != plan.Inner || child.IsGrouped || node.required == 0 || node.IsVolatile() {
+	if child == nil || node.Join != plan.Semi && node.Join != plan.Inner || child.IsGrouped || node.required == 0 ||
+		node.readsVolatileSlot || node.IsVolatile() {
 		return nil
 	}
 	parts := g.splitCorrelation(node, child.Conditions)

@@ -21,7 +21,7 @@ func hasOnlyExtremes(query *logical.Query) bool {
 // removeGrouping makes HAVING the only conditions of query, whose relations give one row per group.
 func removeGrouping(query *logical.Query) {
 	query.Conditions, query.Having = query.Having, nil
-	query.GroupKeys, query.Aggregates = nil, nil
+	query.GroupKeys, query.Aggregates, query.Ranking = nil, nil, nil
 	query.IsGrouped = false
 }
 

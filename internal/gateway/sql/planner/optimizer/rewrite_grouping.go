@@ -20,6 +20,10 @@ func (g *joinGraph) rewriteEarlyGrouping(node *joinNode) *logical.Query {
 	if !g.query.IsGrouped || node.Join != plan.Left || !canFlatten(g.query, node.Query) || g.query.IsVolatile() {
 		return nil
 	}
+	// The first phase also sees the rows that the join drops.
+	if g.canAggregatesFail() || (&logical.Query{Relations: node.Query.Relations, Definitions: node.Query.Definitions}).CanFail() {
+		return nil
+	}
 	e := earlyGrouping{optimizer: g.optimizer, outer: g.withRelations(node)}
 	e.outer.Aggregates = nil
 	var read logical.SlotSet

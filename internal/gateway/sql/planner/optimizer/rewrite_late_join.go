@@ -11,7 +11,7 @@ import (
 // rewriteLateJoin joins the table of node after the grouping, if each group has one of its rows and no aggregate reads
 // it. A ranking of products then groups by an integer, and looks up the names of only the first few.
 func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
-	if len(g.query.GroupKeys) == 0 || node.Table == nil || g.usage.isRepeated || g.query.IsVolatile() {
+	if len(g.query.GroupKeys) == 0 || g.query.Ranking != nil || node.Table == nil || g.usage.isRepeated || g.query.IsVolatile() {
 		return nil
 	}
 	outer := g.withRelations(node)
@@ -35,8 +35,8 @@ func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
 	if inputs, _ := groups.GetSlots(); inputs.Intersects(node.outputs) {
 		return nil
 	}
-	// The aggregates now also see the rows that the join drops.
-	if (&logical.Query{Definitions: inner.Definitions, Aggregates: inner.Aggregates}).ContainsExpression(expr.CanFailWithoutOverflow) {
+	// The group keys, the aggregates and HAVING now also see the rows that the join drops.
+	if g.readsFailingSlot(needed) || g.canAggregatesFail() || g.canExpressionsFail(g.query.Having...) {
 		return nil
 	}
 	removeGrouping(outer)

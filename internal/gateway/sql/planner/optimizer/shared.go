@@ -22,7 +22,10 @@ func (o *optimizer) normalizeShared(scan *logical.SharedScan) {
 
 // chooseSharedScan leaves out the cost of the source, which every plan pays.
 func (g *joinGraph) chooseSharedScan(node *joinNode, conditions []expr.Expr) (*joinChoice, error) {
-	source, err := g.planQuery(node.Shared.Source.Query, usage{executionCount: 1})
+	// In a source that runs for each iteration or input, an uncorrelated subquery must keep its rows.
+	shared := node.Shared.Source
+	isRepeated := (shared.Iteration != nil || !shared.Inputs.IsEmpty()) && shared.Query.ContainsQuery(isUncorrelatedSample)
+	source, err := g.planQuery(shared.Query, usage{executionCount: 1, isRepeated: isRepeated})
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +42,7 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: p.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs}
 		p.sharedQueries[scan.Source] = source
 		inner := p.newRootPipeline()
+		inner.isRepeated = choice.child.graph.usage.isRepeated
 		inner.emitQuery(choice.child)
 		var live logical.SlotSet
 		live.Add(scan.Source.ListResultSlots()...)

@@ -41,6 +41,10 @@ func (g *joinGraph) sortEarly(state *joinState) *joinState {
 	if !state.joined.contains(g.getDependencies(listSlots(order))) {
 		return nil
 	}
+	mayDropRows := slices.ContainsFunc(g.nodes, func(node *joinNode) bool { return !state.joined.contains(node.bit) && node.Join != plan.Left })
+	if mayDropRows && g.readsFailingSlot(listSlots(order)) {
+		return nil
+	}
 	// The sort does not know how many rows the joins will need, but it can drop the last ones when it is full.
 	demand := math.Inf(1)
 	if g.demand <= maxEarlySortDemand {

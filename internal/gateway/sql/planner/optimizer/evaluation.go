@@ -1,0 +1,103 @@
+package optimizer
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+)
+
+// This file has the tests for moving an evaluation. A computed slot that can fail is never evaluated for more rows
+// than the query states. One that is volatile or locks is never evaluated for other rows, or another number of times.
+
+// findComputedSlots returns the slots of the definitions and expression subqueries of query that match, or that read such a slot.
+func findComputedSlots(query *logical.Query, matchesValue func(expr.Expr) bool, matchesSubquery func(*logical.Relation) bool) (slots logical.SlotSet) {
+	for hasChanged := true; hasChanged; {
+		previous := slices.Clone(slots)
+		for _, definition := range query.Definitions {
+			if matchesValue(definition.Value) || len(slots) > 0 && logical.GetInputSlots(definition.Value).Intersects(slots) {
+				slots.Add(definition.Slot)
+			}
+		}
+		for _, relation := range query.Relations {
+			if !isExpressionSubquery(relation) {
+				continue
+			}
+			if inputs, outputs := relation.GetSlots(); inputs.Intersects(slots) || matchesSubquery(relation) {
+				slots.AddAll(outputs)
+			}
+		}
+		hasChanged = !previous.ContainsAll(slots)
+	}
+	return slots
+}
+
+func isExpressionSubquery(relation *logical.Relation) bool {
+	return relation.Join == plan.First || relation.Join == plan.Single
+}
+
+// canSubqueryFail includes the error for a second row of a scalar subquery.
+func canSubqueryFail(relation *logical.Relation) bool {
+	return relation.Query.CanFail() || relation.Join == plan.Single && !hasAtMostOneRow(relation.Query)
+}
+
+// readsFailingSlot reports whether computing one of slots can fail.
+func (g *joinGraph) readsFailingSlot(slots logical.SlotSet) bool {
+	if g.failingSlots == nil {
+		g.failingSlots = new(findComputedSlots(g.query, expr.CanFail, canSubqueryFail))
+	}
+	return slots.Intersects(*g.failingSlots)
+}
+
+// canAggregatesFail reports whether an argument or a filter of the query's aggregates can fail.
+func (g *joinGraph) canAggregatesFail() bool {
+	return g.canExpressionsFail(plan.ListExpressions(&plan.Aggregate{Calls: g.query.Aggregates})...)
+}
+
+func (g *joinGraph) canExpressionsFail(expressions ...expr.Expr) bool {
+	return slices.ContainsFunc(expressions, expr.CanFail) || g.readsFailingSlot(logical.GetInputSlots(expressions...))
+}
+
+// isVolatilePerRow reports whether relation is volatile and runs for each input row. An uncorrelated one runs once.
+func isVolatilePerRow(relation *logical.Relation) bool {
+	if !relation.IsVolatile() {
+		return false
+	}
+	inputs, _ := relation.GetSlots()
+	return !inputs.IsEmpty()
+}
+
+// hasVolatileRows reports whether query evaluates something volatile for each of its rows.
+func hasVolatileRows(query *logical.Query) bool {
+	return logical.IsVolatile(slices.Collect(query.ListExpressions())...) || slices.ContainsFunc(query.Relations, isVolatilePerRow)
+}
+
+// readsVolatileSlot reports whether child reads a value that parent computes anew for each of its rows.
+func readsVolatileSlot(parent, child *logical.Query) bool {
+	if !slices.ContainsFunc(parent.Definitions, func(definition logical.Definition) bool { return logical.IsVolatile(definition.Value) }) {
+		return false
+	}
+	inputs, _ := (&logical.Relation{Query: child}).GetSlots()
+	isVolatile := func(value expr.Expr) bool { return logical.IsVolatile(value) }
+	return inputs.Intersects(findComputedSlots(parent, isVolatile, func(*logical.Relation) bool { return false }))
+}
+
+// postponeVolatileReaders makes each node that reads a volatile slot follow all nodes that do not, since the slot
+// is computed for the rows of those.
+func (g *joinGraph) postponeVolatileReaders() {
+	var readers relationSet
+	for previous := afterJoins; previous != readers; {
+		previous = readers
+		for _, node := range g.nodes {
+			if node.required&(afterJoins|readers) != 0 {
+				readers |= node.bit
+			}
+		}
+	}
+	for _, node := range g.nodes {
+		if node.required&afterJoins != 0 {
+			node.required, node.readsVolatileSlot = node.required&^afterJoins|g.all&^readers, true
+		}
+	}
+}
