@@ -49,3 +49,8 @@ func IsStrict(node Expr) bool {
 	}
 	return false
 }
+
+// IsVolatileFunction reports whether a built-in function with name is volatile.
+func IsVolatileFunction(name string) bool {
+	return slices.ContainsFunc(builtins[name], func(overload *function) bool { return overload.volatility == volatile })
+}

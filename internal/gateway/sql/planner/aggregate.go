@@ -26,7 +26,8 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	inner := s.withBlock(&logical.Query{})
 	// The keys of ORDER BY are compared with the arguments of DISTINCT.
 	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
-	arguments, err := b.bindArguments(inner.withClause(aggregateClause), name, node.Args)
+	argumentScope, bindFilter := b.guardByCondition(inner.withClause(aggregateClause), node.AggFilter, "FILTER")
+	arguments, err := b.bindArguments(argumentScope, name, node.Args)
 	if err != nil {
 		return nil, err
 	}
@@ -36,17 +37,15 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 		}
 	}
 	call := plan.AggregateCall{Distinct: node.AggDistinct}
-	if node.AggFilter != nil {
-		call.Filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER")
-		if err != nil {
-			return nil, err
-		}
+	call.Filter, err = bindFilter()
+	if err != nil {
+		return nil, err
 	}
 	call.Function, err = expr.NewAggregate(name, arguments)
 	if err != nil {
 		return nil, err
 	}
-	if err := b.bindAggregateOrder(inner.withClause(aggregateClause), node, &call); err != nil {
+	if err := b.bindAggregateOrder(argumentScope, node, &call); err != nil {
 		return nil, err
 	}
 	inputs := logical.GetInputSlots(call.Function.Argument, call.Filter)
@@ -219,8 +218,11 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 // isFunctionallyDependent reports whether slot is of a table in FROM whose primary key is grouped.
 func (c groupChecker) isFunctionallyDependent(slot int) bool {
 	table := c.origins[slot].table
-	return table != nil && c.level.groupingSets == nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
-		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !hasKey(c.level.query.GroupKeys, key.Slot) })
+	isInAllSets := func(slot int) bool {
+		return hasKey(c.level.query.GroupKeys, slot) && !slices.ContainsFunc(c.level.groupingSets, func(set logical.SlotSet) bool { return !set.Has(slot) })
+	}
+	return table != nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
+		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !isInAllSets(key.Slot) })
 }
 
 // describeSlot returns the qualified name under which the level's FROM clause has slot.

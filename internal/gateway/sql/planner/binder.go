@@ -50,6 +50,8 @@ type binder struct {
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
 
+	// keepsLiterals is scope.keepsLiterals for an expression and all its subqueries.
+	keepsLiterals bool
 	// candidateLiterals are bound as the parameters with their indexes; see renameLabel.
 	candidateLiterals []*pg.A_Const
 	// defaults has the bound defaults of the target table, by position.

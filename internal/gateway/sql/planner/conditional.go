@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -33,6 +34,31 @@ func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, e
 		return expr.NewCase(nil, []expr.Expr{outer}, []expr.Expr{guard}, nil)
 	}
 	return &s
+}
+
+// guardByCondition returns the scope of expressions that are evaluated only where node, which may be nil, is true. The
+// returned function binds node once. Unless a guard needs it earlier, that follows those expressions, as in PostgreSQL.
+func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scope, func() (expr.Expr, error)) {
+	if node == nil {
+		return s, func() (expr.Expr, error) { return nil, nil }
+	}
+	bind := sync.OnceValues(func() (expr.Expr, error) { return b.bindPredicate(s.withClause(clause), node, clause) })
+	return s.withGuard(func() ([]expr.Expr, expr.Expr, error) {
+		condition, err := bind()
+		return nil, condition, err
+	}), bind
+}
+
+// guardValue returns value for a definition, which is evaluated before the expression that it is part of.
+func (s *scope) guardValue(value expr.Expr) (expr.Expr, error) {
+	if s.buildGuard == nil || !expr.CanFail(value) && !logical.IsVolatile(value) {
+		return value, nil
+	}
+	guard, err := s.buildGuard()
+	if err != nil || logical.IsVolatile(guard) {
+		return value, err
+	}
+	return expr.NewCase(nil, []expr.Expr{guard}, []expr.Expr{value}, nil)
 }
 
 // guardScalarSubquery is guardSubquery, but leaves an uncorrelated aggregate that cannot fail to run once.

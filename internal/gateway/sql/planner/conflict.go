@@ -77,13 +77,15 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 	existing := newTableSource(table)
 	s.register(existing)
 	updateScope := s.withSources([]*source{existing, newRowSource("excluded", table.Table, proposed)})
-	values, err := b.bindAssignments(updateScope, table.Table, clause.TargetList)
+	updateScope = updateScope.withGuard(func() ([]expr.Expr, expr.Expr, error) { return nil, hasConflict, nil })
+	assignmentScope, bindCondition := b.guardByCondition(updateScope, clause.WhereClause, "WHERE")
+	values, err := b.bindAssignments(assignmentScope, table.Table, clause.TargetList)
 	if err != nil {
 		return nil, nil, err
 	}
 	isUpdated := hasConflict
 	if clause.WhereClause != nil {
-		condition, err := b.bindPredicate(updateScope.withClause("WHERE"), clause.WhereClause, "WHERE")
+		condition, err := bindCondition()
 		if err != nil {
 			return nil, nil, err
 		}

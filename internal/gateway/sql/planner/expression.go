@@ -19,6 +19,9 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	if node == nil {
 		return nil, nil
 	}
+	if key := s.findRepeatedKey(node); key != nil {
+		return b.bindRepeatedKey(s, key, node)
+	}
 	b.expressionCount++
 	siblingCollation := b.operandCollation
 	b.operandCollation = defaultCollation
@@ -26,6 +29,7 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
+	result = s.preserveKeyForm(result)
 	derived, err := b.deriveCollation(node, result)
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
@@ -112,6 +116,9 @@ func (b *binder) bindCondition(s *scope, node *pg.Node, clause string) (expr.Exp
 
 // bindPredicate is bindCondition where NULL and FALSE have the same effect, as in WHERE.
 func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Expr, error) {
+	if s.preservesKeyForms() || s.findRepeatedKey(node) != nil {
+		return b.bindCondition(s, node, clause)
+	}
 	if operation := node.GetBoolExpr(); operation != nil && operation.Boolop != pg.BoolExprType_NOT_EXPR {
 		return b.bindBooleanOperation(s, operation, b.bindPredicate)
 	}
@@ -156,7 +163,7 @@ func (b *binder) bindNotDistinctPredicate(s *scope, node *pg.Node) (expr.Expr, e
 
 func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func(*scope, *pg.Node, string) (expr.Expr, error)) (expr.Expr, error) {
 	name := strings.TrimSuffix(node.Boolop.String(), "_EXPR")
-	if subquery := node.Args[0].GetSubLink(); name == "NOT" && isQuantifiedSubquery(subquery) {
+	if subquery := node.Args[0].GetSubLink(); name == "NOT" && isQuantifiedSubquery(subquery) && s.findRepeatedKey(node.Args[0]) == nil {
 		return b.bindSubquery(s, subquery, true, false)
 	}
 	terms := make([]expr.Expr, len(node.Args))

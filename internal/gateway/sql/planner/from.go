@@ -69,6 +69,7 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) ([]*source, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.separateSlots(s, item.columns)
 	s.register(item)
 	return []*source{item}, applyAlias(item, alias)
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -103,6 +104,23 @@ func (k *keyBinder) bindGroupingElement(node *pg.Node) ([]logical.SlotSet, error
 	return sets, nil
 }
 
+// separateSlots copies each of columns that has the slot of an earlier one, if grouping sets may set only one of them to NULL.
+func (b *binder) separateSlots(s *scope, columns []target) {
+	var seen logical.SlotSet
+	for i, item := range columns {
+		column, isColumn := item.value.(*expr.Column)
+		if !isColumn || !s.hasGroupingSets {
+			continue
+		}
+		if seen.Has(column.Slot) {
+			copied := b.slots.Define(s.block, item.name, column)
+			b.inheritCollation(copied, column)
+			columns[i].value = copied
+		}
+		seen.Add(column.Slot)
+	}
+}
+
 // groupingExpansion joins the input of a grouping with one row per set. It groups by the number of the set, and by
 // copies of the keys that are NULL outside the set. So the input is read once, and the stores can still combine its rows.
 type groupingExpansion struct {
@@ -112,6 +130,8 @@ type groupingExpansion struct {
 	// keys are the expressions of the group keys, and copies their replacements.
 	keys   []expr.Expr
 	copies []*expr.Column
+	// copyOfSlot has the copy of each key by the key's own slot.
+	copyOfSlot logical.Renaming
 }
 
 func (b *binder) expandGroupingSets(result *boundSelect) error {
@@ -127,7 +147,7 @@ func (b *binder) expandGroupingSets(result *boundSelect) error {
 	if err := b.checkComplexity(); err != nil {
 		return err
 	}
-	e := &groupingExpansion{binder: b, result: result, sets: &plan.Values{Rows: make([][]expr.Expr, len(result.groupingSets))}}
+	e := &groupingExpansion{binder: b, result: result, copyOfSlot: logical.Renaming{}, sets: &plan.Values{Rows: make([][]expr.Expr, len(result.groupingSets))}}
 	if err := cmp.Or(e.copyKeys(), e.defineGroupingCalls(), e.keepEmptySets()); err != nil {
 		return err
 	}
@@ -158,7 +178,8 @@ func (e *groupingExpansion) copyKeys() error {
 			return err
 		}
 		e.keys = append(e.keys, e.result.expandSlot(column))
-		e.copies = append(e.copies, e.defineReplacement(column, value))
+		copied := e.defineReplacement(column, value)
+		e.copies, e.copyOfSlot[key.Slot] = append(e.copies, copied), copied.Slot
 	}
 	return nil
 }
@@ -220,7 +241,8 @@ func (e *groupingExpansion) replaceKeys() error {
 	var read logical.SlotSet
 	replaceInExpression := func(root expr.Expr) expr.Expr {
 		root = expr.Rewrite(root, func(node expr.Expr) expr.Expr {
-			if index := e.findKey(node); index >= 0 {
+			// As in PostgreSQL, a constant is a key only where GROUP BY refers to it.
+			if index := e.findKey(node); index >= 0 && !isConstant(node) {
 				return e.copies[index]
 			}
 			return nil
@@ -228,12 +250,15 @@ func (e *groupingExpansion) replaceKeys() error {
 		read.AddExpression(root)
 		return root
 	}
-	renaming := logical.Renaming{}
+	renaming := maps.Clone(e.copyOfSlot)
 	values := listValues(result.targets)
 	for _, column := range result.keyColumns {
 		values = append(values, column)
 	}
 	for _, value := range values {
+		if !expr.AreEqual(renaming.Apply(value), value) {
+			continue
+		}
 		expanded := result.expandSlot(value)
 		replaced := replaceInExpression(expanded)
 		if column, isColumn := value.(*expr.Column); isColumn && replaced != expanded {
@@ -251,10 +276,36 @@ func (e *groupingExpansion) replaceKeys() error {
 		query.Having[i] = replaceInExpression(condition)
 	}
 	result.rewriteWindowInputs(replaceInExpression)
-	for _, relation := range query.Relations {
-		if inputs, outputs := relation.GetSlots(); outputs.Intersects(read) && inputs.Intersects(logical.GetInputSlots(e.keys...)) {
-			return sqlerror.NewUnsupported("a subquery that reads a key of grouping sets")
+	// The guard of a subquery and the operand before IN are definitions, which may read further subqueries.
+	visited := slices.Clone(result.ownSlots)
+	visited.AddColumns(query.GroupKeys)
+	for !visited.ContainsAll(read) {
+		pending := slices.Clone(read)
+		pending.RemoveAll(visited)
+		visited.AddAll(pending)
+		for i, definition := range query.Definitions {
+			if pending.Has(definition.Slot) {
+				query.Definitions[i].Value = replaceInExpression(definition.Value)
+			}
+		}
+		for _, relation := range query.Relations {
+			inputs, outputs := relation.GetSlots()
+			if !outputs.Intersects(pending) || relation.Values == e.sets {
+				continue
+			}
+			if inputs.Intersects(logical.GetInputSlots(e.keys...)) {
+				return sqlerror.NewUnsupported("a subquery that reads a key of grouping sets")
+			}
+			read.AddAll(inputs)
 		}
 	}
 	return nil
+}
+
+func isConstant(value expr.Expr) bool {
+	switch value.(type) {
+	case *expr.Constant, *expr.Parameter:
+		return true
+	}
+	return false
 }

@@ -24,6 +24,8 @@ type insertBinder struct {
 	// positions has the target columns.
 	positions []int
 	row       tableRow
+	// cells has, by position, the values of a single row that are not in row yet.
+	cells map[int]expr.Expr
 }
 
 func (b *binder) bindInsert(node *pg.InsertStmt, statement *Statement) (*logical.Query, error) {
@@ -67,11 +69,17 @@ func (i *insertBinder) bindProposedRow() error {
 		if column != nil {
 			continue
 		}
-		value, err := i.getDefault(i.table.Table, position)
-		if err != nil {
-			return err
+		value := i.cells[position]
+		if value == nil {
+			value, err = i.getDefault(i.table.Table, position)
+			if err != nil {
+				return err
+			}
 		}
 		i.row[position] = i.defineColumn(i.scope, i.table, position, value)
+		// As in PostgreSQL, currval in one column sees the nextval of an earlier one.
+		definitions := i.scope.block.Definitions
+		definitions[len(definitions)-1].IsSequenced = logical.IsVolatile(value)
 	}
 	return nil
 }
@@ -144,6 +152,13 @@ func (i *insertBinder) bindValueLists(lists []*pg.Node) error {
 			}
 		}
 		values.Rows[rowIndex] = row
+	}
+	if len(lists) == 1 && logical.IsVolatile(values.Rows[0]...) {
+		i.cells = map[int]expr.Expr{}
+		for index, value := range values.Rows[0] {
+			i.cells[i.positions[index]] = value
+		}
+		return nil
 	}
 	for _, position := range i.positions[:len(first)] {
 		column := i.slots.Add("new "+i.table.Columns[position].Name, i.table.Columns[position].Type)

@@ -153,7 +153,7 @@ func (b *binder) findLiteral(location int32) (index int, found bool) {
 // bindLiteral returns a parameter for node if it is a literal of the text, and otherwise nil. The grammar
 // also makes constants of its own and folds minus signs, so the value must match as well as the location.
 func (b *binder) bindLiteral(s *scope, node *pg.A_Const) expr.Expr {
-	if len(b.options.Literals) == 0 || node.Location < 0 || s.keepsLiterals {
+	if len(b.options.Literals) == 0 || node.Location < 0 || s.keepsLiterals || b.keepsLiterals {
 		return nil
 	}
 	start, sign := node.Location, ""
@@ -196,7 +196,7 @@ func (b *binder) findList(items []*pg.Node) (int, parser.LiteralKind) {
 func (b *binder) bindListLiteral(s *scope, left expr.Expr, items []*pg.Node) expr.Expr {
 	index, kind := b.findList(items)
 	switch leftType := left.Type().Base(); {
-	case s.keepsLiterals || leftType == types.Unknown || leftType.IsArray || leftType == types.OID:
+	case s.keepsLiterals || b.keepsLiterals || leftType == types.Unknown || leftType.IsArray || leftType == types.OID:
 	case kind == parser.IntegerListLiteral && (leftType.IsInteger() || leftType == types.Numeric):
 		return b.addLiteralParameter(LiteralParameter{LiteralIndex: index}, types.Int8.Array())
 	case kind == parser.StringListLiteral:

@@ -23,6 +23,7 @@ const (
 // level is the state of one SELECT, or of the implicit one in a data-modifying statement.
 type level struct {
 	query *logical.Query
+	keySyntax
 	// ownSlots has the slots of the FROM items and of the aggregates.
 	ownSlots logical.SlotSet
 	// allSources has every FROM item, also those that a clause cannot see.
@@ -56,6 +57,8 @@ type scope struct {
 	allowsSetFunctions bool
 	// keepsLiterals binds literals as constants, because the plan depends on their values.
 	keepsLiterals bool
+	// matchesKeys is set in the clauses after WHERE, whose expressions are compared with the keys.
+	matchesKeys bool
 	// buildGuard returns the condition under which the enclosing CASE or COALESCE evaluates the
 	// expression. It is nil outside those.
 	buildGuard func() (expr.Expr, error)

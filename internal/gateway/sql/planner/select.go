@@ -87,7 +87,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err != nil {
 		return nil, err
 	}
-	s.windowDefinitions = node.WindowClause
+	s.windowDefinitions, s.keySyntax = node.WindowClause, analyzeKeySyntax(node)
 	result := &boundSelect{scope: s}
 	switch {
 	case node.Op != pg.SetOperation_SETOP_NONE:
@@ -136,7 +136,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 // expressions with each other, so literals in them must stay constants.
 func getKeyScope(s *scope, node *pg.SelectStmt) *scope {
 	result := s.withClause("")
-	result.keepsLiterals = len(node.GroupClause) > 0 || len(node.DistinctClause) > 0
+	result.keepsLiterals, result.matchesKeys = len(node.GroupClause) > 0 || len(node.DistinctClause) > 0, true
 	return result
 }
 
@@ -195,6 +195,7 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 		}
 		targets[i].value = column
 	}
+	b.separateSlots(s, targets)
 	return targets, nil
 }
 

@@ -109,7 +109,7 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	if condition != nil {
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
-	if s.buildGuard != nil && query.CanFail() {
+	if s.buildGuard != nil && (query.CanFail() || query.IsVolatile()) {
 		var err error
 		query, err = b.guardSubquery(s, query)
 		if err != nil {
@@ -147,9 +147,14 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 		return nil, err
 	}
 	for i, value := range q.left {
-		if len(value.Operands()) > 0 {
-			q.left[i] = b.slots.Define(s.block, value.String(), value)
+		if len(value.Operands()) == 0 && !logical.IsVolatile(value) {
+			continue
 		}
+		guarded, err := s.guardValue(value)
+		if err != nil {
+			return nil, err
+		}
+		q.left[i] = b.slots.Define(s.block, value.String(), guarded)
 	}
 	isNegated = isNegated != (node.SubLinkType == pg.SubLinkType_ALL_SUBLINK)
 

@@ -47,10 +47,11 @@ func (b *binder) bindWindowCall(s *scope, node *pg.FuncCall, name string) (expr.
 	}
 	inner := *s
 	inner.buildGuard = nil
-	arguments, err := b.bindArguments(&inner, name, node.Args)
+	argumentScope, bindFilter := b.guardByCondition(&inner, node.AggFilter, "FILTER")
+	arguments, err := b.bindArguments(argumentScope, name, node.Args)
 	var filter expr.Expr
-	if err == nil && node.AggFilter != nil {
-		filter, err = b.bindPredicate(inner.withClause("FILTER"), node.AggFilter, "FILTER")
+	if err == nil {
+		filter, err = bindFilter()
 	}
 	call := &windowCall{}
 	if err == nil {
@@ -175,7 +176,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 		}
 		if !hasOption(frameCountsRows) {
 			var err error
-			compareKeys[side], err = b.bindRangeOffset(s, offsetNode, call, bound)
+			compareKeys[side], err = b.bindRangeOffset(s, offsetNode, call, bound, side == 1)
 			return bound, err
 		}
 		offset, err := b.bindLimit(s, offsetNode, "ROWS")
@@ -189,7 +190,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 }
 
 // bindRangeOffset adds the sort key and its value at the bound to the arguments of call, and returns their order.
-func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, bound window.Bound) (types.Comparator, error) {
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, bound window.Bound, isEnd bool) (types.Comparator, error) {
 	if len(call.order) != 1 {
 		return nil, sqlerror.New(pgerrcode.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
@@ -197,10 +198,15 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 	if bound == window.Preceding != key.Descending {
 		operator = "-"
 	}
-	offsetType := key.Value.Type().Base()
-	if offsetType.IsInteger() {
-		offsetType = types.Int8
-	} else if offsetType.IsDateTime() {
+	// As in PostgreSQL, the bound of an integer cannot overflow, and that of a real has double precision.
+	keyType := key.Value.Type().Base()
+	offsetType := keyType
+	switch {
+	case keyType.IsInteger():
+		keyType, offsetType = types.Numeric, types.Int8
+	case keyType.IsFloat():
+		keyType, offsetType = types.Float8, types.Float8
+	case keyType.IsDateTime():
 		offsetType = types.Interval
 	}
 	offset, err := b.bindExpression(s.withClause("window RANGE"), node)
@@ -211,16 +217,33 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
 	}
 	offset, err = expr.NewCast(offset, offsetType, expr.Implicit)
-	if err == nil {
-		offset, err = expr.NewOperator(operator, key.Value, offset)
+	keyValue, keyError := expr.NewCast(key.Value, keyType, expr.Implicit)
+	if err = cmp.Or(err, keyError); err == nil {
+		offset, err = newRangeBound(keyValue, operator, offset, isEnd != key.Descending)
 	}
 	if err != nil {
 		return nil, sqlerror.NewUnsupported("RANGE with this offset for a key of type " + key.Value.Type().String())
 	}
-	values, err := expr.UnifyTypes("RANGE", []expr.Expr{key.Value, offset})
+	values, err := expr.UnifyTypes("RANGE", []expr.Expr{keyValue, offset})
 	call.Arguments = append(call.Arguments, values...)
 	compare := types.GetComparator(offset.Type())
 	return func(left, right types.Datum) int {
 		return types.CompareInOrder(compare, left, right, key.Descending, key.NullsFirst)
 	}, err
+}
+
+// newRangeBound applies operator to key and offset. The difference of two infinities excludes no key from the frame.
+func newRangeBound(key expr.Expr, operator string, offset expr.Expr, isUpperBound bool) (expr.Expr, error) {
+	bound, err := expr.NewOperator(operator, key, offset)
+	if err != nil || offset.Type().IsInteger() {
+		return bound, err
+	}
+	newInfinity := func(isPositive bool) expr.Expr {
+		return expr.NewConstant(types.NewText(map[bool]string{true: "Infinity", false: "-Infinity"}[isPositive]), types.Unknown)
+	}
+	areInfinite, err := newOperation("=", []expr.Expr{key, offset}, []expr.Expr{newInfinity(operator == "-"), newInfinity(true)})
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewCase(nil, []expr.Expr{areInfinite}, []expr.Expr{newInfinity(isUpperBound)}, bound)
 }

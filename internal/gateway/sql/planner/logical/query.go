@@ -62,6 +62,8 @@ type Definition struct {
 	Value expr.Expr
 	// IsMarker reports that the slot only tells whether the query has a row, in one test of its parent.
 	IsMarker bool
+	// IsSequenced makes the evaluation follow that of the query's earlier definitions with IsSequenced.
+	IsSequenced bool
 }
 
 // Relation is a source of rows. Exactly one of Table, Query, Values, Generate and Shared is set.

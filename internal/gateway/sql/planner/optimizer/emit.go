@@ -270,10 +270,16 @@ func (p *pipeline) emitReadySteps() {
 // delayComputedSlots registers the definitions and delayed relations of g. It returns the volatile
 // slots, which must be computed once for each row of the query.
 func (p *pipeline) delayComputedSlots(g *joinGraph, joined *relationSet) (volatileSlots []int) {
+	var sequencedSlots []int
 	for _, definition := range g.query.Definitions {
 		var slots logical.SlotSet
 		slots.Add(definition.Slot)
+		var earlierSlots []int
+		if definition.IsSequenced {
+			earlierSlots, sequencedSlots = sequencedSlots, append(sequencedSlots, definition.Slot)
+		}
 		p.delay(&delayedStep{emit: func() {
+			p.require(earlierSlots...)
 			p.add(&plan.Project{Expressions: []expr.Expr{definition.Value}, Slots: []int{definition.Slot}})
 		}}, slots)
 		if logical.IsVolatile(definition.Value) {

@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
@@ -45,6 +46,10 @@ func NewCall(name string, arguments []expr.Expr, filter expr.Expr) (call *Call, 
 		}
 		call.Type = call.aggregate.Type()
 		call.Arguments = []expr.Expr{cmp.Or[expr.Expr](call.aggregate.Argument, expr.NewBoolean(true)), cmp.Or[expr.Expr](filter, expr.NewBoolean(true))}
+		// A row's fields are all evaluated when it is packed, also if the filter drops it.
+		if value := call.Arguments[0]; filter != nil && !logical.IsVolatile(filter) && (expr.CanFail(value) || logical.IsVolatile(value)) {
+			call.Arguments[0], err = expr.NewCase(nil, []expr.Expr{filter}, []expr.Expr{value}, expr.NewConstant(types.Null, value.Type()))
+		}
 	case !IsFunction(name):
 		_, err = expr.NewFunction(name, arguments)
 		if err == nil {

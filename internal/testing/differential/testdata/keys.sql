@@ -1,0 +1,60 @@
+-- Keys that several clauses repeat, grouping sets, guards, frames, and the order of an INSERT's expressions.
+CREATE TABLE ks_items (id int PRIMARY KEY, size int, code varchar(5), level real);
+INSERT INTO ks_items VALUES (1, 1, 'a', 0.1), (2, NULL, 'a', 0.2), (5, 3, 'b', 0.3), (6, 7, NULL, 0.4), (7, 0, 'c', 0.5);
+
+SELECT EXISTS (SELECT FROM ks_items other WHERE other.id = i.size), count(*) FROM ks_items i GROUP BY EXISTS (SELECT FROM ks_items other WHERE other.id = i.size) ORDER BY 1;
+SELECT (SELECT code FROM ks_items WHERE id = i.size), count(*) FROM ks_items i GROUP BY 1 HAVING (SELECT code FROM ks_items WHERE id = i.size) > 'a' ORDER BY 1;
+SELECT (SELECT code FROM ks_items WHERE id = i.size), (SELECT code FROM ks_items WHERE id = i.size) FROM ks_items i GROUP BY ROLLUP ((SELECT code FROM ks_items WHERE id = i.size)) ORDER BY 1;
+SELECT NOT size IN (SELECT id FROM ks_items), count(*) FROM ks_items GROUP BY size IN (SELECT id FROM ks_items) HAVING size IN (SELECT id FROM ks_items) ORDER BY 1;
+SELECT DISTINCT (SELECT max(id) FROM ks_items WHERE id < i.size + 1) FROM ks_items i ORDER BY (SELECT max(id) FROM ks_items WHERE id < i.size + 1);
+SELECT DISTINCT (SELECT max(id) FROM ks_items WHERE id < i.size + 2) FROM ks_items i ORDER BY (SELECT max(id) FROM ks_items WHERE id < i.size + 1);
+SELECT DISTINCT ON ((SELECT i.id / 3)) id FROM ks_items i ORDER BY (SELECT i.id / 3), id;
+SELECT code::text FROM ks_items GROUP BY code::text HAVING ks_items.code::text = 'a';
+SELECT code FROM ks_items GROUP BY code::text;
+SELECT count(*) FROM ks_items GROUP BY size BETWEEN 1 AND 3 HAVING size BETWEEN 1 AND 3 AND count(*) > 0;
+SELECT size > 0 AND id > 1 AS both_match, count(*) FROM ks_items GROUP BY both_match HAVING size > 0 AND id > 1;
+SELECT count(*) FROM ks_items GROUP BY size IS NOT DISTINCT FROM 3 HAVING size IS NOT DISTINCT FROM 3;
+SELECT id, code FROM ks_items GROUP BY id, ROLLUP (size) ORDER BY 1;
+SELECT id, code FROM ks_items GROUP BY ROLLUP (id, size);
+SELECT size::bigint = 3, count(*) FROM ks_items GROUP BY ROLLUP (size::bigint, size);
+SELECT size::bigint = 3, count(*) FROM ks_items GROUP BY GROUPING SETS (size::bigint, size);
+SELECT size, count(*) FROM ks_items GROUP BY GROUPING SETS (size BETWEEN 1 AND 3, size) HAVING size BETWEEN 1 AND 3;
+
+SELECT id, coalesce(id::text, (SELECT code FROM ks_items WHERE id = 5)) FROM ks_items GROUP BY ROLLUP (id);
+SELECT id, CASE WHEN id IS NULL THEN (SELECT count(*) FROM ks_items WHERE id + 1 > 2) END FROM ks_items GROUP BY ROLLUP (id);
+SELECT id, CASE WHEN coalesce(id, (SELECT 0 / count(*) FROM ks_items)) = 0 THEN (SELECT 1 / count(*) FROM ks_items) END FROM ks_items GROUP BY ROLLUP (id);
+SELECT id, count(*) FROM ks_items GROUP BY ROLLUP (id) HAVING coalesce(id, 0) IN (SELECT id FROM ks_items);
+SELECT 1 AS source, id, 1, coalesce(id, 1) FROM ks_items GROUP BY ROLLUP (1, 2) HAVING count(*) >= 1;
+SELECT 'all' AS source, id, coalesce(id::text, 'all') FROM ks_items GROUP BY ROLLUP (1, 2);
+SELECT id % 2 AS first, id % 2 AS second, count(*), GROUPING(id % 2) FROM ks_items GROUP BY GROUPING SETS (1, 2);
+SELECT code AS first, code AS second, code, count(*) FROM ks_items GROUP BY ROLLUP (first, second);
+SELECT first, second, GROUPING(first, second), sum(id) FROM (SELECT id, code AS first, code AS second FROM ks_items) codes GROUP BY ROLLUP (first, second);
+SELECT first, count(*) FROM ks_items LEFT JOIN (SELECT id, code AS first, code AS second FROM ks_items WHERE id > 1) codes USING (id) GROUP BY GROUPING SETS (first, second) HAVING second IS NULL;
+
+SELECT id, sum(10 / size) FILTER (WHERE size <> 0) OVER (ORDER BY id), string_agg((10 / size)::text, ',') FILTER (WHERE size <> 0) OVER (ORDER BY id) FROM ks_items;
+SELECT id, json_object_agg(id, 10 / size) FILTER (WHERE size <> 0) OVER (ORDER BY id)::text, corr(id, 10 / size) FILTER (WHERE size > 6) OVER () FROM ks_items;
+SELECT sum((SELECT max(id) / i.size FROM ks_items)) FILTER (WHERE size <> 0) FROM ks_items i;
+SELECT id, CASE WHEN size <> 0 THEN 7 / size IN (SELECT id FROM ks_items) END FROM ks_items;
+INSERT INTO ks_items VALUES (8, 0) ON CONFLICT (id) DO UPDATE SET size = (SELECT max(id) / excluded.size FROM ks_items) RETURNING id, size;
+INSERT INTO ks_items VALUES (8, 0), (6, 2) ON CONFLICT (id) DO UPDATE SET size = (SELECT max(id) / excluded.size FROM ks_items) WHERE excluded.size > 0 RETURNING id, size;
+
+SELECT id, count(*) OVER (ORDER BY level RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING) FROM ks_items;
+SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN CURRENT ROW AND 10 FOLLOWING), count(*) OVER (ORDER BY key RANGE BETWEEN 1 FOLLOWING AND 10 FOLLOWING) FROM (VALUES (1::bigint), (9223372036854775807)) keys (key);
+SELECT key, count(*) OVER (ORDER BY key RANGE 'Infinity' PRECEDING), count(*) OVER (ORDER BY key DESC RANGE BETWEEN 'Infinity' FOLLOWING AND 'Infinity' FOLLOWING) FROM (VALUES (1::float8), ('Infinity'), ('-Infinity'), ('NaN'), (NULL)) keys (key);
+SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' PRECEDING) FROM (VALUES (1::numeric), ('Infinity'), ('-Infinity')) keys (key);
+SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN 'infinity' PRECEDING AND 'infinity' FOLLOWING) FROM (VALUES (date '2024-01-01'), ('infinity'), ('-infinity')) keys (key);
+
+CREATE TABLE ks_comments (id serial PRIMARY KEY, thread_id int, label text);
+INSERT INTO ks_comments (label) VALUES ('first');
+INSERT INTO ks_comments (thread_id) VALUES (currval('ks_comments_id_seq'));
+INSERT INTO ks_comments (label, id) VALUES ('C-' || lastval(), DEFAULT);
+ALTER TABLE ks_comments ALTER label SET DEFAULT 'C-' || currval('ks_comments_id_seq');
+CREATE UNIQUE INDEX ON ks_comments (label);
+INSERT INTO ks_comments (label) VALUES (DEFAULT);
+INSERT INTO ks_comments (thread_id) VALUES (1), (2) ON CONFLICT (label) DO NOTHING;
+INSERT INTO ks_comments (label, thread_id) VALUES ('one', lastval()), ('two', lastval());
+SELECT * FROM ks_comments;
+SELECT nextval('ks_comments_id_seq') % 3 + 100 FROM generate_series(1, 6) ORDER BY nextval('ks_comments_id_seq') % 3 + 100;
+SELECT currval('ks_comments_id_seq');
+
+DROP TABLE ks_items, ks_comments;
