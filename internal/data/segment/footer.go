@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"slices"
@@ -94,8 +95,12 @@ func ReadIndex(file io.ReaderAt, size int64) (*Index, error) {
 		return nil, fmt.Errorf("%w: malformed footer at offset %d", ErrCorrupt, offset)
 	}
 	index.properties.Size = size
+	index.footerCRC = binary.LittleEndian.Uint32(data[len(data)-crc32.Size:])
 	return index, nil
 }
+
+// GetFingerprint returns hexadecimal digits that tell the file from others. Its salt ties every page to them.
+func (x *Index) GetFingerprint() string { return fmt.Sprintf("%016x%08x", x.salt, x.footerCRC) }
 
 func readFooter(file io.ReaderAt, size int64) ([]byte, error) {
 	if size < UnitSize || size%UnitSize != 0 {

@@ -16,6 +16,7 @@ type Index struct {
 	// unitOffsets has the first unit of each page and of the footer. It is nil if every page has one unit.
 	unitOffsets []uint32
 	salt        uint64
+	footerCRC   uint32
 	models      []*textModel
 	properties  Properties
 	// sections starts with an empty section.

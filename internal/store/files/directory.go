@@ -83,6 +83,10 @@ func (d *Directory) openFiles() error {
 	if err != nil {
 		return err
 	}
+	markers, err := d.listMarkers()
+	if err != nil {
+		return err
+	}
 	var openers errgroup.Group
 	openers.SetLimit(openConcurrency)
 	for _, fileName := range fileNames {
@@ -92,14 +96,17 @@ func (d *Directory) openFiles() error {
 			}
 			text, isSegment := strings.CutSuffix(fileName, segmentSuffix)
 			if checksum, err := segment.ParseChecksum(text); isSegment && err == nil {
-				file := d.add(d.openFile(checksum))
-				d.StartGrace(file)
+				file := d.openFile(checksum)
+				d.verifyIdentity(file, markers)
+				d.StartGrace(d.add(file))
 				file.Release()
 			}
 			return nil
 		})
 	}
-	return openers.Wait()
+	err = openers.Wait()
+	d.removeStaleMarkers(markers)
+	return err
 }
 
 func (d *Directory) getPath(checksum segment.Checksum) string {
@@ -236,6 +243,7 @@ func (d *Directory) RemoveUnreferenced(now time.Time) error {
 	var errs []error
 	for _, unreferenced := range removed {
 		errs = append(errs, unreferenced.close())
+		d.removeMarker(unreferenced.getCurrent())
 		if err := d.fileSystem.Remove(d.getPath(unreferenced.getCurrent().Checksum)); !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, err)
 		}

@@ -163,3 +163,41 @@ func TestCopyThatDoesNotFitFailsAndCanResume(t *testing.T) {
 	request.Checksums = [][]byte{{1}}
 	require.ErrorContains(t, source.RequestFetch(t.Context(), recipient.Node.Address(), request), "has 1 bytes, expected 32")
 }
+
+func TestFileWithTheContentsOfAnotherIsNotOpened(t *testing.T) {
+	for _, hasMarkers := range []bool{true, false} {
+		s, source := newTestStore(t), newTestStore(t)
+		intact, replaced := s.addFile().Checksum, source.addFile()
+		require.NoError(t, s.Prefetch(t.Context(), buildFetch([]*testStore{source}, replaced)))
+		require.NoError(t, s.Directory.Close())
+		require.NoError(t, vfs.Copy(s.fs, s.Directory.getPath(intact), s.Directory.getPath(replaced.Checksum)))
+		if !hasMarkers {
+			require.NoError(t, s.fs.RemoveAll("/verified"))
+		}
+		s.open()
+		require.NotNil(t, s.Directory.Acquire(intact))
+		require.Nil(t, s.Directory.Acquire(replaced.Checksum))
+		listed := s.Directory.AcquireListed(replaced.Checksum)
+		require.ErrorIs(t, listed.Err(), segment.ErrCorrupt)
+		require.Nil(t, listed.Index)
+
+		require.NoError(t, s.Prefetch(t.Context(), buildFetch([]*testStore{source}, replaced)))
+		require.NoError(t, s.Directory.Acquire(replaced.Checksum).ReadAndVerify(discard))
+	}
+}
+
+func TestMarkerSavesTheHashAndIsRemovedWithItsFile(t *testing.T) {
+	s := newTestStore(t)
+	file := s.addFile()
+	s.overwrite(file, 0)
+	require.NoError(t, s.Directory.Close())
+	require.NoError(t, vfs.Copy(s.fs, s.Directory.getPath(file.Checksum), "/verified/stale"))
+	s.open()
+	file = s.Directory.Acquire(file.Checksum)
+	require.NotNil(t, file, "only the footer is read")
+	file.Release()
+	require.Zero(t, s.countFilesAfter(GracePeriod))
+	markers, err := s.fs.List("/verified")
+	require.NoError(t, err)
+	require.Empty(t, markers)
+}

@@ -84,6 +84,7 @@ func (w *Writer) Commit(checksum segment.Checksum) (*File, error) {
 		file.Release()
 		return nil, err
 	}
+	d.addMarker(file)
 	return file, nil
 }
 
