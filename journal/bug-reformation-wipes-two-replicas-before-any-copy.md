@@ -17,7 +17,8 @@ Meta's members still start empty, after saving `checkpoint.abandoned-*`. They di
 
 **Tests.** `TestDivergedReplicasSurviveTheLossOfTheirSource`, `TestSourceThatCannotCommitReplacesDivergedReplicas`,
 `TestLeaderAdmitsOneWipingReplicaBeforeItCommits`, and the model `TestRepairKeepsTwoCopiesAndFinishes`, which finds the old rule's violation in five steps.
-The script kept all rows in clusters that ran d01c3c0 except on meta, on the source, on the other two stores, or on all three stores.
+The script kept all rows in clusters that ran d01c3c0 except on meta, on the source, on the other two stores, or on all three stores. With only the source
+upgraded, one old replica was wiped in two of three runs, and none in the third.
 
 **Cost.** A diverged replica needs space for its old and its new state during the copy, and always gets a snapshot, even if the leader's log is
 complete. At its reserve it is removed and copied again, once two other replicas are healthy. `JoinRequest` has one more field, which d01c3c0 ignores.

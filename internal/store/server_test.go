@@ -211,3 +211,14 @@ func TestBadRequestsLeaveTheStoreRunning(t *testing.T) {
 	duplicate.ListenAddress = clustertest.ReserveAddress(t)
 	require.ErrorContains(t, Run(context.Background(), duplicate), "lock")
 }
+
+func TestAnswersToProbesHaveTheTerm(t *testing.T) {
+	c := startTestCluster(t)
+	for storeIndex := range c.stores {
+		c.waitUntil("a store answers with the term of its epoch", func() bool {
+			outcome := &storepb.Outcome{}
+			err := c.call(storeIndex, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: c.groupID}, outcome)
+			return err == nil && (&metapb.Position{Term: outcome.Term}).GetEpoch() > 0
+		})
+	}
+}

@@ -64,10 +64,13 @@ func (s *server) handleWrite(w *write, request []byte) {
 	// Small resolutions get no round of their own. They still precede every later prepare, and the
 	// sweeper repeats those that are lost.
 	if isProbe := len(request) <= maxProbeBytes; w.kind == mvcc.CommandResolve && w.replica.IsLeader() && (isProbe || !w.group.HasLargePrepares()) {
-		if !isProbe {
+		var reply []byte
+		if isProbe {
+			reply = w.encodeWithTerm(&storepb.Outcome{})
+		} else {
 			w.replica.ProposeLazily(w.buildCommand(request))
 		}
-		w.responder.Reply(nil)
+		w.responder.Reply(reply)
 		return
 	}
 	conditions, err := s.admitWrite(w, request)
@@ -96,9 +99,19 @@ func (w *write) propose() {
 
 func (w *write) appendReply(_ replication.Position, result []byte, err error) {
 	if err != nil {
-		result, _ = proto.Marshal(buildRedirection(err))
+		result = w.encodeWithTerm(buildRedirection(err))
 	}
 	w.responder.AppendReply(result)
+}
+
+// encodeWithTerm adds the replica's term to an outcome that no log entry has produced, so that a gateway can tell
+// whether its epoch was replaced.
+func (w *write) encodeWithTerm(outcome *storepb.Outcome) []byte {
+	if w.replica != nil {
+		_, outcome.Term = w.replica.GetWitness()
+	}
+	encoded, _ := proto.Marshal(outcome) // Its strings are valid.
+	return encoded
 }
 
 func (w *write) fail(err error) {

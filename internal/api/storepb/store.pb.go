@@ -291,7 +291,7 @@ func (x *LockHolder) GetMode() LockMode {
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=ordex.store.Code" json:"code,omitempty"`
-	// term and index are the log position of the applied request.
+	// term and index are the log position of the applied request. A redirection or the answer to a probe has only the replica's term, or 0.
 	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	LeaderStoreId uint32 `protobuf:"varint,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -89,13 +90,16 @@ func (l *LeaderCall) Repeat() {
 	l.Flush()
 }
 
-// Wait returns the leader's verdict, following leader changes.
+// Wait returns the verdict of a leader whose epoch is not known to be replaced, following leader changes.
 func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 	deadline := time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
 	overloadDeadline := time.Now().Add(overloadTimeoutFactor * l.cluster.UnavailableTimeout)
 	delays := NewBackoff()
 	for attemptCount := 1; ; attemptCount++ {
 		outcome, err := l.waitForAttempt(ctx, deadline)
+		if err == nil && l.cluster.IsFromReplacedEpoch(l.GroupID, outcome) {
+			outcome = &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, IsUnlogged: outcome.IsUnlogged}
+		}
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
 			return outcome, nil
 		}
@@ -128,6 +132,13 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 		}
 		l.Repeat()
 	}
+}
+
+// IsFromReplacedEpoch reports whether the latest view has a later epoch for the group than the replica that sent outcome.
+// Replicas that meta cannot reach keep their quorum in the old epoch, and answer from a state that lacks later commits.
+func (c *Cluster) IsFromReplacedEpoch(groupID uint32, outcome *storepb.Outcome) bool {
+	group := c.Mirror.GetLatestView().Topology.GetGroup(groupID)
+	return outcome.Term != 0 && group != nil && (&metapb.Position{Term: outcome.Term}).GetEpoch() < group.Epoch
 }
 
 // waitForAttempt waits for the current attempt. A paused leader never refuses, so the attempt is
@@ -200,6 +211,9 @@ func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed *Repli
 		var outcome storepb.Outcome
 		err := other.Store.WritePeer.CallProto(callContext, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
 		cancel()
+		if c.IsFromReplacedEpoch(route.Descriptor.Id, &outcome) {
+			continue
+		}
 		leaderStoreID := outcome.LeaderStoreId
 		if outcome.Code == storepb.Code_CODE_OK {
 			leaderStoreID = other.storeID

@@ -2,6 +2,8 @@ package route
 
 import (
 	"context"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,29 +15,56 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
-func TestOverloadedLeaderIsNotReportedAsUnavailable(t *testing.T) {
-	const unavailableTimeout = 100 * time.Millisecond
+// connectToFakeLeader returns a Cluster in which getOutcome answers for every store.
+func connectToFakeLeader(t *testing.T, unavailableTimeout time.Duration, getOutcome func() *storepb.Outcome) *Cluster {
 	node, err := transport.NewNode(transport.Config{ListenAddress: "127.0.0.1:0"})
 	require.NoError(t, err)
-	defer node.Close()
+	t.Cleanup(node.Close)
 	require.NoError(t, node.Listen())
 	transport.HandleProto(node, storepb.MethodPrepare, func(context.Context, *storepb.PrepareRequest) (*storepb.Outcome, error) {
-		return &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, IsUnlogged: true, IsOverloaded: true}, nil
+		return getOutcome(), nil
 	})
 	node.Serve()
 	started := clustertest.Start(t, cluster.Options{MetaCount: 1, StoreCount: 3})
 	client, err := transport.NewNode(started.ClientConfig)
 	require.NoError(t, err)
-	defer client.Close()
+	t.Cleanup(client.Close)
 	connected, err := Connect(t.Context(), client, nil, unavailableTimeout)
 	require.NoError(t, err)
-	defer connected.Close()
+	t.Cleanup(connected.Close)
 	for _, store := range connected.GetLatestTable().Stores {
 		store.WritePeer = client.GetPeer(node.Address(), transport.ClassControl)
 	}
+	return connected
+}
+
+func TestOverloadedLeaderIsNotReportedAsUnavailable(t *testing.T) {
+	connected := connectToFakeLeader(t, 100*time.Millisecond, func() *storepb.Outcome {
+		return &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, IsUnlogged: true, IsOverloaded: true}
+	})
 	call := connected.NewLeaderCall(1, storepb.MethodPrepare, &storepb.PrepareRequest{})
 	call.Flush()
-	_, err = call.Wait(t.Context())
+	_, err := call.Wait(t.Context())
 	require.ErrorContains(t, err, "cannot keep up with writes")
 	require.False(t, call.HasUnansweredAttempt)
+}
+
+func TestLeaderOfAReplacedEpochIsNotBelieved(t *testing.T) {
+	var callCount atomic.Int64
+	connected := connectToFakeLeader(t, time.Minute, func() *storepb.Outcome {
+		if callCount.Add(1) == 1 {
+			return &storepb.Outcome{Code: storepb.Code_CODE_DUPLICATE_KEY, Term: 1, Index: 1}
+		}
+		return &storepb.Outcome{Term: math.MaxUint64, Index: 1}
+	})
+	require.Eventually(t, func() bool {
+		view, err := connected.RefreshView(t.Context())
+		return err == nil && view.Topology.GetGroup(1).Epoch > 0
+	}, time.Minute, 10*time.Millisecond, "the group is formed")
+	call := connected.NewLeaderCall(1, storepb.MethodPrepare, &storepb.PrepareRequest{})
+	call.Flush()
+	outcome, err := call.Wait(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, storepb.Code_CODE_OK, outcome.Code)
+	require.True(t, call.HasUnansweredAttempt, "the replaced leader has logged the request")
 }

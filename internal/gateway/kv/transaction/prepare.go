@@ -161,13 +161,37 @@ func (f *flush) convertOutcome(request *writeRequest) error {
 	case code == storepb.Code_CODE_CONFLICT && (!outcome.IsDuplicate || !f.statement.IsPlainInsert):
 		return errConflict
 	}
-	// An earlier flush may have deleted the key, with an intent that an abort has since removed.
-	if f.sequence > 1 {
-		if err := t.CheckStillPending(); err != nil {
-			return err
-		}
+	if err := f.confirmDuplicate(request); err != nil {
+		return err
 	}
 	return &KeyExistsError{Key: outcome.Key}
+}
+
+// confirmDuplicate returns nil if the key of request's outcome existed at some time during the statement.
+func (f *flush) confirmDuplicate(request *writeRequest) error {
+	t := f.transaction
+	// An earlier flush may have deleted the key, with an intent that an abort has since removed.
+	refresh := t.CheckStillPending
+	if f.sequence <= 1 {
+		refresh = t.client.refreshLatestView
+	}
+	if err := refresh(); err != nil {
+		return err
+	}
+	// The view may have been older than the statement, and another transaction may have deleted the key in a new epoch.
+	if t.client.IsFromReplacedEpoch(request.groupID, request.outcome) {
+		return errEpochChanged
+	}
+	return nil
+}
+
+func (c *Client) refreshLatestView() error {
+	ctx, cancel := context.WithTimeout(c.Context(), c.UnavailableTimeout)
+	defer cancel()
+	if _, err := c.RefreshView(ctx); err != nil {
+		return route.ConvertMetaError(c.Context(), err)
+	}
+	return nil
 }
 
 func newRefusalError(groupID uint32, outcome *storepb.Outcome) error {
