@@ -82,13 +82,13 @@ func (t *Transaction) putEntry(entry catalog.Entry) {
 	}
 	t.setEntry(entry.GetID(), entry)
 	for _, id := range listRequiredIDs(t.schema, entry) {
-		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && !catalog.IsBuiltIn(id) {
+		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID {
 			t.replaceEntry(required, catalog.CloneEntry(required))
 		}
 	}
 }
 
-// listRequiredIDs returns the schema of entry and the entries that it refers to.
+// listRequiredIDs returns the entries that entry refers to, and its schema unless that is "public" (public_schema.go).
 func listRequiredIDs(source *catalog.Catalog, entry catalog.Entry) []uint32 {
 	ids := catalog.ListReferencedIDs(entry)
 	if schema := source.FindObject(catalog.KindSchema, entry.GetProperties().Schema); schema != nil {

@@ -217,6 +217,9 @@ func (t *Transaction) PrepareCommit() error {
 	if err == nil {
 		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
 	}
+	if err == nil {
+		err = t.guardPublicSchema(change)
+	}
 	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
 	}

@@ -1,0 +1,43 @@
+package ddl_test
+
+import (
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestRemovalOfPublicSchemaConflictsWithNewMember(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	creator, remover := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	// Creators do not conflict with each other.
+	creator.MustRun("BEGIN; CREATE TABLE first (id int)")
+	remover.MustRun("CREATE TABLE second (id int)")
+	creator.MustRun("COMMIT")
+
+	// Meta does not hold the schema in the first round, and holds another than the built-in one in the last.
+	for _, round := range []struct{ removal, restoration string }{
+		{"ALTER SCHEMA public RENAME TO renamed", "ALTER SCHEMA renamed RENAME TO public"},
+		{"DROP SCHEMA public CASCADE", "CREATE SCHEMA public"},
+		{"DROP SCHEMA public CASCADE", "CREATE SCHEMA public"},
+	} {
+		remover.MustRun("BEGIN; " + round.removal)
+		creator.MustRun("CREATE VIEW early AS SELECT 1")
+		remover.Expect("COMMIT", "ERROR 40001")
+		creator.MustRun("DROP VIEW early")
+
+		creator.MustRun("BEGIN; CREATE TABLE public.late (id int)")
+		remover.MustRun(round.removal)
+		creator.Expect("COMMIT", "ERROR 40001")
+		remover.MustRun(round.restoration)
+	}
+}
+
+func TestDropOfPublicSchemaConflictsWithDefaultPrivileges(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	grantor, remover := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	grantor.MustRun("BEGIN; ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO PUBLIC")
+	remover.MustRun("DROP SCHEMA public")
+	grantor.Expect("COMMIT", "ERROR 40001")
+}
