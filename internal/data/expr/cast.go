@@ -114,19 +114,22 @@ func assignType(operand Expr, target types.Type) (Expr, error) {
 		if operand.Value.IsNull() {
 			return NewConstant(types.Null, target), nil
 		}
+		if operand.AssignedTypes != nil {
+			*operand.AssignedTypes = append(*operand.AssignedTypes, target)
+		}
 		value, err := types.ParseText(target, operand.Value.Text(), nil)
 		if err != nil {
 			return nil, err
 		}
-		if !dependsOnSession(operand.Value, target) {
+		if !DependsOnSession(operand.Value, target) {
 			return NewConstant(value, target), nil
 		}
 	}
 	return newInputCast(target).newCall(operand, target), nil
 }
 
-// dependsOnSession reports whether the value of a valid literal depends on the time zone or the clock.
-func dependsOnSession(literal types.Datum, target types.Type) bool {
+// DependsOnSession reports whether the value of a valid literal depends on the time zone or the clock.
+func DependsOnSession(literal types.Datum, target types.Type) bool {
 	if !target.IsArray {
 		return target.IsDateTime() && !literal.IsNull() && datetime.DependsOnSession(literal.Text(), target == types.TimestampTZ)
 	}
@@ -134,7 +137,7 @@ func dependsOnSession(literal types.Datum, target types.Type) bool {
 		return false
 	}
 	texts, _ := types.ParseText(types.Text.Array(), literal.Text(), nil)
-	return slices.ContainsFunc(types.AppendElements(nil, texts), func(text types.Datum) bool { return dependsOnSession(text, target.Element()) })
+	return slices.ContainsFunc(types.AppendElements(nil, texts), func(text types.Datum) bool { return DependsOnSession(text, target.Element()) })
 }
 
 func castAll(operands []Expr, target types.Type, castContext CastContext) ([]Expr, error) {

@@ -48,22 +48,3 @@ func (c *Call) isImmutable() bool {
 		return slices.Contains(zoneFunctions, f.name) && !slices.ContainsFunc(c.Arguments, hasTimeZone)
 	}
 }
-
-// ListSessionLiterals evaluates the quoted literals of root that depend on the session, such as a timestamptz
-// without a zone. It maps the text of each to one that does not.
-func ListSessionLiterals(ctx *Context, root Expr) map[string]string {
-	replacements := map[string]string{}
-	Walk(root, func(node Expr) bool {
-		call, isCall := node.(*Call)
-		if !isCall || call.function.syntax != castSyntax || !call.Type().IsDateTime() {
-			return true
-		}
-		if literal, isConstant := call.Arguments[0].(*Constant); isConstant && literal.DataType == types.Unknown {
-			if value, err := call.Eval(ctx, nil); err == nil {
-				replacements[literal.Value.Text()] = types.FormatText(call.Type(), value)
-			}
-		}
-		return true
-	})
-	return replacements
-}

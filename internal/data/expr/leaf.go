@@ -34,6 +34,8 @@ func (c *Column) WithOperands([]Expr) Expr                                { retu
 type Constant struct {
 	Value    types.Datum
 	DataType types.Type
+	// AssignedTypes, unless it is nil, collects the types that constructors give to a quoted literal.
+	AssignedTypes *[]types.Type
 }
 
 // NewConstant returns a constant. NewConstant(types.NewText(s), types.Unknown) is a quoted literal.

@@ -6,6 +6,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // The OID of an entry is its ID plus FirstUserOID, and that of the array type of an enum its ID plus firstArrayOID.
@@ -63,6 +65,16 @@ func IsEnumName(name *pg.TypeName, enum *types.Enum) bool {
 	parts := name.GetNames()
 	return enum != nil && len(parts) > 0 && parts[len(parts)-1].GetString_().GetSval() == enum.Name &&
 		(len(parts) == 1 || parts[len(parts)-2].GetString_().GetSval() == enum.Schema)
+}
+
+// NamesEnum reports whether text, a stored expression of a table, has a cast to enum.
+func NamesEnum(text string, enum *types.Enum) (isNamed bool) {
+	root, _ := parser.ParseExpression(text) // The text was formatted from a syntax tree.
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		isNamed = isNamed || IsEnumName(node.GetTypeCast().GetTypeName(), enum)
+		return !isNamed
+	})
+	return isNamed
 }
 
 // ReplaceEnums changes the copies of enum definitions that a clone of a table or view has, so that the rows of

@@ -45,6 +45,15 @@ func (i *Index) EditExpressions(edit func(expression *IndexExpression, isPredica
 	return err
 }
 
+// ListExpressions returns the predicate and the computed key columns of i.
+func (i *Index) ListExpressions() (expressions []*IndexExpression) {
+	_ = i.Clone().EditExpressions(func(expression *IndexExpression, _ bool) error {
+		expressions = append(expressions, expression)
+		return nil
+	})
+	return expressions
+}
+
 // ListColumnTypes returns the type of each of Columns.
 func (t *Table) ListColumnTypes() []types.Type {
 	columnTypes := make([]types.Type, len(t.Columns))

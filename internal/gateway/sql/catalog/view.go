@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -60,22 +59,23 @@ func (c *Catalog) FormatVisibleName(entry Entry, name string) string {
 	return FormatQualifiedName(schema, name)
 }
 
-func formatRegclass(name string) string { return types.QuoteText(name) + "::regclass" }
-
 // FormatNextValueCall returns the default of a serial column. sequenceName is SQL.
 func FormatNextValueCall(sequenceName string) string {
-	return "nextval(" + formatRegclass(sequenceName) + ")"
+	return "nextval(" + types.QuoteText(sequenceName) + "::regclass)"
 }
 
-// formatSequenceNames gives the sequences in stored SQL their current names.
-func (c *Catalog) formatSequenceNames(text string, dependencies []Dependency) string {
-	var replacements []string
+// updateSequenceName gives a sequence its current name, if cast names one of dependencies.
+func (c *Catalog) updateSequenceName(cast *pg.TypeCast, dependencies []Dependency) {
+	literal, typeName := cast.GetArg().GetAConst().GetSval(), cast.GetTypeName().GetNames()
+	if literal == nil || typeName[len(typeName)-1].GetString_().GetSval() != "regclass" {
+		return
+	}
 	for _, dependency := range dependencies {
-		if entry := c.GetEntry(dependency.ID); entry != nil && entry.GetKind() == KindSequence {
-			replacements = append(replacements, formatRegclass(dependency.Name), formatRegclass(c.FormatVisibleName(entry, entry.GetName())))
+		if entry := c.GetEntry(dependency.ID); dependency.Name == literal.Sval && entry != nil && entry.GetKind() == KindSequence {
+			literal.Sval = c.FormatVisibleName(entry, entry.GetName())
+			return
 		}
 	}
-	return strings.NewReplacer(replacements...).Replace(text)
 }
 
 // FormatDefault returns the DEFAULT expression of column with current names, or "".
@@ -87,54 +87,16 @@ func (c *Catalog) FormatDefault(column *Column) string {
 	if literal, isCast := strings.CutSuffix(column.Default, "'::"+column.Type.String()); isCast && column.TypeID != 0 {
 		return literal + "'::" + c.FormatType(column.Type)
 	}
-	return c.formatSequenceNames(column.Default, column.DefaultDependencies)
-}
-
-// FormatViewQuery returns SQL that means in c what the query of view does.
-func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
-	query, err := parser.ParseQuery(view.View.Query)
-	if err != nil {
-		return "", err
+	if len(column.DefaultDependencies) == 0 {
+		return column.Default
 	}
-	syntaxtree.Walk(query, func(node *pg.Node) bool {
-		c.updateTypeName(node.GetTypeCast().GetTypeName().GetNames(), view.Dependencies)
-		relation := node.GetRangeVar()
-		if relation.GetSchemaname() == "" {
-			return true
-		}
-		if dependency := FindDependency(view.Dependencies, FormatQualifiedName(relation.Schemaname, relation.Relname)); dependency != nil {
-			c.updateRelation(node, dependency, view.View.Query)
-		}
-		return false
+	root, _ := parser.ParseExpression(column.Default) // The text was formatted from a syntax tree.
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		c.updateSequenceName(node.GetTypeCast(), column.DefaultDependencies)
+		return true
 	})
-	text, err := parser.FormatQuery(query)
-	return c.formatSequenceNames(text, view.Dependencies), err
-}
-
-// updateRelation makes a FROM item of query use the current names, and keep offering the recorded ones.
-func (c *Catalog) updateRelation(node *pg.Node, dependency *Dependency, query string) {
-	relation, entry := node.GetRangeVar(), c.GetEntry(dependency.ID)
-	alias := cmp.Or(relation.Alias, &pg.Alias{Aliasname: relation.Relname})
-	if relation.Relname != entry.GetName() {
-		relation.Alias = alias
+	if text, err := parser.FormatExpression(root); err == nil {
+		return text
 	}
-	relation.Schemaname, relation.Relname = entry.GetProperties().GetSchemaName(), entry.GetName()
-	projection := &pg.SelectStmt{FromClause: []*pg.Node{{Node: node.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
-	needsProjection := false
-	for position, name := range ListColumnNames(entry) {
-		recorded := ""
-		if position < len(dependency.ColumnNames) && name != "" {
-			recorded = dependency.ColumnNames[position]
-			column := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, 0)
-			projection.TargetList = append(projection.TargetList, pg.MakeResTargetNodeWithNameAndVal(recorded, column, 0))
-		}
-		// A query that reads every column may do so by * or as a whole row.
-		readsAll := len(dependency.Columns) >= len(projection.TargetList) || strings.Contains(query, "NATURAL")
-		needsProjection = needsProjection || name != recorded && (recorded != "" || readsAll || strings.Contains(query, name))
-	}
-	if needsProjection {
-		relation.Alias = nil
-		subquery := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: projection}}
-		node.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: subquery, Alias: alias}}
-	}
+	return column.Default
 }

@@ -37,14 +37,14 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 	before, next := s.schema, table.Clone()
 	switch command.Subtype {
 	case pg.AlterTableType_AT_DropColumn:
-		err = s.dropColumn(next, command.Name, command.MissingOk)
+		err = cmp.Or(s.dropColumn(next, command.Name, command.MissingOk), checkEnumUses(table, next))
 	case pg.AlterTableType_AT_ColumnDefault:
 		return s.changeDefault(table, command.Name, command.Def)
 	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
 		err = s.alterIdentity(next, command)
 	case pg.AlterTableType_AT_DropConstraint:
 		if dropsPrimaryKey(table, command) {
-			return cmp.Or(s.dropPrimaryKey(table), s.dropDependents(before, command.Behavior))
+			return cmp.Or(s.dropPrimaryKey(table), s.dropGroupingViews(table, command), s.dropDependents(before, command.Behavior))
 		}
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
@@ -196,7 +196,7 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		return s.addCheckOnline(table, constraint.Constraint)
 	}
 	next := table.Clone()
-	check, err := addCheck(next, constraint.Constraint)
+	check, err := s.addCheck(next, constraint.Constraint)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,11 +16,15 @@ const maxReportedCascadeCount = 100
 
 // checkCascade precedes the drop of the described dependent of a dropped or changed entry.
 func (s *statement) checkCascade(required catalog.Entry, dependent string, behavior pg.DropBehavior) error {
+	description := catalog.DescribeEntry(required)
+	if required.GetKind() == catalog.KindTable && s.schema.GetEntry(required.GetID()) != nil {
+		description = "a column of " + description
+	}
+	return s.checkDescribedCascade(description, dependent, behavior)
+}
+
+func (s *statement) checkDescribedCascade(description, dependent string, behavior pg.DropBehavior) error {
 	if behavior != pg.DropBehavior_DROP_CASCADE {
-		description := catalog.DescribeEntry(required)
-		if required.GetKind() == catalog.KindTable && s.schema.GetEntry(required.GetID()) != nil {
-			description = "a column of " + description
-		}
 		return sqlerror.Newf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because other objects depend on it", description).
 			WithDetail(dependent + " depends on " + description).WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
 	}
@@ -91,7 +96,9 @@ func (s *statement) dropDependentParts(before *catalog.Catalog, table *catalog.T
 	for position := range next.Columns {
 		switch column := &next.Columns[position]; {
 		case column.TypeID != 0 && isDangling([]catalog.Dependency{{ID: column.TypeID}}, "column "+column.Name):
-			err = s.dropColumn(next, column.Name, false)
+			err = cmp.Or(s.dropColumn(next, column.Name, false), removeEnumUses(next, table.Columns[position].Type.GetEnum(), func(part string) error {
+				return s.checkCascade(before.GetEntry(table.Columns[position].TypeID), part+" of "+catalog.DescribeEntry(table), behavior)
+			}))
 		case isDangling(column.DefaultDependencies, "default value for column "+column.Name):
 			column.Default, column.DefaultDependencies = "", nil
 		}

@@ -107,6 +107,6 @@ func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint
 }
 
 func (s *statement) setDefault(column *catalog.Column, node *pg.Node) (err error) {
-	column.Default, column.DefaultDependencies, err = planner.DefineDefault(s.schema, node, column)
+	column.Default, column.DefaultDependencies, err = planner.DefineDefault(s.evaluation, s.schema, node, column)
 	return err
 }

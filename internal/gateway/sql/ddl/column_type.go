@@ -53,11 +53,11 @@ func (s *statement) changeColumnTypes(original, table *catalog.Table, changes []
 			return err
 		}
 	}
+	if err := s.redefineExpressions(table, next, changes); err != nil {
+		return err
+	}
 	keepsRows, needsValidation := true, false
 	for _, change := range changes {
-		if err := s.redefineIndexExpressions(next, change.position); err != nil {
-			return err
-		}
 		keepsRows = keepsRows && change.keepsValues && keepsIndexEntries(table, next, change.position)
 		needsValidation = needsValidation || mayChangeChecks(table, next, change.position)
 	}
@@ -95,6 +95,35 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	}
 	convertEnumDefault(column, previous.Type)
 	return s.checkNoViewReads(table, change.position)
+}
+
+// redefineExpressions binds the constraints and indexes of next that read a changed column again.
+func (s *statement) redefineExpressions(table, next *catalog.Table, changes []typeChange) error {
+	isChanged := func(positions []int) bool {
+		return slices.ContainsFunc(changes, func(change typeChange) bool { return slices.Contains(positions, change.position) })
+	}
+	for i, check := range next.Checks {
+		if !isChanged(table.ListCheckColumns(check)) {
+			continue
+		}
+		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table)
+		if err != nil {
+			return err
+		}
+		next.Checks[i].Expression, err = planner.DefineCheck(s.evaluation, node, next)
+		if err != nil {
+			return err
+		}
+	}
+	for _, index := range next.Indexes {
+		if !isChanged(index.Layout.Computation.ListColumns()) {
+			continue
+		}
+		if err := s.redefineIndexExpressions(table, next, index); err != nil {
+			return err
+		}
+	}
+	return checkEnumUses(table, next)
 }
 
 // convertRows rewrites the rows of table as those of next.

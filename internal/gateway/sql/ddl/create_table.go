@@ -10,7 +10,6 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -63,7 +62,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		case pg.ConstrType_CONSTR_UNIQUE:
 			err = s.addUniqueConstraint(table, constraint)
 		case pg.ConstrType_CONSTR_CHECK:
-			_, err = addCheck(table, constraint.Constraint)
+			_, err = s.addCheck(table, constraint.Constraint)
 		}
 		if err != nil {
 			return err
@@ -204,11 +203,8 @@ func (s *statement) addNewIndex(table *catalog.Table, index *catalog.Index, defa
 	return err
 }
 
-func addCheck(table *catalog.Table, constraint *pg.Constraint) (*catalog.Check, error) {
-	if _, err := planner.BindCheck(constraint.RawExpr, table); err != nil {
-		return nil, err
-	}
-	text, err := parser.FormatExpression(constraint.RawExpr)
+func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*catalog.Check, error) {
+	text, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table)
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,9 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 	case index < 0:
 		return sqlerror.Newf(pgerrcode.InvalidParameterValue, `"%s" is not an existing enum label`, existingLabel)
 	case node.OldVal != "":
+		if err := s.renameLabel(planner.LabelRenaming{TypeID: object.ID, OldLabel: node.OldVal, NewLabel: node.NewVal}); err != nil {
+			return err
+		}
 		enum.Members = slices.Clone(enum.Members)
 		enum.Members[index].Label = node.NewVal
 	case node.NewValIsAfter:
@@ -79,10 +82,7 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 	}
 	next := object.Clone()
 	next.EnumMembers = enum.Members
-	if err := s.replaceEnum(object, next); err != nil || node.OldVal == "" {
-		return err
-	}
-	return s.renameLabel(next, node.OldVal, node.NewVal)
+	return s.replaceEnum(object, next)
 }
 
 // replaceEnum records a new version of an enum, and of the tables and views that have a copy of it. A transaction that
@@ -118,35 +118,69 @@ func renameType(table *catalog.Table, oldEnum *types.Enum, next *catalog.Object)
 	})
 }
 
-// renameLabel follows the renaming of a label of enum in the SQL text of tables and views.
-func (s *statement) renameLabel(enum *catalog.Object, oldLabel, newLabel string) error {
-	for _, table := range s.schema.ListTables() {
-		if slices.Contains(catalog.ListReferencedIDs(table), enum.ID) {
+// renameLabel changes the SQL text of tables and views, before their enum changes.
+func (s *statement) renameLabel(renaming planner.LabelRenaming) error {
+	before := s.schema
+	for _, table := range before.ListTables() {
+		if slices.Contains(catalog.ListReferencedIDs(table), renaming.TypeID) {
 			next := table.Clone()
-			if err := planner.RenameLabelInTable(next, oldLabel, newLabel); err != nil {
+			if err := renaming.ApplyToTable(next); err != nil {
 				return err
 			}
 			s.replaceEntry(table, next)
 		}
 	}
-	// A view is bound with those that it reads, so it can be rewritten only after them.
-	for pending := s.schema.ListObjects(catalog.KindView); len(pending) > 0; {
-		var failure error
-		remaining := slices.DeleteFunc(slices.Clone(pending), func(view *catalog.Object) bool {
-			next := view.Clone()
-			err := planner.RenameLabelInView(s.schema, next, oldLabel, newLabel)
-			if err == nil && next.View.Query != view.View.Query {
-				s.replaceObject(view, next)
-			}
-			failure = cmp.Or(failure, err)
-			return err == nil
-		})
-		if len(remaining) == len(pending) {
-			return failure
+	for _, view := range before.ListObjects(catalog.KindView) {
+		if !s.reachesEntry(view, renaming.TypeID, map[uint32]bool{}) {
+			continue
 		}
-		pending = remaining
+		next := view.Clone()
+		if err := renaming.ApplyToView(before, next); err != nil {
+			return err
+		}
+		if next.View.Query != view.View.Query {
+			s.replaceObject(view, next)
+		}
 	}
 	return nil
+}
+
+// removeEnumUses removes the constraints and indexes of table that name enum, if no column has that type any more. They
+// take its definition from such a column. report is called first for each.
+func removeEnumUses(table *catalog.Table, enum *types.Enum, report func(part string) error) (err error) {
+	if enum == nil || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Type.Element().OID() == enum.OID }) {
+		return nil
+	}
+	isRemoved := func(part string, texts ...string) bool {
+		if !slices.ContainsFunc(texts, func(text string) bool { return catalog.NamesEnum(text, enum) }) {
+			return false
+		}
+		err = cmp.Or(err, report(part))
+		return true
+	}
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return isRemoved("constraint "+check.Name, check.Expression) })
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool {
+		var texts []string
+		for _, expression := range index.ListExpressions() {
+			texts = append(texts, expression.Text)
+		}
+		return isRemoved("index "+index.Name, texts...)
+	})
+	return err
+}
+
+// checkEnumUses follows a change of previous that may have removed the last column of an enum.
+func checkEnumUses(previous, next *catalog.Table) (err error) {
+	for position, column := range previous.Columns {
+		if err != nil || column.TypeID == next.Columns[position].TypeID {
+			continue
+		}
+		err = removeEnumUses(next, column.Type.GetEnum(), func(part string) error {
+			return sqlerror.Newf(pgerrcode.FeatureNotSupported, "%s names type %s, so its table must keep a column of that type", part, column.Type.Element()).
+				WithHint("Drop " + part + " first.")
+		})
+	}
+	return err
 }
 
 // matchRestoredEnum verifies that the values of an enum in a backup mean the same in an existing one.

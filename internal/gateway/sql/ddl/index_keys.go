@@ -11,7 +11,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -65,25 +64,19 @@ func hasIndexExpressionOn(index *catalog.Index, position int) bool {
 	return slices.Contains(index.Layout.Computation.ListColumns(), position)
 }
 
-// redefineIndexExpressions binds the expressions that read a column again, after a change of its type.
-func (s *statement) redefineIndexExpressions(table *catalog.Table, position int) (err error) {
-	for _, index := range table.Indexes {
-		if err != nil || !hasIndexExpressionOn(index, position) {
-			continue
-		}
-		err = index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
-			node, err := parser.ParseExpression(expression.Text)
-			if err != nil {
-				return err
-			}
-			redefined, err := planner.DefineIndexExpression(s.evaluation, node, table, isPredicate)
-			if err == nil {
-				*expression = *redefined
-			}
+// redefineIndexExpressions binds the expressions of index, which is in next, again after a change of the columns of table.
+func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *catalog.Index) error {
+	return index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
+		node, err := planner.ParseForTypeChange(s.evaluation, expression.Text, table)
+		if err != nil {
 			return err
-		})
-	}
-	return err
+		}
+		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate)
+		if err == nil {
+			*expression = *redefined
+		}
+		return err
+	})
 }
 
 // keepsIndexEntries reports whether the indexes' expressions give the same values in next, in which the column at
@@ -101,15 +94,14 @@ func keepsIndexEntries(table, next *catalog.Table, position int) bool {
 
 // listTextTrees returns the expressions of index as they would be if varchar were text.
 func listTextTrees(index *catalog.Index) (trees []expr.Stored) {
-	_ = index.Clone().EditExpressions(func(expression *catalog.IndexExpression, _ bool) error {
+	for _, expression := range index.ListExpressions() {
 		trees = append(trees, removeTextCasts(expression.Tree.MapTypes(func(t types.Type) types.Type {
 			if t.Kind == types.KindVarchar && t == t.Base() {
 				t.Kind = types.KindText
 			}
 			return t
 		})))
-		return nil
-	})
+	}
 	return trees
 }
 

@@ -31,7 +31,7 @@ func markValid(_ *catalog.Table, check *catalog.Check) {
 
 func (s *statement) addCheckOnline(table *catalog.Table, constraint *pg.Constraint) error {
 	return s.buildCheck(table, checkBuild{
-		add:     func(current *catalog.Table) (*catalog.Check, error) { return addCheck(current, constraint) },
+		add:     func(current *catalog.Table) (*catalog.Check, error) { return s.addCheck(current, constraint) },
 		publish: markValid,
 	})
 }
@@ -46,7 +46,7 @@ func (s *statement) setNotNullOnline(table *catalog.Table, position int) error {
 			if err != nil {
 				return nil, err
 			}
-			return addCheck(current, &pg.Constraint{RawExpr: condition})
+			return s.addCheck(current, &pg.Constraint{RawExpr: condition})
 		},
 		publish: func(current *catalog.Table, check *catalog.Check) {
 			current.Columns[position].NotNull = true

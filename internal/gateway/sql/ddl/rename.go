@@ -128,8 +128,11 @@ func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) 
 func rewriteColumnNames(previous, next *catalog.Table) error {
 	return next.EditSyntax(func(node *pg.Node) {
 		if reference := node.GetColumnRef(); reference != nil {
-			position, _ := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1])
-			reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
+			if position, isColumn := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1]); isColumn {
+				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
+			} else { // It is the whole row.
+				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Name), pg.MakeAStarNode()}
+			}
 		}
 	})
 }
@@ -138,7 +141,7 @@ func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) e
 	next := table.Clone()
 	index := next.FindIndex(oldName)
 	switch {
-	case s.schema.HasRelation(newName):
+	case s.schema.HasRelation(catalog.JoinName(table.Schema, newName)):
 		return newDuplicateRelationError(newName)
 	case index.IsConstraint && isConstraintNameTaken(table, newName):
 		return newDuplicateConstraintError(table, newName)

@@ -21,7 +21,7 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	view, dependencies, err := planner.DefineView(s.schema, node.Query, listNames(node.Aliases), s.evaluation.Memory)
+	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases))
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 		}
 		view.Columns[position].Comment = column.Comment
 	}
-	if s.reachesEntry(dependencies, previous.ID, map[uint32]bool{}) {
+	if s.reachesEntry(&catalog.Object{Dependencies: dependencies}, previous.ID, map[uint32]bool{}) {
 		return sqlerror.Newf(pgerrcode.InvalidObjectDefinition, `view "%s" would depend on itself`, previous.Name)
 	}
 	// In two steps, every dependency counts as new, since the view may now read other columns.
@@ -78,16 +78,30 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	return nil
 }
 
-// reachesEntry reports whether dependencies include the entry with the ID, directly or not.
-func (s *statement) reachesEntry(dependencies []catalog.Dependency, id uint32, isVisited map[uint32]bool) bool {
-	return slices.ContainsFunc(dependencies, func(dependency catalog.Dependency) bool {
-		object := s.schema.GetObject(dependency.ID)
-		if object == nil || isVisited[object.ID] {
+// reachesEntry reports whether entry refers to the one with the ID, directly or not.
+func (s *statement) reachesEntry(entry catalog.Entry, id uint32, isVisited map[uint32]bool) bool {
+	return slices.ContainsFunc(catalog.ListReferencedIDs(entry), func(referencedID uint32) bool {
+		referenced := s.schema.GetEntry(referencedID)
+		if referenced == nil || isVisited[referencedID] {
 			return false
 		}
-		isVisited[object.ID] = true
-		return object.ID == id || s.reachesEntry(object.Dependencies, id, isVisited)
+		isVisited[referencedID] = true
+		return referencedID == id || s.reachesEntry(referenced, id, isVisited)
 	})
+}
+
+// dropGroupingViews follows the drop of the primary key of table. A view needs that if it groups by it, and selects other columns.
+func (s *statement) dropGroupingViews(table *catalog.Table, command *pg.AlterTableCmd) error {
+	for _, view := range s.schema.ListObjects(catalog.KindView) {
+		if !slices.Contains(catalog.ListReferencedIDs(view), table.ID) || !planner.LacksGroupingKey(s.schema, view) {
+			continue
+		}
+		if err := s.checkDescribedCascade("constraint "+command.Name+" on "+catalog.DescribeEntry(table), catalog.DescribeEntry(view), command.Behavior); err != nil {
+			return err
+		}
+		s.dropEntry(view.ID)
+	}
+	return nil
 }
 
 // checkNoViewReads precedes a change of the type of a column.

@@ -21,6 +21,9 @@ const (
 	maxQueryCount      = 2000
 	maxSlotCount       = 50_000
 	maxExpressionCount = 2 * parser.MaxTokenCount
+	// maxTotalHeight bounds the sum of the heights of each query's highest expression. Views and WITH queries nest those
+	// inside each other, beyond the parser's limit, and an overflow of a goroutine's stack ends the process.
+	maxTotalHeight = 50_000
 )
 
 // binder holds the state for one statement.
@@ -52,8 +55,8 @@ type binder struct {
 
 	// keepsLiterals is scope.keepsLiterals for an expression and all its subqueries.
 	keepsLiterals bool
-	// candidateLiterals are bound as the parameters with their indexes; see renameLabel.
-	candidateLiterals []*pg.A_Const
+	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
+	assignedTypes assignedTypes
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
@@ -67,7 +70,7 @@ type binder struct {
 	// systemObjects is nil unless the statement uses the system catalogs.
 	systemObjects *pgcatalog.Objects
 
-	queryCount, expressionCount int
+	queryCount, expressionCount, totalHeight int
 }
 
 type origin struct {
@@ -97,6 +100,18 @@ func (b *binder) checkComplexity() error {
 	}
 	// The optimizer's own structures are about twice the plan.
 	return b.options.Memory.ReserveTotal(3 * b.estimateBytes())
+}
+
+func (b *binder) enterExpression(query *level) error {
+	query.expressionDepth++
+	if query.expressionDepth > query.expressionHeight {
+		query.expressionHeight++
+		b.totalHeight++
+	}
+	if b.totalHeight > maxTotalHeight {
+		return sqlerror.Newf(pgerrcode.StatementTooComplex, "the expressions of the statement's queries are together nested more than %d levels deep", maxTotalHeight)
+	}
+	return nil
 }
 
 // The sizes of the parts of a plan, which a test of the plan cache compares with the heap.
@@ -132,9 +147,6 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	if node.GetSval() != nil {
 		b.quotedLiterals = append(b.quotedLiterals, node)
 	}
-	if index := slices.Index(b.candidateLiterals, node); index >= 0 {
-		return b.parameters.NewParameter(index), nil
-	}
 	if parameter := b.bindLiteral(s, node); parameter != nil {
 		return parameter, nil
 	}
@@ -148,7 +160,7 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	case *pg.A_Const_Boolval:
 		return expr.NewBoolean(value.Boolval.Boolval), nil
 	case *pg.A_Const_Sval:
-		return expr.NewConstant(types.NewText(value.Sval.Sval), types.Unknown), nil
+		return &expr.Constant{Value: types.NewText(value.Sval.Sval), AssignedTypes: b.assignedTypes[node]}, nil
 	}
 	return nil, sqlerror.NewUnsupported("a bit string constant")
 }

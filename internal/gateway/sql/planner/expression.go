@@ -23,9 +23,13 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 		return b.bindRepeatedKey(s, key, node)
 	}
 	b.expressionCount++
+	if err := b.enterExpression(s.level); err != nil {
+		return nil, err
+	}
 	siblingCollation := b.operandCollation
 	b.operandCollation = defaultCollation
 	result, err := b.dispatchExpression(s, node)
+	s.expressionDepth--
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}

@@ -1,12 +1,10 @@
 package planner
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -18,6 +16,10 @@ import (
 // bindIndexExpression binds the predicate or a key of an index on table. Slot i is the table's column i.
 func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate bool) (expr.Expr, error) {
 	b, s := newTableBinder(table)
+	return b.bindIndexExpression(s, node, isPredicate)
+}
+
+func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) (expr.Expr, error) {
 	if isPredicate {
 		return b.bindPredicate(s.withClause("index predicates"), node, "WHERE")
 	}
@@ -39,19 +41,13 @@ func newTableBinder(table *catalog.Table) (*binder, *scope) {
 // DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
 // depends on the session gets the value that it has in ctx.
 func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool) (*catalog.IndexExpression, error) {
-	node = proto.CloneOf(node)
-	value, err := bindIndexExpression(node, table, isPredicate)
+	node, err := resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
+		return b.bindIndexExpression(s, node, isPredicate)
+	})
 	if err != nil {
 		return nil, err
 	}
-	replacements := expr.ListSessionLiterals(ctx, value)
-	syntaxtree.Walk(node, func(node *pg.Node) bool {
-		if literal := node.GetAConst().GetSval(); literal != nil {
-			literal.Sval = cmp.Or(replacements[literal.Sval], literal.Sval)
-		}
-		return true
-	})
-	value, err = bindIndexExpression(node, table, isPredicate)
+	value, err := bindIndexExpression(node, table, isPredicate)
 	if err != nil {
 		return nil, err
 	}

@@ -1,47 +1,52 @@
 package planner
 
 import (
+	"maps"
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// renameLabel replaces the literals of root that are oldLabel of the enum that now has newLabel instead. Only
-// the binder knows their types, so bind runs with a parameter in place of each candidate.
-func (b *binder) renameLabel(root *pg.Node, oldLabel, newLabel string, bind func() error) error {
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		text := node.GetAConst().GetSval().GetSval()
-		if text == oldLabel || renameElements(text, oldLabel, newLabel) != renameElements(text, oldLabel, oldLabel) {
-			b.candidateLiterals = append(b.candidateLiterals, node.GetAConst())
-		}
-		return true
+// LabelRenaming changes the literals in stored SQL that stand for a label of an enum. The tables and views that it
+// is applied to must still have the old label, since only binding tells the type of a literal.
+type LabelRenaming struct {
+	TypeID             uint32
+	OldLabel, NewLabel string
+}
+
+func (r LabelRenaming) apply(b *binder, root *pg.Node, bind func() error) error {
+	b.trackLiterals(root)
+	maps.DeleteFunc(b.assignedTypes, func(literal *pg.A_Const, _ *[]types.Type) bool {
+		text := literal.GetSval().Sval
+		return text != r.OldLabel && renameElements(text, r.OldLabel, r.NewLabel) == renameElements(text, r.OldLabel, r.OldLabel)
 	})
-	if len(b.candidateLiterals) == 0 {
+	if len(b.assignedTypes) == 0 {
 		return nil
 	}
 	if err := bind(); err != nil {
 		return err
 	}
-	for index, literalType := range b.parameters.Types {
-		switch enum, literal := literalType.GetEnum(), b.candidateLiterals[index].GetSval(); {
-		case enum == nil || enum.FindLabel(oldLabel) >= 0:
-		case literalType.IsArray:
-			literal.Sval = renameElements(literal.Sval, oldLabel, newLabel)
-		default:
-			literal.Sval = newLabel
+	for literal, assigned := range b.assignedTypes {
+		switch index, text := slices.IndexFunc(*assigned, func(t types.Type) bool { return catalog.GetTypeID(t) == r.TypeID }), literal.GetSval(); {
+		case index < 0:
+		case (*assigned)[index].IsArray:
+			text.Sval = renameElements(text.Sval, r.OldLabel, r.NewLabel)
+		case text.Sval == r.OldLabel:
+			text.Sval = r.NewLabel
 		}
 	}
 	return nil
 }
 
-// RenameLabelInTable changes the expressions of table, a clone whose enum has just had a label renamed.
-func RenameLabelInTable(table *catalog.Table, oldLabel, newLabel string) error {
+// ApplyToTable changes the expressions of table, which is a clone.
+func (r LabelRenaming) ApplyToTable(table *catalog.Table) error {
 	return table.EditTrees(func(root *pg.Node, defaultOf *catalog.Column) error {
 		b, s := newTableBinder(table)
-		return b.renameLabel(root, oldLabel, newLabel, func() (err error) {
+		return r.apply(b, root, func() (err error) {
 			if defaultOf == nil {
 				_, err = b.bindExpression(s, root)
 				return err
@@ -53,21 +58,17 @@ func RenameLabelInTable(table *catalog.Table, oldLabel, newLabel string) error {
 	})
 }
 
-// RenameLabelInView is RenameLabelInTable for a view.
-func RenameLabelInView(schema *catalog.Catalog, view *catalog.Object, oldLabel, newLabel string) error {
+// ApplyToView changes the query of view, which is a clone of one in schema.
+func (r LabelRenaming) ApplyToView(schema *catalog.Catalog, view *catalog.Object) error {
 	root, err := parser.ParseQuery(view.View.Query)
 	if err != nil {
 		return err
 	}
 	b := newBinder(schema, Options{})
-	b.stored = &storedText{dependencies: view.Dependencies}
-	err = b.renameLabel(root, oldLabel, newLabel, func() error {
-		_, err := b.bindResolvedSelect(newScope(nil), root.GetSelectStmt())
+	if err := r.apply(b, root, func() error { return b.inspectView(view, root) }); err != nil || len(b.assignedTypes) == 0 {
 		return err
-	})
-	if err == nil {
-		view.View.Query, err = parser.FormatQuery(root)
 	}
+	view.View.Query, err = parser.FormatQuery(root)
 	return err
 }
 

@@ -24,6 +24,8 @@ const (
 type level struct {
 	query *logical.Query
 	keySyntax
+	// expressionDepth counts the expressions of this query that are being bound, and expressionHeight is its maximum.
+	expressionDepth, expressionHeight int
 	// ownSlots has the slots of the FROM items and of the aggregates.
 	ownSlots logical.SlotSet
 	// allSources has every FROM item, also those that a clause cannot see.
@@ -69,6 +71,8 @@ type source struct {
 	// name is empty if the item cannot qualify a column.
 	name    string
 	columns []target
+	// rowColumns has the current columns of a table or a view, which make up its whole row under any aliases.
+	rowColumns []target
 	// needsQualifier hides the columns behind those of a join that the item is part of.
 	needsQualifier bool
 	table          *logical.Table

@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
@@ -24,8 +25,10 @@ type storedText struct {
 	dependencies []catalog.Dependency
 	// isBeingDefined makes the binder add to dependencies, and qualify the names in the syntax tree.
 	isBeingDefined bool
-	// owner is set inside a view.
+	// owner is set inside a view, unless isInspected.
 	owner *catalog.Principal
+	// isInspected marks a view that a schema change binds only to learn about it, whatever privileges its owner has.
+	isInspected bool
 }
 
 // resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
@@ -83,20 +86,39 @@ func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, er
 	if node.Alias == nil {
 		item.name, item.schemaName = node.Relname, cmp.Or(node.Schemaname, entry.GetProperties().GetSchemaName())
 	}
+	item.rowColumns = slices.Clone(item.columns)
 	if dependency != nil {
 		item.columns = selectRecordedColumns(item.columns, entry, dependency.ColumnNames)
 	}
 	return item, nil
 }
 
-// selectRecordedColumns returns those of the visible columns of entry that a view knows, under the names that it knows.
+// selectRecordedColumns returns the columns that a view knows of entry, under the names that it knows. One that has been
+// dropped since is NULL: the view does not read it, but column aliases go by position.
 func selectRecordedColumns(visible []target, entry catalog.Entry, names []string) (recorded []target) {
 	for position, name := range names {
-		if !catalog.GetColumns(entry)[position].Hidden {
-			recorded = append(recorded, target{name: name, value: visible[len(recorded)].value})
+		if column := catalog.GetColumns(entry)[position]; !column.Hidden {
+			recorded, visible = append(recorded, target{name: name, value: visible[0].value}), visible[1:]
+		} else if name != "" {
+			recorded = append(recorded, target{name: name, value: expr.NewConstant(types.Null, column.Type)})
 		}
 	}
 	return recorded
+}
+
+// inspectView binds query, the parsed text of view.
+func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
+	b.catalog = new(*b.catalog)
+	b.catalog.SearchPath = view.View.SearchPath
+	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true}
+	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+	return err
+}
+
+// LacksGroupingKey reports whether view groups by a primary key that schema no longer has.
+func LacksGroupingKey(schema *catalog.Catalog, view *catalog.Object) bool {
+	query, err := parser.ParseQuery(view.View.Query)
+	return err == nil && sqlerror.HasCode(newBinder(schema, Options{}).inspectView(view, query), pgerrcode.GroupingError)
 }
 
 // bindView adds the query of view to s.block as a subquery, which the optimizer merges like any other.
@@ -117,7 +139,11 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	// The locations in the view's tree are not those of the statement's literals.
-	b.stored, b.options.Literals = &storedText{dependencies: view.Dependencies, owner: b.catalog.NewPrincipal(view.GetOwnerID())}, nil
+	b.options.Literals = nil
+	b.stored = &storedText{dependencies: view.Dependencies, isInspected: b.stored != nil && b.stored.isInspected}
+	if !b.stored.isInspected {
+		b.stored.owner = b.catalog.NewPrincipal(view.GetOwnerID())
+	}
 	item, err := b.bindDerivedTable(s, newScope(nil), query.GetSelectStmt())
 	if err != nil {
 		cause := *sqlerror.Convert(err)
@@ -131,11 +157,15 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 }
 
 // DefineView binds the query of a new view, whose first columns get columnNames.
-func DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string, memory expr.Memory) (*catalog.View, []catalog.Dependency, error) {
-	b := newBinder(schema, Options{Memory: memory})
+func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string) (*catalog.View, []catalog.Dependency, error) {
+	b := newBinder(schema, Options{Memory: ctx.Memory})
 	b.stored, query = &storedText{isBeingDefined: true}, proto.CloneOf(query)
+	b.trackLiterals(query)
 	bound, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession); err != nil {
 		return nil, nil, err
 	}
 	view := &catalog.View{SearchPath: schema.SearchPath}
@@ -195,10 +225,14 @@ func (b *binder) recordReadColumns(bound *boundSelect) {
 }
 
 // DefineDefault binds a new DEFAULT expression of column, and returns its stored form.
-func DefineDefault(schema *catalog.Catalog, node *pg.Node, column *catalog.Column) (text string, dependencies []catalog.Dependency, err error) {
+func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column) (text string, dependencies []catalog.Dependency, err error) {
 	b := newBinder(schema, Options{})
 	b.stored, node = &storedText{isBeingDefined: true}, proto.CloneOf(node)
+	b.trackLiterals(node)
 	if _, err := b.bindDefault(node, column.Name, column.Type); err != nil {
+		return "", nil, err
+	}
+	if err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession); err != nil {
 		return "", nil, err
 	}
 	if b.systemObjects != nil {

@@ -55,7 +55,11 @@ func (s *source) isScalar() bool { return s.isFunction && len(s.columns) == 1 }
 
 func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
 	var operands []expr.Expr
-	for _, column := range item.columns {
+	columns := item.rowColumns
+	if columns == nil {
+		columns = item.columns
+	}
+	for _, column := range columns {
 		operands = append(operands, expr.NewConstant(types.NewText(column.name), types.Text), column.value)
 	}
 	b.expressionCount += len(operands)

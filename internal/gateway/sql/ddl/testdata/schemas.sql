@@ -59,3 +59,8 @@ DROP SCHEMA IF EXISTS missing
 DROP TABLE events, placed
 DROP SCHEMA history CASCADE
 SELECT * FROM history.events
+
+-- The name of an index must be free in its own schema only.
+CREATE SCHEMA renaming; CREATE SCHEMA IF NOT EXISTS public; CREATE TABLE public.taken_name (id int); CREATE TABLE renaming.first (id int PRIMARY KEY)
+ALTER INDEX renaming.first_pkey RENAME TO taken_name
+ALTER TABLE renaming.first RENAME CONSTRAINT taken_name TO first

@@ -56,3 +56,25 @@ SELECT * FROM totals
 DROP VIEW IF EXISTS totals
 DROP TABLE sales, buyers CASCADE
 SELECT * FROM large
+
+-- Column aliases keep their columns, and a whole row has the table's current ones.
+CREATE TABLE changing (a int, b int, c int)
+CREATE TABLE documented (name text, CHECK (to_jsonb(documented) IS NOT NULL))
+INSERT INTO changing VALUES (1, 2, 3); INSERT INTO documented VALUES ('x')
+CREATE VIEW changing_second AS SELECT second, c FROM changing AS n (first, second)
+CREATE VIEW changing_join AS SELECT y FROM (changing CROSS JOIN (SELECT 1) AS s) AS j (x, y)
+CREATE VIEW documents AS SELECT to_json(documented)::text AS plain, (SELECT to_json(d)::text FROM documented AS d (label)) AS aliased FROM documented
+ALTER TABLE changing DROP a
+ALTER TABLE documented ADD price int; ALTER TABLE documented RENAME name TO title; ALTER TABLE documented RENAME TO described
+SELECT * FROM changing_second, changing_join, documents
+INSERT INTO described VALUES ('y', 1)
+
+-- A view that groups by a primary key needs it.
+CREATE TABLE keyed (id int PRIMARY KEY, name text)
+CREATE VIEW keyed_ids AS SELECT id FROM keyed GROUP BY id
+CREATE VIEW keyed_names AS SELECT id, name FROM keyed GROUP BY id
+CREATE VIEW keyed_count AS SELECT count(*) FROM keyed_names
+ALTER TABLE keyed DROP CONSTRAINT keyed_pkey
+ALTER TABLE keyed DROP CONSTRAINT keyed_pkey CASCADE
+SELECT * FROM keyed_ids
+SELECT * FROM keyed_count

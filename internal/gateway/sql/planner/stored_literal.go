@@ -1,0 +1,102 @@
+package planner
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
+)
+
+// assignedTypes has the types that the quoted literals of a syntax tree get in binding. BETWEEN and IN can give one several.
+type assignedTypes map[*pg.A_Const]*[]types.Type
+
+// trackLiterals makes b record the types of the quoted literals in root.
+func (b *binder) trackLiterals(root *pg.Node) {
+	b.assignedTypes = assignedTypes{}
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if node.GetAConst().GetSval() != nil {
+			b.assignedTypes[node.GetAConst()] = new([]types.Type)
+		}
+		return true
+	})
+}
+
+// resolveTimes replaces each selected date or time literal by a text that has, in every session, the value that the
+// literal has in ctx. Stored SQL is parsed again for each use, so a literal must not depend on the zone or the clock.
+func (a assignedTypes) resolveTimes(ctx *expr.Context, isSelected func(literal types.Datum, target types.Type) bool) error {
+	for literal, assigned := range a {
+		text := literal.GetSval()
+		if !slices.ContainsFunc(*assigned, func(t types.Type) bool { return isSelected(types.NewText(text.Sval), t) }) {
+			continue
+		}
+		resolved, err := resolveTime(&ctx.Environment, text.Sval, *assigned)
+		if err != nil {
+			return addPosition(err, literal.Location)
+		}
+		if resolved == "" {
+			return newUnsupportedError(literal.Location, "storing a time literal that is also read as another type")
+		}
+		text.Sval = resolved
+	}
+	return nil
+}
+
+// resolveTime returns "" if no text keeps the value for each of targets. It writes a timestamptz with the session's
+// offset, so that it also reads as the same date or timestamp.
+func resolveTime(environment *types.Environment, text string, targets []types.Type) (string, error) {
+	widest := slices.MaxFunc(targets, func(a, b types.Type) int { return cmp.Compare(a.Kind, b.Kind) })
+	value, err := types.ParseText(widest, text, environment)
+	if err != nil {
+		return "", err
+	}
+	resolved := string(types.GetOutputFunc(widest, types.TextFormat)(nil, value, environment))
+	for _, target := range targets {
+		expected, expectedError := types.ParseText(target, text, environment)
+		actual, err := types.ParseText(target, resolved, environment)
+		if err != nil || expectedError != nil || !bytes.Equal(expected.AppendPacked(nil), actual.AppendPacked(nil)) {
+			return "", nil
+		}
+	}
+	return resolved, nil
+}
+
+func resolveTableLiterals(ctx *expr.Context, node *pg.Node, table *catalog.Table, isSelected func(types.Datum, types.Type) bool,
+	bind func(*binder, *scope, *pg.Node) (expr.Expr, error)) (*pg.Node, error) {
+	node = proto.CloneOf(node)
+	b, s := newTableBinder(table)
+	b.trackLiterals(node)
+	if _, err := bind(b, s, node); err != nil {
+		return nil, err
+	}
+	return node, b.assignedTypes.resolveTimes(ctx, isSelected)
+}
+
+// DefineCheck binds a new CHECK expression of table, and returns its stored form.
+func DefineCheck(ctx *expr.Context, node *pg.Node, table *catalog.Table) (string, error) {
+	node, err := resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
+		return b.bindCondition(s.withClause(checkClause), node, "CHECK")
+	})
+	if err != nil {
+		return "", err
+	}
+	return parser.FormatExpression(node)
+}
+
+// ParseForTypeChange parses an expression of table, a column of which is about to change its type. The time literals are
+// written as the session prints their values, so that the new type reads them as a cast converts the rows.
+func ParseForTypeChange(ctx *expr.Context, text string, table *catalog.Table) (*pg.Node, error) {
+	node, err := parser.ParseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	isTime := func(_ types.Datum, target types.Type) bool { return target.Element().IsDateTime() }
+	return resolveTableLiterals(ctx, node, table, isTime, (*binder).bindExpression)
+}
