@@ -43,6 +43,7 @@ func (h *Host) ReportNeeded() <-chan struct{} { return h.reportNeeded }
 
 // FollowInstructions acts on meta's reply to a heartbeat. It accepts nil.
 func (h *Host) FollowInstructions(instructions *replicationpb.StoreInstructions) {
+	h.instructionTick.Store(h.tick.Load())
 	for _, assignment := range instructions.GetAssignments() {
 		h.inbox.offerTask(func() {
 			if !isNamed(assignment, h.self.ID) && h.GetReplica(assignment.GetGroupId()) == nil {

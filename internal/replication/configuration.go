@@ -28,7 +28,8 @@ type peerHealth struct {
 	hasLog atomic.Bool
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
-	hasSlowDisk    atomic.Bool
+	// hasSlowDisk also stands for the other reasons against a successor: damage, and no contact with meta.
+	hasSlowDisk atomic.Bool
 	// hasReportedDisk is false until the first acknowledgment of a period of leadership.
 	hasReportedDisk atomic.Bool
 	diskLevel       atomic.Uint32

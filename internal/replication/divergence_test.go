@@ -147,10 +147,12 @@ func TestReturnedStoresEndTheWaitForACopy(t *testing.T) {
 		for _, discardedCount := range []int{0, 1} {
 			t.Run(fmt.Sprintf("returnedCount=%d/discardedCount=%d", returnedCount, discardedCount), func(t *testing.T) {
 				runScenario(t, 6, func(t *testing.T, c *cluster) {
-					c.writeValues(1, 500)
+					c.writeValues(1, 3)
 					time.Sleep(2 * time.Second)
 					epoch, followers := c.getEpoch(1), c.listFollowers(1)
 					survivor, stopped := followers[0], []*machine{c.findLeaderMachine(1), followers[1]}
+					// The new voters need snapshots.
+					require.NoError(t, survivor.process.Load().host.PurgeLog(t.Context()))
 					c.crash(survivor)
 					c.logDiscardedCommands(discardedCount, stopped...)
 					c.crash(stopped...)

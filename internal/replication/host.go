@@ -94,6 +94,8 @@ type Host struct {
 	// tick counts heartbeat intervals. Timeouts are measured in ticks, so a
 	// process that was paused does not conclude that its peers were silent.
 	tick atomic.Int64
+	// instructionTick is the last tick at which a store has heard from meta.
+	instructionTick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
 	loopTick     atomic.Int64
 	diskSpeed    diskSpeed

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/base/varint"
@@ -197,12 +198,28 @@ func (t *latencyTracker) isSilent(other *peer) bool {
 // suggestRelays lets a group replicate across a broken link, through a member that answers.
 func (h *Host) suggestRelays() {
 	for _, replica := range h.getReplicas() {
-		peers := replica.getStatus().configuration.peers
+		current := replica.getStatus()
+		if current.leaderID == raft.None {
+			h.suggestRandomRelays(replica.ListOtherAddresses())
+		}
+		peers := current.configuration.peers
 		answering := slices.DeleteFunc(slices.Clone(peers), h.latency.isSilent)
 		for _, other := range peers {
 			if len(answering) > 0 && other.node.ID != h.self.ID && !slices.Contains(answering, other) {
 				h.network.suggestRelay(other.node.Address, answering[rand.N(len(answering))].node.Address)
 			}
 		}
+	}
+}
+
+// suggestRandomRelays suggests another of addresses for each. A replica that is not admitted has no peers to ping, and the
+// transport uses a relay only if the direct path is silent.
+func (h *Host) suggestRandomRelays(addresses []string) {
+	if len(addresses) < 2 {
+		return
+	}
+	offset := 1 + rand.N(len(addresses)-1)
+	for index, address := range addresses {
+		h.network.suggestRelay(address, addresses[(index+offset)%len(addresses)])
 	}
 }

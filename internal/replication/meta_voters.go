@@ -52,6 +52,22 @@ func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 	return nil
 }
 
+// findMissingMetaVoter returns a placeholder for the only member that is not a voter, or nil. Four voters would all be
+// needed for a recovery, but five need any four. Its ID belongs to no process, and is replaced when the member returns.
+func (m *member) findMissingMetaVoter() *replicationpb.Member {
+	assigned, peers := m.assignment.Load().GetVoters(), m.configuration.peers
+	if m.groupID != metaGroupID || len(peers)+1 <= minMetaVoterCount || len(listVoterNodeIDs(m.configuration.membership)) != len(assigned)-1 ||
+		slices.ContainsFunc(peers, func(other *peer) bool { return other.isLearner || !m.isCaughtUp(other) }) {
+		return nil
+	}
+	for _, node := range assigned {
+		if !slices.Contains(listVoterNodeIDs(m.configuration.membership), node.GetId()) {
+			return &replicationpb.Member{ReplicaId: newReplicaID(), Node: node}
+		}
+	}
+	return nil
+}
+
 func decodeVoterChange(entry *raftpb.Entry) *replicationpb.VoterChange {
 	_, membership := decodeChangeEntry(entry)
 	return &replicationpb.VoterChange{

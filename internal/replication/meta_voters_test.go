@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,4 +109,21 @@ func TestMetaRecoversFromAMemberThatWasBeingRemoved(t *testing.T) {
 		c.writeValues(1, 1)
 		c.start(c.metas...)
 	})
+}
+
+func TestAnyFourMetaMembersRecoverOnceAFourthHasReturned(t *testing.T) {
+	for absentIndex := range 5 {
+		t.Run(fmt.Sprint("absentIndex=", absentIndex), func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				c.stopMetaZone()
+				c.start(c.metas[0])
+				time.Sleep(10 * time.Second)
+				c.writeValues(1, 3)
+				c.crash(c.metas...)
+				c.start(slices.Delete(slices.Clone(c.metas), absentIndex, absentIndex+1)...)
+				c.writeValues(1, 1)
+				c.start(c.metas...)
+			})
+		})
+	}
 }

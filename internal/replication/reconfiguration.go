@@ -59,6 +59,8 @@ func (m *member) reconcileMembership() {
 	}
 	if absent := m.findAbsentMetaVoter(); absent != nil {
 		m.removeVoter(absent)
+	} else if missing := m.findMissingMetaVoter(); missing != nil {
+		m.proposeChange(raftpb.ConfChangeAddNode, missing)
 	}
 }
 

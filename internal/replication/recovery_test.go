@@ -230,3 +230,18 @@ func TestFullDiskStopsTheHost(t *testing.T) {
 		c.start(victim)
 	})
 }
+
+func TestRestartedReplicaRejoinsAcrossABrokenLink(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(20 * time.Second) // The preferred leaders take over.
+		for _, groupID := range []uint32{0, 1} {
+			leader, follower := c.findLeaderMachine(groupID), c.listFollowers(groupID)[0]
+			c.crash(follower)
+			c.network.Cut(leader.address, follower.address)
+			c.network.Cut(follower.address, leader.address)
+			c.network.EnableRelays(follower.address)
+			c.start(follower)
+			c.waitUntilHealthy()
+		}
+	})
+}

@@ -40,6 +40,7 @@ type SimulatedNetwork struct {
 	endpoints map[string]*Endpoint
 	cuts      map[[2]string]bool
 	delays    map[string]time.Duration
+	relayUser string
 }
 
 func NewSimulatedNetwork(seed uint64) *SimulatedNetwork {
@@ -60,6 +61,13 @@ func (n *SimulatedNetwork) Delay(address string, maxDelay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.delays[address] = maxDelay
+}
+
+// EnableRelays makes the relays work that the process at address suggests.
+func (n *SimulatedNetwork) EnableRelays(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.relayUser = address
 }
 
 // Heal removes all cuts and delays.
@@ -135,7 +143,16 @@ func (e *Endpoint) serve(host *Host) {
 
 func (*Endpoint) setClusterID(transport.ClusterID) {}
 
-func (*Endpoint) suggestRelay(string, string) {}
+// suggestRelay repairs the link to address if the Endpoint uses relays, and relayAddress reaches both ends.
+func (e *Endpoint) suggestRelay(address, relayAddress string) {
+	n := e.network
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.relayUser == e.address && !n.cuts[[2]string{e.address, relayAddress}] && !n.cuts[[2]string{relayAddress, address}] {
+		delete(n.cuts, [2]string{e.address, address})
+		delete(n.cuts, [2]string{address, e.address})
+	}
+}
 
 func (e *Endpoint) dial(address string) *Endpoint {
 	e.network.mutex.Lock()

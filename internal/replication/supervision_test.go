@@ -123,3 +123,36 @@ func TestDecommissionedStoreIsEmptied(t *testing.T) {
 		assert.Equal(t, epoch, c.getEpoch(1))
 	})
 }
+
+func TestLeaderThatMetaCannotReachIsReplaced(t *testing.T) {
+	runScenario(t, 4, func(t *testing.T, c *cluster) {
+		time.Sleep(20 * time.Second) // The preferred leaders take over.
+		epoch, leader := c.getEpoch(1), c.findLeaderMachine(1)
+		for _, member := range c.metas {
+			c.network.Cut(leader.address, member.address)
+			c.network.Cut(member.address, leader.address)
+		}
+		c.waitUntil(func() error {
+			if record := c.listGroups()[0]; slices.Contains(record.GetStoreIds(), leader.disk.storeID) {
+				return fmt.Errorf("the record is %v", record)
+			}
+			return nil
+		})
+		assert.Equal(t, epoch, c.getEpoch(1))
+		c.network.Heal()
+	})
+}
+
+func TestOutageOfMetaChangesNoLeader(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(20 * time.Second) // The preferred leaders take over.
+		leader := getReplica(c.findLeaderMachine(1), 1)
+		_, term := leader.GetWitness()
+		c.crash(c.metas...)
+		time.Sleep(20 * time.Second)
+		c.start(c.metas...)
+		time.Sleep(10 * time.Second)
+		_, laterTerm := leader.GetWitness()
+		assert.Equal(t, term, laterTerm)
+	})
+}
