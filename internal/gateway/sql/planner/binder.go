@@ -71,6 +71,8 @@ type binder struct {
 	systemObjects *pgcatalog.Objects
 
 	queryCount, expressionCount, totalHeight int
+	// viewDepth sums the heights of the views that are being bound, each inside the last.
+	viewDepth int
 }
 
 type origin struct {
@@ -109,9 +111,13 @@ func (b *binder) enterExpression(query *level) error {
 		b.totalHeight++
 	}
 	if b.totalHeight > maxTotalHeight {
-		return sqlerror.Newf(pgerrcode.StatementTooComplex, "the expressions of the statement's queries are together nested more than %d levels deep", maxTotalHeight)
+		return newHeightError()
 	}
 	return nil
+}
+
+func newHeightError() error {
+	return sqlerror.Newf(pgerrcode.StatementTooComplex, "the statement's queries and views are together nested more than %d levels deep", maxTotalHeight)
 }
 
 // The sizes of the parts of a plan, which a test of the plan cache compares with the heap.

@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // maxStoredTextBytes bounds a view's query, since every gateway holds the whole catalog.
@@ -131,6 +132,13 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	query, err := parser.ParseQuery(view.View.Query)
 	if err != nil {
 		return nil, err
+	}
+	// Joins and grouping sets nest too. A level of the syntax takes at least two messages.
+	height := syntaxtree.MeasureDepth(query) / 2
+	b.viewDepth += height
+	defer func() { b.viewDepth -= height }()
+	if b.viewDepth > maxTotalHeight {
+		return nil, newHeightError()
 	}
 	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal) {
 		b.catalog, b.stored = schema, stored
