@@ -168,6 +168,9 @@ func (s *statement) addUniqueConstraint(table *catalog.Table, constraint tableCo
 }
 
 func newConstraintIndex(table *catalog.Table, constraint tableConstraint) (index *catalog.Index, err error) {
+	if table.FindCheck(constraint.Conname) != nil || table.FindForeignKey(constraint.Conname) != nil {
+		return nil, newDuplicateConstraintError(table, constraint.Conname)
+	}
 	index = &catalog.Index{Name: constraint.Conname, Unique: true, IsConstraint: true}
 	positions, err := findColumns(table, constraint.keyNames)
 	if err != nil {

@@ -57,6 +57,7 @@ type binder struct {
 	keepsLiterals bool
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
+	repetitions   []repetition
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 

@@ -29,6 +29,9 @@ type repeatedKey struct {
 	value expr.Expr
 }
 
+// repetition is an occurrence of a repeatedKey that was not bound, and the one that was.
+type repetition struct{ node, original *pg.Node }
+
 func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	var keys []*pg.Node
 	for _, element := range node.GroupClause {
@@ -141,6 +144,7 @@ func (s *scope) findRepeatedKey(node *pg.Node) *repeatedKey {
 // bindRepeatedKey binds the first occurrence of key, and returns its value for each other.
 func (b *binder) bindRepeatedKey(s *scope, key *repeatedKey, node *pg.Node) (_ expr.Expr, err error) {
 	if key.value != nil {
+		b.repetitions = append(b.repetitions, repetition{node, key.first})
 		for node.GetTypeCast() != nil {
 			node = node.GetTypeCast().Arg
 		}

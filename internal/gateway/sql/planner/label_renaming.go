@@ -39,6 +39,7 @@ func (r LabelRenaming) apply(b *binder, root *pg.Node, bind func() error) error 
 			text.Sval = r.NewLabel
 		}
 	}
+	b.updateRepetitions()
 	return nil
 }
 

@@ -78,7 +78,7 @@ func (b *binder) bindSequenceName(s *scope, node *pg.Node) (expr.Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		node.Node = call.GetFuncCall().Args[0].Node
+		b.stored.qualifyLater(func() { node.Node = call.GetFuncCall().Args[0].Node })
 	}
 	return expr.NewConstant(types.NewInt(pgcatalog.ConvertIDToOID(catalog.FindDependency(b.stored.dependencies, name).ID)), types.OID), nil
 }

@@ -24,8 +24,10 @@ const maxStoredTextBytes = 256 << 10
 // storedText says what the names in a view or a default stand for. They are resolved once, when it is defined.
 type storedText struct {
 	dependencies []catalog.Dependency
-	// isBeingDefined makes the binder add to dependencies, and qualify the names in the syntax tree.
+	// isBeingDefined makes the binder add to dependencies and qualifications.
 	isBeingDefined bool
+	// qualifications qualify the names in the syntax tree. They run after binding, which compares parts of that tree.
+	qualifications []func()
 	// owner is set inside a view, unless isInspected.
 	owner *catalog.Principal
 	// isInspected marks a view that a schema change binds only to learn about it, whatever privileges its owner has.
@@ -49,10 +51,31 @@ func (b *binder) resolveRelation(node *pg.RangeVar) (catalog.Entry, *catalog.Dep
 		return nil, nil, addPosition(err, node.Location)
 	}
 	if b.stored != nil {
-		node.Schemaname = entry.GetProperties().GetSchemaName()
+		b.stored.qualifyLater(func() { node.Schemaname = entry.GetProperties().GetSchemaName() })
 		b.stored.addDependency(entry)
 	}
 	return entry, nil, nil
+}
+
+func (t *storedText) qualifyLater(qualify func()) {
+	t.qualifications = append(t.qualifications, qualify)
+}
+
+// finishDefinition makes the syntax tree that b has bound independent of the session.
+func (b *binder) finishDefinition(ctx *expr.Context) error {
+	for _, qualify := range b.stored.qualifications {
+		qualify()
+	}
+	err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession)
+	b.updateRepetitions()
+	return err
+}
+
+// updateRepetitions follows a change of the syntax tree that b has bound.
+func (b *binder) updateRepetitions() {
+	for _, repetition := range b.repetitions {
+		repetition.node.Node = proto.CloneOf(repetition.original).Node
+	}
 }
 
 func (t *storedText) addDependency(entry catalog.Entry) {
@@ -173,7 +196,7 @@ func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, colu
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession); err != nil {
+	if err := b.finishDefinition(ctx); err != nil {
 		return nil, nil, err
 	}
 	view := &catalog.View{SearchPath: schema.SearchPath}
@@ -240,7 +263,7 @@ func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, co
 	if _, err := b.bindDefault(node, column.Name, column.Type); err != nil {
 		return "", nil, err
 	}
-	if err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession); err != nil {
+	if err := b.finishDefinition(ctx); err != nil {
 		return "", nil, err
 	}
 	if b.systemObjects != nil {

@@ -83,7 +83,7 @@ func (b *binder) findEnum(name *pg.TypeName) types.Type {
 		return types.Unknown
 	}
 	if b.stored != nil && b.stored.isBeingDefined {
-		name.Names = []*pg.Node{pg.MakeStrNode(object.GetSchemaName()), pg.MakeStrNode(object.Name)}
+		b.stored.qualifyLater(func() { name.Names = []*pg.Node{pg.MakeStrNode(object.GetSchemaName()), pg.MakeStrNode(object.Name)} })
 		b.stored.addDependency(object)
 	}
 	return object.GetEnumType()

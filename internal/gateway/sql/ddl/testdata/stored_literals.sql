@@ -7,6 +7,8 @@ ALTER TABLE timed ADD CHECK (at NOT IN ('2024-03-01', '2024-03-02'))
 ALTER TABLE timed ADD later timestamptz DEFAULT timestamptz '2031-01-01' + interval '1 hour'
 CREATE VIEW timed_february AS SELECT id FROM timed WHERE at >= '2024-02-01'
 CREATE VIEW timed_groups AS SELECT at >= '2024-02-01' AS is_late, count(*) FROM timed GROUP BY at >= '2024-02-01'
+CREATE VIEW timed_subqueries AS SELECT id IN (SELECT id FROM timed WHERE at >= '2024-02-01') AS is_late, count(*) FROM timed
+	GROUP BY id IN (SELECT id FROM timed WHERE at >= '2024-02-01')
 CREATE VIEW timed_forms AS WITH bounds (at) AS (VALUES ('2024-01-01'), (NULL::timestamptz))
 	SELECT at FROM bounds UNION SELECT '2024-01-02' UNION SELECT coalesce(NULL::timestamptz, '2024-01-03')
 	UNION SELECT generate_series('2024-01-04'::timestamptz, '2024-01-04', '1 hour') UNION SELECT greatest('2024-01-05', min(at)) FROM bounds
@@ -22,6 +24,7 @@ INSERT INTO timed (id, at) VALUES (2, '2024-02-01 04:00+00') RETURNING expires, 
 SELECT count(DISTINCT created) FROM timed
 SELECT * FROM timed_february
 SELECT * FROM timed_groups ORDER BY 1
+SELECT * FROM timed_subqueries ORDER BY 1
 SELECT * FROM timed_forms ORDER BY 1
 SELECT defined < now(), read = now() FROM timed_clock
 
@@ -44,13 +47,14 @@ CREATE TYPE lead_state AS ENUM ('new', 'won')
 CREATE TABLE leads (state lead_state DEFAULT 'new', source text CHECK (source <> 'new' OR state = ANY ('{new}')))
 CREATE VIEW lead_counts AS SELECT state = 'new' AS is_new, source = 'new' AS is_direct, count(*) FROM leads GROUP BY state = 'new', source = 'new'
 CREATE VIEW lead_totals AS SELECT sum(count) FROM lead_counts WHERE 'new'::lead_state < 'won'
+CREATE VIEW lead_flags AS SELECT DISTINCT (SELECT state = 'new'::lead_state) FROM leads ORDER BY (SELECT state = 'new'::lead_state)
 CREATE VIEW note_counts AS SELECT note = 'new' AS is_new, count(*) FROM invoiced GROUP BY note = 'new'
 ALTER TYPE lead_state RENAME VALUE 'new' TO 'open'
 INSERT INTO leads (source) VALUES ('new') RETURNING *
-SELECT * FROM lead_counts, lead_totals, note_counts
+SELECT * FROM lead_counts, lead_totals, lead_flags, note_counts
 
 -- Dropping an enum drops the constraints that name it.
 CREATE TABLE labeled_leads (state lead_state, label text CHECK (label <> 'won'::lead_state::text))
-DROP VIEW lead_totals, lead_counts; DROP TABLE leads
+DROP VIEW lead_flags, lead_totals, lead_counts; DROP TABLE leads
 DROP TYPE lead_state CASCADE
 INSERT INTO labeled_leads VALUES ('won')
