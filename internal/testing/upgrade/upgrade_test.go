@@ -23,8 +23,7 @@ import (
 )
 
 const (
-	releasedCommit = "cdcf252"
-	writerCount    = 4
+	writerCount = 4
 	// minTransferCount is how many commits of each writer precede the kill.
 	minTransferCount = 50
 )
@@ -56,22 +55,7 @@ func runCommand(t *testing.T, directory string, arguments ...string) {
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%v: %s", arguments[:2], output)
-}
-
-func buildReleasedBinary(t *testing.T) string {
-	moduleDirectory, err := clustertest.GetModuleDirectory()
-	require.NoError(t, err)
-	if exec.Command("git", "cat-file", "-e", releasedCommit).Run() != nil && os.Getenv("CI") == "" {
-		t.Skipf("the git history lacks the commit %s", releasedCommit)
-	}
-	// A fixed source path lets the build cache serve later runs.
-	directory := filepath.Join(moduleDirectory, "bin", "test", releasedCommit)
-	require.NoError(t, os.MkdirAll(directory, 0o755))
-	runCommand(t, moduleDirectory, "git", "archive", "--output", filepath.Join(directory, "source.tar"), releasedCommit)
-	runCommand(t, directory, "tar", "-xf", "source.tar")
-	runCommand(t, directory, "go", "build", "-buildvcs=false", "-o", "ordex", "./cmd/ordex")
-	return filepath.Join(directory, "ordex")
+	require.NoError(t, err, "%v: %s", arguments[1:], output)
 }
 
 // runTransfers commits until the connection fails, and counts the acknowledged commits.
@@ -90,7 +74,7 @@ func runTransfers(client *sqltest.Client, writer int, acknowledgedCount *atomic.
 }
 
 func TestReleasedDataAndDumpOpenWhole(t *testing.T) {
-	releasedBinary, currentBinary := buildReleasedBinary(t), clustertest.BuildBinary(t)
+	releasedBinary, currentBinary := clustertest.BuildRelease(t, clustertest.Version1Commit), clustertest.BuildBinary(t)
 	directory, dumpPath := t.TempDir(), filepath.Join(t.TempDir(), "dump")
 	released, err := cluster.StartExternal(t.Context(), []string{releasedBinary}, directory)
 	require.NoError(t, err)
