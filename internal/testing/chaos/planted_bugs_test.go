@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,9 +29,12 @@ type plantedBug struct {
 	old, new string
 	// newImport is a package that new uses and the file does not import.
 	newImport string
-	faults    []string
-	// storeFlags fix settings on which the bug depends.
-	storeFlags []string
+	// otherPatches are in further files, and remove the other guards against the bug.
+	otherPatches []sourcePatch
+	faults       []string
+	// storeFlags, metaFlags and storeCount fix settings on which the bug depends.
+	storeFlags, metaFlags []string
+	storeCount            int
 	// promise is what the checker must report.
 	promise history.Promise
 }
@@ -37,7 +42,28 @@ type plantedBug struct {
 // frequentMerges are the store flags of the bugs that need files.
 var frequentMerges = []string{"--settle-delay=1ms", "--delta-size=4KiB"}
 
+type sourcePatch struct{ path, old, new string }
+
+// newViewReuseBug lets a move have three transfers, of which a later one skips the view if the destination has the end of any.
+func newViewReuseBug(name, fault string) plantedBug {
+	const transferPath = "internal/store/transfer.go"
+	return plantedBug{
+		name: name, path: transferPath,
+		old: "move, false, send); err != nil {", new: "move, false, send); err != nil && !errors.Is(err, errHasWholeView) {",
+		otherPatches: []sourcePatch{
+			{transferPath, ">= version.Integrity", ">= version.Integrity && false"},
+			{"internal/store/mvcc/move.go", `return refuseStaleMove("an earlier transfer has begun the export")`, "return nil"},
+			{"internal/store/mvcc/import_order.go", "case begun != nil &&", "case begun.GetHasWholeView(): return &storepb.Outcome{HasWholeView: true}, false\ncase begun != nil &&"},
+			{"internal/meta/ranges/mover.go", "positions, err := r.transfer(ctx)", `positions, err := r.transfer(ctx)
+				for i := 1; i < 3 && err != nil && wait.Sleep(ctx, minRetryDelay) == nil; i++ { positions, err = r.transfer(ctx) }`},
+		},
+		faults: []string{fault}, metaFlags: []string{"--disable-balancer", "--repair-delay=20s"}, storeCount: 6, promise: history.Durability,
+	}
+}
+
 var plantedBugs = []plantedBug{
+	newViewReuseBug("reuse_view_of_reformed_source", "reform_move_source"),
+	newViewReuseBug("reuse_view_in_reformed_destination", "reform_move_destination"),
 	{
 		name: "keep_entry_outside_predicate", path: "internal/gateway/sql/mutation/writer.go",
 		old: "		w.Sink.Delete(w.oldKey)\n		return false, err", new: "		return false, err",
@@ -158,18 +184,22 @@ var plantedBugs = []plantedBug{
 func (b plantedBug) build(t *testing.T, packagePath string) string {
 	moduleDirectory, err := clustertest.GetModuleDirectory()
 	require.NoError(t, err)
-	sourcePath, directory := filepath.Join(moduleDirectory, b.path), t.TempDir()
-	source, err := os.ReadFile(sourcePath)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), b.old), "%s must contain %q once; update the planted bug %s", b.path, b.old, b.name)
-	patched := strings.Replace(string(source), b.old, b.new, 1)
+	patches := append([]sourcePatch{{b.path, b.old, b.new}}, b.otherPatches...)
 	if b.newImport != "" {
-		patched = strings.Replace(patched, "import (", `import ("`+b.newImport+`"`, 1)
+		patches = append(patches, sourcePatch{b.path, "import (", `import ("` + b.newImport + `"`})
 	}
-	patchedPath, overlayPath := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: patchedPath}})
+	directory, patchedPaths := t.TempDir(), map[string]string{}
+	for index, patch := range patches {
+		sourcePath := filepath.Join(moduleDirectory, patch.path)
+		source, err := os.ReadFile(cmp.Or(patchedPaths[sourcePath], sourcePath))
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), patch.old), "%s must contain %q once; update the planted bug %s", patch.path, patch.old, b.name)
+		patchedPaths[sourcePath] = filepath.Join(directory, fmt.Sprintf("patched-%d.go", index))
+		require.NoError(t, os.WriteFile(patchedPaths[sourcePath], []byte(strings.Replace(string(source), patch.old, patch.new, 1)), 0o600))
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": patchedPaths})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(patchedPath, []byte(patched), 0o600))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	outputPath := filepath.Join(directory, "output")
@@ -185,6 +215,9 @@ func TestPlantedBugsCompile(t *testing.T) {
 	t.Parallel()
 	for _, bug := range plantedBugs {
 		require.FileExists(t, bug.build(t, filepath.Dir(bug.path)))
+		for _, patch := range bug.otherPatches {
+			require.FileExists(t, bug.build(t, filepath.Dir(patch.path)))
+		}
 	}
 }
 
@@ -200,9 +233,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			const maxRunCount = 3
 			for seed := uint64(1); seed <= maxRunCount; seed++ {
 				result, err := Run(t.Context(), RunOptions{
-					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, RecoveryTimeout: 30 * time.Second,
+					Seed: seed, Binary: binary, Directory: t.TempDir(), Faults: bug.faults, StoreCount: bug.storeCount, RecoveryTimeout: 30 * time.Second,
 					Flags: map[cluster.Role][]string{
 						cluster.RoleStore:   append([]string{"--row-cache-percent=80"}, bug.storeFlags...),
+						cluster.RoleMeta:    bug.metaFlags,
 						cluster.RoleGateway: {"--disable-hot-cache=false"},
 					},
 				})

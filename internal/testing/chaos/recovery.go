@@ -21,17 +21,10 @@ import (
 // gateways have released all query memory. Then it compares replicas, and indexes with rows, and
 // waits until no orphan file is left. It returns the number of range moves.
 func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err error) {
-	err = waitUntil(ctx, history.Progress, func() error {
-		if err := t.cluster.WaitUntilReady(ctx, t.cluster.GetProcesses()...); err != nil {
-			return err
-		}
-		status, err := t.admin.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	status, err := t.waitForReplicas(ctx)
+	if status != nil {
 		moveCount = status.CompletedMoveCount
-		return checkFullyReplicated(status)
-	})
+	}
 	if err == nil {
 		err = waitUntil(ctx, history.Progress, func() error { return t.checkJobsEnded(ctx) })
 	}
@@ -47,6 +40,20 @@ func (t *testbed) demandRecovery(ctx context.Context) (moveCount uint64, err err
 		}
 	}
 	return moveCount, err
+}
+
+// waitForReplicas waits until every process is ready and every group has all its replicas. It returns the last status.
+func (t *testbed) waitForReplicas(ctx context.Context) (status *admin.Status, err error) {
+	err = waitUntil(ctx, history.Progress, func() (err error) {
+		if err := t.cluster.WaitUntilReady(ctx, t.cluster.GetProcesses()...); err != nil {
+			return err
+		}
+		if status, err = t.admin.GetStatus(ctx); err != nil {
+			return err
+		}
+		return checkFullyReplicated(status)
+	})
+	return status, err
 }
 
 func checkFullyReplicated(status *admin.Status) error {

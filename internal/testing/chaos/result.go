@@ -22,9 +22,11 @@ type Result struct {
 	LoadSeconds     float64   `json:"load_seconds"`
 	RecoverySeconds float64   `json:"recovery_seconds"`
 	// OutageSeconds is the longest time without a successful write while only OutageFault was injected.
-	OutageSeconds float64             `json:"outage_seconds"`
-	OutageFault   string              `json:"outage_fault"`
-	Violations    []history.Violation `json:"violations"`
+	OutageSeconds float64 `json:"outage_seconds"`
+	OutageFault   string  `json:"outage_fault"`
+	// ReformationFault is empty unless the last step of the run has re-formed its group.
+	ReformationFault string              `json:"reformation_fault"`
+	Violations       []history.Violation `json:"violations"`
 	Totals
 }
 
@@ -98,6 +100,9 @@ func (r *Result) String() string {
 	verdict := "ok"
 	if len(r.Violations) > 0 {
 		verdict = fmt.Sprintf("%d VIOLATIONS, see %s (time 0 is %s)", len(r.Violations), r.Directory, r.StartTime.Format("15:04:05.000"))
+	}
+	if r.ReformationFault != "" {
+		verdict = r.ReformationFault + ": " + verdict
 	}
 	if r.OutageFault != "" {
 		verdict = fmt.Sprintf("%s alone cost %.2f s: %s", r.OutageFault, r.OutageSeconds, verdict)

@@ -49,6 +49,9 @@ func ListFaults() []string {
 	for _, change := range topologyChanges {
 		names = append(names, change.name)
 	}
+	for _, kind := range reformationKinds {
+		names = append(names, kind.name)
+	}
 	return names
 }
 
@@ -158,6 +161,9 @@ func (r *run) execute(ctx context.Context) error {
 	r.result.RecoverySeconds = time.Since(start).Seconds() - r.result.LoadSeconds
 	if err == nil && r.testbed != nil {
 		err = r.checkOutage(ctx, newRandom(r.options.Seed, "outage"))
+	}
+	if err == nil && r.testbed != nil {
+		err = r.checkReformation(ctx, newRandom(r.options.Seed, "reformation"))
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }

@@ -29,6 +29,8 @@ type Network struct {
 	listeners []net.Listener
 	tunnels   map[*tunnel]struct{}
 	isClosed  bool
+	// byteCounts has the bytes that have entered each link, by the names of its ends.
+	byteCounts map[[2]string]int
 }
 
 // AddProcess makes a process reachable at its address, and returns the address of its proxy.
@@ -44,6 +46,7 @@ func (n *Network) AddProcess(name, address string) (proxyAddress string, err err
 		n.namesByAddress = map[string]string{}
 		n.tunnels = map[*tunnel]struct{}{}
 		n.changed = make(chan struct{})
+		n.byteCounts = map[[2]string]int{}
 	}
 	n.namesByAddress[address] = name
 	n.listeners = append(n.listeners, listener)
@@ -78,6 +81,19 @@ func (n *Network) AddRule(rule Rule) (remove func()) {
 		close(n.changed)
 		n.changed = make(chan struct{})
 	}
+}
+
+// GetByteCount returns the number of bytes that one process has sent to another, including those in flight.
+func (n *Network) GetByteCount(from, to string) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.byteCounts[[2]string{from, to}]
+}
+
+func (n *Network) addByteCount(from, to string, byteCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.byteCounts[[2]string{from, to}] += byteCount
 }
 
 // ResetConnections closes all connections to and from a process, and loses the bytes in flight.

@@ -101,6 +101,7 @@ func (n *Network) forward(t *tunnel, from, to string, source, destination net.Co
 				return
 			}
 			_, delay, _ := n.getLink(from, to)
+			n.addByteCount(from, to, byteCount)
 			select {
 			case chunks <- chunk{data: bytes.Clone(buffer[:byteCount]), deliveryTime: time.Now().Add(delay)}:
 			case <-t.ctx.Done():
