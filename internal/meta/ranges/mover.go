@@ -185,7 +185,14 @@ func (r *moveRunner) finish(ctx context.Context) error {
 		calls.Go(func() error {
 			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp}
 			outcome := &storepb.Outcome{}
-			err := r.cluster.callLeader(ctx, groupID, storepb.MethodFinishMove, request, outcome, func() *storepb.Outcome { return outcome })
+			call := func() error {
+				return r.cluster.callLeader(ctx, groupID, storepb.MethodFinishMove, request, outcome, func() *storepb.Outcome { return outcome })
+			}
+			err := call()
+			// Writers wait for the source, so its next attempt does not wait for the destination.
+			for backoff := wait.NewBackoff(minRetryDelay, maxRetryDelay); err != nil && groupID == r.move.SourceGroupId && backoff.Sleep(ctx) == nil; {
+				err = call()
+			}
 			positions[i] = getPosition(groupID, outcome)
 			return err
 		})

@@ -30,6 +30,8 @@ type moverFixture struct {
 	mutex sync.Mutex
 	// transfer answers MethodTransfer.
 	transfer func(context.Context, *storepb.TransferRequest) storepb.Code
+	// beforeFinish, unless nil, can delay or fail MethodFinishMove.
+	beforeFinish func(groupID uint32) error
 	// downGroupID refuses MethodFinishMove.
 	downGroupID uint32
 	// switchTimestamps has the last FinishMove of each group.
@@ -64,6 +66,11 @@ func (f *moverFixture) handleTransfer(ctx context.Context, request *storepb.Tran
 }
 
 func (f *moverFixture) handleFinish(_ context.Context, request *storepb.FinishMoveRequest) (*storepb.Outcome, error) {
+	if f.beforeFinish != nil {
+		if err := f.beforeFinish(request.GroupId); err != nil {
+			return nil, err
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if request.GroupId == f.downGroupID {
@@ -194,4 +201,20 @@ func TestMoveIsCancelledWhenItsSourceHasAnotherLeader(t *testing.T) {
 	f.beginMove(false)
 	f.startMover()
 	f.requireOutcome(1)
+}
+
+func TestSourceIsUnfrozenAfterAnElectionWhileTheDestinationHangs(t *testing.T) {
+	f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code { return storepb.Code_CODE_BLOCKED })
+	var sourceCallCount atomic.Int64
+	f.beforeFinish = func(groupID uint32) error {
+		if groupID == 2 {
+			<-t.Context().Done()
+		} else if sourceCallCount.Add(1) > 1 {
+			return nil
+		}
+		return errors.New("the group has no leader")
+	}
+	f.beginMove(false)
+	f.startMover()
+	f.waitUntil(func() bool { return len(f.switchTimestamps) == 1 })
 }
