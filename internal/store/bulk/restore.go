@@ -12,6 +12,9 @@ import (
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
 
+// restoreMemoryBytes is the usual size of a step's base, delta and moved files.
+const restoreMemoryBytes = 3 * maxFileBytes
+
 // backupFile is the last file that a restore has read for one purpose.
 type backupFile struct {
 	checksum, content []byte
@@ -80,6 +83,15 @@ func (s *Service) restoreExtents(ctx context.Context, request *bulkpb.RestoreReq
 }
 
 func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExtent) error {
+	select {
+	case r.restoreSlots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() {
+		r.base, r.delta, r.moved = backupFile{}, backupFile{}, movedFile{}
+		<-r.restoreSlots
+	}()
 	// reusedBytes has the share of each file that needs no new pages.
 	reusedBytes := map[string]uint64{}
 	isUnchanged := func(extent *bulkpb.BackupExtent) bool { return len(extent.DeltaChecksum) == 0 }

@@ -48,7 +48,7 @@ type Store struct {
 	Meta         *metaclient.Client
 	Files        *files.Directory
 	OpenSnapshot func(context.Context, *storepb.SnapshotRef) (*mvcc.Snapshot, error)
-	// SortMemoryBytes bounds the memory of all sorts. It is free while no job runs.
+	// SortMemoryBytes bounds the memory of all sorts, and that of all restores. It is free while no job runs.
 	SortMemoryBytes int
 	// Pause lets queries run if background work has used its share of the CPU.
 	Pause func()
@@ -62,6 +62,8 @@ type Store struct {
 type Service struct {
 	Store
 	workers *workerPool
+	// restoreSlots has an element for each step of a restore that holds files in memory.
+	restoreSlots chan struct{}
 	// idleWriters has segment writers, whose buffers take megabytes.
 	idleWriters sync.Pool
 
@@ -89,6 +91,7 @@ type partition struct {
 // NewService returns a service whose handlers are registered.
 func NewService(store Store) *Service {
 	s := &Service{Store: store, workers: newWorkerPool(&store), jobs: map[uint64]*jobRuns{}}
+	s.restoreSlots = make(chan struct{}, max(store.SortMemoryBytes/restoreMemoryBytes, 1))
 	transport.HandleProto(s.Node, bulkpb.MethodAppendRuns, s.appendRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodCountRuns, s.countRuns)
 	transport.HandleProto(s.Node, bulkpb.MethodBuild, s.buildPartition)
