@@ -140,7 +140,7 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 	}
 	primary := i.Table.GetPrimaryIndex()
 	var entry encoding.Entry
-	maximums := make([]int64, len(input.IntegerPositions))
+	maximums, hasValue := make([]int64, len(input.IntegerPositions)), make([]bool, len(input.IntegerPositions))
 	err = visitRows(source, func(row []types.Datum) error {
 		rowCount++
 		for _, index := range i.Table.Indexes {
@@ -164,7 +164,9 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 			}
 		}
 		for k, position := range input.IntegerPositions {
-			maximums[k] = max(maximums[k], row[position].Int())
+			if value := row[position]; !value.IsNull() && (!hasValue[k] || value.Int() > maximums[k]) {
+				maximums[k], hasValue[k] = value.Int(), true
+			}
 		}
 		return nil
 	})
@@ -178,7 +180,9 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 	part.FileName, part.LineOffset = input.FileName, input.LineOffset
 	part.ColumnMaximums = map[uint32]int64{}
 	for k, position := range input.IntegerPositions {
-		part.ColumnMaximums[uint32(position)] = maximums[k]
+		if hasValue[k] {
+			part.ColumnMaximums[uint32(position)] = maximums[k]
+		}
 	}
 	return part, rowCount, nil
 }

@@ -7,19 +7,25 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
-// mergeColumnMaximums returns the highest imported value by column position, or 0 if none is a positive integer.
-func mergeColumnMaximums(table *catalog.Table, parts []*bulkpb.Part) []int64 {
-	maximums := make([]int64, len(table.Columns))
+// mergeColumnMaximums maps the position of each integer column that has a value to its highest one.
+func mergeColumnMaximums(parts []*bulkpb.Part) map[int]int64 {
+	maximums := map[int]int64{}
 	for _, part := range parts {
 		for position, maximum := range part.ColumnMaximums {
-			maximums[position] = max(maximums[position], maximum)
+			raiseMaximum(maximums, int(position), maximum)
 		}
 	}
 	return maximums
 }
 
+func raiseMaximum[Key comparable](maximums map[Key]int64, key Key, value int64) {
+	if maximum, found := maximums[key]; !found || value > maximum {
+		maximums[key] = value
+	}
+}
+
 // advanceIdentities makes the ascending identity and serial columns of table continue after maximums.
-func (s *statement) advanceIdentities(table *catalog.Table, maximums []int64) error {
+func (s *statement) advanceIdentities(table *catalog.Table, maximums map[int]int64) error {
 	for position, maximum := range maximums {
 		column := &table.Columns[position]
 		if column.Identity == catalog.IdentityNone || column.Sequence.Increment < 0 || maximum < column.Sequence.First {
@@ -43,10 +49,10 @@ func roundDownToSequence(ascending *catalog.Sequence, limit int64) int64 {
 }
 
 // advanceStandaloneSequences returns the changes that make ascending sequences outside table continue after maximums.
-func (s *statement) advanceStandaloneSequences(table *catalog.Table, maximums []int64) (changes []*metapb.TableChange, err error) {
+func (s *statement) advanceStandaloneSequences(table *catalog.Table, maximums map[int]int64) (changes []*metapb.TableChange, err error) {
 	for id, maximum := range s.groupMaximumsBySequence(table, maximums) {
 		current := s.schema.GetObject(id)
-		if maximum == 0 || current.IsInTable || current.Sequence.Increment < 0 {
+		if current.IsInTable || current.Sequence.Increment < 0 {
 			continue
 		}
 		next := current.Clone()
@@ -70,16 +76,19 @@ func (s *statement) advanceStandaloneSequences(table *catalog.Table, maximums []
 }
 
 // groupMaximumsBySequence maps a sequence ID to the maximum of the columns that own the sequence, or default to its nextval.
-func (s *statement) groupMaximumsBySequence(table *catalog.Table, maximums []int64) map[uint32]int64 {
+func (s *statement) groupMaximumsBySequence(table *catalog.Table, maximums map[int]int64) map[uint32]int64 {
 	maximumsByID := map[uint32]int64{}
 	for _, owned := range s.listOwnedSequences(table) {
 		_, position := s.schema.FindOwningColumn(owned)
-		maximumsByID[owned.ID] = maximums[position]
+		if maximum, found := maximums[position]; found {
+			maximumsByID[owned.ID] = maximum
+		}
 	}
-	for position, column := range table.Columns {
+	for position, maximum := range maximums {
+		column := &table.Columns[position]
 		for _, dependency := range column.DefaultDependencies {
 			if column.Default == catalog.FormatNextValueCall(dependency.Name) {
-				maximumsByID[dependency.ID] = max(maximumsByID[dependency.ID], maximums[position])
+				raiseMaximum(maximumsByID, dependency.ID, maximum)
 			}
 		}
 	}

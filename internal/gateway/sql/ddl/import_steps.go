@@ -132,7 +132,7 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 	s := &statement{Transaction: i.manager.Begin(nil, schema), ctx: ctx}
 	next := replaceIndexIDs(current, i.Status.IndexIds)
 	next.Statistics = nil
-	maximums := mergeColumnMaximums(next, parts)
+	maximums := mergeColumnMaximums(parts)
 	if err := s.advanceIdentities(next, maximums); err != nil {
 		return nil, err
 	}
