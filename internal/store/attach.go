@@ -35,6 +35,12 @@ func (s *server) proposeWithFiles(ctx context.Context, groupID uint32, kind mvcc
 	if _, err := files.ParseChecksums(fetch.Checksums); err != nil {
 		return &storepb.Outcome{Code: storepb.Code_CODE_INVALID, Message: err.Error()}
 	}
+	if len(fetch.Checksums) > 0 {
+		// A source need not share a group with this store, so replication may never find a relay to it.
+		for _, address := range fetch.SourceAddresses {
+			defer s.node.WatchLink(address, s.meta.NewStoreRelayLister(address))()
+		}
+	}
 	fetched, err := s.distributeFiles(ctx, groupID, fetch)
 	if err != nil {
 		return buildRedirection(err)

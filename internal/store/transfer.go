@@ -47,9 +47,6 @@ func (s *server) registerTransferHandlers() {
 
 func (s *server) handleImport(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
 	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: []string{request.SourceAddress}}
-	if len(request.Extents) > 0 {
-		defer s.node.WatchLink(request.SourceAddress, s.meta.NewRelayLister(request.Move.GetSourceGroupId()))()
-	}
 	return s.proposeWithFiles(ctx, request.Move.GetDestinationGroupId(), mvcc.GetImportKind(request), request, fetch), nil
 }
 

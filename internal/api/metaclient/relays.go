@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
@@ -17,5 +18,26 @@ func (c *Client) NewRelayLister(groupID uint32) transport.RelayLister {
 			addresses = append(addresses, store.Address)
 		}
 		return addresses
+	}
+}
+
+// NewStoreRelayLister is NewRelayLister for some group of the store at address. It fetches the whole topology.
+func (c *Client) NewStoreRelayLister(address string) transport.RelayLister {
+	return func(ctx context.Context) []string {
+		topology, err := c.GetTopology(ctx)
+		if err != nil {
+			return nil
+		}
+		for _, store := range topology.Stores {
+			if store.Address != address {
+				continue
+			}
+			for _, group := range topology.Groups {
+				if slices.Contains(group.StoreIds, store.Id) {
+					return c.NewRelayLister(group.Id)(ctx)
+				}
+			}
+		}
+		return nil
 	}
 }

@@ -28,13 +28,21 @@ type loadedJob struct {
 
 func startLoadedJob(t *testing.T) *loadedJob {
 	t.Parallel()
+	return loadJob(t, kvtest.StartCluster(t, 3), 5)
+}
+
+func loadJob(t *testing.T, c *cluster.Cluster, splitPoints ...int) *loadedJob {
 	const index = kvtest.Index(100)
-	j := &loadedJob{t: t, cluster: kvtest.StartCluster(t, 3)}
+	j := &loadedJob{t: t, cluster: c}
 	var err error
 	j.Job, err = NewClient(kvtest.OpenClient(t, j.cluster, nil, kv.Config{}).Cluster).BeginJob(t.Context(),
 		&metapb.Job{State: job.StateSampling, IndexIds: []uint32{uint32(index)}, TimeoutSeconds: 3600})
 	require.NoError(t, err)
-	require.NoError(t, j.Plan(t.Context(), []uint32{uint32(index)}, nil, [][]byte{index.MakeKey(5)}))
+	var splitKeys [][]byte
+	for _, point := range splitPoints {
+		splitKeys = append(splitKeys, index.MakeKey(point))
+	}
+	require.NoError(t, j.Plan(t.Context(), []uint32{uint32(index)}, nil, splitKeys))
 	plan, err := j.GetPlan(t.Context())
 	require.NoError(t, err)
 	buffer, err := sortedrun.NewBuffer(plan.GetBatchBytes())

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/admin"
@@ -21,22 +20,13 @@ import (
 // startProxiedCluster returns a cluster whose groups have their preferred leaders, and a function that breaks a link.
 func startProxiedCluster(t *testing.T, storeCount int, storeFlags ...string) (c *testCluster, breakLink func(first, second *cluster.Process)) {
 	t.Parallel()
-	var links network.Network
-	t.Cleanup(links.Close)
-	c = connectToCluster(t, clustertest.Start(t, cluster.Options{
-		MetaCount: 1, StoreCount: storeCount,
-		Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer", "--gc-delay=200ms"}, cluster.RoleStore: storeFlags},
-		GetProcessFlags: func(process cluster.ProcessInfo) []string {
-			proxyAddress, err := links.AddProcess(process.Name, process.Address)
-			require.NoError(t, err)
-			return []string{"--proxy", proxyAddress}
-		},
-	}))
+	started, breakLink := clustertest.StartWithProxies(t, cluster.Options{MetaCount: 1, StoreCount: storeCount, Flags: map[cluster.Role][]string{
+		cluster.RoleMeta: {"--disable-balancer", "--gc-delay=200ms"}, cluster.RoleStore: storeFlags,
+	}})
+	c = connectToCluster(t, started)
 	c.Client = sqltest.Connect(t, c.DSNs[0])
 	c.waitForStatus(isBalanced)
-	return c, func(first, second *cluster.Process) {
-		links.AddRule(network.Rule{From: []string{first.Name, second.Name}, To: []string{first.Name, second.Name}, IsBlocked: true})
-	}
+	return c, breakLink
 }
 
 func (c *testCluster) findLeader(status *admin.Status, group admin.GroupStatus) *cluster.Process {
