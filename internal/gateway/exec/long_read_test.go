@@ -115,9 +115,20 @@ func TestMissingRowAmongAdjacentKeysIsAnError(t *testing.T) {
 	join, children := b.newLookup(secondaryLayout, newInt(0), longRowCount/3, idColumn)
 	fetch, ranks := b.newLookup(primaryLayout, children[0], 1, rankColumn)
 	fetch.MustExist = true
-	_, err := runProgram(t.Context(), t, b.compile([]plan.Step{join, fetch}, ranks...), s, Options{}, allRows)
-	require.True(t, sqlerror.HasCode(err, pgerrcode.InternalError), "%v", err)
+	for _, fetch.Pushdown = range []plan.Pushdown{nil, passingFilter{}} {
+		_, err := runProgram(t.Context(), t, b.compile([]plan.Step{join, fetch}, ranks...), s, Options{}, allRows)
+		require.True(t, sqlerror.HasCode(err, pgerrcode.InternalError), "%v", err)
+	}
 }
+
+// passingFilter is a store filter that keeps every entry.
+type passingFilter struct{ plan.Pushdown }
+
+func (passingFilter) AppendProgram(program []byte, _ *expr.Context) ([]byte, error) {
+	return program, nil
+}
+func (passingFilter) HasFilter() bool      { return true }
+func (passingFilter) HasAggregation() bool { return false }
 
 func TestPassesGiveTheRowsOfALargeBudget(t *testing.T) {
 	t.Parallel()

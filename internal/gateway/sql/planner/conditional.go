@@ -49,8 +49,8 @@ func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scop
 	}), bind
 }
 
-// guardValue returns value for a definition, which is evaluated before the expression that it is part of.
-func (s *scope) guardValue(value expr.Expr) (expr.Expr, error) {
+// guardValue returns value for a definition, which is evaluated for all rows, whatever the guard of s.
+func (b *binder) guardValue(s *scope, value expr.Expr) (expr.Expr, error) {
 	if s.buildGuard == nil || !expr.CanFail(value) && !logical.IsVolatile(value) {
 		return value, nil
 	}
@@ -58,7 +58,9 @@ func (s *scope) guardValue(value expr.Expr) (expr.Expr, error) {
 	if err != nil || logical.IsVolatile(guard) {
 		return value, err
 	}
-	return expr.NewCase(nil, []expr.Expr{guard}, []expr.Expr{value}, nil)
+	guarded, err := expr.NewCase(nil, []expr.Expr{guard}, []expr.Expr{value}, expr.NewConstant(types.Null, value.Type()))
+	b.collations[guarded] = b.collations[value]
+	return guarded, err
 }
 
 // guardScalarSubquery is guardSubquery, but leaves an uncorrelated aggregate that cannot fail to run once.

@@ -55,7 +55,12 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 		return nil, err
 	}
 	s.sources = []*source{newRowSource(table.Alias, table.Table, newRow)}
-	if err := b.bindReturning(s.withRowVersions(table.Table, oldRow, newRow), node.ReturningList, statement); err != nil {
+	actionColumn := b.slots.Define(s.query, "action", action)
+	returningScope := s.withRowVersions(table.Table, oldRow, newRow).withGuard(func() ([]expr.Expr, expr.Expr, error) {
+		isWritten, err := expr.NewComparison(expr.NotEqual, actionColumn, newAction(SkipRow))
+		return nil, isWritten, err
+	})
+	if err := b.bindReturning(returningScope, node.ReturningList, statement); err != nil {
 		return nil, err
 	}
 	mutation := &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(newRow...), OnConflict: conflict}
@@ -63,7 +68,7 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	if conflict.IsUpdate {
 		mutation.OldOffset, conflict.ProposedOffset = b.addOutput(getTableRow(table)...), b.addOutput(proposed...)
 	}
-	conflict.ActionOffset = b.addOutput(b.slots.Define(s.query, "action", action))
+	conflict.ActionOffset = b.addOutput(actionColumn)
 	statement.Mutation = mutation
 	return s.query, b.checkUnusedCommonTables(s)
 }

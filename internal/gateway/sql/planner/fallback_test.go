@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,5 +23,17 @@ func TestSortHasAFallbackThatStreams(t *testing.T) {
 		require.NoError(t, err, text)
 		step, hasBranches := statement.Plan.Steps[0].(*plan.Alternatives)
 		assert.True(t, hasBranches && step.FallbackCount == 1, text)
+	}
+}
+
+func TestFallbackDoesNotRepeatALongSeries(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t), "SELECT n, o.customer_id FROM generate_series(1, 3000000) n JOIN orders o ON o.id = n ORDER BY n")
+	require.NoError(t, err)
+	pipelines := append(plan.ListPipelines(statement.Plan.Steps[0]), statement.Plan.Steps)
+	for _, steps := range pipelines {
+		assert.False(t, slices.ContainsFunc(steps[1:], func(step plan.Step) bool {
+			_, isSeries := step.(*plan.Generate)
+			return isSeries
+		}))
 	}
 }

@@ -218,7 +218,7 @@ func (e *groupingExpansion) keepEmptySets() (err error) {
 	if !slices.ContainsFunc(e.result.groupingSets, logical.SlotSet.IsEmpty) && !query.IsVolatile() {
 		return nil
 	}
-	input := detachJoins(query)
+	input := detachJoins(query, e.defineVolatileInputs())
 	hasRow, isGrouped := e.slots.Define(input, "has input", expr.NewBoolean(true)), e.slots.Add("is grouped", types.Bool)
 	query.Relations = append(query.Relations, &logical.Relation{Join: plan.Left, Query: input, IsCosted: true})
 	query.Conditions = []expr.Expr{isGrouped}
@@ -233,6 +233,23 @@ func (e *groupingExpansion) keepEmptySets() (err error) {
 		call.Filter, err = expr.NewAnd(append([]expr.Expr{hasRow}, expr.SplitConjunction(call.Filter)...)...)
 	}
 	return err
+}
+
+// defineVolatileInputs returns the slots of the volatile keys and arguments, which all sets must share.
+func (e *groupingExpansion) defineVolatileInputs() (slots logical.SlotSet) {
+	query := e.result.query
+	for index, key := range query.GroupKeys {
+		if logical.IsVolatile(e.keys[index]) {
+			slots.Add(key.Slot)
+		}
+	}
+	for _, call := range query.Aggregates {
+		if call.Filter == nil && logical.IsVolatile(call.Function.Argument) {
+			call.Function.Argument = e.slots.GetColumn(query, call.Function.Argument)
+			slots.AddExpression(call.Function.Argument)
+		}
+	}
+	return slots
 }
 
 // replaceKeys makes the clauses after the grouping read the copies of the keys.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -72,21 +73,35 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	return newOperation(name, left, right)
 }
 
+// getSubjectScope returns the scope for an operand of several comparisons. Each converts a quoted constant to a type of
+// its own, whereas a parameter keeps the first type.
+func getSubjectScope(s *scope, subject *pg.Node) *scope {
+	result := *s
+	for _, field := range append(slices.Clip(subject.GetRowExpr().GetArgs()), subject) {
+		result.keepsLiterals = result.keepsLiterals || field.GetAConst().GetSval() != nil
+	}
+	return &result
+}
+
 func (b *binder) bindBetween(s *scope, node *pg.A_Expr, name string) (expr.Expr, error) {
 	bounds := node.Rexpr.GetList().Items
-	operands, err := b.bindExpressions(s, []*pg.Node{node.Lexpr, bounds[0]})
+	subject, err := b.bindExpression(getSubjectScope(s, node.Lexpr), node.Lexpr)
+	if err != nil {
+		return nil, err
+	}
+	low, err := b.bindExpression(s, bounds[0])
 	if err != nil {
 		return nil, err
 	}
 	// The first comparison infers the types of its parameters, which the upper bound may use again.
-	if _, err := expr.NewComparison(expr.GreaterOrEqual, operands[0], operands[1]); err != nil {
+	if _, err := expr.NewComparison(expr.GreaterOrEqual, subject, low); err != nil {
 		return nil, err
 	}
 	high, err := b.bindExpression(s, bounds[1])
 	if err != nil {
 		return nil, err
 	}
-	return expr.NewBetween(operands[0], operands[1], high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
+	return expr.NewBetween(subject, low, high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
 }
 
 func checkFieldCounts(left, right []expr.Expr) error {
@@ -136,7 +151,7 @@ func combineTerms(count int, isConjunction bool, buildTerm func(i int) (expr.Exp
 
 func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Expr, error) {
 	items, isNegated := node.Rexpr.GetList().Items, operator == "<>"
-	left, err := b.bindFields(s, node.Lexpr)
+	left, err := b.bindFields(getSubjectScope(s, node.Lexpr), node.Lexpr)
 	if err != nil {
 		return nil, err
 	}

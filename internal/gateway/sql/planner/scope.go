@@ -83,6 +83,8 @@ type source struct {
 	isFunction, isFullyJoined bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
 	outerJoin *logical.Query
+	// marker, unless nil, is NULL where the item has no row.
+	marker expr.Expr
 }
 
 // target is a named value: a column of a FROM item, or an item of a select list.

@@ -189,7 +189,11 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 		if item.value.Type() == types.Unknown {
 			continue
 		}
-		column, err := b.assignSlot(s, item.name, item.value)
+		value, err := b.guardValue(s, item.value)
+		if err != nil {
+			return nil, err
+		}
+		column, err := b.assignSlot(s, item.name, value)
 		if err != nil {
 			return nil, err
 		}

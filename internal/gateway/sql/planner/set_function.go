@@ -32,15 +32,15 @@ func (b *binder) addSelectListFunctions(query *logical.Query, functions *logical
 // nestJoins moves the joins and conditions of query into a subquery, and makes functions depend on its rows. The optimizer
 // can then neither call functions once for all rows, nor evaluate a volatile condition for each of their results.
 func (b *binder) nestJoins(query *logical.Query, functions *logical.Relation) {
-	input := detachJoins(query)
+	input := detachJoins(query, nil)
 	input.IsMaterialized = true
 	functions.Arguments = append(slices.Clip(functions.Arguments), b.slots.Define(input, "has input", expr.NewBoolean(true)))
 	query.Relations = append(query.Relations, &logical.Relation{Query: input})
 }
 
 // detachJoins removes from query what GetJoins has, and returns that.
-func detachJoins(query *logical.Query) *logical.Query {
-	input := query.GetJoins(nil)
+func detachJoins(query *logical.Query, needed logical.SlotSet) *logical.Query {
+	input := query.GetJoins(needed)
 	query.Relations = slices.DeleteFunc(query.Relations, func(r *logical.Relation) bool { return slices.Contains(input.Relations, r) })
 	query.Definitions = slices.DeleteFunc(query.Definitions, func(d logical.Definition) bool { return slices.Contains(input.Definitions, d) })
 	query.Conditions = nil

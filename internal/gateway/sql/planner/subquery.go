@@ -150,7 +150,7 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 		if len(value.Operands()) == 0 && !logical.IsVolatile(value) {
 			continue
 		}
-		guarded, err := s.guardValue(value)
+		guarded, err := b.guardValue(s, value)
 		if err != nil {
 			return nil, err
 		}

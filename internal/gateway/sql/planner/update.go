@@ -117,7 +117,10 @@ func (s scope) withRowVersions(table *catalog.Table, oldRow, newRow tableRow) *s
 		if slices.ContainsFunc(s.sources, func(item *source) bool { return item.name == name }) {
 			continue
 		}
-		item := &source{name: name, needsQualifier: true}
+		item := &source{name: name, needsQualifier: true, marker: expr.NewConstant(types.Null, types.Bool)}
+		if row != nil {
+			item.marker = row[table.GetPrimaryIndex().KeyColumns[0].Position]
+		}
 		for _, position := range table.ListVisibleColumns() {
 			column := target{name: table.Columns[position].Name, value: expr.NewConstant(types.Null, table.Columns[position].Type)}
 			if row != nil {
@@ -212,6 +215,10 @@ func (b *binder) bindMultipleAssignment(s *scope, node *pg.MultiAssignRef, subqu
 	}
 	if len(result.targets) != int(node.Ncolumns) {
 		return nil, countError
+	}
+	result.query, err = b.guardScalarSubquery(s, result.query)
+	if err != nil {
+		return nil, err
 	}
 	*subqueryValues = b.addScalarSubquery(s, result)
 	return nil, nil

@@ -67,8 +67,11 @@ func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
 	if item.isFullyJoined {
 		return nil, newUnsupportedError(noLocation, "a whole-row reference to a side of a FULL JOIN")
 	}
-	if err != nil || item.outerJoin == nil {
+	if item.marker == nil && item.outerJoin != nil {
+		item.marker = b.slots.Define(item.outerJoin, "has "+item.name, expr.NewBoolean(true))
+	}
+	if err != nil || item.marker == nil {
 		return row, err
 	}
-	return expr.NewOptionalJSONRow(row, b.slots.Define(item.outerJoin, "has "+item.name, expr.NewBoolean(true))), nil
+	return expr.NewOptionalJSONRow(row, item.marker), nil
 }

@@ -31,8 +31,17 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	}
 	output := logical.Query{DistinctKeys: query.DistinctKeys, IsDistinctOn: query.IsDistinctOn, Order: query.Order, Limit: query.Limit, Offset: query.Offset}
 	postponed := slices.Clone(result.windowSlots)
+	var read logical.SlotSet
+	input.CollectSlots(&read, new(logical.SlotSet))
 	for _, definition := range query.Definitions {
-		if logical.GetInputSlots(definition.Value).Intersects(postponed) {
+		read.AddExpression(definition.Value)
+	}
+	for _, call := range result.windowCalls {
+		read.AddExpression(call.listInputs()...)
+	}
+	for _, definition := range query.Definitions {
+		// As in PostgreSQL, a volatile item of the select list follows the windows.
+		if logical.GetInputSlots(definition.Value).Intersects(postponed) || logical.IsVolatile(definition.Value) && !read.Has(definition.Slot) {
 			output.Definitions = append(output.Definitions, definition)
 			postponed.Add(definition.Slot)
 		} else {

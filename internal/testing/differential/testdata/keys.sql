@@ -37,6 +37,16 @@ SELECT sum((SELECT max(id) / i.size FROM ks_items)) FILTER (WHERE size <> 0) FRO
 SELECT id, CASE WHEN size <> 0 THEN 7 / size IN (SELECT id FROM ks_items) END FROM ks_items;
 INSERT INTO ks_items VALUES (8, 0) ON CONFLICT (id) DO UPDATE SET size = (SELECT max(id) / excluded.size FROM ks_items) RETURNING id, size;
 INSERT INTO ks_items VALUES (8, 0), (6, 2) ON CONFLICT (id) DO UPDATE SET size = (SELECT max(id) / excluded.size FROM ks_items) WHERE excluded.size > 0 RETURNING id, size;
+INSERT INTO ks_items VALUES (9, 0) ON CONFLICT (id) DO UPDATE SET (size, code) = (SELECT id, code FROM ks_items) RETURNING id, size;
+INSERT INTO ks_items VALUES (10, 2), (1, 0) ON CONFLICT DO NOTHING RETURNING id, 10 / size, (10 / size)::numeric(5, 2), (SELECT id FROM ks_items other WHERE other.id <= 2 - ks_items.size);
+
+INSERT INTO ks_items VALUES (10, 3), (11, 1) ON CONFLICT (id) DO UPDATE SET size = excluded.size RETURNING to_jsonb(old), to_jsonb(new);
+INSERT INTO ks_items VALUES (12, 1) RETURNING to_json(old), to_jsonb(old) IS NULL, to_jsonb(new);
+DELETE FROM ks_items WHERE id > 10 RETURNING to_jsonb(old), to_jsonb(new);
+SELECT to_jsonb(b), count(*) FROM ks_items a LEFT JOIN ks_items b ON b.id = a.id + 1 GROUP BY to_jsonb(b);
+SELECT CASE WHEN size > 1 IS TRUE THEN 1 END, count(*) FROM ks_items GROUP BY size > 1 IS TRUE HAVING size > 1 IS TRUE;
+
+SELECT '2024-06-01 12:00' BETWEEN first AND last, '2024-06-01 12:00' IN (first, last), ('2024-06-01 12:00', 1) IN ((first, 2), (last, 1)) FROM (VALUES (date '2024-05-01', timestamp '2024-06-01 06:00'), ('2024-05-01', '2024-06-01 12:00')) offers (first, last);
 
 SELECT id, count(*) OVER (ORDER BY level RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING) FROM ks_items;
 SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN CURRENT ROW AND 10 FOLLOWING), count(*) OVER (ORDER BY key RANGE BETWEEN 1 FOLLOWING AND 10 FOLLOWING) FROM (VALUES (1::bigint), (9223372036854775807)) keys (key);

@@ -45,6 +45,19 @@ SELECT * FROM (SELECT id::numeric(5, 1) AS value FROM rw_products EXCEPT SELECT 
 SELECT (WITH label AS (SELECT value::text LIMIT 1) SELECT a.value || b.value FROM label a, label b) FROM (VALUES (1.0), (1.00)) prices (value);
 SELECT (WITH RECURSIVE days (number, due) AS (SELECT 1, date '2024-01-15' + period UNION ALL SELECT number + 1, due + period FROM days WHERE number < 12) SELECT max(due) FROM days) FROM (VALUES (interval '1 month'), ('30 days')) plans (period);
 
+-- An intersection of indexes does not read the expression of one in the other.
+CREATE TABLE rw_names (id int PRIMARY KEY, name text NOT NULL, kind int);
+INSERT INTO rw_names SELECT i, md5(i::text), i * 7919 % 1000 FROM generate_series(1, 20000) i;
+CREATE INDEX ON rw_names (kind);
+CREATE INDEX ON rw_names (lower(name));
+ANALYZE rw_names;
+SELECT id, name FROM rw_names WHERE lower(name) BETWEEN 'a' AND 'a8' AND (kind BETWEEN 5 AND 40 AND lower(name) > 'a1' OR kind BETWEEN 100 AND 130 AND lower(name) < 'a5') ORDER BY lower(name);
+
+-- A large union is read in passes.
+SET ordex.query_memory_budget = '4MB';
+SELECT count(*) FROM (SELECT md5(i::text) FROM generate_series(1, 50000) i UNION SELECT md5(i::text) FROM generate_series(40000, 90000) i) tokens;
+RESET ordex.query_memory_budget;
+
 -- A volatile expression is evaluated once for each row of its query.
 CREATE SEQUENCE rw_numbers;
 CREATE TABLE rw_vouchers (id int PRIMARY KEY, code text NOT NULL DEFAULT 'V' || nextval('rw_numbers'));
@@ -64,7 +77,11 @@ SELECT count(DISTINCT number) FROM (SELECT (SELECT nextval('rw_numbers') WHERE p
 SELECT count(*) FROM (SELECT (SELECT nextval('rw_numbers') WHERE p.id > 0) FROM rw_products p) unread;
 SELECT count(*) FROM rw_products p LEFT JOIN LATERAL (SELECT nextval('rw_numbers') WHERE p.id > 100) unread ON true;
 SELECT nextval('rw_numbers') FROM rw_products ORDER BY id LIMIT 2 OFFSET 5;
+SELECT (SELECT nextval('rw_numbers')) FROM rw_products WHERE id < 0;
+SELECT nextval('rw_numbers') + id, row_number() OVER (ORDER BY id DESC) FROM rw_products WHERE id < 5 ORDER BY id DESC LIMIT 3;
+SELECT nextval('rw_numbers') % 2, count(*) FROM rw_products GROUP BY ROLLUP (1);
+SELECT id % 2, sum(nextval('rw_numbers')) FROM rw_products GROUP BY ROLLUP (1) HAVING id % 2 IS NULL;
 WITH RECURSIVE batch AS (SELECT nextval('rw_numbers') AS id), steps (depth, id) AS (SELECT 1, 0::bigint UNION ALL SELECT depth + 1, batch.id FROM steps, batch WHERE depth < 5) SELECT * FROM steps;
 
-DROP TABLE rw_products, rw_orders, rw_lines, rw_shipments, rw_parcels, rw_deliveries, rw_vouchers, rw_users;
+DROP TABLE rw_products, rw_orders, rw_lines, rw_shipments, rw_parcels, rw_deliveries, rw_names, rw_vouchers, rw_users;
 DROP SEQUENCE rw_numbers;

@@ -24,6 +24,8 @@ type joinChoice struct {
 	hashKeys []hashKey
 	// isMerged makes that a merge join.
 	isMerged bool
+	// isLongList reports that a function, VALUES or a shared query gives the same many rows for each input row.
+	isLongList bool
 	// branches, if set, are those of a union, which are merged by mergeKeys.
 	branches  []*queryPlan
 	mergeKeys []plan.SortKey
@@ -136,7 +138,7 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 		choice.rowCount = float64(len(node.Values.Rows))
 		choice.ordering.isUnique = len(node.Values.Rows) == 1
 	}
-	choice.total = choice.rowCount * rowCost
+	choice.total, choice.isLongList = choice.rowCount*rowCost, node.inputs.IsEmpty() && choice.rowCount > maxSmallRowCount
 	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
 	return choice
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // emitDelayedRelation plans node, now that the number of its input rows is known. An uncorrelated
-// subquery runs once: at the start of the root pipeline or, if it can fail, for the first row that needs it.
+// subquery runs once: at the start of the root pipeline or, if it can fail or is volatile, for the first row that needs it.
 func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left
 	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true, isInPage: g.isInPage()}
@@ -33,7 +33,7 @@ func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 	inner := p.newRootPipeline()
 	inner.emitQuery(choice.child)
 	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
-	if canSubqueryFail(node.Relation) {
+	if canSubqueryFail(node.Relation) || node.IsVolatile() {
 		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
 		return
 	}

@@ -14,8 +14,13 @@ const maxIntersectedFraction = 0.1
 // findIntersectedPath returns the most selective scan of another secondary index by the conditions for which path
 // fetches rows, or nil. The scan depends on no other table.
 func (g *joinGraph) findIntersectedPath(node *joinNode, path *accessPath) (best *accessPath) {
+	// The other index does not write the slots of this one's expressions.
+	var columnSlots logical.SlotSet
+	for position := range node.Table.Columns {
+		columnSlots.Add(node.Table.FirstSlot + position)
+	}
 	conditions := slices.DeleteFunc(slices.Clone(path.rowConditions), func(condition expr.Expr) bool {
-		return !node.outputs.ContainsAll(logical.GetInputSlots(condition)) || logical.IsVolatile(condition)
+		return !columnSlots.ContainsAll(logical.GetInputSlots(condition)) || logical.IsVolatile(condition)
 	})
 	if len(conditions) == 0 || !hasStatistics(path.table) {
 		return nil

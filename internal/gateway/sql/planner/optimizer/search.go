@@ -206,7 +206,7 @@ func (g *joinGraph) applyChoice(state *joinState, choice *joinChoice) *joinState
 	if next.driver == nil && !choice.ordering.isSingleRow() {
 		next.driver = choice
 	}
-	next.hasRepeatedScan = next.hasRepeatedScan || state.driver != nil && choice.isFullScan && choice.node.UnionOutputs == nil
+	next.hasRepeatedScan = next.hasRepeatedScan || state.driver != nil && (choice.isFullScan || choice.isLongList) && choice.node.UnionOutputs == nil
 	next.hasProduct = state.hasProduct || g.tracksDrivers() && g.isProduct(state, choice)
 	next.matchCount = state.matchCount * choice.rowCount
 	if choice.node.UnionOutputs != nil {
@@ -341,6 +341,10 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	presorted.AddColumns(result.keys[:result.presortedCount])
 	all.AddColumns(keys)
 	groupCount, runCount := g.estimateGroupCount(all, p.rowCount), 1.0
+	if g.query.UnionColumns != nil {
+		// The columns of a union have no statistics.
+		groupCount = p.rowCount
+	}
 	if result.hasRuns {
 		runCount = g.estimateGroupCount(presorted, p.rowCount)
 	}

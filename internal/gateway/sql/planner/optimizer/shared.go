@@ -30,7 +30,7 @@ func (g *joinGraph) chooseSharedScan(node *joinNode, conditions []expr.Expr) (*j
 		return nil, err
 	}
 	choice := &joinChoice{node: node, child: source, filters: conditions}
-	choice.total = source.rowCount * rowCost
+	choice.total, choice.isLongList = source.rowCount*rowCost, node.inputs.IsEmpty() && source.rowCount > maxSmallRowCount
 	choice.rowCount = max(source.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
 	return choice, nil
 }

@@ -1,0 +1,62 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+)
+
+// findStep returns the first step for which matches holds, among steps and their inner steps, or nil.
+func findStep(steps []plan.Step, matches func(plan.Step) bool) plan.Step {
+	for _, step := range steps {
+		if matches(step) {
+			return step
+		}
+		for _, inner := range plan.ListPipelines(step) {
+			if found := findStep(inner, matches); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+func TestGroupsHaveAStableOrderIfItDecidesTheRowsOfAPass(t *testing.T) {
+	const groups = "SELECT i / 2 AS pair, i + 0 AS id, sum(i) AS total FROM generate_series(1, 1000000) i GROUP BY 1, 2"
+	for text, expected := range map[string]bool{
+		groups + " ORDER BY total":                                     false,
+		groups + " LIMIT 100000":                                       false,
+		"SELECT * FROM (" + groups + " LIMIT 100000) g ORDER BY total": true,
+		"SELECT * FROM (SELECT DISTINCT ON (pair) * FROM (" + groups + ") g) d ORDER BY total": true,
+		"SELECT pair, string_agg(id::text, ',') FROM (" + groups + ") g GROUP BY 1 ORDER BY 2": true,
+		"SELECT row_number() OVER (PARTITION BY pair) AS n FROM (" + groups + ") g ORDER BY n": true,
+	} {
+		statement, err := buildStatement(loadCatalog(t), text)
+		require.NoError(t, err, text)
+		first := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			_, isAggregate := step.(*plan.Aggregate)
+			return isAggregate
+		})
+		assert.Equal(t, expected, first.(*plan.Aggregate).HasStableOrder, text)
+	}
+}
+
+func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
+	for sample, expected := range map[string]bool{
+		"SELECT customer_id AS id FROM orders GROUP BY 1 HAVING count(*) > 1": true,
+		"SELECT id FROM orders ORDER BY random() LIMIT 20":                    false,
+		"SELECT id FROM orders WHERE id > $1 AND customer_id > $1 LIMIT 20":   false,
+	} {
+		statement, err := buildStatement(loadCatalog(t), "SELECT (SELECT count(*) FROM ("+sample+") s WHERE s.id + 1 > c.id) FROM customers c")
+		require.NoError(t, err, sample)
+		join := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			_, isJoin := step.(*plan.HashJoin)
+			return isJoin
+		})
+		require.NotNil(t, join, sample)
+		assert.Equal(t, expected, join.(*plan.HashJoin).MayRebuild, sample)
+	}
+}
