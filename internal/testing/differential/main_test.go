@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,10 @@ var (
 	schemaCountFlag     = flag.Uint64("schemas", 6, "number of random schemas")
 	statementCountFlag  = flag.Int("statements", 200, "number of random statements per schema")
 	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
+
+	shapeSchemaCountFlag = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
+	shapeQueryCountFlag  = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
+	shapeTimeoutFlag     = flag.Duration("shape-timeout", 5*time.Second, "statement_timeout of a nested query")
 )
 
 // servers holds the system under test and its reference.
@@ -34,7 +39,7 @@ func TestAgainstPostgres(t *testing.T) {
 		require.NoError(t, connect(t, dsn).Exec(t.Context(), createEnumSQL).Close())
 	}
 	for name, run := range map[string]func(*testing.T, servers){
-		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages,
+		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages, "PlanShapes": runPlanShapes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
