@@ -21,6 +21,8 @@ type collector interface {
 	emit(index int) error
 	// startNextPass follows the last output row. It reports whether the collector needs its whole input again.
 	startNextPass() bool
+	// trySmallerPass follows a lack of memory. It reports whether the collector will hold less if its input starts again.
+	trySmallerPass() bool
 	// reset discards the run.
 	reset()
 	close()
@@ -85,6 +87,9 @@ func (c *collect) next(isRequired bool) (event, error) {
 func (c *collect) takeInput(isRequired bool) error {
 	for {
 		e, err := c.input.next(isRequired)
+		if c.tryRestartPass(err) {
+			continue
+		}
 		if err != nil || e == eventPending {
 			return err
 		}
@@ -97,14 +102,20 @@ func (c *collect) takeInput(isRequired bool) error {
 			c.outputEnd, err = c.collector.finish(int(e) == c.depth)
 			return err
 		}
-		if err := c.addRow(); err != nil {
-			if !errors.Is(err, errPassAbandoned) {
-				return err
-			}
-			c.discardRun()
-			c.restartInput()
+		if err := c.addRow(); err != nil && !c.tryRestartPass(err) {
+			return err
 		}
 	}
+}
+
+// tryRestartPass starts the input again if a smaller pass can avoid err, which may be nil.
+func (c *collect) tryRestartPass(err error) bool {
+	mayRestart := err != nil && (errors.Is(err, errPassAbandoned) || sqlerror.HasCode(err, pgerrcode.OutOfMemory) && c.collector.trySmallerPass())
+	if mayRestart {
+		c.discardRun()
+		c.restartInput()
+	}
+	return mayRestart
 }
 
 func (c *collect) addRow() error {

@@ -1,7 +1,9 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +28,9 @@ var errPassAbandoned = errors.New("the rows of a pass exceed the budget")
 func (a *account) isNearBudget(extraBytes int) bool {
 	return a.usedBytes > a.budget.limitBytes/8 && a.budget.unbufferedBytes+a.capacityBytes-a.totalBytes-extraBytes < a.budget.limitBytes/6
 }
+
+// isWorthDividing reports whether a holds enough that smaller passes can help a query that has run out of memory.
+func (a *account) isWorthDividing() bool { return a.usedBytes > a.budget.limitBytes/32 }
 
 // division says what the passes of an aggregator divide between them.
 type division uint8
@@ -114,6 +119,10 @@ func (p *hashPasses) tryNarrow(usedBytes, groupCount int) bool {
 	return true
 }
 
+func (a *aggregator) trySmallerPass() bool {
+	return a.account.isWorthDividing() && a.passes.tryNarrow(a.account.usedBytes, a.firstRows.rowCount)
+}
+
 // advance moves to the next partitions, and reports whether there are any.
 func (p *hashPasses) advance() bool {
 	p.firstPartition += p.partitionCount
@@ -136,6 +145,8 @@ type sortPasses struct {
 	start, end []types.Datum
 	// laterRowCount is the number of rows that it has left to later passes.
 	laterRowCount int
+	// maxBytes, unless 0, bounds its rows, since other steps have left too little memory for more.
+	maxBytes int
 }
 
 // compareWithRow compares the shared row with values, which are in the order of the sorter's slots.
@@ -176,11 +187,28 @@ func (s *sorter) narrowPass() error {
 	return s.keepFirstRows(keptCount)
 }
 
+// isPassFull leaves room for the rows that narrowPass keeps, which it copies.
+func (s *sorter) isPassFull() bool {
+	usedBytes := s.account.usedBytes
+	return s.account.isNearBudget(usedBytes/2) || s.passes.maxBytes > 0 && usedBytes > s.passes.maxBytes
+}
+
+func (s *sorter) trySmallerPass() bool {
+	p := &s.passes
+	if !p.isEnabled || s.isTruncated || !s.account.isWorthDividing() {
+		return false
+	}
+	p.maxBytes = min(s.account.usedBytes, cmp.Or(p.maxBytes, math.MaxInt)) * 3 / 5
+	p.end, p.laterRowCount = nil, 0
+	s.spare.close()
+	return true
+}
+
 func (s *sorter) startNextPass() bool {
 	if s.passes.end == nil {
 		return false
 	}
 	s.reset()
-	s.passes = sortPasses{mayRepeatInput: true, isEnabled: true, start: s.passes.end}
+	s.passes = sortPasses{mayRepeatInput: true, isEnabled: true, start: s.passes.end, maxBytes: s.passes.maxBytes}
 	return true
 }

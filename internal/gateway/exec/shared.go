@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"errors"
+
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
@@ -18,6 +20,8 @@ type sharedResult struct {
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
 	rows      rowBuffer
 	rowStarts []int
+	// isLazy evaluates only the rows that are read, since a recursive query need not end.
+	isLazy bool
 	// err ended an evaluation, whose rows are therefore incomplete.
 	err error
 }
@@ -30,6 +34,8 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0},
 			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
 		}
+		iteration, isIteration := source.Steps[0].(*plan.Iterate)
+		result.isLazy = isIteration && iteration.IsRecursion
 		result.pipeline = q.buildPipeline(&result.inputRow, s.sharedStages)
 		return result
 	})
@@ -50,23 +56,35 @@ func (r *sharedResult) addInput() (int, error) {
 	return index, r.account.reserve(r.query.ctx, byteCount)
 }
 
-// evaluate reports whether the rows of the input at index are complete.
-func (r *sharedResult) evaluate(index int, isRequired bool) (bool, error) {
-	for len(r.rowStarts) <= index+1 && r.err == nil {
-		copy(r.inputRow.values, r.inputs.getRow(len(r.rowStarts)-1))
-		r.inputRow.restore(r.query.row)
-		var isEnded bool
-		isEnded, r.err = r.query.drainShared(r.pipeline, isRequired, r.addRow)
-		if !isEnded {
-			return false, r.err
+// findRow returns the index in rows of row number rowNumber of the input at inputIndex, with eventRow. Otherwise it
+// returns eventQueryEnd or eventPending.
+func (r *sharedResult) findRow(inputIndex, rowNumber int, isRequired bool) (int, event, error) {
+	for r.err == nil {
+		currentIndex := len(r.rowStarts) - 1
+		if inputIndex < currentIndex && r.rowStarts[inputIndex]+rowNumber == r.rowStarts[inputIndex+1] {
+			return 0, eventQueryEnd, nil
 		}
-		r.rowStarts = append(r.rowStarts, r.rows.rowCount)
+		if inputIndex < currentIndex || r.isLazy && inputIndex == currentIndex && r.rowStarts[inputIndex]+rowNumber < r.rows.rowCount {
+			return r.rowStarts[inputIndex] + rowNumber, eventRow, nil
+		}
+		copy(r.inputRow.values, r.inputs.getRow(currentIndex))
+		r.inputRow.restore(r.query.row)
+		switch isEnded, err := r.query.drainShared(r.pipeline, isRequired, r.addRow); {
+		case isEnded:
+			r.rowStarts = append(r.rowStarts, r.rows.rowCount)
+		case !errors.Is(err, errEnoughRows):
+			r.err = err
+			return 0, eventPending, err
+		}
 	}
-	return r.err == nil, r.err
+	return 0, eventPending, r.err
 }
 
 func (r *sharedResult) addRow() error {
-	return r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row))
+	if err := r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row)); err != nil || !r.isLazy {
+		return err
+	}
+	return errEnoughRows
 }
 
 func (r *sharedResult) discardReadAhead() { r.pipeline.discardReadAhead() }
@@ -110,12 +128,9 @@ func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 			return eventPending, err
 		}
 	}
-	if isComplete, err := r.evaluate(s.inputIndex, isRequired); !isComplete {
-		return eventPending, err
-	}
-	rowIndex := r.rowStarts[s.inputIndex] + s.rowCount
-	if rowIndex == r.rowStarts[s.inputIndex+1] {
-		return eventQueryEnd, nil
+	rowIndex, e, err := r.findRow(s.inputIndex, s.rowCount, isRequired)
+	if e != eventRow {
+		return e, err
 	}
 	s.rowCount++
 	s.inputRow.restore(r.query.row)

@@ -77,8 +77,7 @@ func (s *sorter) add() error {
 		s.isTruncated = true
 		return s.keepFirstRows(s.rowLimit)
 	}
-	// The rows that stay are copied, so they need memory twice.
-	if s.passes.isEnabled && !s.isTruncated && s.account.isNearBudget(s.account.usedBytes/2) {
+	if s.passes.isEnabled && !s.isTruncated && s.isPassFull() {
 		return s.narrowPass()
 	}
 	return nil

@@ -53,10 +53,23 @@ CREATE INDEX ON rw_names (lower(name));
 ANALYZE rw_names;
 SELECT id, name FROM rw_names WHERE lower(name) BETWEEN 'a' AND 'a8' AND (kind BETWEEN 5 AND 40 AND lower(name) > 'a1' OR kind BETWEEN 100 AND 130 AND lower(name) < 'a5') ORDER BY lower(name);
 
--- A large union is read in passes.
 SET ordex.query_memory_budget = '4MB';
-SELECT count(*) FROM (SELECT md5(i::text) FROM generate_series(1, 50000) i UNION SELECT md5(i::text) FROM generate_series(40000, 90000) i) tokens;
+-- A sort takes smaller passes if a grouping before it holds most of the budget.
+SELECT i + 0, count(*), sum(i) FROM generate_series(1, 63000) i GROUP BY 1 ORDER BY 3 DESC;
+-- A sort whose presorted key has few values is read in passes too.
+CREATE TABLE rw_codes (id int PRIMARY KEY, status int NOT NULL, code text NOT NULL);
+CREATE INDEX ON rw_codes (status) INCLUDE (code);
+INSERT INTO rw_codes SELECT i, 1, md5(i::text) FROM generate_series(1, 60000) i;
+ANALYZE rw_codes;
+SELECT id, code FROM rw_codes ORDER BY status, code;
+-- So is a large union.
+SELECT count(*) FROM (SELECT code FROM rw_codes UNION SELECT upper(code) FROM rw_codes) codes;
 RESET ordex.query_memory_budget;
+
+-- A recursive query runs only as far as it is read.
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers LIMIT 5;
+WITH RECURSIVE path (id) AS (SELECT 1 UNION ALL SELECT p.id % 3 + 1 FROM path JOIN rw_products p USING (id)) SELECT EXISTS (SELECT FROM path WHERE id = 3), (SELECT id FROM path OFFSET 7 LIMIT 1);
+SELECT id, (WITH RECURSIVE numbers (n) AS (SELECT p.id % 3 UNION ALL SELECT n + 1 FROM numbers WHERE n < 9) SELECT n FROM numbers OFFSET p.id LIMIT 1) FROM rw_products p WHERE id < 12;
 
 -- A volatile expression is evaluated once for each row of its query.
 CREATE SEQUENCE rw_numbers;
@@ -83,5 +96,5 @@ SELECT nextval('rw_numbers') % 2, count(*) FROM rw_products GROUP BY ROLLUP (1);
 SELECT id % 2, sum(nextval('rw_numbers')) FROM rw_products GROUP BY ROLLUP (1) HAVING id % 2 IS NULL;
 WITH RECURSIVE batch AS (SELECT nextval('rw_numbers') AS id), steps (depth, id) AS (SELECT 1, 0::bigint UNION ALL SELECT depth + 1, batch.id FROM steps, batch WHERE depth < 5) SELECT * FROM steps;
 
-DROP TABLE rw_products, rw_orders, rw_lines, rw_shipments, rw_parcels, rw_deliveries, rw_names, rw_vouchers, rw_users;
+DROP TABLE rw_products, rw_orders, rw_lines, rw_shipments, rw_parcels, rw_deliveries, rw_names, rw_codes, rw_vouchers, rw_users;
 DROP SEQUENCE rw_numbers;

@@ -32,7 +32,9 @@ const (
 // optimizer holds the state for one statement.
 type optimizer struct {
 	options Options
-	slots   *logical.Slots
+	// statement is the outermost query.
+	statement *logical.Query
+	slots     *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
 	readSlots logical.SlotSet
 	tables    []*logical.Table
@@ -86,7 +88,7 @@ type planKey struct {
 // Optimize returns the plan of query, which it modifies. The plan outputs the slots of output.
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
 	o := &optimizer{
-		options: options, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
+		options: options, statement: query, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
 		unorderedGroupings: map[*plan.Aggregate]bool{}, indexViews: map[indexViewKey]*indexView{},
 	}
 	o.readSlots.Add(output...)

@@ -9,6 +9,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
+// maxMergedRunCount runs that each fit the budget can be sorted together within the limit on passes.
+const maxMergedRunCount = 8
+
 // planSort returns the step that gives input the required order, or nil if it has that order, and
 // the stream after it. At most demand rows of that stream are read.
 func (g *joinGraph) planSort(input estimate, provided ordering, required []plan.SortKey, demand float64) (*plan.Sort, estimate, ordering) {
@@ -17,6 +20,10 @@ func (g *joinGraph) planSort(input estimate, provided ordering, required []plan.
 		return nil, input, provided
 	}
 	runLength := input.rowCount / g.estimateGroupCount(listSlots(keys[:presortedCount]), input.rowCount)
+	if runLength > maxBufferedRowCount && input.rowCount <= maxMergedRunCount*runLength && math.IsInf(demand, 1) && g.query == g.statement && g.query.IsDeterministic() {
+		// A run may exceed the budget, and only a sort of the whole input can take several passes.
+		presortedCount, runLength = 0, input.rowCount
+	}
 	if presortedCount == 0 && demand > maxEarlySortDemand {
 		input.once += g.getBufferCost()
 	}
