@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -17,12 +18,26 @@ func (l *leader) addAdvisoryOwner(ctx context.Context, request *metapb.AdvisoryO
 }
 
 func (l *leader) changeAdvisoryLocks(ctx context.Context, request *metapb.AdvisoryChange) (*metapb.AdvisoryReply, error) {
-	reply := &metapb.AdvisoryReply{}
+	reply, ownerID, key := &metapb.AdvisoryReply{}, request.Version.GetOwnerId(), request.Acquired.Decode()
+	exclusiveKey := metapb.AdvisoryKey{Value: key.Value, PartCount: key.PartCount, Mode: storepb.LockMode_LOCK_MODE_UPDATE}
+	mustQueue := request.Acquired != nil && l.lockQueues.MustQueue(ownerID, key) && !l.holdsAdvisoryLock(ownerID, exclusiveKey)
+	if mustQueue {
+		// The change is still logged, so that an earlier copy of it has either been applied or never will be.
+		request.Acquired = nil
+	}
 	err := l.propose(ctx, metapb.MethodChangeAdvisoryLocks, request, reply)
+	if mustQueue && reply.Result == metapb.AdvisoryResult_ADVISORY_RESULT_APPLIED && !l.holdsAdvisoryLock(ownerID, key) {
+		reply.Result = metapb.AdvisoryResult_ADVISORY_RESULT_BLOCKED
+	}
 	if len(request.Released) > 0 {
-		l.lockQueues.Release(request.Version.GetOwnerId())
+		l.lockQueues.Release(ownerID)
 	}
 	return reply, err
+}
+
+func (l *leader) holdsAdvisoryLock(ownerID uint64, key metapb.AdvisoryKey) (isHeld bool) {
+	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) { isHeld = slices.Contains(table.ListHolders(key), ownerID) })
+	return isHeld
 }
 
 func (l *leader) removeAdvisoryOwners(ctx context.Context, request *metapb.AdvisoryOwnerIds) (*metapb.Empty, error) {

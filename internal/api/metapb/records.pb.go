@@ -519,7 +519,9 @@ type WriteFence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// Meta sets timestamp.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// admits_writers makes the fence only ask updates to wait. It refuses no commit.
+	AdmitsWriters bool `protobuf:"varint,3,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *WriteFence) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *WriteFence) GetAdmitsWriters() bool {
+	if x != nil {
+		return x.AdmitsWriters
+	}
+	return false
 }
 
 // TableChange creates, replaces or drops a table. Meta creates ranges for index IDs that appear, and
@@ -755,7 +764,9 @@ type FenceChange struct {
 	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// is_removal has no effect on the fence of another transaction.
-	IsRemoval     bool `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IsRemoval bool `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// admits_writers is that of the WriteFence, from cluster version 3 on.
+	AdmitsWriters bool `protobuf:"varint,4,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +818,13 @@ func (x *FenceChange) GetTransactionId() uint64 {
 func (x *FenceChange) GetIsRemoval() bool {
 	if x != nil {
 		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *FenceChange) GetAdmitsWriters() bool {
+	if x != nil {
+		return x.AdmitsWriters
 	}
 	return false
 }
@@ -1219,11 +1237,12 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\x12\x1b\n" +
 	"\tis_object\x18\a \x01(\bR\bisObject\x127\n" +
 	"\vwrite_fence\x18\b \x01(\v2\x16.ordex.meta.WriteFenceR\n" +
-	"writeFence\"Q\n" +
+	"writeFence\"x\n" +
 	"\n" +
 	"WriteFence\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd1\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
+	"\x0eadmits_writers\x18\x03 \x01(\bR\radmitsWriters\"\xd1\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
@@ -1242,12 +1261,13 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +
 	"\vFenceChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\xa9\x01\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12%\n" +
+	"\x0eadmits_writers\x18\x04 \x01(\bR\radmitsWriters\"\xa9\x01\n" +
 	"\x10DatabaseSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
 	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x1a9\n" +

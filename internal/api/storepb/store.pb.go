@@ -491,6 +491,9 @@ type PrepareRequest struct {
 	// previous_index is set only in a spilled record: the log index of the transaction's previous one.
 	PreviousIndex uint64      `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	SkipLocked    *SkipLocked `protobuf:"bytes,9,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	// checks_deletions, from cluster version 3 on, adds no intent. A key is blocked only by an intent to delete it, and
+	// has a conflict only if it was deleted after read_timestamp.
+	ChecksDeletions bool `protobuf:"varint,12,opt,name=checks_deletions,json=checksDeletions,proto3" json:"checks_deletions,omitempty"`
 	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
 	InsertCheck *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
 	// must_spill is added by the leader if a replica lacks the memory for the intents.
@@ -590,6 +593,13 @@ func (x *PrepareRequest) GetSkipLocked() *SkipLocked {
 		return x.SkipLocked
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetChecksDeletions() bool {
+	if x != nil {
+		return x.ChecksDeletions
+	}
+	return false
 }
 
 func (x *PrepareRequest) GetInsertCheck() *InsertCheck {
@@ -1052,7 +1062,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"isUnlogged\x12#\n" +
 	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
-	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xd0\x03\n" +
+	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xfb\x03\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -1063,7 +1073,8 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x11locks_on_conflict\x18\a \x01(\bR\x0flocksOnConflict\x12%\n" +
 	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x128\n" +
 	"\vskip_locked\x18\t \x01(\v2\x17.ordex.store.SkipLockedR\n" +
-	"skipLocked\x12;\n" +
+	"skipLocked\x12)\n" +
+	"\x10checks_deletions\x18\f \x01(\bR\x0fchecksDeletions\x12;\n" +
 	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\x12\x1d\n" +
 	"\n" +
 	"must_spill\x18\x0e \x01(\bR\tmustSpill\"\\\n" +

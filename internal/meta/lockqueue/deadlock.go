@@ -28,11 +28,7 @@ func (q *Queues) breakDeadlocks(start *waiter) {
 func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	current := path[len(path)-1].waiter
 	for _, found := range current.queue.holders {
-		next := edge{q.waiters[found.Transaction.Id], found.Sequence}
-		if next.waiter == nil {
-			// No restart releases a lock that is held under an alias.
-			next = edge{waiter: q.aliases[found.Transaction.Id]}
-		}
+		next := q.findWait(found)
 		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) {
 			continue
 		}
@@ -45,6 +41,15 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	}
 	isAcyclic[current] = true
 	return nil
+}
+
+// findWait returns the edge to the wait of a holder. Its waiter is nil if there is none.
+func (q *Queues) findWait(found holder) edge {
+	if w := q.waiters[found.Transaction.Id]; w != nil {
+		return edge{w, found.Sequence}
+	}
+	// No restart releases a lock that is held under an alias.
+	return edge{waiter: q.aliases[found.Transaction.Id]}
 }
 
 // chooseVictim prefers a transaction that can leave the cycle without an error. Among equals it takes the
@@ -79,6 +84,9 @@ func (q *Queues) ListWaits() map[*metapb.LockWaitRequest][]uint64 {
 			if found.blocks(w) {
 				waits[w.LockWaitRequest] = append(waits[w.LockWaitRequest], found.Transaction.Id)
 			}
+		}
+		for _, predecessor := range w.listPredecessors() {
+			waits[w.LockWaitRequest] = append(waits[w.LockWaitRequest], predecessor.Transaction.Id)
 		}
 	}
 	return waits

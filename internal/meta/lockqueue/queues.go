@@ -241,7 +241,7 @@ func (q *Queues) advanceQueues(targets []*queue) {
 func (q *Queues) advanceQueue(target *queue) {
 	for index := 0; index < len(target.waiters); {
 		next := target.waiters[index]
-		if slices.ContainsFunc(target.holders, func(h holder) bool { return h.blocks(next) }) {
+		if slices.ContainsFunc(target.holders, func(h holder) bool { return h.blocks(next) }) || q.yieldsToPredecessor(next) {
 			index++
 			continue
 		}

@@ -20,7 +20,7 @@ func (s *state) listFencedTables(request *metapb.CatalogChange) (tables []*metap
 		table.WriteFence = nil
 		if !change.IsRemoval {
 			// The commit of request gets the next timestamp.
-			table.WriteFence = &metapb.WriteFence{TransactionId: change.TransactionId, Timestamp: s.view.Timestamp + 1}
+			table.WriteFence = &metapb.WriteFence{TransactionId: change.TransactionId, Timestamp: s.view.Timestamp + 1, AdmitsWriters: change.AdmitsWriters}
 		}
 		tables = append(tables, table)
 	}
@@ -28,5 +28,5 @@ func (s *state) listFencedTables(request *metapb.CatalogChange) (tables []*metap
 }
 
 func isFencedOut(table *metapb.Table, writer *metapb.TransactionRef) bool {
-	return writer.Snapshot < table.WriteFence.GetTimestamp() && writer.Id != table.WriteFence.TransactionId
+	return writer.Snapshot < table.WriteFence.GetTimestamp() && writer.Id != table.WriteFence.TransactionId && !table.WriteFence.AdmitsWriters
 }

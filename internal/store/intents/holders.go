@@ -8,8 +8,11 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
-// maxBlockers bounds the transactions in one refusal.
-const maxBlockers = 64
+// maxBlockers bounds the transactions in one refusal, and maxHolders its holders of the first blocked key.
+const (
+	maxBlockers = 64
+	maxHolders  = 1024
+)
 
 // heldKey summarizes the intents on the key of one write of a prepare.
 type heldKey struct {
@@ -99,14 +102,19 @@ func sortHolders(holders []*storepb.LockHolder) []*storepb.LockHolder {
 }
 
 // addHolders adds the intents that block write to refusal, which is nil before the first blocked write.
-func addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
+func (c *Command) addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
 	holders = sortHolders(holders)
 	for _, holder := range holders {
 		refusal = AddBlocker(refusal, holder.Transaction)
 	}
 	if refusal.Key == nil {
 		refusal.Key, refusal.RequestedMode = bytes.Clone(write.Key), write.Kind.GetLockMode()
-		refusal.Holders = holders[:min(len(holders), maxBlockers)]
+		// A waiter repeats its request every second, and so reports each of more holders to the search for deadlocks in time.
+		start := int(c.logIndex * maxHolders % uint64(len(holders)))
+		refusal.Holders = holders
+		if len(holders) > maxHolders {
+			refusal.Holders = slices.Concat(holders[start:], holders[:start])[:maxHolders]
+		}
 	}
 	return refusal
 }
@@ -128,17 +136,21 @@ func (c *Command) ListDeleters(writes []storepb.Write, timestamp uint64) (delete
 	if len(c.table.transactions) == 0 {
 		return nil
 	}
-	newest := make([]intent, len(writes))
-	visit := func(index int, found intent) {
-		if !found.Kind.IsLock() && found.sequence > newest[index].sequence {
-			newest[index] = found
-		}
-	}
-	c.findIntents(writes, visit)
-	for _, found := range newest {
+	for _, found := range c.findNewestWrites(writes) {
 		if found.Kind == storepb.Delete && found.owner.Record.Snapshot < timestamp && !slices.Contains(deleters, found.owner.Record) {
 			deleters = append(deleters, found.owner.Record)
 		}
 	}
 	return deleters
+}
+
+// findNewestWrites returns, for each of writes, the newest intent on its key that is not a lock, or the zero value.
+func (c *Command) findNewestWrites(writes []storepb.Write) []intent {
+	newest := make([]intent, len(writes))
+	c.findIntents(writes, func(index int, found intent) {
+		if !found.Kind.IsLock() && found.sequence > newest[index].sequence {
+			newest[index] = found
+		}
+	})
+	return newest
 }

@@ -49,6 +49,8 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	check := c.checkWrites
 	if request.SkipLocked != nil {
 		check = c.chooseLocks
+	} else if request.ChecksDeletions {
+		check = c.checkDeletions
 	}
 	accepted, outcome := check(request, writes)
 	if len(accepted) == 0 {
@@ -99,7 +101,7 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 			continue
 		}
 		if len(held.blockers) > 0 {
-			blocked = addHolders(blocked, write, held.blockers)
+			blocked = c.addHolders(blocked, write, held.blockers)
 			continue
 		}
 		isConflict, exists := c.checkVersion(request, write, held)

@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -54,6 +55,9 @@ func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (i
 	}
 	return true, nil
 }
+
+// IsHeld reports whether the session uses key, without asking meta.
+func (l *AdvisoryLocks) IsHeld(key metapb.AdvisoryKey) bool { return l.uses[key] != nil }
 
 // CheckNotLost fails if meta has released locks that the session still uses.
 func (l *AdvisoryLocks) CheckNotLost(ctx context.Context) error {
@@ -127,6 +131,14 @@ func (l *AdvisoryLocks) RollBackTo(savepoint int) {
 	}
 	l.transactionKeys = l.transactionKeys[:savepoint]
 	l.ReleaseUnused()
+}
+
+// RemoveTransactionUse ends the transaction's use of key, which must have begun after the last savepoint.
+func (l *AdvisoryLocks) RemoveTransactionUse(key metapb.AdvisoryKey) {
+	if index := slices.Index(l.transactionKeys, key); index >= 0 {
+		l.changeUses(key).isInTransaction = false
+		l.transactionKeys = slices.Delete(l.transactionKeys, index, index+1)
+	}
 }
 
 // RestoreCounts undoes the changes of the session's uses since ReleaseUnused.

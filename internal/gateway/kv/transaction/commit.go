@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -140,18 +141,25 @@ func (t *Transaction) startAbort() <-chan struct{} {
 func (t *Transaction) detach() {
 	t.reader.SetTransaction(nil)
 	t.pin.Release()
-	t.pin, t.buffer = nil, writeBuffer{}
+	t.pin, t.buffers = nil, bufferSet{}
 	t.err = errTransactionFinished
 }
 
-// decideAndResolve aborts the transaction unless it has committed, which releases the writers that
-// wait for it, and resolves its intents. If meta is unreachable, the stores' sweepers do it later.
+// decideAndResolve aborts the transaction unless it has committed, which releases the writers that wait for it, and
+// resolves its intents. It outlasts an outage of meta, because nobody else aborts a transaction of a live gateway.
 func (t *Transaction) decideAndResolve() {
-	ctx, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
-	defer cancel()
-	reply, err := t.client.Meta.Abort(ctx, []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}, false)
-	if err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
-		t.resolve(reply.Statuses[0].CommitTimestamp)
+	ctx, references := t.client.Context(), []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}
+	for {
+		callContext, cancel := context.WithTimeout(ctx, t.client.UnavailableTimeout)
+		reply, err := t.client.Meta.Abort(callContext, references, false)
+		cancel()
+		if err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
+			t.resolve(reply.Statuses[0].CommitTimestamp)
+			return
+		}
+		if wait.Sleep(ctx, metapb.LockPollInterval) != nil {
+			return
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ type KeyExistsError struct{ Key []byte }
 
 func (e *KeyExistsError) Error() string { return "key already exists" }
 
-// LockUnavailableError reports a locked key in one of Statement.NoWaitIndexIDs.
+// LockUnavailableError reports a key of LockWithoutWaiting that another transaction holds.
 type LockUnavailableError struct{ Key []byte }
 
 func (e *LockUnavailableError) Error() string { return "key is locked" }

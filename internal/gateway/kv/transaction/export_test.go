@@ -26,7 +26,7 @@ const (
 
 // BuildNextPrepare returns the request of the next flush, whose writes are in one group.
 func (t *Transaction) BuildNextPrepare(test *testing.T) *storepb.PrepareRequest {
-	requests, err := (&flush{transaction: t, buffer: t.buffer}).buildRequests(t.client.Mirror.GetLatestView())
+	requests, err := (&flush{transaction: t, buffer: t.buffers[flushWrites]}).buildRequests(t.client.Mirror.GetLatestView())
 	require.NoError(test, err)
 	return &storepb.PrepareRequest{
 		GroupId: requests[0].groupID, RouteVersion: requests[0].routeVersion, Writes: requests[0].writes,

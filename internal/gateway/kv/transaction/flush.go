@@ -21,10 +21,31 @@ const (
 	frozenTimeoutFactor = 4
 )
 
+// flushKind says how a flush treats the keys that other transactions hold. The kinds are sent in this order.
+type flushKind int
+
+const (
+	flushNoWaitLocks flushKind = iota
+	flushDeletionChecks
+	flushWrites
+	flushKindCount
+)
+
+// bufferSet has a buffer for each kind of flush.
+type bufferSet [flushKindCount]writeBuffer
+
+func (s *bufferSet) getSizeBytes() (sizeBytes int) {
+	for kind := range s {
+		sizeBytes += s[kind].getSizeBytes()
+	}
+	return sizeBytes
+}
+
 // flush sends one buffer of a transaction to the groups that own its keys.
 type flush struct {
 	transaction  *Transaction
 	statement    Statement
+	kind         flushKind
 	buffer       writeBuffer
 	sequence     uint32
 	sizeBytes    int
@@ -32,35 +53,47 @@ type flush struct {
 	waitCount    int
 }
 
-func (t *Transaction) newFlush() *flush {
+func (t *Transaction) newFlush(kind flushKind) *flush {
 	t.sequence++
+	buffer := &t.buffers[kind]
 	f := &flush{
-		transaction: t, statement: t.statement, buffer: t.buffer, sequence: t.sequence, sizeBytes: t.buffer.getSizeBytes(),
+		transaction: t, statement: t.statement, kind: kind, buffer: *buffer, sequence: t.sequence, sizeBytes: buffer.getSizeBytes(),
 		prefixHashes: t.footprint.getSample(),
 	}
-	t.buffer = writeBuffer{}
+	f.statement.isNoWait = kind == flushNoWaitLocks
+	*buffer = writeBuffer{}
 	return f
 }
 
+// startFlush starts a flush of each buffer that is not empty.
 func (t *Transaction) startFlush() {
-	f, previous := t.newFlush(), t.getLastTask()
-	if f.sizeBytes >= flushThresholdBytes {
-		// The next buffer will probably be as large.
-		t.buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
-		t.buffer.writes = make([]bufferedWrite, 0, len(f.buffer.writes)*9/8)
+	for kind := range flushKindCount {
+		buffer := &t.buffers[kind]
+		if len(buffer.writes) == 0 {
+			continue
+		}
+		f, previous := t.newFlush(kind), t.getLastTask()
+		if f.sizeBytes >= flushThresholdBytes {
+			// The next buffer will probably be as large.
+			buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
+			buffer.writes = make([]bufferedWrite, 0, len(f.buffer.writes)*9/8)
+		}
+		t.startTask(f.sizeBytes, func(ctx context.Context) error { return f.run(ctx, previous) })
 	}
-	t.startTask(f.sizeBytes, func(ctx context.Context) error { return f.run(ctx, previous) })
 }
 
 // flushAll returns once every buffered write is prepared.
 func (t *Transaction) flushAll(ctx context.Context) error {
-	if t.err == nil && len(t.buffer.writes) > 0 {
-		if len(t.tasks) == 0 {
-			return t.Fail(t.newFlush().run(ctx, nil))
-		}
+	if t.err == nil && len(t.tasks) > 0 {
 		t.startFlush()
+		return t.waitForTasks(ctx, 0)
 	}
-	return t.waitForTasks(ctx, 0)
+	for kind := range flushKindCount {
+		if t.err == nil && len(t.buffers[kind].writes) > 0 {
+			_ = t.Fail(t.newFlush(kind).run(ctx, nil))
+		}
+	}
+	return t.err
 }
 
 func (f *flush) run(ctx context.Context, previous *task) error {
@@ -73,10 +106,10 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 	delays := route.NewBackoff()
 	var deadline time.Time
 	for err == nil {
-		if err := f.prepareAll(ctx, requests); err != nil {
+		requests, err = f.prepareAll(ctx, requests)
+		if err != nil {
 			return err
 		}
-		requests = slices.DeleteFunc(requests, func(r *writeRequest) bool { return !r.needsRerouting() })
 		if len(requests) == 0 {
 			// This undoes nothing. It fences the unanswered attempts, if there were any.
 			return f.transaction.undo(ctx, f.sequence, f.sequence, false)
@@ -94,27 +127,35 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 	return err
 }
 
-// prepareAll returns nil once each request is accepted or has to be rerouted, or the statement has to restart anyway.
-func (f *flush) prepareAll(ctx context.Context, requests []*writeRequest) error {
-	if err := f.sendRequests(ctx, requests); err != nil {
-		return err
+// prepareAll returns the requests that have to be rerouted, once each other is accepted or the statement has to restart anyway.
+func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrouted []*writeRequest, err error) {
+	if err := f.sendRequests(ctx, pending); err != nil {
+		return nil, err
 	}
-	var duplicate *writeRequest
-	for _, request := range requests {
-		if err := f.repeatWhileBlocked(ctx, request); err != nil {
-			return err
+	var duplicates []*writeRequest
+	for len(pending) > 0 {
+		request := pending[0]
+		parts, err := f.repeatWhileBlocked(ctx, request)
+		if err != nil {
+			return nil, err
 		}
-		// A conflict on another key would show that the duplicate was derived from an outdated row.
-		if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY && !f.statement.IsPlainInsert {
-			duplicate = cmp.Or(duplicate, request)
+		pending = slices.Insert(pending[1:], 0, parts...)
+		if request.needsRerouting() {
+			misrouted = append(misrouted, request)
+		} else if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY && !f.statement.IsPlainInsert {
+			// A conflict on another key would show that the duplicate was derived from an outdated row.
+			duplicates = append(duplicates, request)
 		} else if err := f.convertOutcome(request); err != nil {
-			return err
+			return nil, err
+		}
+		if len(pending) == 0 && slices.ContainsFunc(duplicates, f.isOutdated) {
+			pending, duplicates = duplicates, nil
 		}
 	}
-	if duplicate != nil {
-		return f.convertOutcome(duplicate)
+	if len(duplicates) > 0 {
+		return misrouted, f.convertOutcome(duplicates[0])
 	}
-	return nil
+	return misrouted, nil
 }
 
 // reroute groups the writes of refused requests again, with fresh routes.

@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -51,7 +49,7 @@ type statementWaits struct {
 // waitForBlockers returns when a blocked prepare should be repeated, with the resolutions that must precede it.
 func (t *Transaction) waitForBlockers(ctx context.Context, statement *Statement, refusal *storepb.Outcome) (*metapb.LockWaitReply, error) {
 	blockedPrepares.Inc()
-	if slices.Contains(statement.NoWaitIndexIDs, encoding.GetIndexID(refusal.Key)) {
+	if statement.isNoWait {
 		resolutions, err := t.client.findResolutions(ctx, refusal.Blockers)
 		if err == nil && len(resolutions) == 0 {
 			err = &LockUnavailableError{Key: refusal.Key}

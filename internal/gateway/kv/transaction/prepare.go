@@ -1,7 +1,9 @@
 package transaction
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -20,6 +22,23 @@ type writeRequest struct {
 	skipLocked *storepb.SkipLocked
 	// outcome is the last answer of the group.
 	outcome *storepb.Outcome
+	// waitCount is that of the flush when outcome arrived.
+	waitCount int
+}
+
+// splitAtBlockedKey separates the writes before the blocked key from the others or, if there are none, that key's write
+// from those after it. It returns the second part as a request without an outcome, or nil if there is only one write.
+func (r *writeRequest) splitAtBlockedKey() *writeRequest {
+	write, second, err := storepb.NextWrite(r.writes)
+	for rest := second; err == nil && !bytes.Equal(write.Key, r.outcome.Key); {
+		second = rest
+		write, rest, err = storepb.NextWrite(rest)
+	}
+	if len(second) == 0 {
+		return nil
+	}
+	r.writes = r.writes[:len(r.writes)-len(second)]
+	return &writeRequest{groupID: r.groupID, routeVersion: r.routeVersion, writes: second}
 }
 
 // needsRerouting reports that the group refused the writes because of a range move.
@@ -85,6 +104,7 @@ func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
 	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
 		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
 		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(), SkipLocked: request.skipLocked,
+		ChecksDeletions: f.kind == flushDeletionChecks,
 	})
 }
 
@@ -95,6 +115,7 @@ func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call 
 	if err != nil {
 		return err
 	}
+	request.waitCount = f.waitCount
 	if !call.HasUnansweredAttempt {
 		t.groups.addUnanswered(request.groupID, -1)
 	}
@@ -103,36 +124,56 @@ func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call 
 	} else if request.outcome.Code != storepb.Code_CODE_OK {
 		return nil
 	}
+	if f.kind == flushDeletionChecks {
+		return nil
+	}
 	t.waiter.recordIntents(request.writes)
 	return t.groups.recordPrepare(request.groupID, f.sequence, request.outcome)
 }
 
-// repeatWhileBlocked waits for the blockers of request and repeats it, until it has another outcome.
-func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) error {
+// isOutdated reports whether request is unsent, or was refused before a wait whose end may have removed the cause.
+func (f *flush) isOutdated(request *writeRequest) bool {
+	code := request.outcome.GetCode()
+	return request.outcome == nil ||
+		request.waitCount < f.waitCount && (code == storepb.Code_CODE_BLOCKED || code == storepb.Code_CODE_DUPLICATE_KEY)
+}
+
+// repeatWhileBlocked waits for the blockers of request and repeats it, until it has another outcome. It returns the
+// parts that it has split off, in key order.
+func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) (parts []*writeRequest, err error) {
 	t := f.transaction
-	// The refusal may be outdated, and the blocker is often the one that the flush has just waited for.
-	if request.outcome.Code == storepb.Code_CODE_BLOCKED && f.waitCount > 0 {
+	if f.isOutdated(request) {
 		if err := f.resolveAndRepeat(ctx, request, t.waiter.resolutions); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for request.outcome.Code == storepb.Code_CODE_BLOCKED {
+		// A request is accepted only if all its keys are free at once, which may never be while short transactions take them in turn.
+		if f.waitCount > 0 {
+			if part := request.splitAtBlockedKey(); part != nil {
+				parts = slices.Insert(parts, 0, part)
+				if err := f.resolveAndRepeat(ctx, request, nil); err != nil {
+					return nil, err
+				}
+				continue
+			}
+		}
 		t.client.resolver.recordContention(request.groupID)
 		reply, err := t.waitForBlockers(ctx, &f.statement, request.outcome)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		t.waiter.resolutions = reply.Resolutions
 		f.waitCount++
 		if f.sizeBytes < route.BulkWriteBytes && t.waiter.mayRestartEarly(&f.statement, reply) {
 			t.waiter.hasRestartedEarly = true
-			return ErrRestartStatement
+			return nil, ErrRestartStatement
 		}
 		if err := f.resolveAndRepeat(ctx, request, reply.Resolutions); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return parts, nil
 }
 
 func (f *flush) resolveAndRepeat(ctx context.Context, request *writeRequest, resolutions []*storepb.Resolution) error {

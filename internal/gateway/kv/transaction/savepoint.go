@@ -34,7 +34,7 @@ func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error
 // startUndo clears the transaction's error, and undoes the writes after savepoint in the background.
 func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 	mayBeQueued := t.err != nil && !keepsLocks
-	t.err, t.buffer = nil, writeBuffer{}
+	t.err, t.buffers = nil, bufferSet{}
 	t.tables = t.tables[:savepoint.tableCount]
 	t.hasConflict.Store(false)
 	previous := t.cancelTasks()

@@ -20,12 +20,12 @@ type Statement struct {
 	IsLastOfSnapshot bool
 	// LockTimeout, unless 0, bounds the wait for each key.
 	LockTimeout time.Duration
-	// A locked key in one of NoWaitIndexIDs fails the statement with *LockUnavailableError.
-	NoWaitIndexIDs []uint32
 
 	// A version above readTimestamp is a conflict.
 	readTimestamp uint64
 	start         Savepoint
+	// isNoWait is set in the copy of a flush that must not wait.
+	isNoWait bool
 }
 
 func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayChangeSnapshot }
@@ -33,10 +33,13 @@ func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayC
 // RestartsOnConflict reports whether a version above its snapshot restarts the current statement.
 func (t *Transaction) RestartsOnConflict() bool { return t.statement.restartsOnConflict() }
 
+// HasConflict reports whether the attempt has met a version above its snapshot, and so has locked its keys for the next.
+func (t *Transaction) HasConflict() bool { return t.hasConflict.Load() }
+
 // BeginStatement precedes each attempt of a statement, once the reader has its snapshot.
 func (t *Transaction) BeginStatement(statement Statement) {
 	// A restart of this statement would discard those writes without repeating them.
-	if len(t.buffer.writes) > 0 {
+	if t.buffers.getSizeBytes() > 0 {
 		_ = t.Fail(errors.New("kv: a statement began while the previous one had unprepared writes"))
 	}
 	statement.start, statement.readTimestamp = t.GetSavepoint(), t.reader.Snapshot().Timestamp
@@ -54,7 +57,7 @@ func (t *Transaction) EndStatement(ctx context.Context) error {
 	if t.hasConflict.Load() {
 		return t.Fail(ErrRestartStatement)
 	}
-	t.visibleSequence, t.buffer = t.sequence, writeBuffer{}
+	t.visibleSequence, t.buffers = t.sequence, bufferSet{}
 	t.waiter.statementWaits, t.restartCount = statementWaits{}, 0
 	if t.waiter.grantedKey != nil {
 		t.leaveQueues(ctx)

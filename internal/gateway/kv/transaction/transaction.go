@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 )
 
@@ -35,7 +36,7 @@ type Transaction struct {
 	// pin holds the snapshot of identity. Without it the transaction would count as abandoned.
 	pin *metaclient.Snapshot
 
-	buffer        writeBuffer
+	buffers       bufferSet
 	tables        []*metapb.TableVersion
 	catalogChange *metapb.CatalogChange
 	footprint     footprint
@@ -90,6 +91,19 @@ func (t *Transaction) Lock(key []byte, mode storepb.LockMode) {
 	t.addWrite(mode.GetLockKind(), key, nil)
 }
 
+// LockWithoutWaiting is Lock, but a later flush fails with *LockUnavailableError if another transaction holds key.
+func (t *Transaction) LockWithoutWaiting(key []byte, mode storepb.LockMode) {
+	_ = t.Fail(t.buffers[flushNoWaitLocks].add(mode.GetLockKind(), key, nil))
+}
+
+// CheckNotDeleted makes a later flush wait for a transaction that is deleting key, and count a deletion since the
+// snapshot as a conflict. It takes no lock, and does nothing below version.Integrity.
+func (t *Transaction) CheckNotDeleted(key []byte) {
+	if t.client.Node.GetClusterVersion() >= version.Integrity {
+		_ = t.Fail(t.buffers[flushDeletionChecks].add(storepb.LockKeyShare, key, nil))
+	}
+}
+
 func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
 	if t.hasConflict.Load() {
 		if kind == storepb.Insert || kind == storepb.PutNew {
@@ -97,7 +111,7 @@ func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
 		}
 		kind, value = kind.GetLockMode().GetLockKind(), nil
 	}
-	if t.err == nil && t.Fail(t.buffer.add(kind, key, value)) == nil && !kind.IsLock() {
+	if t.err == nil && t.Fail(t.buffers[flushWrites].add(kind, key, value)) == nil && !kind.IsLock() {
 		t.footprint.add(key)
 	}
 }
@@ -127,7 +141,7 @@ func (t *Transaction) SetCatalogChange(change *metapb.CatalogChange) { t.catalog
 
 // GetSizeBytes returns the memory that the buffered and unacknowledged writes take.
 func (t *Transaction) GetSizeBytes() int {
-	sizeBytes := t.buffer.getSizeBytes()
+	sizeBytes := t.buffers.getSizeBytes()
 	for _, running := range t.tasks {
 		sizeBytes += running.sizeBytes
 	}
@@ -147,7 +161,7 @@ func (t *Transaction) Fail(err error) error {
 
 // FlushIfFull starts preparing the buffer if it is large. It blocks only to bound memory.
 func (t *Transaction) FlushIfFull(ctx context.Context) error {
-	if t.err == nil && t.buffer.getSizeBytes() >= flushThresholdBytes && t.waitForTasks(ctx, maxFlushCount-1) == nil {
+	if t.err == nil && t.buffers.getSizeBytes() >= flushThresholdBytes && t.waitForTasks(ctx, maxFlushCount-1) == nil {
 		t.startFlush()
 	}
 	return t.err
@@ -156,7 +170,7 @@ func (t *Transaction) FlushIfFull(ctx context.Context) error {
 // NeedsLargerBuffer reports that the buffer is full, but that the cluster has so many groups that a flush of
 // scattered keys would send each only a few. A caller with memory to spare then postpones FlushIfFull.
 func (t *Transaction) NeedsLargerBuffer() bool {
-	sizeBytes := t.buffer.getSizeBytes()
+	sizeBytes := t.buffers.getSizeBytes()
 	return t.err == nil && sizeBytes >= flushThresholdBytes &&
 		sizeBytes < min(len(t.client.Mirror.GetLatestView().Topology.Groups)*efficientBytesPerGroup, maxEfficientBytes)
 }

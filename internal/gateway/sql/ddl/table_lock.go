@@ -62,6 +62,17 @@ func (t *Transaction) GetScanTimestamp() (latest uint64) {
 	return latest
 }
 
+// PauseUpdates sets a fence that refuses no commit, for a transaction that holds the table's lock. The caller must call
+// resume, even after an error.
+func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64) (resume func(), err error) {
+	resume = func() {
+		m.undoStep(func(ctx context.Context) error {
+			return m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
+		})
+	}
+	return resume, m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true})
+}
+
 func (m *Manager) changeFences(ctx context.Context, changes ...*metapb.FenceChange) error {
 	if len(changes) == 0 {
 		return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -20,7 +19,7 @@ import (
 const (
 	// stagingTableName is exempt from meta's check for duplicate names.
 	stagingTableName = ""
-	// rollbackTimeout bounds the removal of a transaction's building indexes.
+	// rollbackTimeout bounds the wait for the removal of a transaction's building indexes.
 	rollbackTimeout = 5 * time.Second
 )
 
@@ -263,14 +262,11 @@ func (t *Transaction) Rollback() {
 	if len(t.buildingIndexIDs)+len(t.fenceRemovals) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
-	defer cancel()
-	err := t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool {
-		return slices.Contains(t.buildingIndexIDs, index.ID)
+	indexIDs, fenceRemovals := t.buildingIndexIDs, t.fenceRemovals
+	t.manager.undoStep(func(ctx context.Context) error {
+		err := t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool { return slices.Contains(indexIDs, index.ID) })
+		return errors.Join(err, t.manager.changeFences(ctx, fenceRemovals...))
 	})
-	if err := errors.Join(err, t.manager.changeFences(ctx, t.fenceRemovals...)); err != nil {
-		slog.Warn("cannot remove the indexes and write fences of a failed transaction until the GC watermark passes it", "error", err)
-	}
 }
 
 // skipOrFail turns err into a notice if the statement has IF EXISTS or IF NOT EXISTS.

@@ -93,7 +93,14 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 	case isRepeated && clause.IsUpdate:
 		return false, sqlerror.New(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
 			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
-	case isRepeated || action == planner.SkipRow && !clause.IsUpdate:
+	case isRepeated:
+		return false, nil
+	case action == planner.SkipRow && !clause.IsUpdate:
+		for _, index := range clause.Arbiters {
+			if e.encodeUniqueKey(index, proposedRow) && len(e.key) <= MaxKeyBytes {
+				e.Sink.CheckNotDeleted(e.key)
+			}
+		}
 		return false, nil
 	case action != planner.InsertRow && e.IsKeyVacated(clause.Arbiters[0], proposedRow):
 		// A subquery made the plan choose the action before the earlier row was applied.
@@ -105,7 +112,12 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 		e.recordKeys(clause.Arbiters, row[mutation.OldOffset:], false)
 	}
 	e.recordKeys(clause.Arbiters, row[mutation.NewOffset:], true)
-	return true, e.writeRow(mutation, row, action == planner.UpdateRow)
+	err = e.writeRow(mutation, row, action == planner.UpdateRow)
+	if err != nil && action == planner.UpdateRow {
+		// The error stands only if the row is unchanged once it is locked.
+		e.lockTableRow(mutation.Table, row[mutation.OldOffset:], storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
+	}
+	return true, err
 }
 
 // IsKeyVacated implements planner.ConflictTracker.

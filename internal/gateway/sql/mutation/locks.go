@@ -31,7 +31,7 @@ func (e *Execution) bufferLocks(locks []planner.RowLock, row []types.Datum) {
 		}
 		if lock.WaitPolicy != planner.SkipLocked {
 			e.key = appendLockKey(e.key[:0], lock, row)
-			e.lockKey(lock.Mode)
+			e.lockKey(lock.Mode, lock.WaitPolicy != planner.NoWait)
 		}
 		if len(lock.UniqueIndexes) > 0 && (lock.WaitPolicy == planner.SkipLocked || !e.Sink.RestartsOnConflict()) {
 			e.lockUniqueEntries(lock, row)
@@ -49,7 +49,7 @@ func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 	}
 	for _, index := range lock.UniqueIndexes {
 		e.key, _ = index.Layout.AppendKey(e.key[:0], tableRow)
-		e.lockKey(storepb.LockMode_LOCK_MODE_SHARE)
+		e.lockKey(storepb.LockMode_LOCK_MODE_SHARE, lock.WaitPolicy != planner.NoWait)
 	}
 }
 

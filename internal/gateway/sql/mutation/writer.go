@@ -23,6 +23,8 @@ type Sink interface {
 	Insert(key, value []byte)
 	Delete(key []byte)
 	Lock(key []byte, mode storepb.LockMode)
+	LockWithoutWaiting(key []byte, mode storepb.LockMode)
+	CheckNotDeleted(key []byte)
 	RestartsOnConflict() bool
 }
 
@@ -131,12 +133,16 @@ func (w *Writer) computeOldRow(index *catalog.Index, row []types.Datum) []types.
 
 func (w *Writer) lockTableRow(table *catalog.Table, row []types.Datum, mode storepb.LockMode) {
 	w.key, _ = table.GetPrimaryIndex().Layout.AppendKey(w.key[:0], row)
-	w.lockKey(mode)
+	w.lockKey(mode, true)
 }
 
-func (w *Writer) lockKey(mode storepb.LockMode) {
+func (w *Writer) lockKey(mode storepb.LockMode, waits bool) {
 	w.writtenBytes += len(w.key)
-	w.Sink.Lock(w.key, mode)
+	if waits {
+		w.Sink.Lock(w.key, mode)
+	} else {
+		w.Sink.LockWithoutWaiting(w.key, mode)
+	}
 }
 
 // DeleteRow deletes the entries of row.

@@ -24,7 +24,7 @@ func (p *portal) backUp(arguments []types.Datum) ([][]string, error) {
 // restore takes a location, and the names of a backup, of a table in it and of the new table, which may be empty.
 func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
 	getText := func(index int) string { return string(arguments[index].Bytes()) }
-	summary, err := p.engine.services.Schemas.Restore(p.getContext(), getText(0), getText(1), getText(2), getText(3))
+	summary, err := p.engine.services.Schemas.Restore(p.transaction.GuardCommits(p.getContext()), getText(0), getText(1), getText(2), getText(3))
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 // copyInputBytes is the reservation for the input buffer of a COPY FROM.
@@ -124,7 +125,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	}
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
-	if err := p.transaction.UseTable(p.getContext(), table); err != nil {
+	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.transaction.UseSnapshot(p.getContext()), p.held.memory.GrowTo(p.getContext(), p.engine.pool, copyInputBytes)); err != nil {

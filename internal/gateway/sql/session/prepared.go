@@ -132,7 +132,7 @@ func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 	if prepared.isQuery || prepared.innerQuery != nil {
 		memory := s.newPlanMemory()
 		defer memory.release()
-		plan, err := s.getPlan(prepared, &memory)
+		plan, err := s.getPlanAfterSchemaChanges(prepared, &memory)
 		if err != nil {
 			return err
 		}

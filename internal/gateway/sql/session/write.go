@@ -1,12 +1,21 @@
 package session
 
 import (
+	"cmp"
+	"iter"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 func (p *portal) beginWrites(plan *cachedPlan) error {
@@ -17,26 +26,54 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if err := p.transaction.CheckWritable(command); err != nil && !p.isInternal {
 		return err
 	}
-	options := kv.Statement{IsRestartable: !p.isFinal}
-	options.IsPlainInsert = plan.Kind == planner.Insert && plan.Mutation.OnConflict == nil && len(plan.Locks) == 0
-	for _, lock := range plan.Locks {
-		if lock.WaitPolicy == planner.NoWait {
-			options.NoWaitIndexIDs = append(options.NoWaitIndexIDs, lock.Table.GetPrimaryIndex().ID)
-			for _, index := range lock.UniqueIndexes {
-				options.NoWaitIndexIDs = append(options.NoWaitIndexIDs, index.ID)
-			}
-		}
-	}
+	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan)}
 	p.transaction.BeginWrites(options)
-	for _, lock := range plan.Locks {
-		if err := p.transaction.UseTable(p.getContext(), lock.Table); err != nil {
+	for table, use := range listTableUses(plan) {
+		if err := p.transaction.UseTable(p.getContext(), table, use); err != nil {
 			return err
 		}
 	}
-	if plan.Mutation != nil {
-		return p.transaction.UseTable(p.getContext(), plan.Mutation.Table)
-	}
 	return nil
+}
+
+func isPlainInsert(plan *cachedPlan) bool {
+	return plan.Kind == planner.Insert && plan.Mutation.OnConflict == nil && len(plan.Locks) == 0
+}
+
+// listTableUses yields the tables that plan locks or writes.
+func listTableUses(plan *cachedPlan) iter.Seq2[*catalog.Table, transaction.TableUse] {
+	getUse := func(onlyAddsRows bool) transaction.TableUse {
+		if onlyAddsRows {
+			return transaction.AddsRows
+		}
+		return transaction.ChangesRows
+	}
+	return func(yield func(*catalog.Table, transaction.TableUse) bool) {
+		for _, lock := range plan.Locks {
+			if !yield(lock.Table, getUse(lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE)) {
+				return
+			}
+		}
+		if plan.Mutation != nil {
+			yield(plan.Mutation.Table, getUse(isPlainInsert(plan)))
+		}
+	}
+}
+
+// getPlanAfterSchemaChanges is getPlan, but first waits for the migrations that have locked a table that the plan writes.
+func (s *statementSet) getPlanAfterSchemaChanges(prepared *preparedStatement, memory expr.Memory) (*cachedPlan, error) {
+	plan, err := s.getPlan(prepared, memory)
+	if err != nil {
+		return nil, err
+	}
+	for table := range listTableUses(plan) {
+		if hasWaited, err := s.transaction.WaitForSchemaChange(s.getContext(), table); err != nil {
+			return nil, err
+		} else if hasWaited {
+			return s.getPlanAfterSchemaChanges(prepared, memory)
+		}
+	}
+	return plan, nil
 }
 
 // runWrites applies every row of p.query. Unless the commit follows, it also prepares the writes.
@@ -52,16 +89,27 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	}
 	for p.rowCount = 0; ; {
 		row, err := p.query.Next(p.getContext())
-		if err != nil {
-			return err
-		}
-		if row == nil {
+		if err == nil && row == nil {
 			return p.endWrites(isLast)
 		}
-		if err := p.applyRow(execution, row, holdsRows); err != nil {
-			return err
+		if err == nil {
+			err = p.applyRow(execution, row, holdsRows)
+		}
+		if err != nil {
+			return p.confirmRowError(plan, err)
 		}
 	}
+}
+
+// confirmRowError follows the error of a statement that may have computed from rows whose locks are only buffered. It takes
+// those locks, so that the statement restarts if the error came from an outdated value.
+func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
+	code := sqlerror.Convert(err).Code
+	locksFirst := len(plan.Locks) > 0 || plan.Mutation.OnConflict != nil
+	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) {
+		return err
+	}
+	return cmp.Or(p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext())), err)
 }
 
 func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, holdsRows bool) error {

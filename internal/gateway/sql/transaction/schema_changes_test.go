@@ -1,6 +1,7 @@
 package transaction_test
 
 import (
+	"strconv"
 	"sync"
 	"testing"
 
@@ -13,13 +14,23 @@ const (
 )
 
 // clientPair is two sessions on different gateways, and a third that observes their lock waits.
-type clientPair struct{ first, second, observer *sqltest.Client }
+type clientPair struct {
+	first, second, observer *sqltest.Client
+	t                       *testing.T
+	dsn                     string
+}
+
+func (c clientPair) connect() *sqltest.Client { return sqltest.Connect(c.t, c.dsn) }
+
+func (c clientPair) waitForWaiters(count int) {
+	c.observer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", strconv.Itoa(count))
+}
 
 // expectAfterWait runs text in waiter, calls release once it waits for a lock, and asserts its output.
 func (c clientPair) expectAfterWait(waiter *sqltest.Client, text, expected string, release func()) {
 	var running sync.WaitGroup
 	running.Go(func() { waiter.Expect(text, expected) })
-	c.observer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	c.waitForWaiters(1)
 	release()
 	running.Wait()
 }
@@ -29,7 +40,7 @@ func runPairTests(t *testing.T, tests map[string]func(clientPair)) {
 	dsns := sqltest.StartCluster(t).DSNs
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
-			c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1])}
+			c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
 			c.observer.MustRun("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
 			test(c)
 		})

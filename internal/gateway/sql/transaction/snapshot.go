@@ -106,7 +106,7 @@ func (t *Transaction) ReleaseSnapshot() {
 		t.writeMemory.Release(t.services.Pool)
 		clear(t.writtenTables)
 		t.writes, t.writtenTables = nil, t.writtenTables[:0]
-		t.writtenBytes, t.writtenRowCount = 0, 0
+		t.writtenBytes, t.writtenRowCount, t.lockedTableIDs = 0, 0, t.lockedTableIDs[:0]
 	}
 	if t.schemaChanges != nil {
 		t.schemaChanges.Rollback()

@@ -14,16 +14,23 @@ type statementStart struct {
 	writtenBytes, writtenRowCount int
 	copiedTables                  []copiedTable
 	foreignKeys                   foreignkey.Queue
+	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
+	lockedTableIDs   []uint32
+	bulkRestartCount int
 }
 
 // BeginStatement precedes the first attempt of a statement.
 func (t *Transaction) BeginStatement() {
-	t.statement = statementStart{!t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount, t.copiedTables, t.foreignKeys}
+	t.statement = statementStart{
+		isFirst: !t.isSnapshotUsed, writtenBytes: t.writtenBytes, writtenRowCount: t.writtenRowCount,
+		copiedTables: t.copiedTables, foreignKeys: t.foreignKeys, lockedTableIDs: t.statement.lockedTableIDs[:0],
+	}
 	t.keyChanges = nil
 }
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
 func (t *Transaction) EndStatement() {
+	t.resumeUpdates()
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}
@@ -56,6 +63,9 @@ func (t *Transaction) BeginWrites(options kv.Statement) {
 
 // RestartStatement follows kv.ErrRestartStatement, and precedes the next attempt. The statement's query is closed.
 func (t *Transaction) RestartStatement(ctx context.Context) error {
+	if err := t.pauseUpdatesIfStarved(ctx); err != nil {
+		return err
+	}
 	t.writtenBytes, t.writtenRowCount = t.statement.writtenBytes, t.statement.writtenRowCount
 	t.copiedTables, t.foreignKeys = t.statement.copiedTables, t.statement.foreignKeys
 	if t.MayChangeSnapshot() {

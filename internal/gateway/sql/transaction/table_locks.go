@@ -6,13 +6,23 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
+const (
+	// A statement pauses the updates of its table after maxBulkRestartCount attempts with minBulkRowCount rows have met a conflict.
+	maxBulkRestartCount = 2
+	minBulkRowCount     = 1024
+)
+
+func newTableLockKey(tableID uint32, mode storepb.LockMode) metapb.AdvisoryKey {
+	return metapb.AdvisoryKey{Value: int64(tableID), PartCount: metapb.TableLockPartCount, Mode: mode}
+}
+
 func (t *Transaction) acquireTableLock(ctx context.Context, tableID uint32, mode storepb.LockMode) error {
-	key := metapb.AdvisoryKey{Value: int64(tableID), PartCount: metapb.TableLockPartCount, Mode: mode}
-	_, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: key, ProcessID: t.ProcessID, Waits: true})
+	_, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: newTableLockKey(tableID, mode), ProcessID: t.ProcessID, Waits: true})
 	return err
 }
 
@@ -29,19 +39,84 @@ func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence fu
 	return err
 }
 
-// waitForSchemaChange waits while a schema change has locked table. It then returns kv.ErrRestartStatement if the
-// statement can run again under the new catalog.
-func (t *Transaction) waitForSchemaChange(ctx context.Context, table *catalog.Table) error {
+// TableUse is what a statement does to a table.
+type TableUse int
+
+const (
+	// AddsRows stands for plain inserts and KEY SHARE locks, which cannot make another statement restart.
+	AddsRows TableUse = iota
+	// ChangesRows stands for all other writes and locks.
+	ChangesRows
+)
+
+// waitForFence waits while another transaction has locked table, and reports whether it has.
+func (t *Transaction) waitForFence(ctx context.Context, table *catalog.Table, use TableUse) (hasWaited bool, err error) {
 	fence := t.reader.Snapshot().Catalog.GetTable(table.ID).GetWriteFence()
 	if fence == nil || fence.TransactionId == t.GetID() || slices.Contains(t.awaitedFences, fence.Timestamp) {
-		return nil
+		return false, nil
+	}
+	// The statement that has paused updates may be waiting for the rows that this transaction has locked.
+	if fence.AdmitsWriters && (use == AddsRows || slices.Contains(t.lockedTableIDs, table.ID)) {
+		return false, nil
 	}
 	if err := t.acquireTableLock(ctx, table.ID, storepb.LockMode_LOCK_MODE_SHARE); err != nil {
-		return err
+		return false, err
 	}
 	t.awaitedFences = append(t.awaitedFences, fence.Timestamp)
-	if t.MayChangeSnapshot() {
-		return kv.ErrRestartStatement
+	return true, nil
+}
+
+// WaitForSchemaChange precedes the description of a statement that writes table, so that the client gets the types with
+// which it will run. It reports whether it has waited, and dropped the snapshot.
+func (t *Transaction) WaitForSchemaChange(ctx context.Context, table *catalog.Table) (hasWaited bool, err error) {
+	if t.isSnapshotUsed && !t.hasSnapshotPerStatement() {
+		return false, nil
+	}
+	hasWaited, err = t.waitForFence(ctx, table, AddsRows)
+	if hasWaited {
+		t.dropSnapshot()
+	}
+	return hasWaited, err
+}
+
+// pauseUpdatesIfStarved precedes a restart. The locks of the earlier attempts do not cover the rows that others keep inserting
+// and updating, so a long statement ends only if those updates wait for one attempt.
+func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
+	s := &t.statement
+	if !t.writes.HasConflict() || t.writtenRowCount-s.writtenRowCount < minBulkRowCount ||
+		t.services.Client.Node.GetClusterVersion() < version.Integrity {
+		return nil
+	}
+	s.bulkRestartCount++
+	for _, tableID := range s.lockedTableIDs {
+		key := newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_UPDATE)
+		if s.bulkRestartCount < maxBulkRestartCount || t.getAdvisoryLocks().IsHeld(key) {
+			continue
+		}
+		// The holders of the lock may be waiting for this statement's rows, so it only tries.
+		isGranted, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: key, ProcessID: t.ProcessID})
+		if isGranted {
+			var resume func()
+			resume, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID())
+			t.updatePauses = append(t.updatePauses, updatePause{key, resume})
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// updatePause is a table lock that lasts until the end of the client's statement.
+type updatePause struct {
+	key    metapb.AdvisoryKey
+	resume func()
+}
+
+func (t *Transaction) resumeUpdates() {
+	for _, pause := range t.updatePauses {
+		pause.resume()
+		t.advisoryLocks.RemoveTransactionUse(pause.key)
+	}
+	t.updatePauses = nil
 }

@@ -97,6 +97,9 @@ type Transaction struct {
 	lastCommittedPortalNumber uint64
 	// awaitedFences has the timestamps of the write fences for whose locks the transaction has waited.
 	awaitedFences []uint64
+	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
+	lockedTableIDs []uint32
+	updatePauses   []updatePause
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.

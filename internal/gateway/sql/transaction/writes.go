@@ -32,18 +32,30 @@ func (t *Transaction) CheckWritable(command string) error {
 	return nil
 }
 
-// UseTable makes the commit depend on the version of a table that the transaction writes.
-func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table) error {
-	if err := t.waitForSchemaChange(ctx, table); err != nil {
+// UseTable makes the commit depend on the version of a table that the transaction writes. If it has waited for a schema
+// change, it returns kv.ErrRestartStatement where the statement can run again under the new catalog.
+func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use TableUse) error {
+	if hasWaited, err := t.waitForFence(ctx, table, use); err != nil {
 		return err
+	} else if hasWaited && t.MayChangeSnapshot() {
+		return kv.ErrRestartStatement
 	}
-	if !slices.Contains(t.writtenTables, table) {
-		t.writtenTables = append(t.writtenTables, table)
+	if use == ChangesRows {
+		t.statement.lockedTableIDs = appendUnique(t.statement.lockedTableIDs, table.ID)
+		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}
+	t.writtenTables = appendUnique(t.writtenTables, table)
 	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
 		t.GetWrites().UseTable(table.ID, table.Version)
 	}
 	return nil
+}
+
+func appendUnique[T comparable](values []T, added T) []T {
+	if slices.Contains(values, added) {
+		return values
+	}
+	return append(values, added)
 }
 
 // AccountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts

@@ -1,0 +1,127 @@
+package transaction_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestLockWaits(t *testing.T) {
+	t.Parallel()
+	runPairTests(t, map[string]func(clientPair){
+		"a shared request overtakes one that waits for it":   testSharedRequestOvertakes,
+		"a deadlock is found among many holders":             testDeadlockAmongManyHolders,
+		"a statement is described after a migration":         testDescriptionAfterMigration,
+		"a statement keeps the rows that it has waited for":  testPartialLocks,
+		"a duplicate key is checked again after a wait":      testDuplicateAfterWait,
+		"a bulk update ends although new rows keep changing": testBulkUpdateEnds,
+	})
+}
+
+func (c clientPair) waitUntilBlocked(waiter, holder *sqltest.Client) {
+	c.observer.WaitUntil(fmt.Sprintf("SELECT %d = ANY (pg_blocking_pids(%d))", holder.PID(), waiter.PID()), "t")
+}
+
+func testSharedRequestOvertakes(c clientPair) {
+	exclusive := c.connect()
+	c.first.MustRun("SELECT pg_advisory_lock_shared(1)")
+	c.second.MustRun("SELECT pg_advisory_lock(2)")
+	var running sync.WaitGroup
+	running.Go(func() { exclusive.MustRun("SELECT pg_advisory_xact_lock(1)") })
+	c.waitForWaiters(1)
+	running.Go(func() { c.second.MustRun("SELECT pg_advisory_lock_shared(1); SELECT pg_advisory_unlock_all()") })
+	c.waitForWaiters(2)
+	c.first.MustRun("SELECT pg_advisory_lock(2); SELECT pg_advisory_unlock_all()")
+	running.Wait()
+}
+
+func testDeadlockAmongManyHolders(c clientPair) {
+	c.first.MustRun(createItems + "; " + insertItem)
+	c.first.MustRun("BEGIN; UPDATE items SET amount = 1 WHERE id = 2")
+	c.observer.MustRun("INSERT INTO items VALUES (3, 0)")
+	var holders []*sqltest.Client
+	for range 70 {
+		holders = append(holders, c.connect())
+		holders[len(holders)-1].MustRun("BEGIN; SELECT FROM items WHERE id = 1 FOR KEY SHARE")
+	}
+	c.expectAfterWait(c.first, "DELETE FROM items WHERE id = 1; ROLLBACK", "DELETE 1\nROLLBACK", func() {
+		holders[len(holders)-1].Expect("UPDATE items SET amount = 2 WHERE id = 2", "ERROR 40P01")
+		for _, holder := range holders {
+			holder.MustRun("ROLLBACK")
+		}
+	})
+}
+
+func testDescriptionAfterMigration(c clientPair) {
+	c.first.MustRun(createItems)
+	c.first.MustRun("BEGIN; ALTER TABLE items ADD note text; CREATE INDEX ON items (note)")
+	var running sync.WaitGroup
+	running.Go(func() {
+		result := c.second.ExecParams(c.t.Context(), insertItem+" RETURNING *", nil, nil, nil, nil).Read()
+		assert.NoError(c.t, result.Err)
+		assert.Len(c.t, result.FieldDescriptions, 3)
+	})
+	c.waitForWaiters(1)
+	c.first.MustRun("COMMIT")
+	running.Wait()
+}
+
+// testBulkUpdateEnds makes each attempt wait for a row that was inserted during the previous one, and then changed.
+func testBulkUpdateEnds(c clientPair) {
+	c.first.MustRun(createItems + "; INSERT INTO items SELECT n, 0 FROM generate_series(101, 5100) n")
+	holder, next := c.second, c.connect()
+	holder.MustRun("BEGIN; UPDATE items SET amount = 1 WHERE id = 1")
+	var running sync.WaitGroup
+	running.Go(func() { c.first.Expect("UPDATE items SET amount = 7", "UPDATE 5004") })
+	for id := 2; id <= 3; id++ {
+		c.waitUntilBlocked(c.first, holder)
+		next.MustRun(fmt.Sprintf("INSERT INTO items VALUES (%d, 0)", id))
+		next.MustRun(fmt.Sprintf("BEGIN; UPDATE items SET amount = 1 WHERE id = %d", id))
+		holder.MustRun("COMMIT")
+		holder, next = next, holder
+	}
+	c.waitUntilBlocked(c.first, holder)
+	next.MustRun("INSERT INTO items VALUES (6, 0)")
+	running.Go(func() { next.Expect("UPDATE items SET amount = amount + 1 WHERE id = 6", "UPDATE 1") })
+	c.waitForWaiters(2)
+	holder.MustRun("UPDATE items SET amount = 2 WHERE id = 3; COMMIT")
+	running.Wait()
+	c.first.Expect("SELECT id, amount FROM items WHERE amount <> 7", "6|8")
+}
+
+// testPartialLocks never leaves all rows free at once.
+func testPartialLocks(c clientPair) {
+	c.first.MustRun(createItems + "; INSERT INTO items VALUES (2, 0), (3, 0)")
+	holders := []*sqltest.Client{c.connect(), c.connect(), c.connect()}
+	for index, holder := range holders {
+		holder.MustRun(fmt.Sprintf("BEGIN; SELECT FROM items WHERE id = %d FOR UPDATE", index+1))
+	}
+	var running sync.WaitGroup
+	running.Go(func() { c.first.Expect("UPDATE items SET amount = 7", "UPDATE 3") })
+	for index, holder := range holders {
+		c.waitUntilBlocked(c.first, holder)
+		if index == len(holders)-1 {
+			c.second.Expect("SELECT id FROM items FOR UPDATE SKIP LOCKED", "")
+		}
+		holder.MustRun("ROLLBACK")
+	}
+	running.Wait()
+}
+
+func testDuplicateAfterWait(c clientPair) {
+	// The buckets put some rows into another group than their index entries.
+	c.first.MustRun("CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE) WITH (hash_buckets = 16)")
+	for id := 1; id <= 8; id++ {
+		c.first.MustRun(fmt.Sprintf("INSERT INTO accounts VALUES (%d, NULL), (0, 'name %[1]d')", id))
+		// This statement resolves the insert's intent.
+		c.second.Expect(fmt.Sprintf("INSERT INTO accounts VALUES (-1, 'name %d')", id), "ERROR 23505")
+		c.first.MustRun(fmt.Sprintf("BEGIN; SELECT FROM accounts WHERE id = %d FOR SHARE", id))
+		c.expectAfterWait(c.second, fmt.Sprintf("UPDATE accounts SET name = 'name %d' WHERE id = %[1]d", id), "UPDATE 1", func() {
+			c.first.MustRun("DELETE FROM accounts WHERE id = 0; COMMIT")
+		})
+	}
+}
