@@ -29,8 +29,10 @@ type ImportDefinition struct {
 	// table_descriptor describes the table when the job began, without its statistics.
 	TableDescriptor []byte `protobuf:"bytes,2,opt,name=table_descriptor,json=tableDescriptor,proto3" json:"table_descriptor,omitempty"`
 	ShardCount      uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// settings has the values that every session must have which sends rows.
+	Settings      map[string]string `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportDefinition) Reset() {
@@ -82,6 +84,13 @@ func (x *ImportDefinition) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *ImportDefinition) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // Shard describes the input of one client of an import.
@@ -390,6 +399,8 @@ type Part struct {
 	LineOffset int64 `protobuf:"varint,4,opt,name=line_offset,json=lineOffset,proto3" json:"line_offset,omitempty"`
 	// column_maximums maps the position of an integer column to its highest value.
 	ColumnMaximums map[uint32]int64 `protobuf:"bytes,5,rep,name=column_maximums,json=columnMaximums,proto3" json:"column_maximums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// column_minimums does the same for the lowest value. Older gateways omit and ignore it.
+	ColumnMinimums map[uint32]int64 `protobuf:"bytes,20,rep,name=column_minimums,json=columnMinimums,proto3" json:"column_minimums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Round          uint32           `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	// store_entry_counts is parallel to Plan.store_addresses. It includes what a lost store did not get.
 	StoreEntryCounts []uint64 `protobuf:"varint,7,rep,packed,name=store_entry_counts,json=storeEntryCounts,proto3" json:"store_entry_counts,omitempty"`
@@ -461,6 +472,13 @@ func (x *Part) GetLineOffset() int64 {
 func (x *Part) GetColumnMaximums() map[uint32]int64 {
 	if x != nil {
 		return x.ColumnMaximums
+	}
+	return nil
+}
+
+func (x *Part) GetColumnMinimums() map[uint32]int64 {
+	if x != nil {
+		return x.ColumnMinimums
 	}
 	return nil
 }
@@ -1112,12 +1130,16 @@ var File_internal_api_bulkpb_bulk_proto protoreflect.FileDescriptor
 const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/api/bulkpb/bulk.proto\x12\n" +
-	"ordex.bulk\x1a\"internal/api/storepb/control.proto\"y\n" +
+	"ordex.bulk\x1a\"internal/api/storepb/control.proto\"\xfe\x01\n" +
 	"\x10ImportDefinition\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10table_descriptor\x18\x02 \x01(\fR\x0ftableDescriptor\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"H\n" +
+	"shardCount\x12F\n" +
+	"\bsettings\x18\x04 \x03(\v2*.ordex.bulk.ImportDefinition.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
 	"\x05Shard\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x01 \x01(\rR\tpartCount\x12 \n" +
@@ -1140,7 +1162,7 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x0erepeated_parts\x18\x04 \x03(\v2\x18.ordex.bulk.RepeatedPartR\rrepeatedParts\">\n" +
 	"\fRepeatedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x95\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa7\x04\n" +
 	"\x04Part\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
@@ -1148,12 +1170,16 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x1f\n" +
 	"\vline_offset\x18\x04 \x01(\x03R\n" +
 	"lineOffset\x12M\n" +
-	"\x0fcolumn_maximums\x18\x05 \x03(\v2$.ordex.bulk.Part.ColumnMaximumsEntryR\x0ecolumnMaximums\x12\x14\n" +
+	"\x0fcolumn_maximums\x18\x05 \x03(\v2$.ordex.bulk.Part.ColumnMaximumsEntryR\x0ecolumnMaximums\x12M\n" +
+	"\x0fcolumn_minimums\x18\x14 \x03(\v2$.ordex.bulk.Part.ColumnMinimumsEntryR\x0ecolumnMinimums\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x12,\n" +
 	"\x12store_entry_counts\x18\a \x03(\x04R\x10storeEntryCounts\x12#\n" +
 	"\ris_repeatable\x18\b \x01(\bR\fisRepeatable\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x1aA\n" +
 	"\x13ColumnMaximumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
+	"\x13ColumnMinimumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x01\n" +
 	"\x04Seal\x12&\n" +
@@ -1212,7 +1238,7 @@ func file_internal_api_bulkpb_bulk_proto_rawDescGZIP() []byte {
 	return file_internal_api_bulkpb_bulk_proto_rawDescData
 }
 
-var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_api_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*ImportDefinition)(nil),  // 0: ordex.bulk.ImportDefinition
 	(*Shard)(nil),             // 1: ordex.bulk.Shard
@@ -1231,22 +1257,26 @@ var file_internal_api_bulkpb_bulk_proto_goTypes = []any{
 	(*ReadRunsRequest)(nil),   // 14: ordex.bulk.ReadRunsRequest
 	(*Origin)(nil),            // 15: ordex.bulk.Origin
 	(*BuildReply)(nil),        // 16: ordex.bulk.BuildReply
-	nil,                       // 17: ordex.bulk.Part.ColumnMaximumsEntry
-	(*storepb.Span)(nil),      // 18: ordex.store.Span
+	nil,                       // 17: ordex.bulk.ImportDefinition.SettingsEntry
+	nil,                       // 18: ordex.bulk.Part.ColumnMaximumsEntry
+	nil,                       // 19: ordex.bulk.Part.ColumnMinimumsEntry
+	(*storepb.Span)(nil),      // 20: ordex.store.Span
 }
 var file_internal_api_bulkpb_bulk_proto_depIdxs = []int32{
-	3,  // 0: ordex.bulk.Plan.partitions:type_name -> ordex.bulk.Partition
-	5,  // 1: ordex.bulk.Plan.repeated_parts:type_name -> ordex.bulk.RepeatedPart
-	17, // 2: ordex.bulk.Part.column_maximums:type_name -> ordex.bulk.Part.ColumnMaximumsEntry
-	6,  // 3: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
-	8,  // 4: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
-	18, // 5: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
-	15, // 6: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 0: ordex.bulk.ImportDefinition.settings:type_name -> ordex.bulk.ImportDefinition.SettingsEntry
+	3,  // 1: ordex.bulk.Plan.partitions:type_name -> ordex.bulk.Partition
+	5,  // 2: ordex.bulk.Plan.repeated_parts:type_name -> ordex.bulk.RepeatedPart
+	18, // 3: ordex.bulk.Part.column_maximums:type_name -> ordex.bulk.Part.ColumnMaximumsEntry
+	19, // 4: ordex.bulk.Part.column_minimums:type_name -> ordex.bulk.Part.ColumnMinimumsEntry
+	6,  // 5: ordex.bulk.Seal.parts:type_name -> ordex.bulk.Part
+	8,  // 6: ordex.bulk.AppendRunsRequest.blocks:type_name -> ordex.bulk.Block
+	20, // 7: ordex.bulk.BuildRequest.spans:type_name -> ordex.store.Span
+	15, // 8: ordex.bulk.BuildReply.origins:type_name -> ordex.bulk.Origin
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_bulkpb_bulk_proto_init() }
@@ -1260,7 +1290,7 @@ func file_internal_api_bulkpb_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_bulkpb_bulk_proto_rawDesc), len(file_internal_api_bulkpb_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ type inputFile struct {
 	sizeBytes int64
 	// spooled is the unlinked copy of a pipe, and otherwise nil.
 	spooled *os.File
+	// blockHashes has the hash of each block that has been read.
+	blockHashes []uint64
 }
 
 // openInputFile accepts a path, an s3:// URL, or "-" for standard input.
@@ -62,7 +64,7 @@ type readCloser struct {
 
 func (r readCloser) Close() error { return r.close() }
 
-// openBytes returns the stored bytes from start up to end.
+// openBytes returns the stored bytes from start up to end. Reading fails at a block that has changed.
 func (f *inputFile) openBytes(ctx context.Context, start, end int64) (io.ReadCloser, error) {
 	if f.spooled != nil {
 		return io.NopCloser(io.NewSectionReader(f.spooled, start, end-start)), nil
@@ -71,29 +73,19 @@ func (f *inputFile) openBytes(ctx context.Context, start, end int64) (io.ReadClo
 	if err != nil {
 		return nil, err
 	}
+	blocks := &blockReader{file: f, source: file, offset: start - start%blockBytes, buffer: make([]byte, min(blockBytes, f.sizeBytes))}
 	if sizeBytes != f.sizeBytes {
 		err = fmt.Errorf("%s changed during the import: it has %d bytes, expected %d", f.name, sizeBytes, f.sizeBytes)
-	} else if start > 0 {
-		_, err = file.Seek(start, io.SeekStart)
+	} else if blocks.offset > 0 {
+		_, err = file.Seek(blocks.offset, io.SeekStart)
+	}
+	if err == nil {
+		_, err = io.CopyN(io.Discard, blocks, start%blockBytes)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return readCloser{&exactReader{io.LimitedReader{R: file, N: end - start}, f.name}, file.Close}, nil
-}
-
-// exactReader fails if its source ends before the limit.
-type exactReader struct {
-	io.LimitedReader
-	fileName string
-}
-
-func (r *exactReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.LimitedReader.Read(buffer)
-	if errors.Is(err, io.EOF) && r.N > 0 {
-		err = fmt.Errorf("%s was truncated during the import", r.fileName)
-	}
-	return byteCount, err
+	return readCloser{io.LimitReader(blocks, end-start), file.Close}, nil
 }
 
 // decompress returns the content of a whole file, which it recognizes as gzip or zstd by its first bytes.

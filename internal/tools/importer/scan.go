@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,11 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	config, err := copyformat.NewConfig(options.Table, nil, copyOptions, true)
 	if err != nil {
 		return Input{}, sqlclient.ExplainError(err)
+	}
+	for _, option := range copyOptions {
+		if !utf8.ValidString(option.Value) {
+			return Input{}, fmt.Errorf("the value %q of the option %s is not valid UTF-8", option.Value, option.Name)
+		}
 	}
 	files := make([]*inputFile, len(names))
 	var totalBytes int64
@@ -90,7 +96,8 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 	}
 	defer context.AfterFunc(ctx, func() { stored.Close() })()
 	hash := xxhash.New()
-	content, isCompressed, err := decompress(readCloser{&observedReader{source: io.TeeReader(stored, hash), onRead: onRead}, stored.Close})
+	hashed := &observedReader{source: io.TeeReader(stored, hash), onRead: onRead}
+	content, isCompressed, err := decompress(readCloser{hashed, stored.Close})
 	if err != nil {
 		return fmt.Errorf("%s: %w", file.name, err)
 	}
@@ -116,6 +123,10 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))
 			partStart, lineOffset = end, lineCount
 		}
+	}
+	// The last part also has any bytes after the last row.
+	if _, err := io.Copy(io.Discard, hashed); err != nil {
+		return err
 	}
 	s.contentHash = hash.Sum64()
 	last := newPlainPart(file, partStart, file.sizeBytes, lineOffset, config.IsBinary())

@@ -22,8 +22,13 @@ func (r *Reader) readTextStart() error {
 	if !r.config.hasHeader {
 		return nil
 	}
+	if r.acceptsAnyFieldCount {
+		// A Splitter has not decoded the line.
+		_, err := r.readLine()
+		return err
+	}
 	line, err := r.readTextFields()
-	if err != nil || r.acceptsAnyFieldCount {
+	if err != nil {
 		return err
 	}
 	return r.checkHeader(line)

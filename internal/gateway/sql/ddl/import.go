@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -44,7 +46,8 @@ type Import struct {
 }
 
 // JoinImport registers a shard with the open import of table, which it begins if there is none, and returns the job's ID.
-func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *catalog.Table, shardIndex, shardCount uint32, shard *bulkpb.Shard) (uint64, error) {
+func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *catalog.Table, shardIndex, shardCount uint32, shard *bulkpb.Shard,
+	readSetting SettingReader) (uint64, error) {
 	if shardIndex >= shardCount || shardCount > MaxImportShardCount || shard.PartCount > MaxImportPartCount {
 		return 0, sqlerror.Newf(pgerrcode.InvalidParameterValue, "shard %d/%d with %d parts is invalid: an import has at most %d shards of %d parts",
 			shardIndex, shardCount, shard.PartCount, MaxImportShardCount, MaxImportPartCount)
@@ -65,6 +68,9 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 		return 0, err
 	}
 	definition := &bulkpb.ImportDefinition{TableId: table.ID, TableDescriptor: descriptor, ShardCount: shardCount}
+	if m.client.Node.GetClusterVersion() >= version.Integrity {
+		definition.Settings = getImportSettings(table, readSetting)
+	}
 	joined, err := m.jobs.BeginJob(ctx, &metapb.Job{
 		Kind: metapb.JobKind_JOB_KIND_IMPORT, Key: getImportKey(table.ID), Description: table.Name, State: job.StateSampling,
 		IndexIds: indexIDs, TimeoutSeconds: uint32(importTimeout.Seconds()),
@@ -72,7 +78,13 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	if err != nil {
 		return 0, err
 	}
-	if err := checkSameImport(ctx, joined, job.ItemDefinition, 0, definition); err != nil {
+	stored := &bulkpb.ImportDefinition{}
+	if err := joined.ReadItem(ctx, job.ItemDefinition, 0, stored); err != nil {
+		return 0, err
+	}
+	// A job from before the upgrade has no settings.
+	definition.Settings = stored.Settings
+	if err := cmp.Or(checkSameImport(joined.ID, stored, definition), checkImportSettings(joined.ID, stored, readSetting)); err != nil {
 		return 0, err
 	}
 	if err := m.failImportOfChangedTable(ctx, joined, table, descriptor); err != nil {
@@ -82,7 +94,11 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	if err != nil {
 		return 0, err
 	}
-	return joined.ID, checkSameImport(ctx, joined, job.ItemShard, uint64(shardIndex), shard)
+	storedShard := &bulkpb.Shard{}
+	if err := joined.ReadItem(ctx, job.ItemShard, uint64(shardIndex), storedShard); err != nil {
+		return 0, err
+	}
+	return joined.ID, checkSameImport(joined.ID, storedShard, shard)
 }
 
 // failImportOfChangedTable ends a job whose table has changed since the snapshot at which descriptor was encoded.
@@ -147,12 +163,11 @@ func clearGrantsAndComments(table *catalog.Table) {
 	}
 }
 
-func checkSameImport(ctx context.Context, joined bulk.Job, kind metapb.JobItemKind, number uint64, expected proto.Message) error {
-	stored := expected.ProtoReflect().New().Interface()
-	if err := joined.ReadItem(ctx, kind, number, stored); err != nil || proto.Equal(stored, expected) {
-		return err
+func checkSameImport(jobID uint64, stored, expected proto.Message) error {
+	if proto.Equal(stored, expected) {
+		return nil
 	}
-	return sqlerror.Newf(pgerrcode.ObjectInUse, "job %d is importing into the table, with other input, shards or table definition", joined.ID).
+	return sqlerror.Newf(pgerrcode.ObjectInUse, "job %d is importing into the table, with other input, shards or table definition", jobID).
 		WithHint("Repeat its command to resume it, or run ordex import --cancel.")
 }
 

@@ -52,7 +52,7 @@ func TestJoinWithASnapshotFromBeforeThePublicationLeavesNoJob(t *testing.T) {
 
 	importText(t, c, "orders", "1\n")
 
-	_, err = manager.JoinImport(t.Context(), reader, table, 0, 1, &bulkpb.Shard{PartCount: 1})
+	_, err = manager.JoinImport(t.Context(), reader, table, 0, 1, &bulkpb.Shard{PartCount: 1}, nil)
 	kvtest.RequireCode(t, pgerrcode.SerializationFailure, err)
 	jobs, err := manager.ListJobs(t.Context())
 	require.NoError(t, err)

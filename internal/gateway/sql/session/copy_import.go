@@ -73,6 +73,9 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 	if job.Table == nil || job.Table.Name != node.Relation.Relname {
 		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `job %d is not an open import into table "%s"`, options.jobID, node.Relation.Relname)
 	}
+	if err := job.CheckSettings(p.settings.Current.Get); err != nil {
+		return err
+	}
 	defer p.held.release(p.engine.pool)
 	source, err := p.openImportSource(job.Table, node)
 	if err != nil {

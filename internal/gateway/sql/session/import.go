@@ -19,7 +19,7 @@ func (p *portal) joinImport(arguments []types.Datum) ([][]string, error) {
 	}
 	shard := &bulkpb.Shard{PartCount: uint32(arguments[3].Int()), Fingerprint: string(arguments[4].Bytes())}
 	jobID, err := p.engine.services.Schemas.JoinImport(p.getContext(), p.transaction.GetReader(), table,
-		uint32(arguments[1].Int()), uint32(arguments[2].Int()), shard)
+		uint32(arguments[1].Int()), uint32(arguments[2].Int()), shard, p.settings.Current.Get)
 	return formatRow(jobID), err
 }
 
