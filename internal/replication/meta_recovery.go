@@ -23,6 +23,8 @@ const (
 	// formingDelay leaves time for another member's attempt to finish.
 	formingDelay            = time.Second
 	recoveryWarningInterval = 5 * time.Second
+	// Each epoch that has found no leader triples the time that the next one is given, between these.
+	minEpochTimeout, maxEpochTimeout = 250 * time.Millisecond, 6 * time.Second
 )
 
 // metaRecovery bootstraps and re-forms meta's group, which has nobody above it.
@@ -34,6 +36,11 @@ type metaRecovery struct {
 	// observedEpoch is the highest epoch seen, first at observedTime.
 	observedEpoch uint32
 	observedTime  time.Time
+	// epochTimeout is how long after observedTime no attempt starts. An attempt takes several round trips, so on slow
+	// links the members would otherwise keep fencing each other's epochs.
+	epochTimeout time.Duration
+	// nextEpochTimeout is 0 until the first inspection of a period without a leader.
+	nextEpochTimeout time.Duration
 }
 
 func (h *Host) superviseMetaGroup(replica *Replica) {
@@ -47,6 +54,7 @@ func (h *Host) superviseMetaGroup(replica *Replica) {
 			case <-h.ctx.Done():
 			}
 			leaderlessSince = time.Now()
+			recovery.epochTimeout, recovery.nextEpochTimeout = 0, 0
 			continue
 		}
 		if wait.Sleep(h.ctx, time.Duration(h.self.ID)*recoveryStagger+rand.N(recoveryStagger)) != nil {
@@ -76,17 +84,24 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	}
 	responses = keepOnePerNode(responses)
 	survey := SurveyGroup(responses, 0)
-	if survey.Epoch != r.observedEpoch {
-		r.observedEpoch, r.observedTime = survey.Epoch, time.Now()
-	}
+	r.observeEpoch(survey.Epoch)
 	canElect := metaResponses{responses, r.memberCount}.canElect(survey.Epoch)
 	switch {
 	case survey.HasLeader, canElect && min(leaderlessFor, time.Since(r.observedTime)) < electionDeadline:
 		return nil
-	case survey.VoterCount > 0 && time.Since(r.observedTime) < formingDelay:
+	case survey.VoterCount > 0 && time.Since(r.observedTime) < formingDelay, time.Since(r.observedTime) < r.epochTimeout:
 		return nil
 	}
 	return r.formEpoch(ctx, survey.Epoch+1, nodes[:r.memberCount], responses)
+}
+
+func (r *metaRecovery) observeEpoch(epoch uint32) {
+	if epoch != r.observedEpoch {
+		r.observedEpoch, r.observedTime = epoch, time.Now()
+		r.epochTimeout = r.nextEpochTimeout + rand.N(r.nextEpochTimeout+1)
+		r.nextEpochTimeout = min(3*r.nextEpochTimeout, maxEpochTimeout)
+	}
+	r.nextEpochTimeout = max(r.nextEpochTimeout, minEpochTimeout)
 }
 
 // formEpoch fences the members that gave responses, and starts epoch with the voters of its source.

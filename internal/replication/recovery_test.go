@@ -245,3 +245,18 @@ func TestRestartedReplicaRejoinsAcrossABrokenLink(t *testing.T) {
 		}
 	})
 }
+
+func TestMetaRecoversOnSlowLinks(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(c.metas...)
+		c.network.MinDelay.Store(int64(300 * time.Millisecond))
+		c.start(c.metas...)
+		c.waitUntil(func() error {
+			if findLeader(c.metas, 0) == nil {
+				return errNoLeader
+			}
+			return nil
+		})
+		c.network.MinDelay.Store(0)
+	})
+}

@@ -32,6 +32,8 @@ type SimulatedNetwork struct {
 	DelaysSnapshots atomic.Bool
 	// ClearsKeepsState makes every JoinRequest look like one of a replica that wipes its state.
 	ClearsKeepsState atomic.Bool
+	// MinDelay is the time.Duration that every message takes at least.
+	MinDelay atomic.Int64
 	// RoundInterval is the time.Duration that Config.GetRoundInterval returns in every store.
 	RoundInterval atomic.Int64
 
@@ -80,7 +82,7 @@ func (n *SimulatedNetwork) Heal() {
 func (n *SimulatedNetwork) drawDelay(from, to string) (delay time.Duration, isDelivered bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return time.Duration(n.random.Int64N(int64(time.Millisecond + n.delays[from] + n.delays[to]))), !n.cuts[[2]string{from, to}]
+	return time.Duration(n.MinDelay.Load() + n.random.Int64N(int64(time.Millisecond+n.delays[from]+n.delays[to]))), !n.cuts[[2]string{from, to}]
 }
 
 // Travel waits as long as a message takes, and reports whether it arrives.
