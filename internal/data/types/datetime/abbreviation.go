@@ -134,7 +134,7 @@ func listAbbreviations(location *time.Location) map[string]Zone {
 		}
 		start = end
 	}
-	if _, isNamed := namedZones.Load(strings.ToLower(location.String())); isNamed {
+	if findNamedZone(location.String()) != nil {
 		zoneHistories.Store(location.String(), zones)
 	}
 	return zones

@@ -6,9 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Time zones must work on machines without a zoneinfo directory.
 
 	"github.com/jackc/pgerrcode"
 
@@ -19,13 +17,9 @@ import (
 const maxZoneOffset = 16*3600 - 1
 
 var (
-	zoneNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_+-]*(/[A-Za-z0-9_+-]+){0,2}$`)
 	// posixZonePattern matches a POSIX zone without daylight saving time. Its offset is west of UTC.
 	posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,2})(?::(\d\d))?(?::(\d\d))?$`)
 	zoneWordPattern  = regexp.MustCompile(`[A-Za-z]+`)
-
-	// namedZones caches the database's zones by lower-case name, so its size is bounded.
-	namedZones sync.Map
 )
 
 // LoadSettingZone returns the zone for a value of the TimeZone setting: a name from the time zone
@@ -57,24 +51,8 @@ func LoadZone(name string, sessionLocation *time.Location) (Zone, error) {
 }
 
 func findZone(name string) *time.Location {
-	lowerName := strings.ToLower(name)
-	if cached, ok := namedZones.Load(lowerName); ok {
-		return cached.(*time.Location)
-	}
-	if lowerName != "local" && zoneNamePattern.MatchString(name) {
-		// The database is case-sensitive and cannot be listed, so try the usual spellings.
-		titleName := zoneWordPattern.ReplaceAllStringFunc(lowerName, func(word string) string {
-			if word == "us" || word == "utc" || word == "gmt" {
-				return strings.ToUpper(word)
-			}
-			return strings.ToUpper(word[:1]) + word[1:]
-		})
-		for _, spelling := range []string{titleName, strings.ToUpper(name), strings.Clone(name)} {
-			if location, err := time.LoadLocation(spelling); err == nil {
-				namedZones.Store(strings.Clone(lowerName), location)
-				return location
-			}
-		}
+	if location := findNamedZone(name); location != nil {
+		return location
 	}
 	match := posixZonePattern.FindStringSubmatch(name)
 	if match == nil {

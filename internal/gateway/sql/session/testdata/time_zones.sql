@@ -14,3 +14,5 @@ SELECT t, t AT TIME ZONE 'MSK', t::timestamptz AT TIME ZONE 'MSK' FROM generate_
 SELECT t, t AT TIME ZONE 'MSK', t::timestamptz AT TIME ZONE 'MSK' FROM generate_series(timestamp '2011-03-26 21:00', '2011-03-27 04:00', '30 minutes') t
 SELECT '2024-01-01 12:00 LMT'::timestamptz
 SELECT '2024-01-01 12:00 Mars/Olympus'::timestamptz
+SET TIME ZONE 'europe/isle_of_man'; SHOW TimeZone
+SELECT timestamptz '2024-01-01 12:00Z' AT TIME ZONE 'australia/nsw'
