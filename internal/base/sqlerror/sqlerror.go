@@ -22,6 +22,8 @@ type Error struct {
 	TableName      string
 	ColumnName     string
 	ConstraintName string
+	// Routine is the function that reports the error in PostgreSQL. It is set where drivers recognize an error by it.
+	Routine string
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,12 +50,9 @@ func (r registry) addSessionFunctions() {
 	})
 	r.addStable("current_setting", text, getSetting, text)
 	r.addStable("current_setting", text, getSetting, text, types.Bool)
-	r.addVolatile("set_config", text, func(ctx *Context, values arguments) (types.Datum, error) {
-		if err := ctx.Session.SetSetting(strings.Clone(values[0].Text()), strings.Clone(values[1].Text()), values[2].Bool()); err != nil {
-			return types.Null, err
-		}
-		return getSetting(ctx, arguments{values[0]})
-	}, text, text, types.Bool)
+	r.addFunction("set_config", function{
+		result: text, evaluate: changeSetting, parameters: []types.Type{text, text, types.Bool}, volatility: volatile, acceptsNull: true,
+	})
 	for name, terminates := range map[string]bool{"pg_cancel_backend": false, "pg_terminate_backend": true} {
 		r.addVolatile(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
 			exists, err := ctx.Session.SignalBackend(int32(values[0].Int()), terminates)
@@ -79,6 +77,31 @@ func getSetting(ctx *Context, values arguments) (types.Datum, error) {
 	}
 	return types.NewText(value), err
 }
+
+// changeSetting implements set_config(name, value, is_local). A NULL value resets the setting, and a NULL is_local is false.
+func changeSetting(ctx *Context, values arguments) (types.Datum, error) {
+	if values[0].IsNull() {
+		return types.Null, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "SET requires parameter name")
+	}
+	var value *string
+	if !values[1].IsNull() {
+		value = new(strings.Clone(values[1].Text()))
+	}
+	if err := ctx.Session.SetSetting(strings.Clone(values[0].Text()), value, values[2].Bool()); err != nil {
+		return types.Null, err
+	}
+	return getSetting(ctx, arguments{values[0]})
+}
+
+// HasSessionEffect reports whether root calls a volatile function that reads or changes the state of the session or the cluster.
+func HasSessionEffect(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		return isCall && call.function.volatility == volatile && !slices.Contains(statelessVolatileFunctions, call.function.name)
+	})
+}
+
+var statelessVolatileFunctions = strings.Fields("random clock_timestamp pg_sleep gen_random_uuid uuidv4 uuid_generate_v4 uuidv7")
 
 func sleepSeconds(ctx *Context, values arguments) (types.Datum, error) {
 	if seconds := values[0].Float(); seconds > 0 {

@@ -45,8 +45,8 @@ type Context struct {
 type Session interface {
 	// GetSetting returns a setting as SHOW does, or a 42704 error.
 	GetSetting(name string) (string, error)
-	// SetSetting changes a setting as SET [LOCAL] does.
-	SetSetting(name, value string, isLocal bool) error
+	// SetSetting changes a setting as SET [LOCAL] does. A nil value means DEFAULT.
+	SetSetting(name string, value *string, isLocal bool) error
 	GetUser() string
 	// GetSearchPath returns the schemas of search_path that exist.
 	GetSearchPath() []string

@@ -209,8 +209,14 @@ func (c *connection) dispatchMessage(messageType byte) error {
 	case messageClose:
 		handle = (*connection).handleClose
 	case messageSync:
+		if err := c.session.StartBoundQueries(); err != nil {
+			return err
+		}
 		return c.session.Sync()
 	case messageFlush:
+		if err := c.session.StartBoundQueries(); err != nil {
+			return err
+		}
 		return c.output.flush()
 	case messageCopyData, messageCopyDone, messageCopyFail:
 		// The client sent these before it saw that its COPY had failed.

@@ -71,10 +71,10 @@ func FuzzReadMessages(f *testing.F) {
 
 func TestParseStartupSettings(t *testing.T) {
 	settings, err := parseStartupSettings(map[string]string{
-		"user": "ordex", "TimeZone": "UTC", "options": `-c statement_timeout=5s --application-name=a\ b -cx.y=\\`,
+		"user": "ordex", "TimeZone": "UTC", "options": `-c timezone=Japan -c Statement_Timeout=5s --application-name=a\ b -cx.y=\\`,
 	})
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"TimeZone": "UTC", "statement_timeout": "5s", "application_name": "a b", "x.y": `\`}, settings)
+	require.Equal(t, map[string]string{"timezone": "UTC", "statement_timeout": "5s", "application_name": "a b", "x.y": `\`}, settings)
 	_, err = parseStartupSettings(map[string]string{"options": "-E"})
 	require.Error(t, err)
 }

@@ -186,6 +186,6 @@ func newErrorResponse(severity string, err *sqlerror.Error) *pgproto3.ErrorRespo
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
 		Message: sanitize(err.Message), Detail: sanitize(err.Detail), Hint: sanitize(err.Hint), Where: sanitize(err.Where),
 		Position:  int32(err.Position),
-		TableName: err.TableName, ColumnName: err.ColumnName, ConstraintName: err.ConstraintName,
+		TableName: err.TableName, ColumnName: err.ColumnName, ConstraintName: err.ConstraintName, Routine: err.Routine,
 	}
 }

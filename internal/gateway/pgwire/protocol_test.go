@@ -100,6 +100,20 @@ var exchanges = []messages{
 	append(execute(""), &pgproto3.Execute{}),
 	append(execute("CREATE INDEX CONCURRENTLY ON t (name)"), &pgproto3.Close{ObjectType: 'P'}),
 	append(execute("CREATE INDEX CONCURRENTLY ON t (name, id)"), execute("SELECT 1")...),
+	// The portal of a SELECT, unlike that of an EXECUTE, has the snapshot of its Bind, and has no effect until it is executed.
+	{&pgproto3.Query{String: "CREATE SEQUENCE numbers; BEGIN; PREPARE listing AS SELECT id FROM t ORDER BY id"}},
+	{&pgproto3.Parse{Query: "SELECT id FROM t ORDER BY id FOR UPDATE"}, &pgproto3.Bind{DestinationPortal: "locking"}},
+	{&pgproto3.Parse{Query: "EXECUTE listing"}, &pgproto3.Bind{DestinationPortal: "listing"}},
+	{&pgproto3.Parse{Query: "SELECT nextval('numbers')"}, &pgproto3.Bind{DestinationPortal: "unused"}},
+	execute("INSERT INTO t VALUES (100) RETURNING nextval('numbers')"),
+	{&pgproto3.Execute{Portal: "locking"}, &pgproto3.Execute{Portal: "listing"}},
+	// A FETCH advances its cursor by its count, however few rows the client takes.
+	execute("DECLARE series CURSOR FOR SELECT generate_series(1, 20)"),
+	{&pgproto3.Parse{Name: "fetch", Query: "FETCH 3 series"}, &pgproto3.Bind{PreparedStatement: "fetch"}, &pgproto3.Execute{MaxRows: 1}},
+	{&pgproto3.Bind{DestinationPortal: "partial", PreparedStatement: "fetch"}, &pgproto3.Execute{Portal: "partial", MaxRows: 1}},
+	append(execute("FETCH 2 series"), &pgproto3.Execute{Portal: "partial"}),
+	execute("FETCH series"),
+	execute("ROLLBACK"),
 	{&pgproto3.CopyData{Data: []byte("stray")}, &pgproto3.CopyDone{}},
 	{&pgproto3.Query{String: "SELECT * FROM t ORDER BY id"}},
 }
@@ -121,17 +135,19 @@ func TestProtocol(t *testing.T) {
 	sqltest.Connect(t, dsn).MustRun(`CREATE TABLE big (id int PRIMARY KEY, body text);
 		INSERT INTO big SELECT n, repeat('x', 1000) FROM generate_series(1, 1000) n`)
 	for name, test := range map[string]func(t *testing.T, c *cluster.Cluster, client, observer *sqltest.Client){
-		"a wrong user, password or database is refused": testAuthentication,
-		"a snapshot is newer than its Execute":          testFreshSnapshot,
-		"a cancel request needs its key":                testCancelRequest,
-		"a disconnect stops the statement":              testDisconnect,
-		"a timeout frees a stalled client's query":      testStalledTimeout,
-		"a timeout ends a stalled COPY":                 testStalledCopy,
-		"a broken COPY commits nothing":                 testBrokenCopy,
-		"an oversized message is refused":               testOversizedMessage,
-		"an idle transaction times out":                 testIdleTimeout,
-		"a half-close ends the session":                 testHalfClose,
-		"a Sync may be late or follow a Close":          testLateSync,
+		"a wrong user, password or database is refused":    testAuthentication,
+		"a snapshot is newer than its Execute":             testFreshSnapshot,
+		"a portal in a block has the snapshot of its Bind": testBoundSnapshot,
+		"a disconnect closes held cursors":                 testHeldCursorDisconnect,
+		"a cancel request needs its key":                   testCancelRequest,
+		"a disconnect stops the statement":                 testDisconnect,
+		"a timeout frees a stalled client's query":         testStalledTimeout,
+		"a timeout ends a stalled COPY":                    testStalledCopy,
+		"a broken COPY commits nothing":                    testBrokenCopy,
+		"an oversized message is refused":                  testOversizedMessage,
+		"an idle transaction times out":                    testIdleTimeout,
+		"a half-close ends the session":                    testHalfClose,
+		"a Sync may be late or follow a Close":             testLateSync,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)) })
 	}
@@ -189,6 +205,23 @@ func testDisconnect(t *testing.T, c *cluster.Cluster, sleeper, observer *sqltest
 		observer.WaitUntil(getState(client), "")
 	}
 	requireNoReservation(t, c)
+}
+
+func testHeldCursorDisconnect(t *testing.T, c *cluster.Cluster, client, observer *sqltest.Client) {
+	client.MustRun("DECLARE held CURSOR WITH HOLD FOR SELECT * FROM big")
+	client.MustRun("FETCH 500 held")
+	require.NoError(t, client.Conn().Close())
+	observer.WaitUntil(getState(client), "")
+	requireNoReservation(t, c)
+}
+
+func testBoundSnapshot(t *testing.T, _ *cluster.Cluster, client, writer *sqltest.Client) {
+	client.MustRun("CREATE TABLE bound (id int PRIMARY KEY)")
+	client.MustRun("BEGIN")
+	send(t, client, &pgproto3.Parse{Query: "SELECT id FROM bound"}, &pgproto3.Bind{DestinationPortal: "page"}, &pgproto3.Sync{})
+	receiveUntil(t, client, "ReadyForQuery")
+	writer.MustRun("INSERT INTO bound VALUES (1)")
+	client.Expect("FETCH ALL page; COMMIT", "FETCH 0\nCOMMIT")
 }
 
 func testStalledTimeout(t *testing.T, c *cluster.Cluster, client, observer *sqltest.Client) {

@@ -135,9 +135,13 @@ func (c *connection) decodeStartupMessage(d *decoder, minorVersion int32) (map[s
 	parameters := map[string]string{}
 	var unknownOptions []string
 	for name := string(d.readString()); name != ""; name = string(d.readString()) {
-		if value := string(d.readString()); strings.HasPrefix(name, protocolOptionPrefix) {
+		switch value := string(d.readString()); {
+		case strings.HasPrefix(name, protocolOptionPrefix):
 			unknownOptions = append(unknownOptions, name)
-		} else {
+		case isSettingParameter(strings.ToLower(name)):
+			// The last value of a setting wins, whatever the case of its name.
+			parameters[strings.ToLower(name)] = value
+		default:
 			parameters[name] = value
 		}
 	}
@@ -149,8 +153,12 @@ func (c *connection) decodeStartupMessage(d *decoder, minorVersion int32) (map[s
 	return parameters, d.finish()
 }
 
-// parseStartupSettings returns the session settings among parameters, with those that the parameter
-// "options" gives as "-c name=value" or "--name=value".
+func isSettingParameter(name string) bool {
+	return name != "user" && name != "database" && name != "options"
+}
+
+// parseStartupSettings returns the session settings among parameters by lower-case name. They override those
+// that the parameter "options" gives as "-c name=value" or "--name=value".
 func parseStartupSettings(parameters map[string]string) (map[string]string, error) {
 	const escapedSpace = "\x00" // A parameter cannot contain NUL.
 	settings := map[string]string{}
@@ -163,11 +171,11 @@ func parseStartupSettings(parameters map[string]string) (map[string]string, erro
 		if !hasValue {
 			return nil, sqlerror.Newf(pgerrcode.SyntaxError, "invalid startup option %q: expected -c name=value", option)
 		}
-		settings[strings.ReplaceAll(name, "-", "_")] = strings.ReplaceAll(value, escapedSpace, " ")
+		settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = strings.ReplaceAll(value, escapedSpace, " ")
 	}
 	for name, value := range parameters {
-		if name != "user" && name != "database" && name != "options" {
-			settings[name] = value
+		if isSettingParameter(name) {
+			settings[strings.ToLower(name)] = value
 		}
 	}
 	return settings, nil

@@ -56,6 +56,8 @@ type columnConfig struct {
 
 // Config is a validated description of one COPY.
 type Config struct {
+	// KeepsByteOrderMark makes a U+FEFF at the start of the input a part of the first value.
+	KeepsByteOrderMark       bool
 	tableName                string
 	columns                  []columnConfig
 	format                   string

@@ -18,7 +18,9 @@ func (r *Reader) readTextStart() error {
 	if err := checkFileSignature(r.input.unread); err != nil {
 		return err
 	}
-	r.input.unread = bytes.TrimPrefix(r.input.unread, []byte(byteOrderMark))
+	if !r.config.KeepsByteOrderMark {
+		r.input.unread = bytes.TrimPrefix(r.input.unread, []byte(byteOrderMark))
+	}
 	if !r.config.hasHeader {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 // Binding holds the fields of a Bind message. A nil parameter is NULL.
@@ -94,4 +95,52 @@ func addParameterContext(err error, index int) error {
 	result := *cause
 	result.Where = fmt.Sprintf("portal parameter $%d", index+1)
 	return &result
+}
+
+// StartBoundQueries precedes the reply to Sync or Flush. In a transaction block, it gives each SELECT that has been bound and
+// not executed its snapshot, since the client may now take its portal for an open cursor.
+func (s *Session) StartBoundQueries() (err error) {
+	if s.transaction.GetStatus() != transaction.StatusInBlock {
+		return nil
+	}
+	s.portals.visitOthers(nil, func(p *portal) {
+		if err == nil && p.prepared != nil && !p.isStarted && p.prepared.isQuery && !p.prepared.isMutation {
+			err = p.startBoundQuery()
+		}
+	})
+	return err
+}
+
+func (p *portal) startBoundQuery() error {
+	text := p.prepared.text
+	p.backend.BeginStatement(text, p.settings.Current)
+	defer p.backend.EndStatement()
+	p.transaction.BeginStatement()
+	defer p.transaction.EndStatement()
+	var err error
+	if p.prepared.isWriting {
+		err = p.start(false)
+	} else {
+		err = p.openWithoutReading()
+	}
+	if err == nil {
+		err = p.admitClientWait()
+	}
+	if err != nil {
+		p.fail()
+		return convertPosition(err, text)
+	}
+	p.detachReader()
+	return nil
+}
+
+// openWithoutReading starts a read but computes no row, so that a portal that is never executed has no side effect.
+func (p *portal) openWithoutReading() error {
+	p.markStarted()
+	p.result = result{rowCount: NoRowCount}
+	plan, err := p.getExecutablePlan(p.prepared)
+	if err != nil {
+		return err
+	}
+	return p.startQuery(plan, false)
 }

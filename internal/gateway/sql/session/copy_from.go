@@ -123,6 +123,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
+	config.KeepsByteOrderMark = p.isDumpCopy(node)
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
 	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows); err != nil {

@@ -32,6 +32,10 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	if isHoldable && len(plan.Locks) > 0 {
 		return sqlerror.NewUnsupported("a cursor WITH HOLD that locks rows")
 	}
+	schema, err := p.transaction.GetCatalog(p.getContext())
+	if err != nil {
+		return err
+	}
 	description := &preparedStatement{text: prepared.text, sizeBytes: prepared.sizeBytes, isQuery: true, columns: getResultColumns(plan.Statement)}
 	cursor, err := p.portals.open([]byte(node.Portalname), description)
 	if err != nil {
@@ -42,12 +46,15 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	cursor.parameterMemory = p.parameterMemory
 	cursor.isStarted, cursor.isHoldable = true, isHoldable
 	cursor.context.Memory = &cursor.valueMemory
+	if isHoldable {
+		cursor.context.Session = &heldCursorHost{functionHost: functionHost{p.components}, declaredSchema: schema}
+	}
 	cursor.planMemory, p.planMemory = p.planMemory, cursor.planMemory
 	p.context.Parameters = nil
 	p.parameterData = nil
 	p.parameterMemory = exec.Reservation{}
 	err = cursor.startQuery(plan, false)
-	if err == nil && isHoldable && p.transaction.HasChanges() {
+	if err == nil && isHoldable && (p.transaction.HasChanges() || hasSessionEffect(plan.Plan.Steps)) {
 		// A held cursor streams from its snapshot, in which the transaction's own writes are missing once it has committed.
 		err = cursor.holdRemainingRows()
 	}
@@ -69,6 +76,9 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 func (p *portal) runFetch(node *pg.FetchStmt) error {
 	cursor, err := p.portals.findCursor(node.Portalname)
 	if err != nil {
+		return err
+	}
+	if err := p.finishEarlierFetch(cursor); err != nil {
 		return err
 	}
 	skipCount, fetchCount, err := cursor.planFetch(node)
@@ -99,6 +109,39 @@ func (p *portal) runFetch(node *pg.FetchStmt) error {
 		return nil
 	}
 	return p.discardRows()
+}
+
+// finishEarlierFetch advances cursor by the whole count of a FETCH whose rows the client has taken only in part.
+func (p *portal) finishEarlierFetch(cursor *portal) (err error) {
+	p.portals.visitOthers(p, func(earlier *portal) {
+		if earlier.cursor == cursor && err == nil {
+			err = earlier.holdFetchedRows()
+		}
+	})
+	if err != nil {
+		cursor.fail()
+		return err
+	}
+	p.cursor, p.fetchCount, cursor.owedRowCount = cursor, cursor.owedRowCount, 0
+	err = p.discardRows()
+	if err == nil {
+		p.cursor = nil
+	}
+	return err
+}
+
+func (p *portal) holdFetchedRows() error {
+	for ; p.fetchCount > 0; p.fetchCount-- {
+		row, err := p.cursor.readRow()
+		if row != nil {
+			err = p.holdRow(row[:len(p.columns)])
+		}
+		if row == nil || err != nil {
+			p.fetchCount, p.finalError = 0, err
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *portal) isOnRow() bool { return p.position > 0 && !p.isAtEnd }

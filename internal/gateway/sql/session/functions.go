@@ -32,11 +32,16 @@ func (h functionHost) GetPrincipal() *catalog.Principal {
 	return h.transaction.GetPrincipal()
 }
 
-func (h functionHost) SetSetting(name, value string, isLocal bool) error {
+func (h functionHost) SetSetting(name string, value *string, isLocal bool) error {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return err
 	}
-	return h.changeSettings(func() error { return h.settings.Set(name, value, isLocal) })
+	return h.changeSettings(func() error {
+		if value == nil {
+			return h.settings.Reset(name, isLocal)
+		}
+		return h.settings.Set(name, *value, isLocal)
+	})
 }
 
 func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, error) {

@@ -67,6 +67,8 @@ type result struct {
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
+	// owedRowCount is what remains of the count of a FETCH that was closed before its last row. The cursor skips these rows.
+	owedRowCount int64
 	// position is the number of rows that the portal has given, plus 1 once it has found their end.
 	position   int64
 	isAtEnd    bool
@@ -105,6 +107,9 @@ func (p *portal) fail() {
 func (p *portal) close() {
 	if p.prepared == nil {
 		return
+	}
+	if p.cursor != nil && p.fetchCount > 0 {
+		p.cursor.owedRowCount = p.fetchCount
 	}
 	p.releaseResult()
 	p.prepared = nil
@@ -164,7 +169,11 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 		if p.cursor.prepared == nil {
 			return nil, sqlerror.New(pgerrcode.InvalidCursorName, "the cursor was closed during a FETCH")
 		}
-		return p.cursor.readRow()
+		row, err = p.cursor.readRow()
+		if row == nil {
+			p.fetchCount = 0
+		}
+		return row, err
 	}
 	return nil, p.finalError
 }

@@ -94,7 +94,13 @@ func (s *portalSet) CloseAfter(number uint64) {
 	s.closeSelected(func(p *portal) bool { return p.number > number })
 }
 
-func (s *portalSet) CloseUnheld() { s.closeOthers(nil) }
+// CloseUnheld precedes a commit.
+func (s *portalSet) CloseUnheld() {
+	s.closeOthers(nil)
+	for _, cursor := range s.byName {
+		cursor.context.Session.(*heldCursorHost).freeze()
+	}
+}
 
 // closeOthers closes all portals but current and the cursors WITH HOLD.
 func (s *portalSet) closeOthers(current *portal) {

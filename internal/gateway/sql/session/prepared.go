@@ -19,7 +19,10 @@ import (
 
 const maxPreparedStatementCount = 10_000
 
-var errResultTypeChanged = sqlerror.New(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
+// Drivers prepare a cached statement again after an error with this routine.
+var errResultTypeChanged = &sqlerror.Error{
+	Code: pgerrcode.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+}
 
 // preparedStatement is a parsed statement: empty, a query, or a utility statement.
 type preparedStatement struct {
@@ -41,10 +44,11 @@ type preparedStatement struct {
 
 	declaredTypes []types.Type
 	// isDescribed reports that the client may rely on parameterTypes and columns. They were derived
-	// from the plan with describedPlanID, if that is not 0, and so was isWriting.
+	// from the plan with describedPlanID, if that is not 0, and so were isWriting and isMutation.
 	isDescribed     bool
 	describedPlanID uint64
 	isWriting       bool
+	isMutation      bool
 	parameterTypes  []types.Type
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
@@ -136,7 +140,7 @@ func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 		if err != nil {
 			return err
 		}
-		prepared.describedPlanID, prepared.isWriting = plan.Compiled.id, isWriting(plan)
+		prepared.describedPlanID, prepared.isWriting, prepared.isMutation = plan.Compiled.id, isWriting(plan), plan.Mutation != nil
 		prepared.parameterTypes = plan.ParameterTypes
 		prepared.columns = getResultColumns(plan.Statement)
 	}
@@ -178,7 +182,14 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	if err != nil || !prepared.isDescribed || plan.Compiled.id == prepared.describedPlanID {
 		return plan, err
 	}
-	if !slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf) || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
+	keepsParameterTypes := slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf)
+	if !keepsParameterTypes && !slices.Equal(prepared.declaredTypes, prepared.parameterTypes) {
+		// The client goes on sending the types that were inferred at first, as in PostgreSQL.
+		prepared.declaredTypes = prepared.parameterTypes
+		prepared.innerPlan = weak.Pointer[cachedPlan]{}
+		return s.getPlan(prepared, memory)
+	}
+	if !keepsParameterTypes || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
 		return nil, errResultTypeChanged
 	}
 	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes

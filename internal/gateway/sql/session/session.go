@@ -93,6 +93,7 @@ func (s *Session) FailTransaction(err error) *sqlerror.Error {
 // Close rolls back the transaction and releases everything that the session holds.
 func (s *Session) Close() {
 	s.backend.EndStatement()
+	s.portals.CloseAfter(0)
 	s.transaction.Close()
 	s.releaseText()
 	s.stateMemory.Release(s.engine.pool)

@@ -19,24 +19,26 @@ func TestSessions(t *testing.T) {
 	dsns := sqltest.StartCluster(t).DSNs
 	t.Run("same results as PostgreSQL", func(t *testing.T) { sqltest.CompareScripts(t, dsns[0]) })
 	for name, test := range map[string]func(t *testing.T, first, second *sqltest.Client){
-		"a block reads one snapshot":               testSnapshot,
-		"a read sees the latest commit":            testFreshness,
-		"single statements are retried":            testRetry,
-		"FOR UPDATE conflicts with writers":        testRowLocks,
-		"ROLLBACK TO keeps earlier writes":         testSavepointIsolation,
-		"ROLLBACK TO undoes large writes":          testLargeSavepoints,
-		"a prepared statement follows a schema":    testReplanning,
-		"a small budget gives all or an error":     testBudgetSweep,
-		"plans follow the data without ANALYZE":    testSampling,
-		"identity values are unique":               testIdentity,
-		"unsupported features are refused":         testRefusals,
-		"error positions count characters":         testErrorPosition,
-		"COPY names the line of a bad row":         testCopyLine,
-		"COPY refuses a table of another database": testCopyDatabase,
-		"EXPLAIN ANALYZE runs the statement":       testExplain,
-		"a restarted DECLARE keeps its parameters": testRestartedCursor,
-		"subqueries share their round trips":       testRoundTrips,
-		"a catalog query reads only its table":     testCatalogLookups,
+		"a block reads one snapshot":                     testSnapshot,
+		"a read sees the latest commit":                  testFreshness,
+		"single statements are retried":                  testRetry,
+		"FOR UPDATE conflicts with writers":              testRowLocks,
+		"ROLLBACK TO keeps earlier writes":               testSavepointIsolation,
+		"ROLLBACK TO undoes large writes":                testLargeSavepoints,
+		"a prepared statement follows a schema":          testReplanning,
+		"a prepared statement keeps its parameter types": testWidenedParameter,
+		"COPY keeps U+FEFF only in a dump":               testCopyByteOrderMark,
+		"a small budget gives all or an error":           testBudgetSweep,
+		"plans follow the data without ANALYZE":          testSampling,
+		"identity values are unique":                     testIdentity,
+		"unsupported features are refused":               testRefusals,
+		"error positions count characters":               testErrorPosition,
+		"COPY names the line of a bad row":               testCopyLine,
+		"COPY refuses a table of another database":       testCopyDatabase,
+		"EXPLAIN ANALYZE runs the statement":             testExplain,
+		"a restarted DECLARE keeps its parameters":       testRestartedCursor,
+		"subqueries share their round trips":             testRoundTrips,
+		"a catalog query reads only its table":           testCatalogLookups,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])) })
 	}
@@ -152,8 +154,31 @@ func testReplanning(t *testing.T, reader, owner *sqltest.Client) {
 	require.Equal(t, [][][]byte{{[]byte("2")}}, execute().Rows)
 	owner.MustRun("DROP TABLE replaced; CREATE TABLE replaced (id text)")
 	require.Equal(t, "0A000", sqltest.GetCode(execute().Err))
+	var cause *pgconn.PgError
+	require.ErrorAs(t, execute().Err, &cause)
+	require.Equal(t, "RevalidateCachedQuery", cause.Routine)
 	owner.MustRun("DROP TABLE replaced")
 	require.Equal(t, "42P01", sqltest.GetCode(execute().Err))
+}
+
+func testWidenedParameter(t *testing.T, client, owner *sqltest.Client) {
+	owner.MustRun("CREATE TABLE widened (id int PRIMARY KEY, amount int, note varchar(5))")
+	_, err := client.Prepare(t.Context(), "insert", "INSERT INTO widened VALUES (1, $1, $2)", nil)
+	require.NoError(t, err)
+	client.MustRun("PREPARE find AS SELECT id FROM widened WHERE amount = $1 AND note = $2")
+	owner.MustRun("ALTER TABLE widened ALTER amount TYPE bigint, ALTER note TYPE text")
+	require.NoError(t, client.ExecPrepared(t.Context(), "insert", [][]byte{{0, 0, 0, 7}, []byte("longer")}, []int16{1, 0}, nil).Read().Err)
+	client.Expect("EXECUTE find(7, 'longer')", "1")
+}
+
+func testCopyByteOrderMark(t *testing.T, client, _ *sqltest.Client) {
+	client.MustRun("CREATE TABLE marked (code text)")
+	for _, searchPath := range []string{"public", ""} {
+		client.MustRun("SELECT set_config('search_path', '" + searchPath + "', false)")
+		_, err := client.CopyFrom(t.Context(), strings.NewReader("\ufeffa"+searchPath+"\n"), "COPY public.marked (code) FROM stdin")
+		require.NoError(t, err)
+	}
+	client.Expect("SELECT code FROM public.marked ORDER BY 1", "apublic\n\ufeffa")
 }
 
 func testBudgetSweep(t *testing.T, client, _ *sqltest.Client) {

@@ -53,5 +53,6 @@ func (c *components) changeSettings(change func() error) error {
 	if err != nil {
 		return err
 	}
+	c.settings.SetSuperuser(c.transaction.GetPrincipal().IsSuperuser)
 	return c.reserveState(0)
 }

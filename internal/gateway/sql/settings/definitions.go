@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	roleSetting        = "role"
 	searchPathSetting  = "search_path"
 	sessionUserSetting = "session_authorization"
 	superuserSetting   = "is_superuser"
@@ -68,7 +69,7 @@ var definitions = []definition{
 		target.MemoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
 		return text, err
 	}},
-	{name: "role", defaultValue: NoRole, apply: func(target *Values, value string) (string, error) {
+	{name: roleSetting, defaultValue: NoRole, apply: func(target *Values, value string) (string, error) {
 		target.RoleName = strings.Clone(value)
 		return value, nil
 	}},

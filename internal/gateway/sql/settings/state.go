@@ -2,7 +2,9 @@
 package settings
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -32,13 +34,18 @@ func NewSessionState(role *catalog.Object, layers ...map[string]string) (*State,
 }
 
 func newState(initial *Values, layers []map[string]string) (*State, error) {
+	// A value that a later layer overrides is not validated, so that a client can log in despite an invalid default.
+	values := map[string]string{}
 	for _, overrides := range layers {
 		for name, value := range overrides {
-			var err error
-			initial, err = initial.withValue(name, value)
-			if err != nil {
-				return nil, err
-			}
+			values[strings.ToLower(name)] = value
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		var err error
+		initial, err = initial.withValue(name, values[name])
+		if err != nil {
+			return nil, err
 		}
 	}
 	return &State{initial: initial, committed: initial, pending: initial, Current: initial}, nil
@@ -46,6 +53,38 @@ func newState(initial *Values, layers []map[string]string) (*State, error) {
 
 // Set changes a setting for the session or, if isLocal is set, for the transaction.
 func (s *State) Set(name, value string, isLocal bool) error {
+	if err := s.setValue(name, value, isLocal); err != nil || !strings.EqualFold(name, sessionUserSetting) {
+		return err
+	}
+	return s.setValue(roleSetting, NoRole, isLocal)
+}
+
+// Reset is Set with the value that the setting had when the session began.
+func (s *State) Reset(name string, isLocal bool) error {
+	setting, err := findSetting(name)
+	if err != nil {
+		return err
+	}
+	value, _ := s.initial.getValue(setting)
+	if err := s.setValue(name, value, isLocal); err != nil || setting.name != sessionUserSetting {
+		return err
+	}
+	return s.Reset(roleSetting, isLocal)
+}
+
+// SetSuperuser makes is_superuser describe the current role.
+func (s *State) SetSuperuser(isSuperuser bool) {
+	value := formatBoolean(isSuperuser)
+	if s.Current.values[superuserSetting] == value {
+		return
+	}
+	if s.pending.RoleName == s.Current.RoleName {
+		s.pending = s.pending.withText(superuserSetting, value)
+	}
+	s.Current = s.Current.withText(superuserSetting, value)
+}
+
+func (s *State) setValue(name, value string, isLocal bool) error {
 	current, err := s.Current.withValue(name, value)
 	if err != nil {
 		return err
@@ -90,6 +129,14 @@ func (s *State) GetSavepoint() Savepoint { return Savepoint{pending: s.pending, 
 
 // RollBackTo discards the changes since target.
 func (s *State) RollBackTo(target Savepoint) { s.pending, s.Current = target.pending, target.current }
+
+// Release follows the release of target. As in PostgreSQL, READ ONLY ends with the savepoint in which it was set.
+func (s *State) Release(target Savepoint) {
+	if s.Current.IsReadOnly != target.current.IsReadOnly {
+		s.Current = new(*s.Current)
+		s.Current.IsReadOnly = target.current.IsReadOnly
+	}
+}
 
 // ReportChanges calls send for each reported setting that has changed since the last call.
 func (s *State) ReportChanges(send func(name, value string)) {

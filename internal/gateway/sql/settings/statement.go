@@ -78,16 +78,11 @@ func (s *State) Apply(node *pg.VariableSetStmt) error {
 		// As in PostgreSQL, only RESET ROLE and DISCARD ALL end SET ROLE.
 		sessionRole, currentRole := s.pending.RoleName, s.Current.RoleName
 		s.ResetAll()
-		return cmp.Or(s.Set("role", sessionRole, false), s.Set("role", currentRole, true))
+		return cmp.Or(s.Set(roleSetting, sessionRole, false), s.Set(roleSetting, currentRole, true))
 	case pg.VariableSetKind_VAR_SET_CURRENT:
 		return sqlerror.NewUnsupported("SET FROM CURRENT")
 	}
-	setting, err := findSetting(node.Name)
-	if err != nil {
-		return err
-	}
-	value, _ := s.initial.getValue(setting)
-	return s.Set(node.Name, value, node.IsLocal)
+	return s.Reset(node.Name, node.IsLocal)
 }
 
 // SetTransactionModes applies the modes of BEGIN, SET TRANSACTION or, unless isCurrent is set, SET SESSION CHARACTERISTICS.

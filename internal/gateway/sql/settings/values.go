@@ -88,13 +88,19 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 		}
 		return nil, sqlerror.Newf(code, `invalid value for parameter "%s": "%s"`, setting.name, value).WithDetail(cause.Message)
 	}
+	return result.withText(setting.name, canonical), nil
+}
+
+// withText returns a copy of s in which name has the canonical value text. It changes no field that repeats the value.
+func (s *Values) withText(name, text string) *Values {
+	result := *s
 	result.values = maps.Clone(s.values)
-	result.values[strings.ToLower(setting.name)] = strings.Clone(canonical)
+	result.values[strings.ToLower(name)] = strings.Clone(text)
 	result.sizeBytes = 0
 	for name, value := range result.values {
 		result.sizeBytes += entryBytes + len(name) + len(value)
 	}
-	return &result, nil
+	return &result
 }
 
 // Get returns the value of the setting name.

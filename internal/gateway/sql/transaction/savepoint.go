@@ -89,6 +89,7 @@ func (t *Transaction) findSavepoint(name string) (index int, err error) {
 func (t *Transaction) ReleaseSavepoint(name string) error {
 	index, err := t.findSavepoint(name)
 	if err == nil {
+		t.settings.Release(t.savepoints[index].settings)
 		t.savepoints = t.savepoints[:index]
 	}
 	return err
