@@ -54,3 +54,16 @@ func IsStrict(node Expr) bool {
 func IsVolatileFunction(name string) bool {
 	return slices.ContainsFunc(builtins[name], func(overload *function) bool { return overload.volatility == volatile })
 }
+
+// ReadsSetting reports whether root calls current_setting.
+func ReadsSetting(root Expr) bool { return containsCall(root, "current_setting") }
+
+// ChangesSetting reports whether root calls set_config.
+func ChangesSetting(root Expr) bool { return containsCall(root, "set_config") }
+
+func containsCall(root Expr, name string) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		return isCall && call.function.name == name
+	})
+}

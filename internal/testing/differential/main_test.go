@@ -21,9 +21,10 @@ var (
 	statementCountFlag  = flag.Int("statements", 200, "number of random statements per schema")
 	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
 
-	shapeSchemaCountFlag = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
-	shapeQueryCountFlag  = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
-	shapeTimeoutFlag     = flag.Duration("shape-timeout", 5*time.Second, "statement_timeout of a nested query")
+	shapeSchemaCountFlag  = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
+	shapeQueryCountFlag   = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
+	multiPassIntervalFlag = flag.Int("multi-pass-interval", 100, "number of nested queries of which one needs several passes, and takes seconds")
+	shapeTimeoutFlag      = flag.Duration("shape-timeout", 5*time.Second, "statement_timeout of a nested query")
 )
 
 // servers holds the system under test and its reference.

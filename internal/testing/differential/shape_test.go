@@ -67,7 +67,7 @@ func runPlanShapes(t *testing.T, both servers) {
 			r.ordex = connect(t, both.ordex.DSNs[seed%2])
 			r.createTables()
 			for index := range *shapeQueryCountFlag {
-				if index%multiPassInterval == 0 {
+				if index%*multiPassIntervalFlag == 0 {
 					r.runMultiPassQuery()
 				} else {
 					r.runQuery(r.generateQuery())
@@ -84,9 +84,6 @@ func runPlanShapes(t *testing.T, both servers) {
 		})
 	}
 }
-
-// multiPassInterval is the number of queries of which one is a generateMultiPassQuery.
-const multiPassInterval = 100
 
 func (r *shapeRun) createTables() {
 	for _, table := range shapeTables {

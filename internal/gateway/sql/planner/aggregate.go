@@ -37,15 +37,15 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 		}
 	}
 	call := plan.AggregateCall{Distinct: node.AggDistinct}
-	call.Filter, err = bindFilter()
-	if err != nil {
-		return nil, err
-	}
 	call.Function, err = expr.NewAggregate(name, arguments)
 	if err != nil {
 		return nil, err
 	}
 	if err := b.bindAggregateOrder(argumentScope, node, &call); err != nil {
+		return nil, err
+	}
+	call.Filter, err = bindFilter()
+	if err != nil {
 		return nil, err
 	}
 	inputs := logical.GetInputSlots(call.Function.Argument, call.Filter)

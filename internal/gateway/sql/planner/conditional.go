@@ -1,8 +1,8 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
-	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -15,7 +15,7 @@ import (
 // the tests before it is true, and only if its own test, which may be nil, is.
 func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, err error)) *scope {
 	buildOuter := s.buildGuard
-	s.allowsSetFunctions = false
+	s.allowsSetFunctions, s.isShortCircuit = false, false
 	s.buildGuard = func() (expr.Expr, error) {
 		earlier, guard, err := listTests()
 		if guard == nil {
@@ -42,11 +42,49 @@ func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scop
 	if node == nil {
 		return s, func() (expr.Expr, error) { return nil, nil }
 	}
-	bind := sync.OnceValues(func() (expr.Expr, error) { return b.bindPredicate(s.withClause(clause), node, clause) })
-	return s.withGuard(func() ([]expr.Expr, expr.Expr, error) {
-		condition, err := bind()
+	var condition expr.Expr
+	bind := func() (_ expr.Expr, err error) {
+		if condition == nil {
+			condition, err = b.bindPredicate(s.withClause(clause), node, clause)
+		}
+		return condition, err
+	}
+	return s.withGuard(func() (_ []expr.Expr, _ expr.Expr, err error) {
+		if _, err = bind(); err == nil {
+			err = b.shareVolatileValue(s, &condition)
+		}
 		return nil, condition, err
 	}), bind
+}
+
+// getTermScope returns the scope of the term of an AND or an OR that follows earlier.
+func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction bool) *scope {
+	result := s.withGuard(func() (tests []expr.Expr, _ expr.Expr, err error) {
+		for i := 0; i < len(earlier) && err == nil; i++ {
+			if logical.IsVolatile(earlier[i]) {
+				err = b.shareVolatileValue(b.getTermScope(s, earlier[:i], isConjunction), &earlier[i])
+			}
+			tests = append(tests, earlier[i])
+			if isConjunction {
+				tests[i] = &expr.Not{Operand: earlier[i]}
+			}
+		}
+		return tests, nil, err
+	})
+	result.allowsSetFunctions, result.isShortCircuit = s.allowsSetFunctions, s.isShortCircuit || s.buildGuard == nil
+	return result
+}
+
+// shareVolatileValue replaces a volatile value of s by a slot, so that a guard can read it without evaluating it again.
+func (b *binder) shareVolatileValue(s *scope, value *expr.Expr) error {
+	if !logical.IsVolatile(*value) {
+		return nil
+	}
+	guarded, err := b.guardValue(s, *value)
+	if err == nil {
+		*value = b.slots.Define(s.block, (*value).String(), guarded)
+	}
+	return err
 }
 
 // guardValue returns value for a definition, which is evaluated for all rows, whatever the guard of s.
@@ -55,7 +93,7 @@ func (b *binder) guardValue(s *scope, value expr.Expr) (expr.Expr, error) {
 		return value, nil
 	}
 	guard, err := s.buildGuard()
-	if err != nil || logical.IsVolatile(guard) {
+	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() {
 		return value, err
 	}
 	guarded, err := expr.NewCase(nil, []expr.Expr{guard}, []expr.Expr{value}, expr.NewConstant(types.Null, value.Type()))
@@ -68,17 +106,23 @@ func (b *binder) guardScalarSubquery(s *scope, query *logical.Query) (*logical.Q
 	if s.buildGuard == nil {
 		return query, nil
 	}
-	if inputs, _ := (&logical.Relation{Query: query}).GetSlots(); inputs.IsEmpty() && query.IsScalarAggregate() && !query.CanFail() {
+	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
+	if (s.isShortCircuit || inputs.IsEmpty() && query.IsScalarAggregate()) && !query.CanFail() && !dependsOnEvaluationOrder(query) {
 		return query, nil
 	}
 	return b.guardSubquery(s, query)
+}
+
+// dependsOnEvaluationOrder reports whether query has a side effect, or reads a setting that its guard may change.
+func dependsOnEvaluationOrder(query *logical.Query) bool {
+	return query.IsVolatile() || query.ContainsExpression(expr.ReadsSetting)
 }
 
 // guardSubquery keeps a subquery, which is a step before its expression, from running and perhaps
 // failing for a branch that is not taken.
 func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
 	guard, err := s.buildGuard()
-	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() || logical.IsVolatile(guard) {
+	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() {
 		return query, err
 	}
 	// The guard must come before the conditions of query that read none of its relations.
@@ -93,9 +137,13 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 	}
 	var conditions, results []expr.Expr
 	// getScope returns the scope after earlierCount conditions, and with a further one if hasOwn is set.
-	getScope := func(earlierCount int, hasOwn bool) *scope {
+	var getScope func(earlierCount int, hasOwn bool) *scope
+	getScope = func(earlierCount int, hasOwn bool) *scope {
 		return s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
-			for _, test := range conditions {
+			err = b.shareVolatileValue(s, &operand)
+			for i := 0; i < earlierCount || i == earlierCount && hasOwn; i++ {
+				err = cmp.Or(err, b.shareVolatileValue(getScope(i, false), &conditions[i]))
+				test := conditions[i]
 				if operand != nil && err == nil {
 					test, err = expr.NewOperator("=", operand, test)
 				}
@@ -134,22 +182,22 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 
 func (b *binder) bindCoalesce(s *scope, nodes []*pg.Node) (expr.Expr, error) {
 	var arguments []expr.Expr
-	branchScope := s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
-		for _, argument := range arguments {
-			// A parameter must not get its type from the test.
-			if argument.Type() == types.Unknown {
-				continue
+	var getScope func(earlierCount int) *scope
+	getScope = func(earlierCount int) *scope {
+		return s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
+			for i := 0; i < earlierCount && err == nil; i++ {
+				// A parameter must not get its type from the test.
+				if arguments[i].Type() != types.Unknown {
+					shareError := b.shareVolatileValue(getScope(i), &arguments[i])
+					test, testError := expr.NewNullTest(arguments[i], true)
+					tests, err = append(tests, test), cmp.Or(shareError, testError)
+				}
 			}
-			test, err := expr.NewNullTest(argument, true)
-			if err != nil {
-				return nil, nil, err
-			}
-			tests = append(tests, test)
-		}
-		return tests, nil, nil
-	})
-	for _, node := range nodes {
-		argument, err := b.bindExpression(branchScope, node)
+			return tests, nil, err
+		})
+	}
+	for i, node := range nodes {
+		argument, err := b.bindExpression(getScope(i), node)
 		if err != nil {
 			return nil, err
 		}

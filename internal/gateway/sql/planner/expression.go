@@ -65,7 +65,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) (expr.Expr, error) 
 	case *pg.Node_AExpr:
 		return b.bindOperation(s, node.AExpr)
 	case *pg.Node_BoolExpr:
-		return b.bindBooleanOperation(s, node.BoolExpr, b.bindCondition)
+		return b.bindBooleanOperation(s, node.BoolExpr, false)
 	case *pg.Node_NullTest:
 		return b.bindNullTest(s, node.NullTest)
 	case *pg.Node_BooleanTest:
@@ -124,7 +124,7 @@ func (b *binder) bindPredicate(s *scope, node *pg.Node, clause string) (expr.Exp
 		return b.bindCondition(s, node, clause)
 	}
 	if operation := node.GetBoolExpr(); operation != nil && operation.Boolop != pg.BoolExprType_NOT_EXPR {
-		return b.bindBooleanOperation(s, operation, b.bindPredicate)
+		return b.bindBooleanOperation(s, operation, true)
 	}
 	if subquery := node.GetSubLink(); isQuantifiedSubquery(subquery) {
 		return b.bindSubquery(s, subquery, false, true)
@@ -165,15 +165,24 @@ func (b *binder) bindNotDistinctPredicate(s *scope, node *pg.Node) (expr.Expr, e
 	return expr.NewOr(areEqual, areNull)
 }
 
-func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, bindTerm func(*scope, *pg.Node, string) (expr.Expr, error)) (expr.Expr, error) {
+func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate bool) (expr.Expr, error) {
 	name := strings.TrimSuffix(node.Boolop.String(), "_EXPR")
 	if subquery := node.Args[0].GetSubLink(); name == "NOT" && isQuantifiedSubquery(subquery) && s.findRepeatedKey(node.Args[0]) == nil {
 		return b.bindSubquery(s, subquery, true, false)
 	}
 	terms := make([]expr.Expr, len(node.Args))
+	bindTerm := b.bindCondition
+	if isPredicate {
+		bindTerm = b.bindPredicate
+	}
 	for i, argument := range node.Args {
+		// The optimizer chooses the order of the conjuncts of a predicate.
+		termScope := s
+		if i > 0 && (name == "OR" || !isPredicate) {
+			termScope = b.getTermScope(s, terms[:i], name == "AND")
+		}
 		var err error
-		terms[i], err = bindTerm(s, argument, name)
+		terms[i], err = bindTerm(termScope, argument, name)
 		if err != nil {
 			return nil, err
 		}

@@ -64,6 +64,9 @@ type scope struct {
 	// buildGuard returns the condition under which the enclosing CASE or COALESCE evaluates the
 	// expression. It is nil outside those.
 	buildGuard func() (expr.Expr, error)
+	// isShortCircuit reports that the guard is only that of AND and OR, which do not promise an order of evaluation.
+	// It is then left out where it would keep the optimizer from using a subquery as a join.
+	isShortCircuit bool
 }
 
 // source is a FROM item.

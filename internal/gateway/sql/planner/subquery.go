@@ -109,7 +109,7 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	if condition != nil {
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
-	if s.buildGuard != nil && (query.CanFail() || query.IsVolatile()) {
+	if s.buildGuard != nil && (query.IsVolatile() || !s.isShortCircuit && (query.CanFail() || dependsOnEvaluationOrder(query))) {
 		var err error
 		query, err = b.guardSubquery(s, query)
 		if err != nil {

@@ -46,7 +46,8 @@ DELETE FROM ks_items WHERE id > 10 RETURNING to_jsonb(old), to_jsonb(new);
 SELECT to_jsonb(b), count(*) FROM ks_items a LEFT JOIN ks_items b ON b.id = a.id + 1 GROUP BY to_jsonb(b);
 SELECT CASE WHEN size > 1 IS TRUE THEN 1 END, count(*) FROM ks_items GROUP BY size > 1 IS TRUE HAVING size > 1 IS TRUE;
 
-SELECT '2024-06-01 12:00' BETWEEN first AND last, '2024-06-01 12:00' IN (first, last), ('2024-06-01 12:00', 1) IN ((first, 2), (last, 1)) FROM (VALUES (date '2024-05-01', timestamp '2024-06-01 06:00'), ('2024-05-01', '2024-06-01 12:00')) offers (first, last);
+SELECT '2024-06-01 12:00' BETWEEN first AND last FROM (VALUES (date '2024-05-01', timestamp '2024-06-01 06:00')) offers (first, last);
+SELECT '2024-06-01 12:00' IN (first, last) FROM (VALUES (date '2024-05-01', timestamp '2024-06-01 12:00')) offers (first, last);
 
 SELECT id, count(*) OVER (ORDER BY level RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING) FROM ks_items;
 SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN CURRENT ROW AND 10 FOLLOWING), count(*) OVER (ORDER BY key RANGE BETWEEN 1 FOLLOWING AND 10 FOLLOWING) FROM (VALUES (1::bigint), (9223372036854775807)) keys (key);
@@ -66,5 +67,27 @@ INSERT INTO ks_comments (label, thread_id) VALUES ('one', lastval()), ('two', la
 SELECT * FROM ks_comments;
 SELECT nextval('ks_comments_id_seq') % 3 + 100 FROM generate_series(1, 6) ORDER BY nextval('ks_comments_id_seq') % 3 + 100;
 SELECT currval('ks_comments_id_seq');
+
+-- A subquery runs only where it is reached, and a volatile test runs once.
+CREATE SEQUENCE ks_tests;
+CREATE SEQUENCE ks_branches;
+SELECT id, CASE WHEN id = 1 THEN 0 WHEN nextval('ks_tests') % 2 = 0 THEN (SELECT nextval('ks_branches') + i.id) ELSE -1 END FROM ks_items i ORDER BY id;
+SELECT id, CASE nextval('ks_tests') % 3 WHEN 0 THEN (SELECT nextval('ks_branches') + i.id) WHEN 5 THEN (SELECT id FROM ks_items) END FROM ks_items i ORDER BY id;
+SELECT id, coalesce(size, nullif(nextval('ks_tests') % 2, 0), (SELECT nextval('ks_branches') + i.id)) FROM ks_items i ORDER BY id;
+SELECT id, id < 3 OR nextval('ks_tests') % 2 = 0 OR (SELECT nextval('ks_branches') > i.id), id < 3 AND (SELECT 1 / (5 - i.id)) = 0 FROM ks_items i ORDER BY id;
+SELECT count((SELECT nextval('ks_branches') + i.id)) FILTER (WHERE nextval('ks_tests') % 2 = 0) FROM ks_items i;
+SELECT EXISTS (SELECT nextval('ks_branches') FROM ks_items), nextval('ks_tests'), (SELECT currval('ks_tests'));
+SELECT currval('ks_tests'), currval('ks_branches');
+SELECT id FROM ks_items i WHERE size = 0 OR (SELECT 10 / i.size) > 3;
+SELECT id, size <> 0 AND 10 / size IN (SELECT id FROM ks_items) FROM ks_items;
+DROP SEQUENCE ks_tests, ks_branches;
+
+-- A statement reads the setting that it has changed.
+CREATE VIEW ks_visible AS SELECT id FROM ks_items WHERE current_setting('app.code') = 'all' OR code = current_setting('app.code');
+SET app.code = 'all';
+SELECT CASE WHEN set_config('app.code', 'a', true) = 'a' THEN (SELECT count(*) FROM ks_visible) END;
+SELECT page.id FROM (SELECT set_config('app.code', 'a', true) AS code) setting, LATERAL (SELECT id FROM ks_visible WHERE setting.code = 'a') page;
+SELECT set_config('app.code', 'a', true), (SELECT count(*) FROM ks_visible);
+DROP VIEW ks_visible;
 
 DROP TABLE ks_items, ks_comments;

@@ -33,7 +33,7 @@ func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 	inner := p.newRootPipeline()
 	inner.emitQuery(choice.child)
 	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
-	if canSubqueryFail(node.Relation) || node.IsVolatile() {
+	if canSubqueryFail(node.Relation) || node.IsVolatile() || p.changesSetting {
 		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
 		return
 	}

@@ -47,6 +47,12 @@ func simplifyExistenceTest(query *logical.Query) {
 		query.Limit = nil
 	}
 	query.Order, query.DistinctKeys, query.IsDistinctOn = nil, nil, false
+	if !query.IsGrouped && query.IsVolatile() {
+		// As in PostgreSQL, the select list is not evaluated.
+		var read logical.SlotSet
+		query.CollectSlots(&read, new(logical.SlotSet))
+		query.Definitions = slices.DeleteFunc(query.Definitions, func(d logical.Definition) bool { return !d.IsMarker && !read.Has(d.Slot) })
+	}
 }
 
 func getConstantCount(count expr.Expr) (int64, bool) {

@@ -34,7 +34,9 @@ type optimizer struct {
 	options Options
 	// statement is the outermost query.
 	statement *logical.Query
-	slots     *logical.Slots
+	// changesSetting reports that it calls set_config, so that nothing may read a setting early.
+	changesSetting bool
+	slots          *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
 	readSlots logical.SlotSet
 	tables    []*logical.Table
@@ -91,6 +93,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		options: options, statement: query, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
 		unorderedGroupings: map[*plan.Aggregate]bool{}, indexViews: map[indexViewKey]*indexView{},
 	}
+	o.changesSetting = query.ContainsExpression(expr.ChangesSetting)
 	o.readSlots.Add(output...)
 	o.adoptQuery(query)
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)

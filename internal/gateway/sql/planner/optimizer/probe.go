@@ -179,7 +179,7 @@ func (o *optimizer) classify(kind probeKind, operand expr.Expr) ValueClass {
 func (o *optimizer) runProbe(probe Probe) ValueClass {
 	isConstant := true
 	for _, operand := range probe.operands {
-		if expr.HasColumn(operand) || logical.IsVolatile(operand) {
+		if expr.HasColumn(operand) || logical.IsVolatile(operand) || o.changesSetting && expr.ReadsSetting(operand) {
 			return classUnknown
 		}
 		isConstant = isConstant && !expr.DependsOnContext(operand)
