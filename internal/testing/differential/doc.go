@@ -12,5 +12,5 @@
 // The defaults take seconds. For a long run, or to repeat a failure:
 //
 //	go test ./internal/testing/differential -timeout 0 -artifacts -seed 1000 -schemas 500 -expressions 2000
-//	go test ./internal/testing/differential -timeout 0 -artifacts -run /PlanShapes -seed 1000 -shape-schemas 40 -shape-queries 2500
+//	go test ./internal/testing/differential -timeout 0 -artifacts -run /PlanShapes -seed 1000 -shape-schemas 40 -shape-queries 2500 -multi-pass-interval 400
 package differential
