@@ -1011,15 +1011,17 @@ func (x *TransactionRecords) GetGroupIds() []uint32 {
 
 // Checkpoint is the whole state machine.
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Applied       *Position              `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	GcWatermark   uint64                 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	View          *Update                `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
-	Counters      map[string]uint64      `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Transactions  *TransactionRecords    `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	GroupProgress []*GroupProgress       `protobuf:"bytes,8,rep,name=group_progress,json=groupProgress,proto3" json:"group_progress,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Applied     *Position              `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	ClusterId   uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Timestamp   uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GcWatermark uint64                 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	View        *Update                `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
+	Counters    map[string]uint64      `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// counter_retirements maps a counter that awaits deletion to the timestamp of its retirement.
+	CounterRetirements map[string]uint64   `protobuf:"bytes,20,rep,name=counter_retirements,json=counterRetirements,proto3" json:"counter_retirements,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Transactions       *TransactionRecords `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	GroupProgress      []*GroupProgress    `protobuf:"bytes,8,rep,name=group_progress,json=groupProgress,proto3" json:"group_progress,omitempty"`
 	// dropped_indexes maps an index ID to the timestamp of its drop.
 	DroppedIndexes     map[uint32]uint64 `protobuf:"bytes,9,rep,name=dropped_indexes,json=droppedIndexes,proto3" json:"dropped_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Moves              []*MoveRecord     `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
@@ -1105,6 +1107,13 @@ func (x *Checkpoint) GetView() *Update {
 func (x *Checkpoint) GetCounters() map[string]uint64 {
 	if x != nil {
 		return x.Counters
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetCounterRetirements() map[string]uint64 {
+	if x != nil {
+		return x.CounterRetirements
 	}
 	return nil
 }
@@ -1270,7 +1279,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xbb\t\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xe3\n" +
+	"\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1279,7 +1289,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\x12&\n" +
 	"\x04view\x18\x05 \x01(\v2\x12.ordex.meta.UpdateR\x04view\x12@\n" +
-	"\bcounters\x18\x06 \x03(\v2$.ordex.meta.Checkpoint.CountersEntryR\bcounters\x12B\n" +
+	"\bcounters\x18\x06 \x03(\v2$.ordex.meta.Checkpoint.CountersEntryR\bcounters\x12_\n" +
+	"\x13counter_retirements\x18\x14 \x03(\v2..ordex.meta.Checkpoint.CounterRetirementsEntryR\x12counterRetirements\x12B\n" +
 	"\ftransactions\x18\a \x01(\v2\x1e.ordex.meta.TransactionRecordsR\ftransactions\x12@\n" +
 	"\x0egroup_progress\x18\b \x03(\v2\x19.ordex.meta.GroupProgressR\rgroupProgress\x12S\n" +
 	"\x0fdropped_indexes\x18\t \x03(\v2*.ordex.meta.Checkpoint.DroppedIndexesEntryR\x0edroppedIndexes\x12,\n" +
@@ -1296,6 +1307,9 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
+	"\x17CounterRetirementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13DroppedIndexesEntry\x12\x10\n" +
@@ -1325,7 +1339,7 @@ func file_internal_api_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_api_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1345,53 +1359,55 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(*TransactionRecords)(nil),        // 15: ordex.meta.TransactionRecords
 	(*Checkpoint)(nil),                // 16: ordex.meta.Checkpoint
 	nil,                               // 17: ordex.meta.Checkpoint.CountersEntry
-	nil,                               // 18: ordex.meta.Checkpoint.DroppedIndexesEntry
-	nil,                               // 19: ordex.meta.Checkpoint.RangeFloorsEntry
-	nil,                               // 20: ordex.meta.Checkpoint.LastWritesEntry
-	(*replicationpb.GroupRecord)(nil), // 21: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 22: ordex.meta.Store
-	(*Position)(nil),                  // 23: ordex.meta.Position
-	(*Table)(nil),                     // 24: ordex.meta.Table
-	(*DatabaseSettings)(nil),          // 25: ordex.meta.DatabaseSettings
-	(Membership)(0),                   // 26: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 27: ordex.store.Move
-	(Outcome)(0),                      // 28: ordex.meta.Outcome
-	(*AdvisoryTable)(nil),             // 29: ordex.meta.AdvisoryTable
-	(*JobRecord)(nil),                 // 30: ordex.meta.JobRecord
+	nil,                               // 18: ordex.meta.Checkpoint.CounterRetirementsEntry
+	nil,                               // 19: ordex.meta.Checkpoint.DroppedIndexesEntry
+	nil,                               // 20: ordex.meta.Checkpoint.RangeFloorsEntry
+	nil,                               // 21: ordex.meta.Checkpoint.LastWritesEntry
+	(*replicationpb.GroupRecord)(nil), // 22: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 23: ordex.meta.Store
+	(*Position)(nil),                  // 24: ordex.meta.Position
+	(*Table)(nil),                     // 25: ordex.meta.Table
+	(*DatabaseSettings)(nil),          // 26: ordex.meta.DatabaseSettings
+	(Membership)(0),                   // 27: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 28: ordex.store.Move
+	(Outcome)(0),                      // 29: ordex.meta.Outcome
+	(*AdvisoryTable)(nil),             // 30: ordex.meta.AdvisoryTable
+	(*JobRecord)(nil),                 // 31: ordex.meta.JobRecord
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
-	21, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	22, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	23, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	24, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	25, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
-	25, // 5: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
-	21, // 6: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	26, // 7: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	27, // 8: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	22, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	23, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	24, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	25, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	26, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
+	26, // 5: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
+	22, // 6: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	27, // 7: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	28, // 8: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
 	0,  // 9: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	27, // 10: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	23, // 11: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	23, // 12: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	28, // 10: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	24, // 11: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	24, // 12: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
 	11, // 13: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
 	13, // 14: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
-	28, // 15: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	23, // 16: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	29, // 15: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	24, // 16: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
 	1,  // 17: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
 	17, // 18: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	15, // 19: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
-	14, // 20: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
-	18, // 21: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
-	7,  // 22: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	19, // 23: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	20, // 24: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	29, // 25: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
-	30, // 26: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 19: ordex.meta.Checkpoint.counter_retirements:type_name -> ordex.meta.Checkpoint.CounterRetirementsEntry
+	15, // 20: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
+	14, // 21: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
+	19, // 22: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
+	7,  // 23: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
+	20, // 24: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	21, // 25: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	30, // 26: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
+	31, // 27: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }
@@ -1408,7 +1424,7 @@ func file_internal_api_metapb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_log_proto_rawDesc), len(file_internal_api_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

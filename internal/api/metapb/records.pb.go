@@ -675,8 +675,10 @@ type CatalogChange struct {
 	Fences []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
 	// retired_counters maps counters to the next value that each must have. RetiredCounterValue is then added to each.
 	RetiredCounters map[string]uint64 `protobuf:"bytes,11,rep,name=retired_counters,json=retiredCounters,proto3" json:"retired_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// defers_counter_deletion retires dropped_counters too, whatever their values. Both kinds are deleted when the GC watermark passes the commit.
+	DefersCounterDeletion bool `protobuf:"varint,20,opt,name=defers_counter_deletion,json=defersCounterDeletion,proto3" json:"defers_counter_deletion,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -756,6 +758,13 @@ func (x *CatalogChange) GetRetiredCounters() map[string]uint64 {
 		return x.RetiredCounters
 	}
 	return nil
+}
+
+func (x *CatalogChange) GetDefersCounterDeletion() bool {
+	if x != nil {
+		return x.DefersCounterDeletion
+	}
+	return false
 }
 
 // FenceChange sets or removes a WriteFence, and keeps the table's version.
@@ -1248,7 +1257,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xce\x03\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\x86\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1258,7 +1267,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x12/\n" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\x12Y\n" +
-	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x1aB\n" +
+	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x126\n" +
+	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +

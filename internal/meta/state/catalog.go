@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,12 +15,13 @@ import (
 
 // catalogChange is a metapb.CatalogChange that has passed its checks.
 type catalogChange struct {
-	tables          []*metapb.Table
-	droppedTableIDs []uint32
-	droppedIndexIDs []uint32
-	droppedCounters []string
-	retiredCounters map[string]uint64
-	settings        *metapb.DatabaseSettings
+	tables                []*metapb.Table
+	droppedTableIDs       []uint32
+	droppedIndexIDs       []uint32
+	droppedCounters       []string
+	retiredCounters       map[string]uint64
+	defersCounterDeletion bool
+	settings              *metapb.DatabaseSettings
 	// rangeStarts are the sorted starts of the ranges of new indexes.
 	rangeStarts [][]byte
 }
@@ -38,6 +40,7 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 		}
 	}
 	change := &catalogChange{retiredCounters: request.RetiredCounters, droppedCounters: request.DroppedCounters, settings: request.Settings}
+	change.defersCounterDeletion = request.DefersCounterDeletion
 	for _, table := range request.Tables {
 		switch current := catalog.GetTable(table.TableId); {
 		case current.GetVersion() != table.ExpectedVersion, table.RequiresNoWrites && s.lastWrites[table.TableId] > max(snapshot, table.ScanTimestamp):
@@ -128,6 +131,32 @@ func findDuplicateName(catalog *feed.Catalog) string {
 	return ""
 }
 
+func (s *state) applyCounterChanges(change *catalogChange) {
+	for name, nextValue := range change.retiredCounters {
+		s.counters[name] = metapb.RetiredCounterValue + nextValue
+	}
+	if !change.defersCounterDeletion {
+		for _, name := range change.droppedCounters {
+			delete(s.counters, name)
+		}
+		return
+	}
+	for _, name := range slices.AppendSeq(slices.Clone(change.droppedCounters), maps.Keys(change.retiredCounters)) {
+		s.counters[name] = metapb.RetiredCounterValue | max(s.counters[name], 1)
+		s.counterRetirements[name] = s.view.Timestamp
+	}
+}
+
+// deleteRetiredCounters removes the counters that the catalog of no snapshot has.
+func (s *state) deleteRetiredCounters() {
+	for name, timestamp := range s.counterRetirements {
+		if timestamp <= s.view.GCWatermark {
+			delete(s.counters, name)
+			delete(s.counterRetirements, name)
+		}
+	}
+}
+
 // applyCatalogChange applies change at the current timestamp.
 func (s *state) applyCatalogChange(change *catalogChange) {
 	edits := s.placeNewRanges(change.rangeStarts)
@@ -140,12 +169,7 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 	for _, tableID := range change.droppedTableIDs {
 		delete(s.lastWrites, tableID)
 	}
-	for name, nextValue := range change.retiredCounters {
-		s.counters[name] = metapb.RetiredCounterValue + nextValue
-	}
-	for _, name := range change.droppedCounters {
-		delete(s.counters, name)
-	}
+	s.applyCounterChanges(change)
 	s.applyUpdate(&metapb.Update{
 		CatalogVersion:  s.view.Timestamp,
 		Tables:          change.tables,

@@ -78,6 +78,7 @@ func (m *Machine) capture() *snapshot {
 		Timestamp:          s.view.Timestamp,
 		GcWatermark:        s.view.GCWatermark,
 		Counters:           maps.Clone(s.counters),
+		CounterRetirements: maps.Clone(s.counterRetirements),
 		DroppedIndexes:     maps.Clone(s.droppedIndexes),
 		RangeFloors:        maps.Clone(s.rangeFloors),
 		LastWrites:         maps.Clone(s.lastWrites),
@@ -145,6 +146,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)
 	maps.Copy(s.counters, checkpoint.Counters)
+	maps.Copy(s.counterRetirements, checkpoint.CounterRetirements)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
 	s.advisoryLocks = advisory.NewTable(checkpoint.AdvisoryLocks)
 	s.jobs = decodeJobTable(checkpoint.Jobs)

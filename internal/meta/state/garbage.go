@@ -32,6 +32,7 @@ func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.R
 	}
 	next := s.forgetTransactions(request.Start, cmp.Or(int(request.MaxRecordCount), math.MaxInt))
 	s.deleteDroppedIndexes()
+	s.deleteRetiredCounters()
 
 	update := &metapb.Update{}
 	for _, resolution := range request.Resolutions {

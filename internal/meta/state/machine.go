@@ -43,6 +43,8 @@ type state struct {
 	view           feed.View
 	log            *feed.Log
 	counters       map[string]uint64
+	// counterRetirements maps a counter that awaits deletion to the timestamp of its retirement.
+	counterRetirements map[string]uint64
 
 	transactions  transactionTable
 	groupProgress map[uint32]*groupProgress
@@ -62,16 +64,17 @@ type state struct {
 
 func newState() *state {
 	return &state{
-		view:           feed.NewView(),
-		log:            feed.NewLog(0),
-		counters:       map[string]uint64{},
-		transactions:   newTransactionTable(),
-		advisoryLocks:  advisory.NewTable(nil),
-		groupProgress:  map[uint32]*groupProgress{},
-		lastWrites:     map[uint32]uint64{},
-		droppedIndexes: map[uint32]uint64{},
-		rangeFloors:    map[uint32]uint64{},
-		moves:          newMoveTable(),
+		view:               feed.NewView(),
+		log:                feed.NewLog(0),
+		counters:           map[string]uint64{},
+		counterRetirements: map[string]uint64{},
+		transactions:       newTransactionTable(),
+		advisoryLocks:      advisory.NewTable(nil),
+		groupProgress:      map[uint32]*groupProgress{},
+		lastWrites:         map[uint32]uint64{},
+		droppedIndexes:     map[uint32]uint64{},
+		rangeFloors:        map[uint32]uint64{},
+		moves:              newMoveTable(),
 	}
 }
 

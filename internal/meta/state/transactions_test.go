@@ -190,4 +190,9 @@ func TestCounters(t *testing.T) {
 	require.ErrorContains(t, d.Propose(t.Context(), metapb.MethodReserveCounter, &metapb.CounterRequest{Name: "id", Count: math.MaxUint64}, nil), "overflows")
 	d.Commit(&metapb.Commit{CatalogChange: &metapb.CatalogChange{DroppedCounters: []string{"id"}}})
 	require.EqualValues(t, 1, reserve(1, 0))
+
+	d.Commit(&metapb.Commit{CatalogChange: &metapb.CatalogChange{DroppedCounters: []string{"id"}, DefersCounterDeletion: true}})
+	require.Equal(t, uint64(metapb.RetiredCounterValue+2), reserve(0, 0))
+	d.CollectGarbage()
+	require.EqualValues(t, 1, reserve(0, 0))
 }

@@ -18,7 +18,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -126,37 +125,6 @@ func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, tab
 // finalConstraintsQuery gives the foreign keys and the NOT VALID constraints, which must follow all rows.
 const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
 	FROM pg_catalog.pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
-
-// sequencesQuery gives the name of each sequence, a query of the highest value in the integer column that owns it if it ascends
-// without cycling, and the table and column of which it is the only sequence. That has another name after a load if this one is taken.
-const sequencesQuery = `SELECT seqrelid::regclass::text, coalesce((
-		SELECT 'SELECT max(' || quote_ident(attname) || ') FROM ' || attrelid::regclass::text || ' WHERE ' || quote_ident(attname) || ' <= ' || seqmax
-		FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-		WHERE objid = seqrelid AND seqincrement > 0 AND NOT seqcycle AND atttypid IN (20, 21, 23)), 'NULL::bigint'), (
-		SELECT ARRAY[attrelid::regclass::text, attname::text]
-		FROM pg_catalog.pg_depend own JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-		WHERE objid = seqrelid AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend other JOIN pg_catalog.pg_sequence s ON s.seqrelid = other.objid
-			WHERE other.refobjid = own.refobjid AND other.refobjsubid = own.refobjsubid AND other.objid <> own.objid))
-	FROM pg_catalog.pg_sequence ORDER BY 1`
-
-// writeSequenceValues makes each sequence continue after every value that it has handed out, or that its column holds.
-func writeSequenceValues(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
-	rows, _ := connection.Query(ctx, sequencesQuery) // CollectRows returns the error.
-	sequences, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		Name, HighestQuery string
-		TableAndColumn     []string
-	}])
-	for i := 0; i < len(sequences) && err == nil; i++ {
-		sequence := sequences[i]
-		target := sqlclient.QuoteText(sequence.Name)
-		if owner := sequence.TableAndColumn; owner != nil {
-			target = "pg_get_serial_sequence(" + sqlclient.QuoteText(owner[0]) + ", " + sqlclient.QuoteText(owner[1]) + ")"
-		}
-		err = writeStatements(ctx, connection, output, fmt.Sprintf(`SELECT 'SELECT setval(' || $1::text || ', ' || greatest(last_value, highest) || ', ' ||
-			(is_called OR (highest >= last_value) IS TRUE)::text || ')' FROM %s AS state, (SELECT (%s) AS highest) owner`, sequence.Name, sequence.HighestQuery), target)
-	}
-	return err
-}
 
 func writeDatabaseSettings(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
 	settings, err := queryPairs(ctx, connection, "CALL ordex_list_database_settings()")

@@ -51,8 +51,15 @@ func (s *Sequence) GetType() types.Type {
 // GetTypeMaximum returns the highest value of the type.
 func (s *Sequence) GetTypeMaximum() int64 { return math.MaxInt64 >> (64 - 8*s.SizeBytes) }
 
-// GetBounds returns MINVALUE and MAXVALUE.
+// GetBounds returns MINVALUE and MAXVALUE, limited to the type. They can exceed that of a column, which the sequence follows.
 func (s *Sequence) GetBounds() (low, high int64) {
+	low, high = s.GetDeclaredBounds()
+	limit := s.GetTypeMaximum()
+	return min(max(low, -limit-1), limit-1), min(max(high, -limit), limit)
+}
+
+// GetDeclaredBounds returns MINVALUE and MAXVALUE.
+func (s *Sequence) GetDeclaredBounds() (low, high int64) {
 	low, high = 1, s.GetTypeMaximum()
 	if s.Increment < 0 {
 		low, high = -high-1, -1
@@ -62,12 +69,13 @@ func (s *Sequence) GetBounds() (low, high int64) {
 
 // FormatOptions returns the options of CREATE SEQUENCE other than the type.
 func (s *Sequence) FormatOptions() string {
-	text := fmt.Sprintf("START WITH %d INCREMENT BY %d", s.Start, s.Increment)
+	low, high := s.GetBounds()
+	text := fmt.Sprintf("START WITH %d INCREMENT BY %d", min(max(s.Start, low), high), s.Increment)
 	if s.Min != nil {
-		text += fmt.Sprintf(" MINVALUE %d", *s.Min)
+		text += fmt.Sprintf(" MINVALUE %d", low)
 	}
 	if s.Max != nil {
-		text += fmt.Sprintf(" MAXVALUE %d", *s.Max)
+		text += fmt.Sprintf(" MAXVALUE %d", high)
 	}
 	if s.Cycles {
 		text += " CYCLE"

@@ -92,7 +92,7 @@ func (m *Manager) describeCatalog(ctx context.Context, snapshot *kv.Snapshot, ma
 	return tableCount, indexIDs, m.checkCountersExist(ctx, schema)
 }
 
-// checkCountersExist fails if a counter of schema has been dropped, since it may then have been read as unused.
+// checkCountersExist fails if a counter of schema has been deleted, since it may then have been read as unused.
 func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalog) error {
 	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
 		latest, err := m.LoadCatalog(reader.Snapshot())
@@ -102,8 +102,11 @@ func (m *Manager) checkCountersExist(ctx context.Context, schema *catalog.Catalo
 		for _, entry := range schema.ListEntries() {
 			current := listSequences(latest.GetEntry(entry.GetID()))
 			for _, saved := range listSequences(entry) {
-				if !slices.ContainsFunc(current, func(candidate *catalog.Sequence) bool { return candidate.CounterID == saved.CounterID }) {
-					return newConcurrentChangeError(entry)
+				if slices.ContainsFunc(current, func(candidate *catalog.Sequence) bool { return candidate.CounterID == saved.CounterID }) {
+					continue
+				}
+				if err := sequence.CheckRetired(ctx, m.client, saved); err != nil {
+					return err
 				}
 			}
 		}

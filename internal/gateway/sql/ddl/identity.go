@@ -94,13 +94,16 @@ func (s *statement) changeIdentity(column *catalog.Column, options []*pg.Node) e
 
 // nameSequences lets the sequences in next keep the names that they have in previous, which may be nil, and gives new ones free names.
 func (t *Transaction) nameSequences(previous, next *catalog.Table) {
+	var earlierNames []string
 	for position := range next.Columns {
 		column := &next.Columns[position]
 		if !column.HasVisibleSequence() {
 			continue
 		}
 		name := next.GetSequenceName(position)
-		isTaken := func(candidate string) bool { return t.schema.HasRelation(catalog.JoinName(next.Schema, candidate)) }
+		isTaken := func(candidate string) bool {
+			return candidate == next.Name || slices.Contains(earlierNames, candidate) || t.schema.HasRelation(catalog.JoinName(next.Schema, candidate))
+		}
 		switch isNew := previous == nil || position >= len(previous.Columns) || !previous.Columns[position].HasVisibleSequence(); {
 		case isNew && (isTaken(name) || len(name) > maxNameBytes):
 			name = chooseName([]string{next.Name, column.Name}, "seq", isTaken)
@@ -110,7 +113,30 @@ func (t *Transaction) nameSequences(previous, next *catalog.Table) {
 		if name != next.GetSequenceName(position) {
 			column.SequenceObject.Name = name
 		}
+		earlierNames = append(earlierNames, name)
 	}
+}
+
+// renameAmbiguousSequences gives a free name to each sequence in a table whose name is too long or is that of another relation.
+// Tables from before sequences had names can derive such a name. It also returns the IDs of the tables that it has replaced.
+func renameAmbiguousSequences(schema *catalog.Catalog) (_ *catalog.Catalog, tableIDs []uint32) {
+	for _, sequence := range schema.ListSequences() {
+		named := schema.FindObject(catalog.KindSequence, sequence.GetKey())
+		if !sequence.IsInTable || len(sequence.Name) <= maxNameBytes && named != nil && named.ID == sequence.ID {
+			continue
+		}
+		table, position := schema.FindOwningColumn(sequence)
+		table = table.Clone()
+		column := &table.Columns[position]
+		column.SequenceObject.Name = chooseName([]string{table.Name, column.Name}, "seq", func(candidate string) bool {
+			return schema.HasRelation(catalog.JoinName(table.Schema, candidate))
+		})
+		table.BuildLayouts()
+		entries := schema.ListEntries()
+		entries[slices.IndexFunc(entries, func(entry catalog.Entry) bool { return entry.GetID() == table.ID })] = table
+		schema, tableIDs = catalog.NewFromEntries(schema.Version, entries), append(tableIDs, table.ID)
+	}
+	return schema, tableIDs
 }
 
 // replaceColumnSequence is replaceObject for a sequence that is stored in its table.
@@ -153,9 +179,11 @@ func (s *statement) listOwnedSequences(table *catalog.Table) []*catalog.Object {
 
 func (s *statement) restartOwnedSequences(table *catalog.Table) error {
 	for _, sequence := range s.listOwnedSequences(table) {
-		if _, err := s.AssignSequence(s.ctx, sequence, sequence.Sequence.Start, false); err != nil {
+		restarted, err := s.manager.buildAssignment(s.ctx, s.schema, sequence, sequence.Sequence.Start, false)
+		if err != nil {
 			return err
 		}
+		s.replaceSequence(sequence.ID, restarted)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ type ImportPart struct {
 	FileName              string
 	// LineOffset is the number of lines of the file before the part.
 	LineOffset int64
-	// IntegerPositions lists the integer columns whose values come from the input. Their maximums advance sequences.
+	// IntegerPositions lists the integer columns whose values come from the input. Their limits advance sequences.
 	IntegerPositions []int
 	// IsRepeatable is set unless the gateway generates some values, which would differ in a second attempt.
 	IsRepeatable bool
@@ -140,7 +140,10 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 	}
 	primary := i.Table.GetPrimaryIndex()
 	var entry encoding.Entry
-	maximums, hasValue := make([]int64, len(input.IntegerPositions)), make([]bool, len(input.IntegerPositions))
+	limits := make([]struct {
+		minimum, maximum int64
+		hasValue         bool
+	}, len(input.IntegerPositions))
 	err = visitRows(source, func(row []types.Datum) error {
 		rowCount++
 		for _, index := range i.Table.Indexes {
@@ -164,8 +167,10 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 			}
 		}
 		for k, position := range input.IntegerPositions {
-			if value := row[position]; !value.IsNull() && (!hasValue[k] || value.Int() > maximums[k]) {
-				maximums[k], hasValue[k] = value.Int(), true
+			if value, limit := row[position], &limits[k]; !value.IsNull() && limit.hasValue {
+				limit.minimum, limit.maximum = min(limit.minimum, value.Int()), max(limit.maximum, value.Int())
+			} else if !value.IsNull() {
+				limit.minimum, limit.maximum, limit.hasValue = value.Int(), value.Int(), true
 			}
 		}
 		return nil
@@ -178,10 +183,10 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 		return nil, 0, err
 	}
 	part.FileName, part.LineOffset = input.FileName, input.LineOffset
-	part.ColumnMaximums = map[uint32]int64{}
+	part.ColumnMinimums, part.ColumnMaximums = map[uint32]int64{}, map[uint32]int64{}
 	for k, position := range input.IntegerPositions {
-		if hasValue[k] {
-			part.ColumnMaximums[uint32(position)] = maximums[k]
+		if limits[k].hasValue {
+			part.ColumnMinimums[uint32(position)], part.ColumnMaximums[uint32(position)] = limits[k].minimum, limits[k].maximum
 		}
 	}
 	return part, rowCount, nil

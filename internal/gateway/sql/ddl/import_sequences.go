@@ -1,96 +1,66 @@
 package ddl
 
 import (
+	"regexp"
+	"strings"
+
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
-	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
-// mergeColumnMaximums maps the position of each integer column that has a value to its highest one.
-func mergeColumnMaximums(parts []*bulkpb.Part) map[int]int64 {
-	maximums := map[int]int64{}
+// castsPattern matches any number of casts.
+var castsPattern = regexp.MustCompile(`^(::[\w.]+)*$`)
+
+// advanceSequences returns, by ID, the definitions with which the sequences of table continue after the values of parts.
+func (s *statement) advanceSequences(table *catalog.Table, parts []*bulkpb.Part) (map[uint32]*catalog.Sequence, error) {
+	definitions := map[uint32]*catalog.Sequence{}
+	for id, positions := range s.groupColumnsBySequence(table) {
+		current := s.schema.GetObject(id).Sequence
+		last, found := findLastImportedValue(current, positions, parts)
+		if !found {
+			continue
+		}
+		next, err := s.advanceSequence(current, last)
+		if err != nil {
+			return nil, err
+		}
+		if *next != *current {
+			definitions[id] = next
+		}
+	}
+	return definitions, nil
+}
+
+// findLastImportedValue returns the value of the columns at positions that is farthest in the direction of definition.
+func findLastImportedValue(definition *catalog.Sequence, positions []int, parts []*bulkpb.Part) (last int64, found bool) {
 	for _, part := range parts {
-		for position, maximum := range part.ColumnMaximums {
-			raiseMaximum(maximums, int(position), maximum)
+		limits := part.ColumnMaximums
+		if definition.Increment < 0 {
+			limits = part.ColumnMinimums
 		}
-	}
-	return maximums
-}
-
-func raiseMaximum[Key comparable](maximums map[Key]int64, key Key, value int64) {
-	if maximum, found := maximums[key]; !found || value > maximum {
-		maximums[key] = value
-	}
-}
-
-// advanceIdentities makes the ascending identity and serial columns of table continue after maximums.
-func (s *statement) advanceIdentities(table *catalog.Table, maximums map[int]int64) error {
-	for position, maximum := range maximums {
-		column := &table.Columns[position]
-		if column.Identity == catalog.IdentityNone || column.Sequence.Increment < 0 || maximum < column.Sequence.First {
-			continue
-		}
-		unreserved, err := sequence.GetFirstUnreservedValue(s.ctx, s.manager.client, column.Sequence)
-		if err != nil {
-			return err
-		}
-		nextValue := sequence.Advance(roundDownToSequence(&column.Sequence, maximum), column.Sequence.Increment, 1)
-		if err := s.restartSequence(column, max(unreserved, nextValue)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// roundDownToSequence returns the highest value of an ascending sequence up to limit, which is at least its First.
-func roundDownToSequence(ascending *catalog.Sequence, limit int64) int64 {
-	return limit - int64(uint64(limit-ascending.First)%uint64(ascending.Increment))
-}
-
-// advanceStandaloneSequences returns the changes that make ascending sequences outside table continue after maximums.
-func (s *statement) advanceStandaloneSequences(table *catalog.Table, maximums map[int]int64) (changes []*metapb.TableChange, err error) {
-	for id, maximum := range s.groupMaximumsBySequence(table, maximums) {
-		current := s.schema.GetObject(id)
-		if current.IsInTable || current.Sequence.Increment < 0 {
-			continue
-		}
-		next := current.Clone()
-		if err := s.replaceCounter(next.Sequence); err != nil {
-			return nil, err
-		}
-		if maximum < next.Sequence.First {
-			// The sequence stays unchanged, so its concurrent use by other tables must not fail the commit.
-			delete(s.retiredCounters, current.Sequence.GetCounterName())
-			continue
-		}
-		_, upperBound := next.Sequence.GetBounds()
-		next.Sequence.First, next.Sequence.SkipsFirst = roundDownToSequence(next.Sequence, min(maximum, upperBound)), true
-		change, err := objectChange{committed: current, working: next}.encode()
-		if err != nil {
-			return nil, err
-		}
-		changes = append(changes, change)
-	}
-	return changes, nil
-}
-
-// groupMaximumsBySequence maps a sequence ID to the maximum of the columns that own the sequence, or default to its nextval.
-func (s *statement) groupMaximumsBySequence(table *catalog.Table, maximums map[int]int64) map[uint32]int64 {
-	maximumsByID := map[uint32]int64{}
-	for _, owned := range s.listOwnedSequences(table) {
-		_, position := s.schema.FindOwningColumn(owned)
-		if maximum, found := maximums[position]; found {
-			maximumsByID[owned.ID] = maximum
-		}
-	}
-	for position, maximum := range maximums {
-		column := &table.Columns[position]
-		for _, dependency := range column.DefaultDependencies {
-			if column.Default == catalog.FormatNextValueCall(dependency.Name) {
-				raiseMaximum(maximumsByID, dependency.ID, maximum)
+		for _, position := range positions {
+			if value, hasValue := limits[uint32(position)]; hasValue && (!found || sequence.IsAfter(definition, value, last)) {
+				last, found = value, true
 			}
 		}
 	}
-	return maximumsByID
+	return last, found
+}
+
+// groupColumnsBySequence maps a sequence ID to the positions of the columns that hold or own the sequence, or default to its nextval.
+func (s *statement) groupColumnsBySequence(table *catalog.Table) map[uint32][]int {
+	positions := map[uint32][]int{}
+	for _, owned := range append(s.listOwnedSequences(table), table.ListSequenceObjects()...) {
+		_, position := s.schema.FindOwningColumn(owned)
+		positions[owned.ID] = []int{position}
+	}
+	for position, column := range table.Columns {
+		for _, dependency := range column.DefaultDependencies {
+			if casts, isCall := strings.CutPrefix(column.Default, catalog.FormatNextValueCall(dependency.Name)); isCall && castsPattern.MatchString(casts) {
+				positions[dependency.ID] = append(positions[dependency.ID], position)
+			}
+		}
+	}
+	return positions
 }

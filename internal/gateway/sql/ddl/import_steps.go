@@ -107,12 +107,16 @@ func (i *Import) buildAndPublish(ctx context.Context, validate ImportValidator) 
 	}
 	attemptCount := 0
 	err = i.manager.commitJobChange(ctx, i.job, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-		change, err := i.buildPublication(ctx, reader, schema, seal.Parts)
+		current, err := i.findEmptyTable(ctx, reader, schema)
 		if err != nil {
 			return nil, err
 		}
 		attemptCount++
-		return change, i.checkForeignKeys(ctx, validate, attemptCount)
+		if err := i.checkForeignKeys(ctx, validate, attemptCount); err != nil {
+			return nil, err
+		}
+		// This comes last, because the commit is refused if a sequence that it advances has been used since.
+		return i.buildPublication(ctx, schema, current, seal.Parts)
 	})
 	if sqlerror.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState) {
 		return i.job.Fail(ctx, err)
@@ -120,8 +124,8 @@ func (i *Import) buildAndPublish(ctx context.Context, validate ImportValidator) 
 	return err
 }
 
-// buildPublication returns the change that replaces the table's indexes, if they are still empty at the commit.
-func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema *catalog.Catalog, parts []*bulkpb.Part) (*metapb.CatalogChange, error) {
+// findEmptyTable returns the import's table as it is in schema, if the import can replace it.
+func (i *Import) findEmptyTable(ctx context.Context, reader *kv.Reader, schema *catalog.Catalog) (*catalog.Table, error) {
 	current, isUnchanged := findImportTable(schema, i.Table, i.definition.TableDescriptor)
 	if !isUnchanged {
 		return nil, newImportTableChangedError(i.Table.Name)
@@ -129,20 +133,27 @@ func (i *Import) buildPublication(ctx context.Context, reader *kv.Reader, schema
 	if hasRows, err := i.job.HasEntries(ctx, current.GetPrimaryIndex().ID, reader.Snapshot().Timestamp); hasRows || err != nil {
 		return nil, cmp.Or(err, newNotEmptyError(current))
 	}
+	return current, nil
+}
+
+// buildPublication returns the change that replaces the indexes of current, if they are still empty at the commit.
+func (i *Import) buildPublication(ctx context.Context, schema *catalog.Catalog, current *catalog.Table, parts []*bulkpb.Part) (*metapb.CatalogChange, error) {
 	s := &statement{Transaction: i.manager.Begin(nil, schema), ctx: ctx}
 	next := replaceIndexIDs(current, i.Status.IndexIds)
 	next.Statistics = nil
-	maximums := mergeColumnMaximums(parts)
-	if err := s.advanceIdentities(next, maximums); err != nil {
+	definitions, err := s.advanceSequences(current, parts)
+	if err != nil {
 		return nil, err
 	}
-	sequenceChanges, err := s.advanceStandaloneSequences(next, maximums)
+	sequenceChanges, err := encodeSequenceChanges(schema, definitions, next)
 	if err != nil {
 		return nil, err
 	}
 	change, err := newTableChange(current, next, false)
 	change.RequiresNoWrites = true
-	return &metapb.CatalogChange{Tables: append(sequenceChanges, change), DroppedCounters: s.droppedCounters, RetiredCounters: s.retiredCounters}, err
+	publication := &metapb.CatalogChange{Tables: append(sequenceChanges, change)}
+	s.addCounterChanges(publication)
+	return publication, err
 }
 
 func (m *Manager) checkEmpty(ctx context.Context, reader *kv.Reader, table *catalog.Table, span keySpan) error {

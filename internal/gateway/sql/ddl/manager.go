@@ -56,6 +56,8 @@ type Manager struct {
 	// previous, the last catalog other than latest that was used.
 	decodeMutex sync.Mutex
 	previous    *catalog.Catalog
+	// renamedTableIDs has the tables that differ from their descriptors in latest, by renameAmbiguousSequences. decodeMutex guards it.
+	renamedTableIDs []uint32
 	// privateVersionCount numbers the catalogs that hold uncommitted changes.
 	privateVersionCount atomic.Uint64
 }
@@ -95,7 +97,7 @@ func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) 
 			continue
 		}
 		entry := latest.GetEntry(stored.Id)
-		if entry == nil || entry.GetVersion() != stored.Version {
+		if entry == nil || entry.GetVersion() != stored.Version || slices.Contains(m.renamedTableIDs, stored.Id) {
 			var err error
 			entry, err = catalog.DecodeEntry(stored.Id, stored.Version, stored.Definition)
 			if err != nil {
@@ -107,10 +109,10 @@ func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) 
 		}
 		entries = append(entries, entry)
 	}
-	result := catalog.NewFromEntries(source.Version, entries)
+	result, renamedTableIDs := renameAmbiguousSequences(catalog.NewFromEntries(source.Version, entries))
 	m.previous = result
 	if result.Version > latest.Version {
-		m.previous = m.latest.Swap(result)
+		m.previous, m.renamedTableIDs = m.latest.Swap(result), renamedTableIDs
 	}
 	return result, nil
 }

@@ -42,7 +42,7 @@ func TestObjectsAcrossGateways(t *testing.T) {
 	})
 
 	t.Run("old and new options of a sequence give no value twice", func(*testing.T) {
-		for _, option := range []string{"INCREMENT 3", "MAXVALUE 1000000"} {
+		for option, nextValue := range map[string]string{"INCREMENT 3": "4", "MAXVALUE 1000000": "2"} {
 			first.MustRun("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered")
 			first.MustRun("BEGIN; ALTER SEQUENCE altered " + option)
 			second.Expect("SELECT nextval('altered')", "1")
@@ -50,9 +50,9 @@ func TestObjectsAcrossGateways(t *testing.T) {
 			second.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 			first.MustRun("ALTER SEQUENCE altered " + option)
 			second.Expect("SELECT last_value FROM altered", "1")
-			second.Expect("SELECT nextval('altered')", "ERROR 40001")
+			second.Expect("SELECT nextval('altered')", nextValue)
 			second.MustRun("ROLLBACK")
-			second.Expect("SELECT nextval('altered') > 1", "t")
+			first.Expect("SELECT nextval('altered') > "+nextValue, "t")
 		}
 	})
 

@@ -48,7 +48,7 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 			if err != nil {
 				return nil, err
 			}
-			return restored.buildChange(snapshot, schema)
+			return restored.buildChange(&statement{Transaction: m.Begin(nil, schema), ctx: ctx}, snapshot)
 		})
 	}
 	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_RESTORE, Description: location, State: job.StateSampling, IndexIds: slices.Sorted(maps.Values(newIndexIDs))}
@@ -62,7 +62,7 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 		}
 		summary.ByteCount = status.Job.ByteCount
 		return m.commitJobChange(ctx, running, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-			return restored.buildChange(reader.Snapshot(), schema)
+			return restored.buildChange(&statement{Transaction: m.Begin(nil, schema), ctx: ctx}, reader.Snapshot())
 		})
 	})
 	return summary, err

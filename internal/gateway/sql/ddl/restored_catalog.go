@@ -215,10 +215,12 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 }
 
 // buildChange creates the entries, and merges the settings into those of snapshot. It returns nil if there are none.
-func (r *restoredCatalog) buildChange(snapshot *kv.Snapshot, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-	reservations, err := r.reserveReusedObjects(schema)
+func (r *restoredCatalog) buildChange(s *statement, snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	schema := s.schema
+	reservations, err := r.reserveReusedObjects(s)
 	errs := cmp.Or(err, r.checkNames(schema))
 	change := &metapb.CatalogChange{Tables: reservations}
+	s.addCounterChanges(change)
 	for _, table := range r.tables {
 		created, err := newTableChange(nil, table, false)
 		change.Tables, errs = append(change.Tables, created), cmp.Or(errs, err)

@@ -10,7 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// reusedObject is an object of a backup whose place an existing one with the same name takes. A restore never changes it.
+// reusedObject is an object of a backup whose place an existing one with the same name takes. A restore never changes it,
+// except that it advances a sequence which is behind the backup's.
 type reusedObject struct{ saved, existing *catalog.Object }
 
 // listRestoredRequirements is listRequiredIDs with the built-in schema, which the target may have dropped.
@@ -92,9 +93,10 @@ func (r *restoredCatalog) checkNames(schema *catalog.Catalog) error {
 	return nil
 }
 
-// reserveReusedObjects returns changes that give each reused object a new version and the same content, so that the restore and
+// reserveReusedObjects returns changes that give each reused object a new version, so that the restore and
 // a concurrent DROP cannot both commit. It also gives the restored tables the current labels of reused enums.
-func (r *restoredCatalog) reserveReusedObjects(schema *catalog.Catalog) (changes []*metapb.TableChange, err error) {
+func (r *restoredCatalog) reserveReusedObjects(s *statement) (changes []*metapb.TableChange, err error) {
+	schema, definitions := s.schema, map[uint32]*catalog.Sequence{}
 	enums := map[uint32]types.Type{}
 	for _, object := range r.reused {
 		current := schema.GetObject(object.existing.ID)
@@ -107,24 +109,35 @@ func (r *restoredCatalog) reserveReusedObjects(schema *catalog.Catalog) (changes
 		if current.Kind == catalog.KindType {
 			enums[current.GetEnumType().OID()] = current.GetEnumType()
 		}
-		var change *metapb.TableChange
-		if current.IsInTable {
-			table, _ := schema.FindOwningColumn(current)
-			change, err = newTableChange(table, table, true)
+		if current.Sequence != nil {
+			definitions[current.ID], err = s.advanceToSavedSequence(current.Sequence, object.saved.Sequence)
 		} else {
+			var change *metapb.TableChange
 			change, err = objectChange{current, current}.encode()
+			changes = append(changes, change)
 		}
 		if err != nil {
 			return nil, err
-		}
-		if !slices.ContainsFunc(changes, func(other *metapb.TableChange) bool { return other.TableId == change.TableId }) {
-			changes = append(changes, change)
 		}
 	}
 	for _, table := range r.tables {
 		catalog.ReplaceEnums(table, enums)
 	}
-	return changes, nil
+	sequenceChanges, err := encodeSequenceChanges(schema, definitions, nil)
+	return append(changes, sequenceChanges...), err
+}
+
+// advanceToSavedSequence returns the definition with which current gives no value that saved, from a backup, has passed.
+func (s *statement) advanceToSavedSequence(current, saved *catalog.Sequence) (*catalog.Sequence, error) {
+	isUnused := !saved.SkipsFirst && saved.First == saved.Start
+	if isUnused || current.Cycles || (current.Increment > 0) != (saved.Increment > 0) {
+		return current, nil
+	}
+	last := saved.First
+	if !saved.SkipsFirst {
+		last -= int64(cmp.Compare(saved.Increment, 0))
+	}
+	return s.advanceSequence(current, last)
 }
 
 // listDifferingObjects describes the reused schemas and roles of a full restore whose privileges or settings are not those

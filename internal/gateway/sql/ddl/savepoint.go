@@ -40,6 +40,9 @@ func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)
+	for id, definition := range replayAssignments(t.schema, t.assignments) {
+		t.replaceSequence(id, definition)
+	}
 }
 
 func cloneChanges(changes map[uint32]*pendingChange) map[uint32]*pendingChange {

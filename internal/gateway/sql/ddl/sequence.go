@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
@@ -11,8 +10,8 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
@@ -86,6 +85,11 @@ func (s *statement) replaceCounter(changed *catalog.Sequence) error {
 	return err
 }
 
+func (t *Transaction) addCounterChanges(change *metapb.CatalogChange) {
+	change.DroppedCounters, change.RetiredCounters = t.droppedCounters, t.retiredCounters
+	change.DefersCounterDeletion = t.manager.client.Node.GetClusterVersion() >= version.Integrity
+}
+
 func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node) (err error) {
 	validated := *changed
 	if err := cmp.Or(applySequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
@@ -152,7 +156,7 @@ func parseSequenceBound(option *pg.DefElem) (bound *int64, err error) {
 
 func checkSequence(checked *catalog.Sequence, value int64) error {
 	problem := ""
-	switch low, high := checked.GetBounds(); {
+	switch low, high := checked.GetDeclaredBounds(); {
 	case checked.Increment == 0:
 		problem = "INCREMENT must not be zero"
 	case high > checked.GetTypeMaximum() || low < -checked.GetTypeMaximum()-1:
@@ -210,48 +214,4 @@ func (s *statement) resolveSequenceOwner(owned *catalog.Object, names []string) 
 	}
 	positions, err := findColumns(table, names[len(names)-1:])
 	return []catalog.Dependency{{ID: table.ID, Columns: positions, IsAutomatic: true}}, err
-}
-
-// HasChangedSequence reports whether the commit stores the sequence with the ID.
-func (t *Transaction) HasChangedSequence(id uint32) bool {
-	if changed := t.schema.GetObject(id); changed != nil && changed.IsInTable {
-		return t.changes[changed.Dependencies[0].ID] != nil
-	}
-	_, isChanged := t.objectChanges[id]
-	return isChanged
-}
-
-// AssignSequence is setval as a change of the transaction.
-func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (*catalog.Sequence, error) {
-	current := t.schema.GetObject(target.ID)
-	if current == nil {
-		return nil, newConcurrentChangeError(target)
-	}
-	if low, high := current.Sequence.GetBounds(); value < low || value > high {
-		return nil, sqlerror.Newf(pgerrcode.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, value, current.Name, low, high)
-	}
-	next := current.Clone()
-	if err := sequence.Rebase(ctx, t.manager.client, next.Sequence); err != nil {
-		return nil, err
-	}
-	next.Sequence.First, next.Sequence.SkipsFirst = value, isCalled
-	t.replaceObject(current, next)
-	return next.Sequence, nil
-}
-
-// AssignSequence is setval, committed at once.
-func (m *Manager) AssignSequence(ctx context.Context, host Host, target *catalog.Object, value int64, isCalled bool) (assigned *catalog.Sequence, err error) {
-	err = m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		schema, err := m.LoadCatalog(snapshot)
-		if err != nil {
-			return nil, err
-		}
-		changes := m.Begin(host, schema)
-		assigned, err = changes.AssignSequence(ctx, target, value, isCalled)
-		if err != nil {
-			return nil, err
-		}
-		return changes.buildChange()
-	})
-	return assigned, err
 }

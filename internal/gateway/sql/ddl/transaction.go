@@ -66,6 +66,7 @@ type Transaction struct {
 	droppedCounters  []string
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
+	assignments     []sequenceAssignment
 	// fenceRemovals undo the write fences that the transaction may have set.
 	fenceRemovals []*metapb.FenceChange
 	// settings is nil unless the transaction has changed those of the database.
@@ -226,8 +227,8 @@ func (t *Transaction) PrepareCommit() error {
 }
 
 func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
-	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), DroppedCounters: t.droppedCounters, Settings: t.settings, Fences: t.fenceRemovals}
-	change.RetiredCounters = t.retiredCounters
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), Settings: t.settings, Fences: t.fenceRemovals}
+	t.addCounterChanges(change)
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
 		changes = append(changes, &pendingChange{committed: table})
@@ -259,6 +260,9 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown
 // outcome: it leaves public indexes alone, and otherwise makes that commit fail.
 func (t *Transaction) Rollback() {
+	if assignments := t.assignments; len(assignments) > 0 {
+		defer t.manager.undoStep(func(ctx context.Context) error { return t.manager.commitAssignments(ctx, assignments) })
+	}
 	if len(t.buildingIndexIDs)+len(t.fenceRemovals) == 0 {
 		return
 	}

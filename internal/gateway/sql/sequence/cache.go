@@ -2,15 +2,16 @@
 package sequence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -26,24 +27,27 @@ const (
 
 // Cache holds the reserved values of every sequence that the gateway has used.
 type Cache struct {
-	client *kv.Client
+	client        *kv.Client
+	decodeCatalog func(*feed.Catalog) (*catalog.Catalog, error)
 	// blocks maps a counter ID to its *sequenceBlock.
 	blocks sync.Map
+	// refreshTime is when a successful RefreshCatalog began.
+	refreshTime atomic.Pointer[time.Time]
 }
 
 // NewCache returns a cache that reserves values through client.
-func NewCache(client *kv.Client) *Cache { return &Cache{client: client} }
+func NewCache(client *kv.Client, decodeCatalog func(*feed.Catalog) (*catalog.Catalog, error)) *Cache {
+	return &Cache{client: client, decodeCatalog: decodeCatalog}
+}
 
 type sequenceBlock struct {
 	// lock is a mutex for which a canceled statement can stop waiting.
 	lock            chan struct{}
 	next, end, size uint64
 	reserveTime     time.Time
-	// assigned is the result of the last setval, which also applies to transactions with an older catalog.
-	assigned catalog.Sequence
 }
 
-// withBlock calls use with the locked block of sequence, after it has applied a later setval to sequence.
+// withBlock calls use with the locked block of sequence.
 func (c *Cache) withBlock(ctx context.Context, sequence *catalog.Sequence, use func(*sequenceBlock) error) error {
 	entry, found := c.blocks.Load(sequence.CounterID)
 	if !found {
@@ -56,14 +60,12 @@ func (c *Cache) withBlock(ctx context.Context, sequence *catalog.Sequence, use f
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if assigned := &block.assigned; assigned.Origin > sequence.Origin {
-		sequence.Origin = assigned.Origin
-		sequence.First, sequence.SkipsFirst = assigned.First, assigned.SkipsFirst
-	}
 	return use(block)
 }
 
-func (c *Cache) refill(ctx context.Context, block *sequenceBlock, sequence *catalog.Sequence) error {
+// refill reserves a block, which stays empty if the counter is retired. It may update the definition in reference.
+func (c *Cache) refill(ctx context.Context, block *sequenceBlock, reference *Reference) error {
+	sequence := reference.Sequence
 	size := uint64(1)
 	if time.Since(block.reserveTime) < blockGrowthInterval {
 		// A discarded block must not use up a short sequence.
@@ -75,11 +77,21 @@ func (c *Cache) refill(ctx context.Context, block *sequenceBlock, sequence *cata
 	if err != nil {
 		return err
 	}
-	if first >= metapb.RetiredCounterValue {
-		return sqlerror.New(pgerrcode.SerializationFailure, "the sequence was altered by a concurrent transaction")
+	// A change may have been committed meanwhile. The caller could then pass its new values, or have recreated a deleted counter.
+	isRetired := first >= metapb.RetiredCounterValue
+	if isRetired || size > 1 || first == 1 {
+		exists, err := c.updateDefinition(ctx, reference, true)
+		if err != nil {
+			return err
+		}
+		if !exists || isRetired && reference.Sequence.CounterID == sequence.CounterID {
+			return newChangedError()
+		}
 	}
-	block.next, block.end = first, first+size
-	block.size, block.reserveTime = size, time.Now()
+	if !isRetired {
+		block.next, block.end = first, first+size
+		block.size, block.reserveTime = size, time.Now()
+	}
 	return nil
 }
 
@@ -87,34 +99,39 @@ func (c *Cache) refill(ctx context.Context, block *sequenceBlock, sequence *cata
 var ErrExhausted = errors.New("the sequence has no next value")
 
 // GetNextValue hands out a value.
-func (c *Cache) GetNextValue(ctx context.Context, sequence catalog.Sequence) (int64, error) {
-	var counterValue uint64
-	err := c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
-		if block.next == block.end || block.next <= sequence.Origin {
-			if err := c.refill(ctx, block, &sequence); err != nil {
-				return err
-			}
-		}
-		counterValue = block.next
-		block.next++
-		return nil
-	})
-	if err != nil {
+func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, error) {
+	if err := c.refreshStaleCatalog(ctx, reference); err != nil {
 		return 0, err
 	}
-	value, exists := getValue(&sequence, counterValue)
+	var counterValue uint64
+	for counterValue == 0 {
+		sequence := reference.Sequence
+		err := c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
+			// The previous holder of the lock may have reserved the block for a newer definition.
+			if exists, err := c.updateDefinition(ctx, reference, false); !exists {
+				return cmp.Or(err, newChangedError())
+			}
+			if CompareVersions(&reference.Sequence, &sequence) != 0 {
+				return nil
+			}
+			if block.next == block.end || block.next <= sequence.Origin {
+				if err := c.refill(ctx, block, reference); err != nil || CompareVersions(&reference.Sequence, &sequence) != 0 {
+					return err
+				}
+			}
+			counterValue = block.next
+			block.next++
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	value, exists := getValue(&reference.Sequence, counterValue)
 	if !exists {
 		return 0, ErrExhausted
 	}
 	return value, nil
-}
-
-// RecordAssignment follows the commit of a setval.
-func (c *Cache) RecordAssignment(ctx context.Context, sequence catalog.Sequence) error {
-	return c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
-		block.assigned = sequence
-		return nil
-	})
 }
 
 // readCounter returns the next value of the counter of sequence, even if it was retired after the caller's snapshot.
@@ -123,9 +140,27 @@ func readCounter(ctx context.Context, client *kv.Client, sequence *catalog.Seque
 	return unused % metapb.RetiredCounterValue, err
 }
 
+// CheckRetired fails unless meta still has the counter of sequence, which is no longer in use. A deleted one reads as unused.
+func CheckRetired(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
+	if err == nil && unused < metapb.RetiredCounterValue {
+		return newChangedError()
+	}
+	return err
+}
+
 // GetLastValue returns the last value that a gateway has handed out or, if that is another gateway, reserved.
-// If isCalled is false, it is the next value instead.
-func (c *Cache) GetLastValue(ctx context.Context, sequence catalog.Sequence) (value int64, isCalled bool, err error) {
+// If isCalled is false, it is the next value instead. With keepsDefinition it ignores changes after the statement's snapshot.
+func (c *Cache) GetLastValue(ctx context.Context, reference *Reference, keepsDefinition bool) (value int64, isCalled bool, err error) {
+	if !keepsDefinition {
+		if err := c.refreshStaleCatalog(ctx, reference); err != nil {
+			return 0, false, err
+		}
+		if _, err := c.updateDefinition(ctx, reference, false); err != nil {
+			return 0, false, err
+		}
+	}
+	sequence := reference.Sequence
 	err = c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
 		unused, err := readCounter(ctx, c.client, &sequence)
 		if unused == block.end {
@@ -134,7 +169,22 @@ func (c *Cache) GetLastValue(ctx context.Context, sequence catalog.Sequence) (va
 		moveOrigin(&sequence, unused)
 		return err
 	})
+	if err != nil {
+		return 0, false, err
+	}
+	// Before this version, meta deletes a counter when it is dropped.
+	exists, err := c.updateDefinition(ctx, reference, c.client.Node.GetClusterVersion() < version.Integrity)
+	if err == nil && (!exists || reference.Sequence.CounterID != sequence.CounterID) {
+		err = CheckRetired(ctx, c.client, &sequence)
+	}
 	return sequence.First, sequence.SkipsFirst, err
+}
+
+// DiscardReserved makes gateways discard the values of sequence that they have reserved, and keeps all later ones.
+func DiscardReserved(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+	unused, err := readCounter(ctx, client, sequence)
+	moveOrigin(sequence, unused)
+	return err
 }
 
 // Rebase makes sequence describe only the values that no gateway has reserved yet, and gateways discard the others.

@@ -44,6 +44,26 @@ func moveOrigin(sequence *catalog.Sequence, unused uint64) {
 	}
 }
 
+// IsAfter reports whether a follows b in the direction of sequence.
+func IsAfter(sequence *catalog.Sequence, a, b int64) bool {
+	return a != b && (a > b) == (sequence.Increment > 0)
+}
+
+// SkipThrough makes sequence continue with its first value after limit, unless it already starts after that.
+func SkipThrough(sequence *catalog.Sequence, limit int64) {
+	low, high := sequence.GetBounds()
+	limit = min(max(limit, low), high)
+	if IsAfter(sequence, sequence.First, limit) {
+		return
+	}
+	if sequence.Increment > 0 {
+		limit -= int64(uint64(limit-sequence.First) % uint64(sequence.Increment))
+	} else {
+		limit += int64(uint64(sequence.First-limit) % uint64(-sequence.Increment))
+	}
+	sequence.First, sequence.SkipsFirst = limit, true
+}
+
 // Advance returns the value stepCount increments after first, or the highest bigint if that is less.
 // increment is positive.
 func Advance(first, increment int64, stepCount uint64) int64 {

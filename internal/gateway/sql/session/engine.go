@@ -135,10 +135,12 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 // NewEngine returns an engine that reads and writes through client.
 func NewEngine(client *kv.Client, config Config) *Engine {
 	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
+	schemas := ddl.NewManager(client, pool)
 	return &Engine{
 		config: config, pool: pool, plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan),
-		services:  transaction.Services{Client: client, Pool: pool, Schemas: ddl.NewManager(client, pool), Estimates: estimates},
-		sequences: sequence.NewCache(client), admission: admission.NewController(config.MaxActiveQueryCount), registry: activity.NewRegistry(client),
+		services:  transaction.Services{Client: client, Pool: pool, Schemas: schemas, Estimates: estimates},
+		sequences: sequence.NewCache(client, schemas.DecodeCatalog),
+		admission: admission.NewController(config.MaxActiveQueryCount), registry: activity.NewRegistry(client),
 	}
 }
 

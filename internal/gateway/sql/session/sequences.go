@@ -31,11 +31,22 @@ func (v *sequenceValues) record(id uint32, value int64) {
 	v.byID[id] = value
 }
 
+func (h functionHost) newSequenceReference(id uint32, definition *catalog.Sequence) sequence.Reference {
+	return sequence.Reference{
+		ID: id, Sequence: *definition, MayBeUncommitted: h.transaction.HasSchemaChanges(),
+		StatementTime: h.backend.GetStartTime(), HasOwnSnapshot: h.transaction.MayChangeSnapshot(),
+	}
+}
+
 func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, error) {
 	column := &table.Columns[position]
-	value, err := h.engine.sequences.GetNextValue(h.getContext(), column.Sequence)
+	reference := h.newSequenceReference(column.GetSequenceID(), &column.Sequence)
+	if column.Hidden {
+		reference.ID = 0
+	}
+	value, err := h.engine.sequences.GetNextValue(h.getContext(), &reference)
 	if err != nil {
-		return 0, convertExhaustion(err, table.GetSequenceName(position), &column.Sequence)
+		return 0, convertExhaustion(err, table.GetSequenceName(position), &reference.Sequence)
 	}
 	if !column.Hidden {
 		h.sequenceValues.lastID = column.GetSequenceID()
@@ -98,9 +109,10 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 	if name == "setval" {
 		return arguments[0].Int(), h.assignSequence(target, arguments[0].Int(), len(arguments) == 1 || arguments[1].Bool())
 	}
-	value, err = h.engine.sequences.GetNextValue(h.getContext(), *target.Sequence)
+	reference := h.newSequenceReference(id, target.Sequence)
+	value, err = h.engine.sequences.GetNextValue(h.getContext(), &reference)
 	if err != nil {
-		return 0, convertExhaustion(err, target.Name, target.Sequence)
+		return 0, convertExhaustion(err, target.Name, &reference.Sequence)
 	}
 	h.sequenceValues.lastID = id
 	h.sequenceValues.record(id, value)
@@ -108,14 +120,13 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 }
 
 func (h functionHost) assignSequence(target *catalog.Object, value int64, isCalled bool) error {
-	committed, err := h.transaction.AssignSequence(h.getContext(), target, value, isCalled)
-	if err == nil && isCalled {
-		h.sequenceValues.record(target.ID, value)
-	}
-	if err != nil || committed == nil {
+	if err := h.transaction.AssignSequence(h.getContext(), target, value, isCalled); err != nil {
 		return err
 	}
-	return h.engine.sequences.RecordAssignment(h.getContext(), *committed)
+	if isCalled {
+		h.sequenceValues.record(target.ID, value)
+	}
+	return h.engine.sequences.RefreshCatalog(h.getContext())
 }
 
 func (h functionHost) GetLastValue(id uint32) (value int64, isCalled bool, err error) {
@@ -123,5 +134,6 @@ func (h functionHost) GetLastValue(id uint32) (value int64, isCalled bool, err e
 	if err != nil {
 		return 0, false, err
 	}
-	return h.engine.sequences.GetLastValue(h.getContext(), *target.Sequence)
+	// A dump is read-only, and a sequence that was set back after its snapshot would repeat the values of its rows.
+	return h.engine.sequences.GetLastValue(h.getContext(), new(h.newSequenceReference(id, target.Sequence)), h.settings.Current.IsReadOnly)
 }

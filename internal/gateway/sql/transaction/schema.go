@@ -50,13 +50,15 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	return !t.schemaChanges.RequiresNoWrites(), err
 }
 
-// AssignSequence runs setval. It takes effect at once, and then returns the sequence, unless the transaction has itself
-// changed the sequence or its table.
-func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (committed *catalog.Sequence, err error) {
+// HasSchemaChanges reports whether the transaction's catalog may differ from every committed one.
+func (t *Transaction) HasSchemaChanges() bool { return t.schemaChanges != nil }
+
+// AssignSequence runs setval. It takes effect at once or, if the transaction has itself changed the sequence or its table, when that ends.
+func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if t.schemaChanges == nil || !t.schemaChanges.HasChangedSequence(target.ID) {
-		return t.services.Schemas.AssignSequence(t.GuardCommits(ctx), t, target, value, isCalled)
+		return t.services.Schemas.AssignSequence(t.GuardCommits(ctx), target, value, isCalled)
 	}
-	_, err = t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
+	err := t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
 	t.schema = t.schemaChanges.GetCatalog()
-	return nil, err
+	return err
 }
