@@ -17,7 +17,10 @@ func (r registry) addHistogramFunctions() {
 		evaluateList: func(_ *Context, values []types.Datum) (types.Datum, error) {
 			operand, low, high := values[0].Float(), values[1].Float(), values[2].Float()
 			return findBucket(types.Float8, values, !math.IsNaN(operand+(low-low)+(high-high)), func() (int64, error) {
-				return int64(float64(values[3].Int()) * ((operand/2 - low/2) / (high/2 - low/2))), nil
+				if math.IsInf(high-low, 0) {
+					operand, low, high = operand/2, low/2, high/2
+				}
+				return int64(float64(values[3].Int()) * ((operand - low) / (high - low))), nil
 			})
 		},
 	})

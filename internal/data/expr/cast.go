@@ -169,6 +169,10 @@ func findCast(source, target types.Type) cast {
 		return cast{}
 	case source.IsText() && target.IsText():
 		return cast{convert: newInputCast(target).convert}
+	case source == (types.Type{Kind: types.KindChar}) && target == types.Int4:
+		return cast{context: Explicit, convert: convertCharToCode}
+	case source == types.Int4 && target == (types.Type{Kind: types.KindChar}):
+		return cast{context: Explicit, convert: convertCodeToChar}
 	case source.IsArray && target.IsArray:
 		result := findCast(source.Element(), target.Element())
 		if result.convert != nil {
@@ -196,6 +200,26 @@ func findCast(source, target types.Type) cast {
 		}}
 	}
 	return cast{context: never}
+}
+
+func convertCharToCode(_ *Context, value types.Datum) (types.Datum, error) {
+	if value.Text() == "" {
+		return types.NewInt(0), nil
+	}
+	return types.NewInt(int64(int8(value.Text()[0]))), nil
+}
+
+func convertCodeToChar(_ *Context, value types.Datum) (types.Datum, error) {
+	switch code := value.Int(); {
+	case code < math.MinInt8 || code > math.MaxInt8:
+		return types.Null, sqlerror.New(pgerrcode.NumericValueOutOfRange, `"char" out of range`)
+	case code < 0:
+		return types.Null, sqlerror.NewUnsupported(`a "char" beyond ASCII`)
+	case code == 0:
+		return types.NewText(""), nil
+	default:
+		return types.NewBytes([]byte{byte(code)}), nil
+	}
 }
 
 // getFormatVolatility returns the volatility of the text format of t.

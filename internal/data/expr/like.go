@@ -53,6 +53,12 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 	if err != nil {
 		return nil, err
 	}
+	if patterns.Type().Kind == types.KindBpchar {
+		patterns, err = NewCast(patterns, types.Text.Array(), Implicit)
+		if err != nil {
+			return nil, err
+		}
+	}
 	test := &function{name: name + " " + getQuantifierName(isAll), syntax: operatorSyntax, result: types.Bool, acceptsNull: true,
 		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
 			if values[1].IsNull() {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -42,7 +41,7 @@ func appendLowerCase(result []byte, text string) []byte {
 			}
 		}
 		character, size := utf8.DecodeRune(remaining)
-		result = utf8.AppendRune(result, unicode.ToLower(character))
+		result = utf8.AppendRune(result, convertToLower(character))
 		remaining = remaining[size:]
 	}
 	return result

@@ -174,6 +174,9 @@ func appendScientific(buffer []byte, number float64, bitSize int) []byte {
 func newFloatTextInput(t Type) InputFunc {
 	return func(data []byte, _ *Environment) (Datum, error) {
 		text := trimSpace(data)
+		if strings.EqualFold(text, "-nan") || strings.EqualFold(text, "+nan") {
+			text = text[1:]
+		}
 		value, err := strconv.ParseFloat(text, t.GetBitSize())
 		if errors.Is(err, strconv.ErrSyntax) || strings.IndexByte(text, '_') >= 0 {
 			return Null, newSyntaxError(t, data)

@@ -39,7 +39,9 @@ type literal struct {
 	specialWord string
 	hasClock    bool
 	clock       int64
-	isBC        bool
+	// meridiem is "am", "pm" or empty. It may precede the clock.
+	meridiem string
+	isBC     bool
 	// hasZone is set if the text has zoneName or, when that is empty, gives offset in seconds.
 	hasZone  bool
 	zoneName string
@@ -77,6 +79,20 @@ func (l *literal) scan(text string) error {
 	}
 	if !l.isDateComplete() || l.namedMonth != 0 && l.numberCount != 2 || l.specialWord != "" && l.numberCount > 0 {
 		return ErrSyntax
+	}
+	return l.applyMeridiem()
+}
+
+func (l *literal) applyMeridiem() error {
+	if l.meridiem == "" {
+		return nil
+	}
+	if l.clock >= 13*Hour {
+		return ErrFieldRange
+	}
+	l.clock %= 12 * Hour
+	if l.meridiem == "pm" {
+		l.clock += 12 * Hour
 	}
 	return nil
 }
@@ -175,13 +191,10 @@ func (l *literal) scanWord(input *scanner) error {
 		l.isBC = word == "bc"
 		return nil
 	case "am", "pm":
-		if l.clock >= 13*Hour {
-			return ErrFieldRange
+		if l.meridiem != "" {
+			return ErrSyntax
 		}
-		l.clock %= 12 * Hour
-		if word == "pm" {
-			l.clock += 12 * Hour
-		}
+		l.meridiem = word
 		return nil
 	}
 	for month := time.January; month <= time.December; month++ {

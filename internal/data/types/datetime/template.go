@@ -183,6 +183,9 @@ func (v templateValue) formatZone(pattern string, isFillMode bool) string {
 		hourText = fmt.Sprint(sign, minutes/60)
 	}
 	switch {
+	case pattern == "TZ" && v.hasZone && abbreviation == v.location.String():
+		// A POSIX zone has its whole specification in place of an abbreviation.
+		return posixZonePattern.ReplaceAllString(abbreviation, "$letters$quoted")
 	case pattern == "TZ":
 		return abbreviation
 	case pattern == "TZM":

@@ -18,7 +18,7 @@ const maxZoneOffset = 16*3600 - 1
 
 var (
 	// posixZonePattern matches a POSIX zone without daylight saving time. Its offset is west of UTC.
-	posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,2})(?::(\d\d))?(?::(\d\d))?$`)
+	posixZonePattern = regexp.MustCompile(`^(?:(?P<letters>[A-Za-z]*)|<(?P<quoted>[^<>]*)>)([+-]?)(\d{1,2})(?::(\d\d))?(?::(\d\d))?$`)
 	zoneWordPattern  = regexp.MustCompile(`[A-Za-z]+`)
 )
 
@@ -59,14 +59,14 @@ func findZone(name string) *time.Location {
 		return nil
 	}
 	offset := 0
-	for _, field := range match[2:] {
+	for _, field := range match[4:] {
 		value, _ := strconv.Atoi(field) // An absent field is zero.
 		offset = offset*60 + value
 	}
 	if offset > maxZoneOffset {
 		return nil
 	}
-	if match[1] != "-" {
+	if match[3] != "-" {
 		offset = -offset
 	}
 	return time.FixedZone(strings.Clone(strings.ToUpper(name)), offset)

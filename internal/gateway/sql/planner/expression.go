@@ -266,10 +266,21 @@ func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Exp
 	if err != nil {
 		return nil, err
 	}
+	if name == "concat" || name == "concat_ws" || expr.IsJSONFunction(name) {
+		arguments = convertIdentifiersToNames(arguments)
+	}
 	if call, err := b.newCollatedCall(name, arguments...); call != nil || err != nil {
 		return call, err
 	}
 	return expr.NewFunction(name, arguments)
+}
+
+// convertIdentifiersToNames prepares values such as a regclass for a function that takes their text format. It modifies arguments.
+func convertIdentifiersToNames(arguments []expr.Expr) []expr.Expr {
+	for i, argument := range arguments {
+		arguments[i] = pgcatalog.ConvertToName(argument)
+	}
+	return arguments
 }
 
 func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error) {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -50,5 +51,12 @@ func (b *binder) bindJSONConstructor(s *scope, suffix string, values []*pg.JsonV
 		}
 		arguments[i] = value.RawExpr
 	}
-	return b.bindFunction(s, result.String()+suffix, arguments)
+	operands, err := b.bindArguments(s, result.String()+suffix, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if output == nil && slices.ContainsFunc(operands, func(operand expr.Expr) bool { return operand.Type() == types.JSONB }) {
+		result = types.JSONB
+	}
+	return expr.NewFunction(result.String()+suffix, convertIdentifiersToNames(operands))
 }

@@ -170,6 +170,9 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 		if node.SubLink.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
 			return "exists", true
 		}
+		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
+			return "array", true
+		}
 		if name, isScalar := b.subqueryNames[node.SubLink]; isScalar {
 			return name, true
 		}

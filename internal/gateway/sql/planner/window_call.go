@@ -217,6 +217,9 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
 	}
 	offset, err = expr.NewCast(offset, offsetType, expr.Implicit)
+	if err == nil && (offsetType == types.Float8 || offsetType == types.Numeric) {
+		offset, err = refuseNaNOffset(offset)
+	}
 	keyValue, keyError := expr.NewCast(key.Value, keyType, expr.Implicit)
 	if err = cmp.Or(err, keyError); err == nil {
 		offset, err = newRangeBound(keyValue, operator, offset, isEnd != key.Descending)
@@ -230,6 +233,21 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 	return func(left, right types.Datum) int {
 		return types.CompareInOrder(compare, left, right, key.Descending, key.NullsFirst)
 	}, err
+}
+
+// refuseNaNOffset returns offset with a check, which a constant other than NaN does not need.
+func refuseNaNOffset(offset expr.Expr) (expr.Expr, error) {
+	offsetType := offset.Type()
+	isNaN := func(value types.Datum) bool { return !value.IsNull() && types.FormatText(offsetType, value) == "NaN" }
+	if constant, isConstant := offset.(*expr.Constant); isConstant && !isNaN(constant.Value) {
+		return offset, nil
+	}
+	return expr.NewStableCall("frame_offset", offsetType, []types.Type{offsetType}, []expr.Expr{offset}, func(values []types.Datum) (types.Datum, error) {
+		if isNaN(values[0]) {
+			return types.Null, sqlerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame offset must not be NaN")
+		}
+		return values[0], nil
+	})
 }
 
 // newRangeBound applies operator to key and offset. The difference of two infinities excludes no key from the frame.

@@ -18,7 +18,7 @@ import (
 // formatSettingValue returns the text of the arguments of SET.
 func formatSettingValue(arguments []*pg.Node) (string, error) {
 	if cast := arguments[0].GetTypeCast(); cast != nil {
-		return formatZoneInterval(cast.Arg.GetAConst().GetSval().GetSval())
+		return formatZoneInterval(cast.Arg.GetAConst().GetSval().GetSval(), cast.TypeName.Typmods)
 	}
 	values := make([]string, len(arguments))
 	for i, argument := range arguments {
@@ -45,8 +45,23 @@ func formatSearchPath(arguments []*pg.Node) string {
 }
 
 // formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to hours east of UTC.
-func formatZoneInterval(text string) (string, error) {
-	value, err := types.ParseText(types.Interval, text, nil)
+func formatZoneInterval(text string, modifiers []*pg.Node) (string, error) {
+	// The first modifier has a bit for each field. The last field is the unit of a bare number, and the precision.
+	const hourField, minuteField = 1 << 10, 1 << 11
+	intervalType, fields := types.Interval, int32(0)
+	if len(modifiers) > 0 {
+		fields = modifiers[0].GetAConst().GetIval().GetIval()
+	}
+	if fields == hourField|minuteField {
+		fields = minuteField
+	}
+	if fields == hourField || fields == minuteField {
+		intervalType, _ = types.LookupName("interval", []int32{fields}) // Both are valid.
+	}
+	value, err := types.ParseText(intervalType, text, nil)
+	if err == nil {
+		value, err = intervalType.ApplyModifier(value, true)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -1,0 +1,12 @@
+package expr
+
+import (
+	"testing"
+	"unicode"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnicodeVersionIsUnchanged(t *testing.T) {
+	require.Equal(t, "15.0.0", unicode.Version, "other tables change the keys of stored indexes: update unicode.go, and add an upgrade step")
+}
