@@ -93,7 +93,7 @@ func (b *binder) guardValue(s *scope, value expr.Expr) (expr.Expr, error) {
 		return value, nil
 	}
 	guard, err := s.buildGuard()
-	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() {
+	if err != nil || isTrue(guard) || s.readsWindow(guard) {
 		return value, err
 	}
 	guarded, err := expr.NewCase(nil, []expr.Expr{guard}, []expr.Expr{value}, expr.NewConstant(types.Null, value.Type()))
@@ -113,6 +113,16 @@ func (b *binder) guardScalarSubquery(s *scope, query *logical.Query) (*logical.Q
 	return b.guardSubquery(s, query)
 }
 
+func isTrue(guard expr.Expr) bool {
+	constant, isConstant := guard.(*expr.Constant)
+	return isConstant && constant.Value.Bool()
+}
+
+// readsWindow reports whether guard needs the result of a window, which all subqueries of its level precede.
+func (l *level) readsWindow(guard expr.Expr) bool {
+	return logical.GetInputSlots(guard).Intersects(l.windowSlots)
+}
+
 // dependsOnEvaluationOrder reports whether query has a side effect, or reads a setting that its guard may change.
 func dependsOnEvaluationOrder(query *logical.Query) bool {
 	return query.IsVolatile() || query.ContainsExpression(expr.ReadsSetting)
@@ -122,7 +132,7 @@ func dependsOnEvaluationOrder(query *logical.Query) bool {
 // failing for a branch that is not taken.
 func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
 	guard, err := s.buildGuard()
-	if constant, ok := guard.(*expr.Constant); err != nil || ok && constant.Value.Bool() {
+	if err != nil || isTrue(guard) || s.isShortCircuit && s.readsWindow(guard) {
 		return query, err
 	}
 	// The guard must come before the conditions of query that read none of its relations.

@@ -80,6 +80,7 @@ SELECT EXISTS (SELECT nextval('ks_branches') FROM ks_items), nextval('ks_tests')
 SELECT currval('ks_tests'), currval('ks_branches');
 SELECT id FROM ks_items i WHERE size = 0 OR (SELECT 10 / i.size) > 3;
 SELECT id, size <> 0 AND 10 / size IN (SELECT id FROM ks_items) FROM ks_items;
+SELECT id, row_number() OVER (ORDER BY id) = 1 OR (SELECT 10 / i.id) > 3, CASE WHEN rank() OVER (ORDER BY id) = 1 THEN id + 1 IN (SELECT size FROM ks_items) END FROM ks_items i;
 DROP SEQUENCE ks_tests, ks_branches;
 
 -- A statement reads the setting that it has changed.
