@@ -58,6 +58,14 @@ func TestRolesLogInAndStayApart(t *testing.T) {
 	require.Empty(t, violation.Detail)
 	dashboard.Expect("SELECT count(*) FROM ordex_dump_statements WHERE statement LIKE '%SCRAM%'", "0")
 
+	administrator.MustRun("ALTER ROLE dashboard SET role = staff; GRANT CREATE ON DATABASE ordex TO staff; DROP OWNED BY staff")
+	sqltest.Connect(t, getDSN("dashboard", "hunter2")).Expect("SELECT current_user", "dashboard")
+	administrator.MustRun("GRANT staff TO dashboard")
+	member := sqltest.Connect(t, getDSN("dashboard", "hunter2"))
+	member.Expect("SELECT current_user", "staff")
+	member.Expect("CREATE SCHEMA mine", "ERROR 42501")
+	administrator.MustRun("ALTER ROLE dashboard RESET role")
+
 	// A change on one gateway applies to the next statement on another.
 	administrator.MustRun("GRANT SELECT ON cards TO dashboard")
 	dashboard.Expect("PREPARE numbers AS SELECT number FROM cards; EXECUTE numbers", "PREPARE\n4111")

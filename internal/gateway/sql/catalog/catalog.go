@@ -38,8 +38,10 @@ func CheckDatabase(name string) error {
 // Catalog is the set of tables and objects at one catalog version, with a search path for unqualified names.
 type Catalog struct {
 	Version uint64
-	// SearchPath has only schemas that exist.
+	// SearchPath has only schemas that exist, and that user may use.
 	SearchPath []string
+	// user is the role for which WithSearchPath has made the catalog, or nil.
+	user *Principal
 	// systemSchemaIndex is the number of schemas in SearchPath that precede SystemSchemaName.
 	systemSchemaIndex int
 	*contents

@@ -155,9 +155,13 @@ func (c *Catalog) WithSearchPath(setting SearchPathSetting, userName string) *Ca
 			return result
 		}
 	}
-	result := &Catalog{Version: c.Version, SearchPath: c.filterSearchPath(setting.Schemas, userName), contents: c.contents}
+	result := &Catalog{Version: c.Version, contents: c.contents}
+	if role := c.FindObject(KindRole, userName); role != nil {
+		result.user = c.NewPrincipal(role.ID)
+	}
+	result.SearchPath = result.filterSearchPath(setting.Schemas, userName)
 	if index := slices.Index(setting.Schemas, SystemSchemaName); index > 0 {
-		result.systemSchemaIndex = len(c.filterSearchPath(setting.Schemas[:index], userName))
+		result.systemSchemaIndex = len(result.filterSearchPath(setting.Schemas[:index], userName))
 	}
 	extended := map[searchPathKey]*Catalog{key: result}
 	if cached != nil && len(*cached) < maxCachedSearchPathCount {
@@ -172,7 +176,7 @@ func (c *Catalog) filterSearchPath(schemas []string, userName string) (path []st
 		if schema == "$user" {
 			schema = userName
 		}
-		if c.HasSchema(schema) && !slices.Contains(path, schema) {
+		if object := c.FindObject(KindSchema, schema); object != nil && (c.user == nil || c.user.HasAny(object, Usage)) && !slices.Contains(path, schema) {
 			path = append(path, schema)
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -179,8 +180,21 @@ func (c *Catalog) GetSchemaOf(entry Entry) *Object {
 
 // CheckAccess is CheckAny for an entry that p names, which also needs USAGE on its schema.
 func (c *Catalog) CheckAccess(p *Principal, entry Entry, privileges Privileges) error {
-	if schema := c.GetSchemaOf(entry); schema != nil && !p.HasAny(schema, Usage) {
+	return cmp.Or(c.CheckSchemaUsage(p, entry), p.CheckAny(entry, privileges))
+}
+
+// CheckSchemaUsage returns SQLSTATE 42501 unless p may name entry.
+func (c *Catalog) CheckSchemaUsage(p *Principal, entry Entry) error {
+	if schema := c.GetSchemaOf(entry); schema != nil {
 		return p.CheckAny(schema, Usage)
 	}
-	return p.CheckAny(entry, privileges)
+	return nil
+}
+
+// CheckNameUse is CheckSchemaUsage for the user of the search path.
+func (c *Catalog) CheckNameUse(entry Entry) error {
+	if c.user == nil {
+		return nil
+	}
+	return c.CheckSchemaUsage(c.user, entry)
 }

@@ -46,6 +46,11 @@ func (r *Role) clone() *Role {
 // RemoveReferences removes from a cloned role the memberships and default privileges that concern the selected roles or schemas.
 func (r *Role) RemoveReferences(isSelected func(id uint32) bool) {
 	r.MemberOf = slices.DeleteFunc(r.MemberOf, isSelected)
+	r.RemoveDefaultGrants(isSelected)
+}
+
+// RemoveDefaultGrants is RemoveReferences for only the default privileges.
+func (r *Role) RemoveDefaultGrants(isSelected func(id uint32) bool) {
 	r.DefaultGrants = slices.DeleteFunc(r.DefaultGrants, func(defaults DefaultGrants) bool { return isSelected(defaults.SchemaID) })
 	for i, defaults := range r.DefaultGrants {
 		r.DefaultGrants[i].Grants = slices.DeleteFunc(slices.Clone(defaults.Grants), func(grant Grant) bool { return isSelected(grant.RoleID) })

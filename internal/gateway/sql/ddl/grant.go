@@ -86,6 +86,9 @@ func (s *statement) resolveGrantTargets(node *pg.GrantStmt, name *pg.Node) ([]ca
 		return []catalog.Entry{entry}, err
 	}
 	schema, err := s.findEntry(catalog.KindSchema, name)
+	if err == nil {
+		err = s.host.GetPrincipal().CheckAny(schema, catalog.Usage)
+	}
 	return slices.DeleteFunc(s.listGrantableEntries(), func(entry catalog.Entry) bool {
 		return getPrivilegeKind(entry.GetKind()) != entryKinds[node.Objtype] || s.schema.GetSchemaOf(entry) != schema
 	}), err

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,7 +87,7 @@ var entryKinds = map[pg.ObjectType]catalog.Kind{
 // statement is refused to all but the owner unless it deliberately uses a find method.
 func requireOwned[E catalog.Entry](t *Transaction, entry E, err error) (E, error) {
 	if err == nil {
-		err = t.host.GetPrincipal().CheckOwner(entry)
+		err = cmp.Or(t.schema.CheckSchemaUsage(t.host.GetPrincipal(), entry), t.host.GetPrincipal().CheckOwner(entry))
 	}
 	return entry, err
 }

@@ -63,15 +63,26 @@ func (s *statement) changeOwner(objectType pg.ObjectType, name *pg.Node, spec *p
 	return nil
 }
 
+// setOwner also revokes what was granted to the former owner, since an owner's privileges pass to the next.
 func (s *statement) setOwner(id, ownerID uint32) {
 	entry := s.schema.GetEntry(id)
-	next := catalog.CloneEntry(entry)
-	next.GetProperties().SetOwnerID(ownerID)
-	s.replaceEntry(entry, next)
+	formerID := entry.GetProperties().GetOwnerID()
+	if formerID == ownerID {
+		return
+	}
+	ids := []uint32{id}
 	if table, isTable := entry.(*catalog.Table); isTable {
-		for _, sequence := range s.listOwnedSequences(table) {
-			s.setOwner(sequence.ID, ownerID)
+		for _, sequence := range append(s.listOwnedSequences(table), table.ListSequenceObjects()...) {
+			ids = append(ids, sequence.ID)
 		}
+	}
+	for _, id := range ids {
+		entry := s.schema.GetEntry(id)
+		next := catalog.CloneEntry(entry)
+		properties := next.GetProperties()
+		properties.SetOwnerID(ownerID)
+		properties.Grants = catalog.ChangeGrants(properties.Grants, catalog.Grant{RoleID: formerID, Privileges: entry.GetKind().GetAllPrivileges()}, true)
+		s.replaceEntry(entry, next)
 	}
 }
 
@@ -118,6 +129,7 @@ func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
 			}
 		}
 	}
+	s.revokeRolePrivileges(roleIDs)
 	isKept := func(entry catalog.Entry) bool { return !slices.Contains(roleIDs, entry.GetProperties().OwnerID) }
 	owned := slices.DeleteFunc(before.ListEntries(), isKept)
 	for _, entry := range owned {
@@ -129,4 +141,18 @@ func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
 		}
 	}
 	return s.dropDependents(before, node.Behavior)
+}
+
+// revokeRolePrivileges removes the roles' privilege on the database, and the default privileges that they give or get.
+func (s *statement) revokeRolePrivileges(roleIDs []uint32) {
+	for _, role := range s.schema.ListObjects(catalog.KindRole) {
+		next := role.Clone()
+		next.Role.RemoveDefaultGrants(func(id uint32) bool { return slices.Contains(roleIDs, id) })
+		if slices.Contains(roleIDs, role.ID) {
+			next.Role.CanCreateSchemas, next.Role.DefaultGrants = false, nil
+		}
+		if !haveSameDescriptor(role, next) {
+			s.replaceObject(role, next)
+		}
+	}
 }

@@ -31,7 +31,7 @@ func (s *statement) renameObject(node *pg.RenameStmt) error {
 	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX:
 		// As in PostgreSQL, either command renames any kind of relation.
 		if table, index := s.findIndex(node.Relation); index != nil {
-			if err := s.host.GetPrincipal().CheckOwner(table); err != nil {
+			if _, err := requireOwned(s.Transaction, table, nil); err != nil {
 				return err
 			}
 			return s.renameIndex(table, index.Name, node.Newname)

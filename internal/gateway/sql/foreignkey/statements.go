@@ -38,6 +38,9 @@ func (s *Statement) CheckCatalog(schema *catalog.Catalog) error {
 	return nil
 }
 
+// GetOwnerID returns the role with whose privileges the statement evaluates the defaults and checks of the child.
+func (s *Statement) GetOwnerID() uint32 { return s.batch.Child.GetOwnerID() }
+
 // haveSameNames compares two versions of a table, and their columns at positions.
 func haveSameNames(earlier, current *catalog.Table, positions []int) bool {
 	return earlier.GetKey() == current.GetKey() &&

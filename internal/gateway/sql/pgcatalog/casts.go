@@ -203,6 +203,14 @@ func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool)
 	return &identifier{call, o, typeName}, nil
 }
 
+// IsName reports whether value is a name, or an identifier that was cast from one.
+func IsName(value expr.Expr) bool {
+	if _, isIdentifier := value.(*identifier); isIdentifier {
+		return value.Type() == types.OID
+	}
+	return value.Type().IsText() || value.Type() == types.Unknown
+}
+
 // ConvertToOID returns the OID of an identifier, and any other value unchanged.
 func ConvertToOID(value expr.Expr) expr.Expr {
 	id, isIdentifier := value.(*identifier)

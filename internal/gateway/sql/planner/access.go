@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -25,6 +26,15 @@ func (b *binder) requirePrivilege(entry catalog.Entry, privilege catalog.Privile
 		b.accesses = append(b.accesses, access)
 	}
 	return nil
+}
+
+// requireSchemaUsage precedes the use of an entry by its name, unless that is in stored text. The check covers definitions,
+// and the recorded access covers the other users of a cached plan.
+func (b *binder) requireSchemaUsage(entry catalog.Entry) error {
+	if b.stored != nil && !b.stored.isBeingDefined {
+		return nil
+	}
+	return cmp.Or(b.catalog.CheckNameUse(entry), b.requirePrivilege(b.catalog.GetSchemaOf(entry), catalog.Usage))
 }
 
 // listWriteAccesses returns the accesses to the target of an INSERT, UPDATE or DELETE.

@@ -22,6 +22,8 @@ type SequenceSource interface {
 type SequenceFunctions interface {
 	// CallSequenceFunction evaluates nextval, setval, currval or lastval. arguments are those after the sequence.
 	CallSequenceFunction(name string, sequenceID uint32, arguments []types.Datum) (int64, error)
+	// CheckSchemaUsage fails unless the user may name the entry with the ID.
+	CheckSchemaUsage(id uint32) error
 }
 
 func isSequenceFunction(name string, argumentCount int) bool {
@@ -36,16 +38,17 @@ func isSequenceFunction(name string, argumentCount int) bool {
 
 func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
 	operands := make([]expr.Expr, len(nodes))
+	isNamed := false
 	for i, node := range nodes {
-		bind := b.bindExpression
+		var err error
 		if i == 0 {
-			bind = b.bindSequenceName
+			operands[i], isNamed, err = b.bindSequenceName(s, node)
+		} else {
+			operands[i], err = b.bindExpression(s, node)
 		}
-		operand, err := bind(s, node)
 		if err != nil {
 			return nil, err
 		}
-		operands[i] = operand
 	}
 	parameters := []types.Type{types.OID, types.Int8, types.Bool}[:len(nodes)]
 	return expr.NewVolatileCall(name, types.Int8, parameters, operands, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
@@ -53,32 +56,43 @@ func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr
 		if len(values) > 0 {
 			sequenceID, values = pgcatalog.ConvertOIDToID(values[0].Int()), values[1:]
 		}
+		if isNamed {
+			if err := ctx.Session.(SequenceFunctions).CheckSchemaUsage(sequenceID); err != nil {
+				return types.Null, err
+			}
+		}
 		value, err := ctx.Session.(SequenceFunctions).CallSequenceFunction(name, sequenceID, values)
 		return types.NewInt(value), err
 	})
 }
 
 // bindSequenceName returns an OID. In stored text, a literal stands for the sequence that it named at the definition.
-func (b *binder) bindSequenceName(s *scope, node *pg.Node) (expr.Expr, error) {
+// isNamed reports that each execution looks a name up.
+func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNamed bool, err error) {
 	literal := cmp.Or(node.GetTypeCast().GetArg(), node).GetAConst().GetSval()
 	if b.stored == nil || literal == nil {
-		return b.bindSystemCall(s, []*pg.Node{node}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+		oid, err = b.bindSystemCall(s, []*pg.Node{node}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+			isNamed = pgcatalog.IsName(arguments[0])
 			return objects.NewOIDCast("regclass", arguments[0])
 		})
+		return oid, isNamed, err
 	}
 	name := literal.Sval
 	if b.stored.isBeingDefined {
 		entry, err := b.catalog.ResolveRelationText(name)
+		if err == nil {
+			err = b.requireSchemaUsage(entry)
+		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		b.stored.addDependency(entry)
 		name = catalog.FormatName(entry)
 		call, err := parser.ParseExpression(catalog.FormatNextValueCall(name))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		b.stored.qualifyLater(func() { node.Node = call.GetFuncCall().Args[0].Node })
 	}
-	return expr.NewConstant(types.NewInt(pgcatalog.ConvertIDToOID(catalog.FindDependency(b.stored.dependencies, name).ID)), types.OID), nil
+	return expr.NewConstant(types.NewInt(pgcatalog.ConvertIDToOID(catalog.FindDependency(b.stored.dependencies, name).ID)), types.OID), false, nil
 }

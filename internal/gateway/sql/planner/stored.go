@@ -53,8 +53,9 @@ func (b *binder) resolveRelation(node *pg.RangeVar) (catalog.Entry, *catalog.Dep
 	if b.stored != nil {
 		b.stored.qualifyLater(func() { node.Schemaname = entry.GetProperties().GetSchemaName() })
 		b.stored.addDependency(entry)
+		err = b.requireSchemaUsage(entry)
 	}
-	return entry, nil, nil
+	return entry, nil, err
 }
 
 func (t *storedText) qualifyLater(qualify func()) {

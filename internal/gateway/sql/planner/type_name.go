@@ -1,9 +1,6 @@
 package planner
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -45,9 +42,11 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 	switch enum := b.findEnum(name); {
 	case enum != types.Unknown && len(modifiers) > 0:
 		return enum, sqlerror.Newf(pgerrcode.SyntaxError, `type modifier is not allowed for type "%s"`, enum)
+	case enum != types.Unknown && b.catalog != nil:
+		return enum, b.requireSchemaUsage(b.catalog.GetObject(catalog.GetTypeID(enum)))
 	case enum != types.Unknown:
 		return enum, nil
-	case mayBeBuiltIn && slices.Contains(unsupportedTypes, typeName):
+	case mayBeBuiltIn && catalog.IsUnsupportedType(typeName):
 		return enum, sqlerror.NewUnsupported(`type "` + typeName + `"`)
 	}
 	err := catalog.KindType.NewUndefinedError(typeName)
@@ -56,11 +55,6 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 	}
 	return types.Unknown, err
 }
-
-// unsupportedTypes are built into PostgreSQL. They get 0A000, where a misspelled name gets 42704.
-var unsupportedTypes = strings.Fields(`time timetz money inet cidr macaddr macaddr8 bit varbit xml tsvector tsquery jsonpath record
-	point line lseg box path polygon circle int4range int8range numrange tsrange tstzrange daterange pg_lsn xid xid8 tid
-	regclass regtype regoper regconfig regnamespace regrole`)
 
 // findEnum returns Unknown if name stands for no enum.
 func (b *binder) findEnum(name *pg.TypeName) types.Type {

@@ -1,10 +1,13 @@
 package session
 
 import (
+	"maps"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
 // Login is what the catalog says about a client that connects.
@@ -22,9 +25,23 @@ func (e *Engine) FindLogin(userName string) (Login, error) {
 		return Login{}, err
 	}
 	if role := schema.FindObject(catalog.KindRole, userName); role != nil && role.Role.CanLogIn {
-		return Login{role, stored.GetSettings().Values}, nil
+		role = role.Clone()
+		role.Role.Settings = removeUnusableRole(schema, role.ID, role.Role.Settings)
+		return Login{role, removeUnusableRole(schema, role.ID, stored.GetSettings().Values)}, nil
 	}
 	return Login{}, nil
+}
+
+// removeUnusableRole returns defaults without the setting role if SET ROLE would refuse it to the login role.
+func removeUnusableRole(schema *catalog.Catalog, loginRoleID uint32, defaults map[string]string) map[string]string {
+	const settingName = "role"
+	name, isSet := defaults[settingName]
+	if role := schema.FindObject(catalog.KindRole, name); !isSet || name == settings.NoRole || role != nil && schema.NewPrincipal(loginRoleID).CanActAs(role.ID) {
+		return defaults
+	}
+	defaults = maps.Clone(defaults)
+	delete(defaults, settingName)
+	return defaults
 }
 
 // IsAllowed reports whether the user is a role with LOGIN.
@@ -47,6 +64,18 @@ func (c *components) authorize(schema *catalog.Catalog, accesses ...planner.Acce
 		}
 	}
 	return nil
+}
+
+func (h functionHost) CheckSchemaUsage(id uint32) error {
+	principal := h.GetPrincipal()
+	if principal.IsSuperuser {
+		return nil
+	}
+	schema, err := h.transaction.GetCatalog(h.getContext())
+	if err != nil || schema.GetEntry(id) == nil {
+		return err
+	}
+	return schema.CheckSchemaUsage(principal, schema.GetEntry(id))
 }
 
 // hideRowValues removes the detail of a constraint violation, unless the user may read every table of that name.

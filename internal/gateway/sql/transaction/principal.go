@@ -42,24 +42,35 @@ func (i *identity) update(schema *catalog.Catalog, roleName string) {
 	}
 }
 
-// getIdentity uses the transaction's catalog or, without a snapshot, the gateway's latest.
-func (t *Transaction) getIdentity() *identity {
-	schema := t.schema
-	if schema == nil {
-		schema = t.services.Schemas.GetLatestCatalog()
+// getKnownCatalog returns the transaction's catalog or, without a snapshot, the gateway's latest.
+func (t *Transaction) getKnownCatalog() *catalog.Catalog {
+	if t.schema == nil {
+		return t.services.Schemas.GetLatestCatalog()
 	}
-	t.identity.update(schema, t.settings.Current.RoleName)
+	return t.schema
+}
+
+func (t *Transaction) getIdentity() *identity {
+	t.identity.update(t.getKnownCatalog(), t.settings.Current.RoleName)
 	return &t.identity
 }
 
-// GetPrincipal returns the current user.
-func (t *Transaction) GetPrincipal() *catalog.Principal { return t.getIdentity().current }
+// GetPrincipal returns the current user. While a statement enforces a foreign key, that is the owner of the child.
+func (t *Transaction) GetPrincipal() *catalog.Principal {
+	if t.keyStatement != nil {
+		return t.getKnownCatalog().NewPrincipal(t.keyStatement.GetOwnerID())
+	}
+	return t.getIdentity().current
+}
 
 // GetLoginPrincipal returns the session user.
 func (t *Transaction) GetLoginPrincipal() *catalog.Principal { return t.getIdentity().login }
 
 // CheckRole follows a change of the setting role.
 func (t *Transaction) CheckRole(ctx context.Context) error {
+	if t.keyStatement != nil {
+		return sqlerror.New(pgerrcode.InsufficientPrivilege, `cannot set parameter "role" within the action of a foreign key`)
+	}
 	_, err := t.GetCatalog(ctx)
 	return cmp.Or(err, t.getIdentity().err)
 }

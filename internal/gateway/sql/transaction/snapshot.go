@@ -33,7 +33,7 @@ func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, 
 
 // ApplySearchPath returns schema with the session's current search path.
 func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog {
-	return schema.WithSearchPath(t.settings.Current.SearchPath, t.GetPrincipal().Name)
+	return schema.WithSearchPath(t.settings.Current.SearchPath, t.getIdentity().current.Name)
 }
 
 // loadCatalog follows each change of snapshot. It fails with 40001 if the transaction has relied on a version of a table

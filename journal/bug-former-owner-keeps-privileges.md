@@ -1,0 +1,8 @@
+# A former owner kept its privileges
+
+- **Found by:** an independent tester of operations (a model).
+- **Symptom:** After `OWNER TO` or `REASSIGN OWNED`, a former owner that a `GRANT` had named still read and truncated the table.
+- **Cause:** An owner's privileges are implicit, so the explicit grant was stored separately and stayed.
+- **Fix:** A change of owner removes the former owner's grant, also from the table's sequences.
+- **Test:** `session/testdata/revoked_privileges.sql`, which is compared with PostgreSQL.
+- **Cost:** None. Grants that earlier changes left behind stay.
