@@ -4,7 +4,7 @@
 //	files/XX/CHECKSUM.seg   segment files, named by their SHA-256
 //	manifests/NAME          one for each backup: a SHA-256, and a bulkpb.Manifest
 //
-// No file is ever changed. A backup writes the segment files that are missing and then its manifest, so
+// No intact file is ever changed. A backup writes the segment files that are missing or damaged and then its manifest, so
 // it is incremental without depending on an earlier backup, and one that is interrupted is never seen.
 //
 // Only the command-line tool creates the marker, and servers write only where it exists. So an SQL client
@@ -17,17 +17,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
-	"google.golang.org/protobuf/proto"
 
-	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
@@ -90,12 +85,15 @@ func (a *Archive) convertError(err error, name string) error {
 	return sqlerror.Newf(pgerrcode.IOError, "cannot access the backup file %s/%s: %v", a.address, name, err)
 }
 
-func (a *Archive) checkContent(name string, content, checksum []byte) error {
+func (a *Archive) checkContent(name string, content io.Reader, checksum []byte) error {
 	const chunkBytes = 256 << 10
-	digest := sha256.New()
-	for chunk := range slices.Chunk(content, chunkBytes) {
+	digest, buffer := sha256.New(), make([]byte, chunkBytes)
+	for byteCount := int64(chunkBytes); byteCount == chunkBytes; {
 		a.Pause()
-		digest.Write(chunk)
+		var err error
+		if byteCount, err = io.CopyBuffer(digest, io.LimitReader(content, chunkBytes), buffer); err != nil {
+			return a.convertError(err, name)
+		}
 	}
 	if !bytes.Equal(digest.Sum(nil), checksum) {
 		return sqlerror.Newf(pgerrcode.DataCorrupted, "the backup file %s/%s is damaged: its checksum does not match", a.address, name)
@@ -107,7 +105,7 @@ func getSegmentName(checksum []byte) string {
 	return fmt.Sprintf("files/%x/%x.seg", checksum[:1], checksum)
 }
 
-// HasSegment reports whether the archive has a file, at its full size.
+// HasSegment reports whether the archive has a file, intact and durably.
 func (a *Archive) HasSegment(ctx context.Context, checksum []byte, expectedBytes int64) (bool, error) {
 	file, sizeBytes, err := a.files.Open(ctx, getSegmentName(checksum))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -116,7 +114,13 @@ func (a *Archive) HasSegment(ctx context.Context, checksum []byte, expectedBytes
 	if err != nil {
 		return false, a.convertError(err, getSegmentName(checksum))
 	}
-	return sizeBytes == expectedBytes, file.Close()
+	defer file.Close()
+	// Writing the file again also repairs one that cannot be read.
+	isIntact := sizeBytes == expectedBytes && a.checkContent(getSegmentName(checksum), file, checksum) == nil
+	if !isIntact {
+		return false, ctx.Err()
+	}
+	return true, a.convertError(a.files.Sync(getSegmentName(checksum)), getSegmentName(checksum))
 }
 
 // WriteSegment stores content, whose checksum the caller has verified.
@@ -131,59 +135,5 @@ func (a *Archive) ReadSegment(ctx context.Context, checksum, buffer []byte) ([]b
 	if err != nil {
 		return nil, a.convertError(err, name)
 	}
-	return content, a.checkContent(name, content, checksum)
-}
-
-// ListBackups returns the names of the complete backups, oldest first.
-func (a *Archive) ListBackups(ctx context.Context) ([]string, error) {
-	names, err := a.files.List(ctx, manifestDirectory)
-	// An interrupted write to a directory leaves a hidden file.
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") }), a.convertError(err, manifestDirectory)
-}
-
-// WriteManifest completes a backup, and returns its name. Names ascend by a number, since clocks need not.
-func (a *Archive) WriteManifest(ctx context.Context, manifest *bulkpb.Manifest, snapshotTime time.Time) (name string, err error) {
-	names, err := a.ListBackups(ctx)
-	if err != nil {
-		return "", err
-	}
-	lastNumber := 0
-	for _, existing := range names {
-		prefix, _, _ := strings.Cut(existing, "-")
-		number, _ := strconv.Atoi(prefix) // A foreign file counts as 0.
-		lastNumber = max(lastNumber, number)
-	}
-	body, err := proto.Marshal(manifest)
-	if err != nil {
-		return "", err
-	}
-	checksum := sha256.Sum256(body)
-	name = fmt.Sprintf("%06d-%s-%x", lastNumber+1, snapshotTime.UTC().Format("20060102T150405Z"), checksum[:2])
-	return name, a.convertError(a.files.Write(ctx, manifestDirectory+"/"+name, slices.Concat(checksum[:], body)), manifestDirectory+"/"+name)
-}
-
-// ReadManifest returns the backup with a name, or the latest if name is empty.
-func (a *Archive) ReadManifest(ctx context.Context, name string) (manifest *bulkpb.Manifest, actualName string, err error) {
-	names, err := a.ListBackups(ctx)
-	switch {
-	case err != nil:
-		return nil, "", err
-	case len(names) == 0:
-		return nil, "", sqlerror.Newf(pgerrcode.UndefinedFile, "%s has no complete backup", a.address)
-	case name == "":
-		name = names[len(names)-1]
-	case !slices.Contains(names, name):
-		return nil, "", sqlerror.Newf(pgerrcode.UndefinedFile, "%s has no backup %q; its latest is %s", a.address, name, names[len(names)-1])
-	}
-	path := manifestDirectory + "/" + name
-	content, err := objectstore.Read(ctx, a.files, path, nil)
-	if err != nil {
-		return nil, "", a.convertError(err, path)
-	}
-	bodyStart := min(len(content), sha256.Size)
-	if err := a.checkContent(path, content[bodyStart:], content[:bodyStart]); err != nil {
-		return nil, "", err
-	}
-	manifest = &bulkpb.Manifest{}
-	return manifest, name, proto.Unmarshal(content[bodyStart:], manifest)
+	return content, a.checkContent(name, bytes.NewReader(content), checksum)
 }

@@ -21,7 +21,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"ordex.invalid/ordex.git/internal/base/filesync"
 )
 
 const (
@@ -47,7 +50,7 @@ func Generate(directory string, hosts []string, validity time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := filesync.CreateDirectory(directory); err != nil {
 		return err
 	}
 	authority, err := loadOrCreateAuthority(directory, max(validity, authorityValidity))
@@ -164,5 +167,8 @@ func readPEM[Value any](path string, parse func([]byte) (Value, error)) (value V
 }
 
 func writePEM(path, blockType string, data []byte, mode fs.FileMode) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), mode)
+	if err := renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), mode); err != nil {
+		return err
+	}
+	return filesync.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

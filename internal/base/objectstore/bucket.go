@@ -21,7 +21,7 @@ import (
 )
 
 // getTransport lets all buckets share their connections.
-var getTransport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
+var getTransport = sync.OnceValues(func() (*http.Transport, error) { return newTransport(stallTimeout) })
 
 // bucket is the Location at an s3:// URL.
 type bucket struct {
@@ -66,7 +66,10 @@ func (b *bucket) wrapError(err error, name string) error {
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
-	object, err := b.client.GetObject(ctx, b.name, b.getKey(name), minio.GetObjectOptions{})
+	open := func(options minio.GetObjectOptions) (*minio.Object, error) {
+		return b.client.GetObject(ctx, b.name, b.getKey(name), options)
+	}
+	object, err := open(minio.GetObjectOptions{})
 	if err != nil {
 		return nil, 0, b.wrapError(err, name)
 	}
@@ -75,7 +78,7 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadSeekCloser, int6
 		object.Close()
 		return nil, 0, b.wrapError(err, name)
 	}
-	return object, info.Size, nil
+	return &resumingObject{object: object, open: open, etag: info.ETag}, info.Size, nil
 }
 
 // Write uses one request, because a canceled multipart upload leaves its parts behind.
@@ -84,10 +87,22 @@ func (b *bucket) Write(ctx context.Context, name string, content []byte) error {
 	return b.wrapError(err, name)
 }
 
-func (b *bucket) List(ctx context.Context, directory string) (names []string, err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.getKey(directory) + "/"}) {
+func (*bucket) Sync(string) error { return nil }
+
+func (b *bucket) List(ctx context.Context, directory string) ([]string, error) {
+	prefix := b.getKey(directory) + "/"
+	names, err := b.listKeys(ctx, prefix)
+	if err == nil && len(names) == 0 && strings.HasPrefix(prefix, "/") {
+		// AWS keeps the leading slash of a key. MinIO drops it from keys, but not from the prefix of a listing.
+		names, err = b.listKeys(ctx, prefix[1:])
+	}
+	return names, b.wrapError(err, directory)
+}
+
+func (b *bucket) listKeys(ctx context.Context, prefix string) (names []string, err error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, b.wrapError(object.Err, directory)
+			return nil, object.Err
 		}
 		names = append(names, path.Base(object.Key))
 	}

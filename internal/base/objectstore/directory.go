@@ -37,27 +37,24 @@ func openLocalFile(path string) (io.ReadSeekCloser, int64, error) {
 
 func (d directory) Write(_ context.Context, name string, content []byte) error {
 	parent := filepath.Dir(d.getPath(name))
-	if err := createDirectory(parent); err != nil {
+	if err := filesync.CreateDirectory(parent); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(parent)); err != nil {
 		return err
 	}
-	return filesync.SyncDirectory(vfs.Default, parent)
+	return d.Sync(name)
 }
 
-// createDirectory durably creates path and its missing parents.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// Sync covers every directory up to d, since their creator may have failed or may still be running.
+func (d directory) Sync(name string) error {
+	for name != "." {
+		name = filepath.Dir(name)
+		if err := filesync.SyncDirectory(vfs.Default, d.getPath(name)); err != nil {
+			return err
+		}
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return filesync.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return nil
 }
 
 func (d directory) List(_ context.Context, name string) (names []string, err error) {

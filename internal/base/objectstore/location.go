@@ -18,6 +18,8 @@ type Location interface {
 	Open(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
 	// Write creates or replaces a file, atomically and durably.
 	Write(ctx context.Context, name string, content []byte) error
+	// Sync makes the name of an existing file durable, which an interrupted Write may not have done.
+	Sync(name string) error
 	// List returns the names of the files in a directory, without that directory, in ascending order.
 	List(ctx context.Context, directory string) ([]string, error)
 }

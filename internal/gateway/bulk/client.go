@@ -97,6 +97,8 @@ func (j Job) Commit(ctx context.Context, state metapb.JobState, snapshot uint64,
 	}}
 	reply, err := j.Update(ctx, update)
 	switch outcome := reply.GetCommitResult().GetOutcome(); {
+	case sqlerror.HasCode(err, pgerrcode.ProgramLimitExceeded): // The request was never sent.
+		return false, err
 	case reply == nil && update.State == job.StateSucceeded:
 		return false, sqlerror.Newf(pgerrcode.StatementCompletionUnknown, "the outcome of job %d is unknown", j.ID).
 			WithDetail(err.Error() + ".").WithHint("ordex admin status shows whether it succeeded.")

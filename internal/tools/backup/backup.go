@@ -82,7 +82,7 @@ func addForeignKey(ctx context.Context, dsn string, key archive.ForeignKey) erro
 	if !key.IsNotValid {
 		statements = []string{statements[0] + " NOT VALID", prefix + " VALIDATE CONSTRAINT " + name}
 	}
-	connection, err := pgconn.Connect(ctx, dsn)
+	connection, err := sqlclient.Connect(ctx, dsn)
 	if err == nil {
 		defer connection.Close(ctx)
 	}
@@ -111,6 +111,7 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	if err != nil {
 		return result, err
 	}
+	sqlclient.DisableTimeouts(config)
 	var warnings []string
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warnings = append(warnings, notice.Message) }
 	connection, err := pgconn.ConnectConfig(ctx, config)
@@ -118,6 +119,12 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 		return result, err
 	}
 	defer connection.Close(ctx)
+	if kind == "backup" {
+		// A backup changes nothing in the database, although its job counts as a write.
+		if err := connection.Exec(ctx, "SET default_transaction_read_only = off").Close(); err != nil {
+			return result, err
+		}
+	}
 	var reporting sync.WaitGroup
 	var stepCount int64
 	reportContext, stopReports := context.WithCancel(ctx)
@@ -152,7 +159,7 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 // reportProgress reports all but the last step, and returns the step count if it has seen it.
 // It ignores errors, which the job's own connection reports.
 func reportProgress(ctx context.Context, options Options, kind string) (stepCount int64) {
-	connection, err := pgconn.Connect(ctx, options.DSN)
+	connection, err := sqlclient.Connect(ctx, options.DSN)
 	if err != nil {
 		return 0
 	}

@@ -13,11 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 	// sessionStatements make the names and strings of a dump mean the same whatever the defaults of the loading session are.
 	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n"
 
-	// These psql commands skip the settings in a PostgreSQL database with another name.
+	// These psql commands skip the settings and privileges of the database in a PostgreSQL database with another name.
 	settingsCondition = "SELECT current_database() = 'ordex' AS is_ordex"
 	settingsStartLine = settingsCondition + " \\gset \\if :is_ordex\n"
 	settingsEndLine   = "\\endif\n"
@@ -37,7 +39,12 @@ const (
 
 // Write writes a dump of the database at dsn to destination, and returns the number of rows.
 func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int64, err error) {
-	connection, err := pgx.Connect(ctx, dsn)
+	config, err := pgx.ParseConfig(dsn)
+	if err != nil {
+		return 0, err
+	}
+	sqlclient.DisableTimeouts(&config.Config)
+	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return 0, err
 	}
@@ -103,7 +110,11 @@ func writeStatement(output io.Writer, text string) error {
 	if err != nil {
 		return fmt.Errorf("the definition %q cannot be loaded: %w", text, err)
 	}
-	_, err = fmt.Fprintf(output, "%s;\n", text)
+	text += ";\n"
+	if strings.HasPrefix(text, catalog.DatabaseGrantPrefix) {
+		text = settingsStartLine + text + settingsEndLine
+	}
+	_, err = io.WriteString(output, text)
 	return err
 }
 

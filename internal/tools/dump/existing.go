@@ -3,24 +3,91 @@ package dump
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
-func (r *restorer) listExistingRelations(ctx context.Context) error {
+// objectName identifies an object of the target. All relations have the kind relationKind, since they share their names.
+type objectName struct{ kind, schema, name string }
+
+const (
+	relationKind, typeKind, schemaKind, roleKind = "TABLE", "TYPE", "SCHEMA", "ROLE"
+
+	existingObjectsQuery = `SELECT 'TABLE', nspname::text, relname::text FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		UNION ALL SELECT 'TYPE', nspname::text, typname::text FROM pg_catalog.pg_type JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace
+		UNION ALL SELECT 'SCHEMA', '', nspname::text FROM pg_catalog.pg_namespace
+		UNION ALL SELECT 'ROLE', '', rolname::text FROM pg_catalog.pg_roles`
+)
+
+var (
+	publicSchema = objectName{kind: schemaKind, name: catalog.PublicSchemaName}
+	// currentUser is how a dump names the built-in administrator.
+	currentUser = objectName{kind: roleKind}
+)
+
+// listExistingObjects finds what the restore must leave as it is. That excludes the unchanged built-in objects of an empty cluster.
+func (r *restorer) listExistingObjects(ctx context.Context) error {
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()
-	result := connection.ExecParams(ctx, "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace",
-		nil, nil, nil, nil).Read()
-	r.existingRelations = map[[2]string]bool{}
-	for _, row := range result.Rows {
-		r.existingRelations[[2]string{string(row[0]), string(row[1])}] = true
+	objects := connection.ExecParams(ctx, existingObjectsQuery, nil, nil, nil, nil).Read()
+	r.existing, r.existingStatements = map[objectName]bool{}, map[string]bool{}
+	isEmpty := true
+	for _, row := range objects.Rows {
+		object := objectName{string(row[0]), string(row[1]), string(row[2])}
+		r.existing[object] = object != publicSchema
+		isEmpty = isEmpty && (object.kind != relationKind || strings.HasPrefix(object.schema, "pg_") || object.schema == "information_schema")
 	}
-	return result.Err
+	statements := connection.ExecParams(ctx, "SELECT statement FROM pg_catalog.ordex_dump_statements", nil, nil, nil, nil).Read()
+	if sqlclient.GetSQLState(statements.Err) == pgerrcode.UndefinedTable { // The target is PostgreSQL.
+		statements.Err = nil
+	}
+	for _, row := range statements.Rows {
+		tree, err := pg.Parse(string(row[0]))
+		if err != nil {
+			return err
+		}
+		changed := getChangedObject(tree.Stmts[0].Stmt)
+		r.existing[changed], r.existingStatements[string(row[0])+";"] = true, true
+		isEmpty = isEmpty && (changed == publicSchema || changed == currentUser)
+	}
+	if !isEmpty {
+		r.existing[publicSchema], r.existing[currentUser] = true, true
+	}
+	return cmp.Or(objects.Err, statements.Err)
+}
+
+// getChangedObject returns the role or schema whose properties a statement of a dump sets, or the zero value.
+func getChangedObject(node *pg.Node) objectName {
+	nameRole := func(role *pg.RoleSpec) objectName { return objectName{kind: roleKind, name: role.GetRolename()} }
+	nameSchema := func(name *pg.Node) objectName { return objectName{kind: schemaKind, name: name.GetString_().GetSval()} }
+	switch {
+	case node.GetGrantRoleStmt() != nil:
+		return nameRole(node.GetGrantRoleStmt().GranteeRoles[0].GetRoleSpec())
+	case node.GetAlterRoleSetStmt() != nil:
+		return nameRole(node.GetAlterRoleSetStmt().Role)
+	case node.GetAlterDefaultPrivilegesStmt() != nil:
+		for _, option := range node.GetAlterDefaultPrivilegesStmt().Options {
+			if option.GetDefElem().Defname == "roles" {
+				return nameRole(option.GetDefElem().Arg.GetList().Items[0].GetRoleSpec())
+			}
+		}
+		return currentUser
+	case node.GetGrantStmt().GetObjtype() == pg.ObjectType_OBJECT_DATABASE:
+		return nameRole(node.GetGrantStmt().Grantees[0].GetRoleSpec())
+	case node.GetGrantStmt().GetObjtype() == pg.ObjectType_OBJECT_SCHEMA:
+		return nameSchema(node.GetGrantStmt().Objects[0])
+	case node.GetAlterOwnerStmt().GetObjectType() == pg.ObjectType_OBJECT_SCHEMA:
+		return nameSchema(node.GetAlterOwnerStmt().Object)
+	case node.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_SCHEMA:
+		return nameSchema(node.GetCommentStmt().Object)
+	}
+	return objectName{}
 }
 
 // checkSequenceNames fails if a sequence of table, which may be nil, has the name of an existing relation. The server would
@@ -28,7 +95,7 @@ func (r *restorer) listExistingRelations(ctx context.Context) error {
 func (r *restorer) checkSequenceNames(table *pg.CreateStmt) error {
 	for _, element := range table.GetTableElts() {
 		name := getSequenceName(table.Relation.Relname, element.GetColumnDef())
-		if schema := cmp.Or(table.Relation.Schemaname, catalog.PublicSchemaName); r.existingRelations[[2]string{schema, name}] {
+		if schema := cmp.Or(table.Relation.Schemaname, catalog.PublicSchemaName); r.existing[objectName{relationKind, schema, name}] {
 			return &pgconn.PgError{Severity: "ERROR", Code: pgerrcode.DuplicateTable,
 				Message: "relation " + catalog.FormatQualifiedName(schema, name) + " already exists, and the dump has a sequence of that name"}
 		}

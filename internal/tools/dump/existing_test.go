@@ -1,11 +1,16 @@
 package dump
 
 import (
+	"bytes"
+	"context"
 	"io"
+	"net"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,4 +95,115 @@ func TestOnlySingleStatementsAreWritten(t *testing.T) {
 	for _, text := range []string{"CREATE VIEW v AS SELECT 1; CREATE USER u", "CREATE VIEW v AS SELECT 1 --", "CREATE VIEW v AS SELECT '", `SELECT 1 \! id`} {
 		require.Error(t, writeStatement(io.Discard, text), text)
 	}
+}
+
+func TestRestoreLeavesExistingRolesAndSchemas(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	listStatements := func() string { return client.MustRun("SELECT statement FROM ordex_dump_statements ORDER BY 1") }
+	const properties = `GRANT payroll TO auditor; ALTER ROLE auditor SET lock_timeout = '1h'; GRANT CREATE ON DATABASE ordex TO auditor;
+		ALTER DEFAULT PRIVILEGES FOR ROLE auditor GRANT SELECT ON TABLES TO payroll; ALTER ROLE CURRENT_USER SET lock_timeout = '2h';
+		ALTER SCHEMA books OWNER TO auditor; GRANT USAGE ON SCHEMA books TO payroll; COMMENT ON SCHEMA books IS 'dumped';
+		REVOKE USAGE ON SCHEMA public FROM PUBLIC`
+	const objects = "CREATE ROLE payroll; CREATE ROLE auditor; CREATE SCHEMA books"
+	client.MustRun(objects + ";" + properties)
+	dump, dumped := writeDump(t, dsn), listStatements()
+	restore := func(text string) error {
+		_, err := Restore(t.Context(), dsn, strings.NewReader(text), 1)
+		return err
+	}
+	client.MustRun("DROP SCHEMA books; DROP OWNED BY auditor, payroll; DROP ROLE auditor, payroll; ALTER ROLE CURRENT_USER RESET ALL")
+	client.MustRun("GRANT USAGE ON SCHEMA public TO PUBLIC;" + objects)
+	existing := listStatements()
+	require.NoError(t, restore(dump))
+	require.Equal(t, existing, listStatements())
+
+	client.MustRun("DROP SCHEMA books; DROP ROLE auditor, payroll")
+	empty := listStatements()
+	require.ErrorIs(t, restore(strings.TrimSuffix(dump, "\n")), errTruncated)
+	require.Equal(t, empty, listStatements())
+	require.NoError(t, restore(dump))
+	require.Equal(t, dumped, listStatements())
+}
+
+func TestInterruptedRestoreLeavesNoTable(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	const dump = headerLine + "CREATE TABLE orders (id int);\n-- End of dump: 1 rows\n"
+	location, err := url.Parse(dsn)
+	require.NoError(t, err)
+	for _, losesReply := range []bool{false, true} {
+		ctx, cancel := context.WithCancel(t.Context())
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		// The fault comes between the commit of CREATE TABLE and its reply.
+		go relayConnections(listener, location.Host, func(reply []byte) (isForwarded bool) {
+			if !bytes.Contains(reply, []byte("CREATE TABLE\x00")) {
+				return true
+			}
+			if !losesReply {
+				cancel()
+				time.Sleep(100 * time.Millisecond)
+			}
+			return !losesReply
+		})
+		_, err = Restore(ctx, strings.Replace(dsn, location.Host, listener.Addr().String(), 1), strings.NewReader(dump), 1)
+		require.Error(t, err)
+		client.Expect("SELECT count(*) FROM ordex_tables", "0")
+		cancel()
+		require.NoError(t, listener.Close())
+	}
+}
+
+// relayConnections closes a connection at the first data from the server that filter refuses.
+func relayConnections(listener net.Listener, address string, filter func(reply []byte) bool) {
+	for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+		go func() {
+			defer client.Close()
+			server, err := net.Dial("tcp", address)
+			if err != nil {
+				return
+			}
+			defer server.Close()
+			go func() { _, _ = io.Copy(server, client) }()
+			buffer := make([]byte, 1<<16)
+			for byteCount, err := server.Read(buffer); err == nil && filter(buffer[:byteCount]); byteCount, err = server.Read(buffer) {
+				_, _ = client.Write(buffer[:byteCount])
+			}
+		}()
+	}
+}
+
+func TestDumpWithAmbiguousTypesAndExtensionLoads(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE SCHEMA billing; SET search_path = billing; CREATE TYPE state AS ENUM ('open', 'void');
+		CREATE TYPE public.date AS ENUM ('first'); CREATE TYPE public.point AS ENUM ('start');
+		CREATE TABLE invoices (id uuid DEFAULT uuid_generate_v4(), state state CHECK (state <> 'void'::state), due public.date DEFAULT 'first',
+			stops public.point[] DEFAULT '{start}');
+		CREATE INDEX ON invoices ((state = 'open'::state)) WHERE state <> 'void'::state;
+		ALTER TABLE invoices ADD CHECK (state = 'open'::state) NOT VALID; INSERT INTO invoices (state) VALUES ('open');
+		CREATE VIEW firsts AS SELECT 'first'::public.date AS due;
+		CREATE ROLE dump_migrator; GRANT CREATE ON DATABASE ordex TO dump_migrator`)
+	dump := writeDump(t, dsn)
+	runPsql(t, clustertest.StartPostgres(t).DSN, "CREATE DATABASE renamed;\n\\connect renamed\n"+dump)
+	client.MustRun("DROP SCHEMA billing CASCADE; DROP TYPE public.date, public.point; DROP OWNED BY dump_migrator; DROP ROLE dump_migrator")
+	_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
+	require.NoError(t, err)
+	require.Equal(t, dump, writeDump(t, dsn))
+}
+
+func TestDumpIgnoresTimeoutsOfDatabase(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("CREATE TABLE orders (id int); INSERT INTO orders SELECT generate_series(1, 50000)")
+	client.MustRun("ALTER DATABASE ordex SET statement_timeout = 1")
+	dump := writeDump(t, dsn)
+	client.MustRun("DROP TABLE orders")
+	_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
+	require.NoError(t, err)
 }

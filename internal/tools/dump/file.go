@@ -6,10 +6,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"ordex.invalid/ordex.git/internal/base/filesync"
 )
 
-// WriteFile passes the file at path to write, following symbolic links. A regular file is replaced
+// WriteFile passes the file at path to write, following symbolic links. A regular file is durably replaced
 // only if write succeeds. Anything else, such as a FIFO or a device, is written in place.
 func WriteFile(path string, write func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
@@ -30,5 +33,8 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return filesync.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

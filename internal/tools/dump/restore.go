@@ -8,16 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"log/slog"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
@@ -25,7 +26,6 @@ const (
 	batchBytes = 2 << 20
 	// maxBatchAttempts bounds the attempts at a batch that a range move or a failover aborts.
 	maxBatchAttempts = 5
-	cleanupTimeout   = time.Minute
 	setSearchPath    = "SET search_path = public"
 )
 
@@ -36,16 +36,19 @@ type restorer struct {
 	// connections holds the idle connections.
 	connections chan *pgconn.PgConn
 	rowCount    atomic.Int64
-	// existingRelations has the schema and name of each relation that precedes the restore.
-	existingRelations map[[2]string]bool
-	// dropStatements undo the statements that have created something, last first.
-	dropStatements []string
-	// settingStatements run last and in one transaction, so that a failed restore changes no setting.
-	settingStatements []string
+	// existing has the objects that precede the restore, and existingStatements the statements that describe them.
+	existing           map[objectName]bool
+	existingStatements map[string]bool
+	// dropStatements undo the statements that have created something, last first. lastDropStatements, for roles and schemas,
+	// have their own transaction, since they fail if another client has begun to use one.
+	dropStatements, lastDropStatements []string
+	// propertyStatements, for roles and schemas, and databaseStatements run last and in one transaction, so that a failed
+	// restore changes no setting.
+	propertyStatements, databaseStatements []string
 }
 
 // Restore creates and fills the tables of a dump over connectionCount connections, and returns the number
-// of rows. It fails if a table exists. After any failure it drops what it has created, except roles and schemas.
+// of rows. It fails if a table exists, and leaves an existing role or schema as it is. After any failure it drops what it has created.
 func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount int) (rowCount int64, err error) {
 	if connectionCount < 1 {
 		return 0, fmt.Errorf("the number of connections is %d, but must be at least 1", connectionCount)
@@ -55,7 +58,7 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		return 0, fmt.Errorf("the input does not start with %q", strings.TrimSpace(headerLine))
 	}
 	for range connectionCount {
-		connection, err := pgconn.Connect(ctx, dsn)
+		connection, err := sqlclient.Connect(ctx, dsn)
 		if err != nil {
 			return 0, err
 		}
@@ -65,32 +68,13 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		}
 		r.connections <- connection
 	}
-	if err := r.listExistingRelations(ctx); err != nil {
+	if err := r.listExistingObjects(ctx); err != nil {
 		return 0, err
 	}
 	if err := r.runStatements(ctx); err != nil {
-		return 0, errors.Join(err, r.dropCreatedTables(ctx, dsn))
+		return 0, errors.Join(err, r.dropCreatedObjects(ctx, dsn))
 	}
 	return r.rowCount.Load(), nil
-}
-
-// dropCreatedTables uses its own connection and timeout, since the failure may have ended the others.
-func (r *restorer) dropCreatedTables(ctx context.Context, dsn string) error {
-	if len(r.dropStatements) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
-	statement := setSearchPath + "; " + strings.Join(r.dropStatements, "; ")
-	connection, err := pgconn.Connect(ctx, dsn)
-	if err == nil {
-		defer connection.Close(ctx)
-		err = connection.Exec(ctx, statement).Close()
-	}
-	if err != nil {
-		return fmt.Errorf("the incomplete tables remain, so run `%s` before the next attempt: %w", statement, err)
-	}
-	return nil
 }
 
 func (r *restorer) runStatements(ctx context.Context) error {
@@ -125,16 +109,22 @@ func (r *restorer) runStatements(ctx context.Context) error {
 }
 
 func (r *restorer) applySettings(ctx context.Context) error {
-	if len(r.settingStatements) == 0 {
+	if len(r.propertyStatements)+len(r.databaseStatements) == 0 {
 		return nil
 	}
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()
 	results, err := connection.Exec(ctx, settingsCondition).ReadAll()
-	if err != nil || string(results[0].Rows[0][0]) != "t" {
+	if err != nil {
 		return err
 	}
-	return connection.Exec(ctx, strings.Join(r.settingStatements, "")).Close()
+	statements := r.propertyStatements
+	if string(results[0].Rows[0][0]) == "t" {
+		statements = append(statements, r.databaseStatements...)
+	}
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
+	return connection.Exec(ctx, strings.Join(statements, "")).Close()
 }
 
 func convertReadError(err error) error {
@@ -152,48 +142,45 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	if err != nil {
 		return err
 	}
-	if len(tree.Stmts) == 1 && tree.Stmts[0].Stmt.GetAlterDatabaseSetStmt() != nil {
-		r.settingStatements = append(r.settingStatements, statement)
-		return nil
+	if len(tree.Stmts) != 1 {
+		return errors.New("it is not a single statement")
 	}
-	for _, parsed := range tree.Stmts {
-		if err := r.checkSequenceNames(parsed.Stmt.GetCreateStmt()); err != nil {
-			return err
+	node := tree.Stmts[0].Stmt
+	switch changed := getChangedObject(node); {
+	case changed.kind != "" && r.existing[changed]:
+		if statement = strings.TrimSpace(statement); !r.existingStatements[statement] {
+			slog.Warn("skipped a statement that would change an existing role or schema", "statement", statement)
 		}
+	case node.GetAlterDatabaseSetStmt() != nil || strings.HasPrefix(statement, catalog.DatabaseGrantPrefix):
+		r.databaseStatements = append(r.databaseStatements, statement)
+	case changed.kind != "":
+		r.propertyStatements = append(r.propertyStatements, statement)
+	default:
+		return r.executeStatement(ctx, statement, node)
+	}
+	return nil
+}
+
+func (r *restorer) executeStatement(ctx context.Context, statement string, node *pg.Node) error {
+	if err := cmp.Or(ctx.Err(), r.checkSequenceNames(node.GetCreateStmt())); err != nil {
+		return err
 	}
 	connection := <-r.connections
 	defer func() { r.connections <- connection }()
-	err = connection.Exec(ctx, statement).Close()
-	for _, parsed := range tree.Stmts {
-		// An existing role keeps its password and attributes.
-		if cause, isSQLError := errors.AsType[*pgconn.PgError](err); isSQLError && cause.Code == pgerrcode.DuplicateObject && parsed.Stmt.GetCreateRoleStmt() != nil {
-			return nil
-		}
-		if kind, name := getCreatedObject(parsed.Stmt); kind != "" && err == nil {
-			name = slices.DeleteFunc(name, func(part string) bool { return part == "" })
-			r.dropStatements = slices.Insert(r.dropStatements, 0, "DROP "+kind+" IF EXISTS "+name.Sanitize()+" CASCADE")
-		}
+	command, created := getCreatedObject(node)
+	if command == "" {
+		return connection.Exec(ctx, statement).Close()
 	}
+	// A canceled statement could still commit after the cleanup.
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
+	err := connection.Exec(ctx, statement).Close()
+	if created.kind == roleKind && sqlclient.GetSQLState(err) == pgerrcode.DuplicateObject {
+		r.existing[created] = true
+		return nil
+	}
+	r.recordCreation(command, created, err)
 	return err
-}
-
-// getCreatedObject returns an empty kind unless node certainly creates a table, view, sequence or type.
-func getCreatedObject(node *pg.Node) (kind string, name pgx.Identifier) {
-	var relation *pg.RangeVar
-	switch {
-	case node.GetCreateStmt() != nil && !node.GetCreateStmt().IfNotExists:
-		kind, relation = "TABLE", node.GetCreateStmt().Relation
-	case node.GetViewStmt() != nil && !node.GetViewStmt().Replace:
-		kind, relation = "VIEW", node.GetViewStmt().View
-	case node.GetCreateSeqStmt() != nil && !node.GetCreateSeqStmt().IfNotExists:
-		kind, relation = "SEQUENCE", node.GetCreateSeqStmt().Sequence
-	case node.GetCreateEnumStmt() != nil:
-		for _, part := range node.GetCreateEnumStmt().TypeName {
-			name = append(name, part.GetString_().GetSval())
-		}
-		return "TYPE", name
-	}
-	return kind, pgx.Identifier{relation.GetSchemaname(), relation.GetRelname()}
 }
 
 // copyRows loads the data that follows statement, in parallel batches.

@@ -44,7 +44,7 @@ func (s *session) run(ctx context.Context, statement func() error) (err error) {
 	if s.connection == nil {
 		connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		s.connection, err = pgconn.Connect(connectContext, s.dsns[s.dsnIndex%len(s.dsns)])
+		s.connection, err = sqlclient.Connect(connectContext, s.dsns[s.dsnIndex%len(s.dsns)])
 	}
 	if err == nil {
 		err = statement()

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,12 +14,16 @@ func QuoteName(name string) string { return parser.QuoteName(name) }
 
 // formatShortName returns the SQL that names entry under the default search path.
 func formatShortName(entry Entry) string {
+	if entry.GetKind() == KindType && isBuiltInTypeName(entry.GetName()) {
+		return FormatName(entry)
+	}
 	return strings.TrimPrefix(FormatName(entry), PublicSchemaName+".")
 }
 
 // FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints. It lacks the other indexes,
 // and what ListScriptStatements adds.
 func (t *Table) FormatDefinition() string {
+	t = t.QualifyEnums()
 	var elements []string
 	for _, position := range t.ListVisibleColumns() {
 		elements = append(elements, t.Columns[position].formatDefinition())
@@ -49,7 +54,7 @@ func (i *Index) formatOptions() string {
 }
 
 func (c *Column) formatDefinition() string {
-	definition := QuoteName(c.Name) + " " + c.Type.FormatCastName()
+	definition := QuoteName(c.Name) + " " + formatColumnType(c.Type)
 	if c.hasDefaultSerialName() {
 		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(c.Sequence.SizeBytes)
 	}
@@ -91,6 +96,9 @@ func (t *Table) ListVisibleIndexes() (indexes []*Index) {
 
 // FormatIndex returns the CREATE INDEX statement of an index of t.
 func (t *Table) FormatIndex(index *Index) string {
+	if qualified := t.QualifyEnums(); qualified != t {
+		t, index = qualified, qualified.Indexes[slices.IndexFunc(t.Indexes, func(other *Index) bool { return other.ID == index.ID })]
+	}
 	command := "CREATE INDEX"
 	if index.Unique {
 		command = "CREATE UNIQUE INDEX"
@@ -123,6 +131,9 @@ func (t *Table) formatIndexColumns(index *Index) string {
 	var keys, included []string
 	for _, column := range index.KeyColumns {
 		key := t.FormatIndexedColumn(column.Position)
+		if column.Expression != nil {
+			key = column.Expression.formatKey()
+		}
 		switch {
 		case column.Descending && column.NullsFirst:
 			key += " DESC"

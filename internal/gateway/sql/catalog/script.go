@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -43,6 +44,7 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 			s.add(BeforeTables, "CREATE SCHEMA IF NOT EXISTS %s", FormatName(schema))
 		}
 	}
+	s.addExtensions()
 	for _, enum := range c.ListObjects(KindType) {
 		s.addEnum(enum)
 	}
@@ -62,6 +64,16 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 		s.addRoleDefaults(role)
 	}
 	return s.statements, nil
+}
+
+// addExtensions adds the extension that PostgreSQL needs for a function that is built into Ordex.
+func (s *script) addExtensions() {
+	for _, entry := range s.ListEntries() {
+		if descriptor, _ := entry.EncodeDescriptor(); bytes.Contains(descriptor, []byte("uuid_generate_v4(")) {
+			s.add(BeforeTables, `CREATE EXTENSION IF NOT EXISTS "uuid-ossp"`)
+			return
+		}
+	}
 }
 
 func (s *script) addEnum(enum *Object) {

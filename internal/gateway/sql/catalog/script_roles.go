@@ -8,6 +8,9 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
+// DatabaseGrantPrefix starts each statement of a script that names the database.
+const DatabaseGrantPrefix = "GRANT CREATE ON DATABASE " + DatabaseName + " TO "
+
 func (s *script) formatGrantee(roleID uint32) string {
 	switch roleID {
 	case Everyone:
@@ -43,7 +46,7 @@ func (s *script) addRoleDefaults(object *Object) {
 		s.add(AfterTables, "GRANT %s TO %s", FormatName(s.GetObject(groupID)), name)
 	}
 	if role.CanCreateSchemas {
-		s.add(AfterTables, "GRANT CREATE ON DATABASE %s TO %s", DatabaseName, name)
+		s.add(AfterTables, "%s%s", DatabaseGrantPrefix, name)
 	}
 	for _, setting := range slices.Sorted(maps.Keys(role.Settings)) {
 		s.add(AfterTables, "ALTER ROLE %s SET %s", name, FormatSetting(setting, role.Settings[setting]))

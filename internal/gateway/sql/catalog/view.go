@@ -53,7 +53,7 @@ func FindDependency(dependencies []Dependency, name string) *Dependency {
 // FormatVisibleName returns the shortest SQL that names an entry, or its index with the given name, under the search path.
 func (c *Catalog) FormatVisibleName(entry Entry, name string) string {
 	schema := entry.GetProperties().Schema
-	if c.ResolveName(entry.GetKind(), "", name) == JoinName(schema, name) {
+	if c.ResolveName(entry.GetKind(), "", name) == JoinName(schema, name) && (entry.GetKind() != KindType || !isBuiltInTypeName(name)) {
 		return QuoteName(name)
 	}
 	return FormatQualifiedName(schema, name)

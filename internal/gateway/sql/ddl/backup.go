@@ -36,24 +36,43 @@ func (m *Manager) BackUp(ctx context.Context, location string) (summary BackupSu
 	// The previous backup only says which replicas have the files that the location holds.
 	previous, _, _ := archive.ReadManifest(ctx, "")
 	err = m.runJob(ctx, &metapb.Job{Kind: metapb.JobKind_JOB_KIND_BACKUP, Description: location, State: job.StateBuilding}, func(running bulk.Job) error {
-		manifest, snapshotTime := &bulkpb.Manifest{}, time.Now()
-		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		err := m.withNumberedSnapshot(ctx, archive, func(reader *kv.Reader, number int) error {
+			manifest, snapshotTime := &bulkpb.Manifest{}, time.Now()
 			tableCount, indexIDs, err := m.describeCatalog(ctx, reader.Snapshot(), manifest)
+			if err == nil {
+				err = checkRestoredSize(manifest)
+			}
 			if err == nil {
 				summary.TableCount = tableCount
 				summary.ByteCount, err = running.Export(ctx, location, indexIDs, manifest, previous)
 			}
+			if err == nil {
+				summary.Name, err = archive.WriteManifest(ctx, manifest, number, snapshotTime)
+			}
 			return err
 		})
-		if err == nil {
-			summary.Name, err = archive.WriteManifest(ctx, manifest, snapshotTime)
-		}
 		if err == nil {
 			_, err = running.Update(ctx, &metapb.UpdateJobRequest{State: job.StateSucceeded})
 		}
 		return err
 	})
 	return summary, err
+}
+
+// withNumberedSnapshot passes a snapshot, and the number that the archive's next backup had when it was taken.
+func (m *Manager) withNumberedSnapshot(ctx context.Context, archive *backup.Archive, run func(reader *kv.Reader, number int) error) error {
+	number, err := archive.GetNextNumber(ctx)
+	for isNumbered := false; !isNumbered && err == nil; {
+		err = m.withSnapshot(ctx, func(reader *kv.Reader) (err error) {
+			earlierNumber := number
+			number, err = archive.GetNextNumber(ctx)
+			if isNumbered = number == earlierNumber; !isNumbered || err != nil {
+				return err
+			}
+			return run(reader, number)
+		})
+	}
+	return err
 }
 
 // describeCatalog adds the tables and objects of snapshot to manifest, and returns the indexes of the tables.
