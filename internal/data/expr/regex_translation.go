@@ -29,8 +29,9 @@ const (
 
 var (
 	// patternToken matches an escape, a bracket expression, a bound, an unclosed bracket or a character that can have cases.
-	patternToken  = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:` + bracketAtom + `)*\]|\{\d+(?:,\d*)?\}|[\[[:alpha:][:^ascii:]]`)
-	bracketMember = regexp.MustCompile(`(?s)(` + firstBracketAtom + `)(?:-(` + bracketAtom + `))?`)
+	patternToken = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:` + bracketAtom + `)*\]|\{\d+(?:,\d*)?\}|[\[[:alpha:][:^ascii:]]`)
+	// A hyphen after the digits is an ordinary character. PostgreSQL refuses it, but stored definitions may have it.
+	bracketMember = regexp.MustCompile(`(?s)(\\[dD]|\[:x?digit:\])|(` + firstBracketAtom + `)(?:-(` + bracketAtom + `))?`)
 	leadingZeros  = regexp.MustCompile(`\b0+(\d)`)
 	classAtom     = regexp.MustCompile(`^(?:\\[dDsSwW]|\[:.*:\])$`)
 
@@ -68,7 +69,7 @@ func (p patternSyntax) translateBracket(bracket string) (string, error) {
 		result = append(result, '^')
 	}
 	for _, member := range bracketMember.FindAllStringSubmatch(body, -1) {
-		first, last := member[1], member[2]
+		first, last := member[1]+member[2], member[3]
 		switch {
 		case last != "" && (classAtom.MatchString(first) || classAtom.MatchString(last)):
 			return "", errInvalidRange

@@ -225,6 +225,8 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		client.Expect(text, "ERROR 0A000")
 	}
 	client.Expect("SET ordex.misspelled = 1", "ERROR 42704")
+	client.Expect("SELECT ' ' ~ '[[.space.]]'", "ERROR 0A000")
+	client.Expect(`SELECT '1-b' ~ '^[\d-a-c]+$'`, "t")
 }
 
 func testErrorPosition(t *testing.T, client, _ *sqltest.Client) {
