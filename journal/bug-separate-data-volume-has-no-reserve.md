@@ -12,7 +12,7 @@ The monitor measured only the file system of `--data-dir`.
 
 ## Fix
 
-The monitor also measures `data/`, `log/` and `runs/` where they are on other devices, and reports the volume that is nearest to its reserve.
+The monitor takes its sizes from the volume of `data/`. Separate volumes for `log/` and `runs/` lower the free space only while they are near their own reserves, and that of the log bounds the rate of writes. A [first version](bug-separate-log-volume-prevents-repair.md) reported the fullest volume.
 
 ## Test
 

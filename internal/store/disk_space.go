@@ -44,6 +44,10 @@ func (s *server) getUsageForWrites() diskspace.Usage {
 	if !usage.CanFit(2 * usage.GetReserveBytes()) {
 		usage.AvailableBytes -= min(s.db.EstimatePendingBytes(), usage.AvailableBytes)
 	}
+	// A smaller volume for the log bounds the rate of writes.
+	if log, isSeparate := s.space.GetVolume(logDirectory); isSeparate && !usage.IsAtReserve() && log.GetHeadroomBytes() < usage.GetHeadroomBytes() {
+		return log
+	}
 	return usage
 }
 

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -62,11 +61,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+	s := &server{config: config, memory: planMemory(&config, machine.GetMemoryBytes())}
+	s.space, err = diskspace.NewVolumeMonitor(config.DataDirectory, uint64(config.MaxDiskBytes), databaseDirectory, logDirectory, runDirectory)
+	if err != nil {
 		return err
 	}
-	s := &server{config: config, memory: planMemory(&config, machine.GetMemoryBytes())}
-	s.space = diskspace.NewMonitor(config.DataDirectory, uint64(config.MaxDiskBytes), databaseDirectory, logDirectory, runDirectory)
 	if err := s.releaseBallast(); err != nil {
 		return err
 	}

@@ -26,3 +26,17 @@ func TestCapacityExcludesOtherUsersOfTheDisk(t *testing.T) {
 	assert.EqualValues(t, 5000, usage.CapacityBytes-usage.AvailableBytes)
 	assert.Equal(t, Usage{CapacityBytes: 8000, AvailableBytes: 3000}, NewMonitor(directory, 8000).Get())
 }
+
+func TestSmallVolumeCountsOnlyNearItsReserve(t *testing.T) {
+	const limitBytes, logLimitBytes = 100 << 20, 100_000
+	monitor, err := NewVolumeMonitor(t.TempDir(), limitBytes, "data", "log")
+	require.NoError(t, err)
+	assert.Empty(t, monitor.volumes)
+	logDirectory := t.TempDir()
+	monitor.volumes["log"] = NewMonitor(logDirectory, logLimitBytes)
+	assert.Equal(t, Usage{CapacityBytes: limitBytes, AvailableBytes: limitBytes}, monitor.Get())
+	require.NoError(t, os.WriteFile(filepath.Join(logDirectory, "file"), make([]byte, logLimitBytes*9/10), 0o600))
+	monitor.volumes["log"] = NewMonitor(logDirectory, logLimitBytes)
+	assert.True(t, monitor.Get().IsAtReserve())
+	assert.False(t, monitor.Get().IsExhausted())
+}

@@ -3,6 +3,7 @@ package diskspace
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -32,8 +33,10 @@ type Monitor struct {
 	// ownBytes is the size of the directory's files at the last walk.
 	ownBytes atomic.Uint64
 	latest   atomic.Pointer[reading]
-	// volumes monitor the subdirectories that are on other file systems.
-	volumes []*Monitor
+	// measuredPath is on the file system whose free space the directory has.
+	measuredPath string
+	// volumes monitor the subdirectories that are on other file systems, by their names.
+	volumes map[string]*Monitor
 }
 
 type reading struct {
@@ -42,19 +45,32 @@ type reading struct {
 }
 
 // NewMonitor returns a monitor of directory, whose capacity is at most limitBytes unless that is 0.
-// The named subdirectories may be on file systems of their own.
-func NewMonitor(directory string, limitBytes uint64, subdirectories ...string) *Monitor {
-	m := &Monitor{directory: directory, limitBytes: cmp.Or(limitBytes, math.MaxUint64)}
+func NewMonitor(directory string, limitBytes uint64) *Monitor {
+	m := &Monitor{directory: directory, measuredPath: directory, limitBytes: cmp.Or(limitBytes, math.MaxUint64)}
 	m.ownBytes.Store(SumFileBytes(directory))
 	m.latest.Store(&reading{})
-	for _, name := range subdirectories {
-		var own, other unix.Stat_t
+	return m
+}
+
+// NewVolumeMonitor is NewMonitor for a directory whose subdirectories, which it creates, may each be on their own file system.
+// That of mainName gives the sizes.
+func NewVolumeMonitor(directory string, limitBytes uint64, mainName string, otherNames ...string) (*Monitor, error) {
+	m := NewMonitor(directory, limitBytes)
+	m.measuredPath, m.volumes = filepath.Join(directory, mainName), map[string]*Monitor{}
+	var main unix.Stat_t
+	for _, name := range append([]string{mainName}, otherNames...) {
+		var status unix.Stat_t
 		path := filepath.Join(directory, name)
-		if unix.Stat(directory, &own) == nil && unix.Stat(path, &other) == nil && own.Dev != other.Dev {
-			m.volumes = append(m.volumes, NewMonitor(path, 0))
+		if err := errors.Join(os.MkdirAll(path, 0o700), unix.Stat(path, &status)); err != nil {
+			return nil, err
+		}
+		if name == mainName {
+			main = status
+		} else if status.Dev != main.Dev {
+			m.volumes[name] = NewMonitor(path, 0)
 		}
 	}
-	return m
+	return m, nil
 }
 
 // Run keeps the capacity current until ctx ends. It walks the directory when the capacity seems to have changed,
@@ -76,16 +92,24 @@ func (m *Monitor) Run(ctx context.Context, yield func()) {
 	}
 }
 
-// Get returns the current usage of the file system that is nearest to its reserve. It is safe for concurrent use,
-// and rarely makes a system call.
+// Get returns the current usage. While another volume is near its reserve, the free space is at most the same multiple of
+// the reserve as there. It is safe for concurrent use, and rarely makes a system call.
 func (m *Monitor) Get() Usage {
-	fullest := m.getOwnUsage()
+	usage := m.getOwnUsage()
 	for _, volume := range m.volumes {
-		if usage := volume.Get(); usage.AvailableBytes+fullest.GetReserveBytes() < fullest.AvailableBytes+usage.GetReserveBytes() {
-			fullest = usage
+		if other := volume.Get(); other.IsNearReserve() {
+			usage.AvailableBytes = min(usage.AvailableBytes, usage.GetReserveBytes()*other.AvailableBytes/max(other.GetReserveBytes(), 1))
 		}
 	}
-	return fullest
+	return usage
+}
+
+// GetVolume returns the usage of a subdirectory, and false unless that is on another file system.
+func (m *Monitor) GetVolume(name string) (Usage, bool) {
+	if volume := m.volumes[name]; volume != nil {
+		return volume.Get(), true
+	}
+	return Usage{}, false
 }
 
 func (m *Monitor) getOwnUsage() Usage {
@@ -93,7 +117,7 @@ func (m *Monitor) getOwnUsage() Usage {
 		return latest.usage
 	}
 	var usage Usage
-	if disk, err := vfs.Default.GetDiskUsage(m.directory); err == nil {
+	if disk, err := vfs.Default.GetDiskUsage(m.measuredPath); err == nil {
 		ownBytes := min(m.ownBytes.Load(), m.limitBytes)
 		usage.AvailableBytes = min(disk.AvailBytes, m.limitBytes-ownBytes)
 		usage.CapacityBytes = ownBytes + usage.AvailableBytes
