@@ -207,3 +207,17 @@ func TestDumpIgnoresTimeoutsOfDatabase(t *testing.T) {
 	_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
 	require.NoError(t, err)
 }
+
+func TestRowWithLongTextIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`SET ordex.query_memory_budget = '128MB'; CREATE TABLE series (samples float8[]);
+		INSERT INTO series SELECT array_agg(-1 / (3 * n)::float8) FROM generate_series(1, 400000) n`)
+	dump := writeDump(t, dsn)
+	require.Greater(t, len(dump), 8<<20)
+	client.MustRun("DROP TABLE series")
+	_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
+	require.NoError(t, err)
+	require.True(t, dump == writeDump(t, dsn), "the restored row differs")
+}

@@ -24,7 +24,7 @@ import (
 const (
 	// batchBytes is the amount of COPY data in one transaction.
 	batchBytes = 2 << 20
-	// maxBatchAttempts bounds the attempts at a batch that a range move or a failover aborts.
+	// maxBatchAttempts bounds the attempts at a batch that a range move, a failover or the memory of the other batches aborts.
 	maxBatchAttempts = 5
 	setSearchPath    = "SET search_path = public"
 )
@@ -208,8 +208,8 @@ func (r *restorer) copyRows(ctx context.Context, statement string) error {
 func (r *restorer) copyBatch(ctx context.Context, connection *pgconn.PgConn, statement string, batch []byte) error {
 	for attemptCount := 1; ; attemptCount++ {
 		tag, err := connection.CopyFrom(ctx, bytes.NewReader(batch), statement)
-		cause, isSQLError := errors.AsType[*pgconn.PgError](err)
-		if !isSQLError || cause.Code != pgerrcode.SerializationFailure || attemptCount == maxBatchAttempts {
+		code := sqlclient.GetSQLState(err)
+		if code != pgerrcode.SerializationFailure && code != pgerrcode.InsufficientResources || attemptCount == maxBatchAttempts {
 			r.rowCount.Add(tag.RowsAffected())
 			return err
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
@@ -102,7 +101,7 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		return fmt.Errorf("%s: %w", file.name, err)
 	}
 	defer content.Close()
-	splitter := copyformat.NewSplitter(content, file.name, config, 2*encoding.MaxValueBytes)
+	splitter := copyformat.NewSplitter(content, file.name, config, copyformat.MaxRowBytes)
 	partBytes := min(max(file.sizeBytes/partsPerFile, minPartBytes), maxPartBytes)
 	var partStart, lineOffset int64
 	for {

@@ -12,11 +12,17 @@ import (
 
 const readSize = 64 << 10
 
+// MaxRowBytes bounds the input of one row, which can be several times as long as its encoding.
+const MaxRowBytes = 32 << 20
+
 // input buffers a source so that a whole row is contiguous.
 type input struct {
 	source      io.Reader
 	maxRowBytes int
 	buffer      []byte
+	// reserveMemory, unless nil, precedes each growth of buffer.
+	reserveMemory func(totalBytes int) error
+	reservedBytes int
 	// unread is the end of buffer that has not been consumed. The current row starts it.
 	unread []byte
 	// readBytes counts the bytes that source has returned.
@@ -42,8 +48,9 @@ func (in *input) fill(length int) (bool, error) {
 	}
 	for len(in.unread) < length && in.err == nil {
 		if cap(in.unread)-len(in.unread) < readSize/4 {
-			in.buffer = slices.Grow(append(in.buffer[:0], in.unread...), readSize)
-			in.unread = in.buffer
+			if err := in.makeRoom(); err != nil {
+				return false, err
+			}
 		}
 		var count int
 		count, in.err = in.source.Read(in.unread[len(in.unread):cap(in.unread)])
@@ -54,6 +61,21 @@ func (in *input) fill(length int) (bool, error) {
 		return len(in.unread) >= length, nil
 	}
 	return false, in.err
+}
+
+// makeRoom moves unread to the start of a buffer that has readSize free bytes.
+func (in *input) makeRoom() error {
+	// A row also exists without its escapes, and as values.
+	const copyCount = 3
+	if neededBytes := len(in.unread) + readSize; neededBytes > cap(in.buffer) && in.reserveMemory != nil {
+		if err := in.reserveMemory(copyCount * neededBytes); err != nil {
+			return err
+		}
+		in.reservedBytes = copyCount * neededBytes
+	}
+	in.buffer = slices.Grow(append(in.buffer[:0], in.unread...), readSize)
+	in.unread = in.buffer
+	return nil
 }
 
 func (in *input) checkRowLength(length int) error {

@@ -56,6 +56,12 @@ func NewReader(source io.Reader, config *Config, environment *types.Environment,
 	return reader
 }
 
+// SetMemoryHook makes the reader call reserve with its new size before it grows. An error fails the row.
+func (r *Reader) SetMemoryHook(reserve func(totalBytes int) error) { r.input.reserveMemory = reserve }
+
+// GetReservedBytes returns the last size that the memory hook has accepted.
+func (r *Reader) GetReservedBytes() int { return r.input.reservedBytes }
+
 // SetFilePosition declares that the source is the part of a file after its first lineOffset lines. Only
 // the first part of a text or CSV file has a header. A part of a binary file starts with BinaryHeader.
 func (r *Reader) SetFilePosition(fileName string, lineOffset int64) {

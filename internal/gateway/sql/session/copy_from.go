@@ -21,7 +21,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
-// copyInputBytes is the reservation for the input buffer of a COPY FROM.
+// copyInputBytes is the first reservation for the input buffer of a COPY FROM.
 const copyInputBytes = 256 << 10
 
 // copyTarget turns the rows of a COPY FROM into table rows.
@@ -138,7 +138,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	reader := copyformat.NewReader(source, config, &p.context.Environment, 2*mutation.MaxRowBytes)
+	reader := p.newCopyReader(source, config)
 	tracker := &lineTracker{Sink: p.transaction.GetWrites(), reader: reader, seed: maphash.MakeSeed()}
 	err = p.insertCopyRows(target, tracker)
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
@@ -147,6 +147,13 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 		}
 	}
 	return p.transaction.ConvertWriteError(err)
+}
+
+// newCopyReader returns a reader that adds the memory of long rows to p.held.
+func (p *portal) newCopyReader(source io.Reader, config *copyformat.Config) *copyformat.Reader {
+	reader := copyformat.NewReader(source, config, &p.context.Environment, copyformat.MaxRowBytes)
+	reader.SetMemoryHook(func(totalBytes int) error { return p.held.memory.GrowTo(p.getContext(), p.engine.pool, totalBytes) })
+	return reader
 }
 
 // insertCopyRows writes and prepares every row of the tracker's reader.
@@ -167,7 +174,7 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := p.held.memory.GrowTo(ctx, p.engine.pool, copyInputBytes+tracker.getSizeBytes()); err != nil {
+		if err := p.held.memory.GrowTo(ctx, p.engine.pool, max(copyInputBytes, reader.GetReservedBytes())+tracker.getSizeBytes()); err != nil {
 			return err
 		}
 		if err := p.transaction.AccountWrites(p.getContext(), writer.TakeWrittenBytes()); err != nil {

@@ -18,7 +18,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
-	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
@@ -135,7 +134,7 @@ func (p *portal) openImportSource(table *catalog.Table, node *pg.CopyStmt) (*imp
 	}
 	input, err := p.client.BeginCopyIn(format, len(target.columns))
 	return &importSource{
-		Reader: copyformat.NewReader(input, config, &p.context.Environment, 2*mutation.MaxRowBytes), input: input,
+		Reader: p.newCopyReader(input, config), input: input,
 		portal: p, target: target, sequences: p.context.Session.(planner.SequenceSource),
 		values: make([]types.Datum, len(target.columns)), row: make([]types.Datum, len(table.Columns)),
 	}, err
