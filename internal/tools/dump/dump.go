@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
@@ -124,13 +125,23 @@ func writeTable(ctx context.Context, connection *pgx.Conn, output io.Writer, tab
 		return 0, err
 	}
 	fmt.Fprintf(output, "COPY %s%s", table.Name, copySuffix)
-	tag, err := connection.PgConn().CopyTo(ctx, output, "COPY "+table.Name+" TO STDOUT")
+	tag, err := connection.PgConn().CopyTo(ctx, rowWriter{output}, "COPY "+table.Name+" TO STDOUT")
 	if err != nil {
 		return 0, err
 	}
 	fmt.Fprint(output, endOfDataLine)
 	return tag.RowsAffected(), writeStatements(ctx, connection, output, `SELECT pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index WHERE indrelid = $1::text::regclass
 		AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')) ORDER BY 1`, table.Name)
+}
+
+// rowWriter gets one row of COPY data in each call, and refuses a row that COPY could not read.
+type rowWriter struct{ output io.Writer }
+
+func (w rowWriter) Write(row []byte) (int, error) {
+	if len(row) > copyformat.MaxRowBytes {
+		return 0, fmt.Errorf("a row has %d bytes of text, but a restore accepts at most %d; use ordex backup", len(row), copyformat.MaxRowBytes)
+	}
+	return w.output.Write(row)
 }
 
 // finalConstraintsQuery gives the foreign keys and the NOT VALID constraints, which must follow all rows.

@@ -220,4 +220,8 @@ func TestRowWithLongTextIsRestored(t *testing.T) {
 	_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
 	require.NoError(t, err)
 	require.True(t, dump == writeDump(t, dsn), "the restored row differs")
+
+	client.MustRun("CREATE TABLE powers (value numeric[]); INSERT INTO powers SELECT array_agg(1e100000) FROM generate_series(1, 340)")
+	_, err = Write(t.Context(), dsn, io.Discard)
+	require.ErrorContains(t, err, "a restore accepts at most")
 }
