@@ -16,15 +16,7 @@ func (s *statement) assignOwnership(kind catalog.Kind, properties *catalog.Prope
 	principal := s.host.GetPrincipal()
 	properties.SetOwnerID(principal.ID)
 	if kind == catalog.KindSchema {
-		for _, role := range s.schema.ListObjects(catalog.KindRole) {
-			if role.Role.CanCreateSchemas && principal.IsMemberOf(role.ID) {
-				return nil
-			}
-		}
-		if !principal.IsSuperuser {
-			return sqlerror.New(pgerrcode.InsufficientPrivilege, "permission denied for database "+catalog.DatabaseName)
-		}
-		return nil
+		return s.checkSchemaCreation()
 	}
 	schema := s.schema.FindObject(catalog.KindSchema, properties.GetSchemaName())
 	for _, defaults := range s.schema.GetObject(principal.ID).Role.DefaultGrants {
@@ -35,6 +27,19 @@ func (s *statement) assignOwnership(kind catalog.Kind, properties *catalog.Prope
 		}
 	}
 	return principal.CheckAny(schema, catalog.Create)
+}
+
+func (s *statement) checkSchemaCreation() error {
+	principal := s.host.GetPrincipal()
+	for _, role := range s.schema.ListObjects(catalog.KindRole) {
+		if role.Role.CanCreateSchemas && principal.IsMemberOf(role.ID) {
+			return nil
+		}
+	}
+	if !principal.IsSuperuser {
+		return sqlerror.New(pgerrcode.InsufficientPrivilege, "permission denied for database "+catalog.DatabaseName)
+	}
+	return nil
 }
 
 // resolveOwner returns a role as which the user must be able to act.
@@ -59,8 +64,22 @@ func (s *statement) changeOwner(objectType pg.ObjectType, name *pg.Node, spec *p
 	if sequence, isObject := entry.(*catalog.Object); isObject && sequence.Sequence != nil && len(sequence.Dependencies) > 0 {
 		return sqlerror.NewUnsupported("changing the owner of a sequence without that of its table")
 	}
-	s.setOwner(entry.GetID(), owner.ID)
-	return nil
+	return s.transferEntry(entry, owner.ID)
+}
+
+// transferEntry changes the owner. Unless the user is a superuser, that must not give anyone an entry that it could not create.
+func (s *statement) transferEntry(entry catalog.Entry, ownerID uint32) (err error) {
+	switch {
+	case s.host.GetPrincipal().IsSuperuser || entry.GetProperties().GetOwnerID() == ownerID:
+	case entry.GetKind() == catalog.KindSchema:
+		err = s.checkSchemaCreation()
+	default:
+		err = s.schema.NewPrincipal(ownerID).CheckAny(s.schema.GetSchemaOf(entry), catalog.Create)
+	}
+	if err == nil {
+		s.setOwner(entry.GetID(), ownerID)
+	}
+	return err
 }
 
 // setOwner also revokes what was granted to the former owner, since an owner's privileges pass to the next.
@@ -109,7 +128,9 @@ func (s *statement) reassignOwned(node *pg.ReassignOwnedStmt) error {
 	}
 	for _, entry := range s.schema.ListEntries() {
 		if slices.Contains(formerIDs, entry.GetProperties().OwnerID) {
-			s.setOwner(entry.GetID(), owner.ID)
+			if err := s.transferEntry(entry, owner.ID); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -39,6 +39,12 @@ CREATE TABLE scratch.orders (id serial PRIMARY KEY)
 ALTER TABLE scratch.orders OWNER TO analyst
 GRANT ALL ON scratch.orders, scratch.orders_id_seq TO analyst
 GRANT ALL ON payroll.bonuses TO analyst
+GRANT successor TO analyst
+SET ROLE analyst
+ALTER TABLE scratch.orders OWNER TO successor
+ALTER SCHEMA scratch OWNER TO successor
+RESET ROLE
+REVOKE successor FROM analyst
 ALTER TABLE scratch.orders OWNER TO successor
 SELECT has_table_privilege('analyst', 'scratch.orders', 'SELECT'), has_sequence_privilege('analyst', 'scratch.orders_id_seq', 'UPDATE')
 
