@@ -84,6 +84,9 @@ func (s *server) handleScrub(ctx context.Context, _ *storepb.ScrubRequest) (*sto
 // runRepairs replaces each damaged segment file by a copy with its checksum. A replica that stays damaged is copied whole (I20).
 func (s *server) runRepairs(ctx context.Context) {
 	for backoff := wait.NewBackoff(minRepairDelay, maxRepairDelay); wait.SleepAligned(ctx, backoff.NextBackOff()) == nil; {
+		if err := s.db.LocateDamage(func(int) error { return s.pauseScrub(ctx) }); err != nil && ctx.Err() == nil {
+			slog.Warn("scrubbing failed", "error", err)
+		}
 		damagedCount, deltaDamage := 0, s.db.ListDamage()
 		for _, replica := range s.host.ListReplicas() {
 			isDamaged := s.repairFiles(ctx, replica) != nil || deltaDamage[replica.GroupID()] != nil

@@ -7,7 +7,8 @@ var retainBuffer = pebble.WithMaxRetainedSizeBytes(16 << 20)
 
 // Batch collects writes that commit atomically. It is reusable, and not safe for concurrent use.
 //
-// Pebble's batch methods fail only for indexed batches, which this type does not use.
+// Pebble's batch methods fail only for indexed batches, which this type does not use. It writes no SingleDelete:
+// a compaction panics if it meets a damaged block while it elides one.
 type Batch struct {
 	db       *DB
 	batch    *pebble.Batch
@@ -39,13 +40,6 @@ func (b *Batch) DeleteRecord(space Space, name []byte) {
 	_ = b.get().Delete(b.key, nil)
 }
 
-// DeleteRecordPutOnce removes a record that was put exactly once. Unlike DeleteRecord, it leaves
-// nothing on disk if the record is still in the memtable.
-func (b *Batch) DeleteRecordPutOnce(space Space, name []byte) {
-	b.key = space.appendRecordKey(b.key[:0], name)
-	_ = b.get().SingleDelete(b.key, nil)
-}
-
 // DeleteRecords removes the records with names in [start, end).
 func (b *Batch) DeleteRecords(space Space, start, end []byte) {
 	b.key, b.end = space.appendRecordKey(b.key[:0], start), space.appendRecordKey(b.end[:0], end)
@@ -66,12 +60,6 @@ func (b *Batch) PutVersion(space Space, key []byte, timestamp uint64, header, va
 func (b *Batch) DeleteVersion(space Space, key []byte, timestamp uint64, valueBytes int) {
 	b.key = space.appendVersionKey(b.key[:0], key, timestamp)
 	_ = b.get().DeleteSized(b.key, uint32(valueBytes), nil)
-}
-
-// DeleteVersionPutOnce is DeleteRecordPutOnce for a version.
-func (b *Batch) DeleteVersionPutOnce(space Space, key []byte, timestamp uint64) {
-	b.key = space.appendVersionKey(b.key[:0], key, timestamp)
-	_ = b.get().SingleDelete(b.key, nil)
 }
 
 // DeleteVersions removes all versions of the keys in [start, end). A nil end is the end of space.

@@ -40,7 +40,7 @@ const (
 // Cursor reads one immutable view of the database. The zero value is closed. It is not safe for
 // concurrent use, and its visit callbacks must not move it.
 //
-// An I/O error or a damaged file makes reads return nothing, so check Err before using results.
+// An I/O error or a damaged file makes this and all later reads of the view return nothing, so check Err before using results.
 type Cursor struct {
 	db        *DB
 	iterator  *pebble.Iterator
@@ -129,6 +129,9 @@ func (c *Cursor) clearBounds() {
 
 // GetRecord returns the value of an unversioned record, or nil.
 func (c *Cursor) GetRecord(space Space, name []byte) []byte {
+	if c.err != nil {
+		return nil
+	}
 	c.clearBounds()
 	c.target = space.appendRecordKey(c.target[:0], name)
 	if !c.check(c.iterator.SeekPrefixGE(c.target)) {
@@ -140,6 +143,9 @@ func (c *Cursor) GetRecord(space Space, name []byte) []byte {
 // ScanRecords visits the records with names in [start, end), until visit returns false. A nil end
 // is the end of space.
 func (c *Cursor) ScanRecords(space Space, start, end []byte, visit func(name, value []byte) bool) {
+	if c.err != nil {
+		return
+	}
 	c.lower, c.upper = space.appendRecordKey(c.lower[:0], start), space.appendEnd(c.upper[:0], nil)
 	if end != nil {
 		c.upper = space.appendRecordKey(c.upper[:0], end)
@@ -155,6 +161,9 @@ func (c *Cursor) ScanRecords(space Space, start, end []byte, visit func(name, va
 
 // GetVersion returns the newest version of key at or below timestamp.
 func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
+	if c.err != nil {
+		return Version{Key: key}
+	}
 	c.clearBounds()
 	c.target = space.appendVersionKey(c.target[:0], key, timestamp)
 	c.check(c.iterator.SeekPrefixGE(c.target))
@@ -181,6 +190,9 @@ func (c *Cursor) getTargetVersion(key []byte) Version {
 // a gap between stored keys share one seek. A seek reads a block of every level, so keys that share too few, as
 // random ones do, are looked up through the bloom filters.
 func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
+	if c.err != nil {
+		return Version{Key: key}
+	}
 	c.target = space.appendBound(c.target[:0], key)
 	isContinued := len(c.probed) > 0 && bytes.Equal(c.probed[:spaceBytes], c.target[:spaceBytes]) &&
 		compareKeys(c.probed, c.target) <= 0
@@ -204,7 +216,7 @@ func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
 // A nil end is the end of space.
 func (c *Cursor) ScanVersions(space Space, start, end []byte, visit func(Version) bool) {
 	c.lower, c.upper = space.appendBound(c.lower[:0], start), space.appendEnd(c.upper[:0], end)
-	if compareKeys(c.lower, c.upper) >= 0 {
+	if c.err != nil || compareKeys(c.lower, c.upper) >= 0 {
 		return
 	}
 	c.setBounds()
@@ -231,7 +243,7 @@ func GetSharedPrefix(start, end []byte) []byte {
 func (c *Cursor) Scan(space Space, start, end []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
 	c.lower, c.upper = space.appendBound(c.lower[:0], start), space.appendEnd(c.upper[:0], end)
 	switch {
-	case compareKeys(c.lower, c.upper) >= 0:
+	case c.err != nil || compareKeys(c.lower, c.upper) >= 0:
 	case reverse:
 		c.setBounds()
 		c.scanBackward(space, timestamp, visit)

@@ -9,7 +9,7 @@
 // a scan under one first column. Versions of a key sort newest first.
 //
 // There is no write-ahead log, because the Raft log is one: a crash loses a suffix of the batches.
-// A damaged table fails only the reads that meet it. Any other I/O error fails the whole DB, and the process must then stop.
+// A damaged, missing or unreadable table fails only the reads that meet it. Any other I/O error fails the whole DB, and the process must then stop.
 package disk
 
 import (
@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -84,11 +85,7 @@ func Open(config Config) (*DB, error) {
 	db.damaged.errors = map[string]error{}
 	db.startPacer()
 	db.options = db.buildOptions(config)
-	err := machine.Acquire(func() (err error) {
-		db.pebble, err = pebble.Open(config.Directory, db.options)
-		return err
-	})
-	if err != nil {
+	if err := machine.Acquire(db.openPebble); err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", config.Directory, err)
 	}
 	fs := db.options.FS
@@ -96,6 +93,39 @@ func Open(config Config) (*DB, error) {
 		return nil, errors.Join(err, db.pebble.Close())
 	}
 	return db, nil
+}
+
+// openPebble opens the database even if tables are missing or have the wrong size.
+func (db *DB) openPebble() (err error) {
+	// Pebble refuses to open with a damaged options file, although it needs none and writes a new one.
+	fileNames, _ := db.options.FS.List(db.directory)
+	for _, fileName := range fileNames {
+		if strings.HasPrefix(fileName, "OPTIONS-") {
+			if err := db.options.FS.Remove(filepath.Join(db.directory, fileName)); err != nil {
+				return err
+			}
+		}
+	}
+	db.pebble, err = pebble.Open(db.directory, db.options)
+	if err == nil {
+		return nil
+	}
+	if fileNames = db.damaged.addInconsistent(err); len(fileNames) == 0 {
+		return err
+	}
+	// Pebble cannot list its tables while one has no file, so a missing one gets an empty file.
+	for _, fileName := range fileNames {
+		file, err := db.options.FS.OpenReadWrite(filepath.Join(db.directory, fileName), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := file.Close(); err != nil {
+			return err
+		}
+	}
+	db.options.DisableConsistencyCheck = true
+	db.pebble, err = pebble.Open(db.directory, db.options)
+	return err
 }
 
 // GetMemtableReserve returns the memory that two memtables take beyond a block cache of cacheBytes.

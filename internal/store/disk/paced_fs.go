@@ -10,7 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
-// pacedFS paces the tables that flushes and compactions write, on any number of cores.
+// pacedFS paces the tables that flushes and compactions write, on any number of cores, and detects unreadable tables.
 type pacedFS struct {
 	vfs.FS
 	db *DB
@@ -32,6 +32,13 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	}
 	yieldsOnlyCore := category == compactionCategory && machine.GetCoreCount() == 1
 	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{pacer: &fs.db.pacer, resumedAt: time.Now()}, yieldsOnlyCore: yieldsOnlyCore}, nil
+}
+
+func (fs pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Open(name, options...)
+	}
+	return fs.db.damaged.openTable(fs.FS, name, options)
 }
 
 type pacedFile struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -42,8 +41,7 @@ func (db *DB) isObsolete(fileName string) bool {
 	if _, err := db.options.FS.Stat(filepath.Join(db.directory, fileName)); err != nil {
 		return false
 	}
-	isNamed := func(live table) bool { return live.fileName == fileName }
-	return strings.HasPrefix(fileName, "MANIFEST-") || strings.HasSuffix(fileName, ".sst") && !slices.ContainsFunc(db.listTables(), isNamed)
+	return strings.HasPrefix(fileName, "MANIFEST-") || strings.HasSuffix(fileName, ".sst") && !db.isLive(fileName)
 }
 
 // advanceManifest flushes a deletion in group 0, which no store has. Pebble starts a new manifest once

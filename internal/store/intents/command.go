@@ -143,5 +143,5 @@ func (c *Command) putPrepareRecord(kind byte, request *storepb.PrepareRequest, l
 
 func (c *Command) deletePrepareRecord(kind byte, request *storepb.PrepareRequest, logIndex uint64) {
 	c.name = appendPrepareName(c.name[:0], request.Transaction.Id, logIndex)
-	c.batch.DeleteRecordPutOnce(c.table.getSpace(kind), c.name)
+	c.batch.DeleteRecord(c.table.getSpace(kind), c.name)
 }

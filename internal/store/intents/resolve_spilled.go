@@ -130,7 +130,7 @@ func (c *Command) resolveSpan(ownerID uint64, start, end []byte, timestamp uint6
 			c.versions.PutVersion(write, timestamp)
 		}
 		if id == ownerID && isShared {
-			c.batch.DeleteVersionPutOnce(space, version.Key, version.Timestamp)
+			c.batch.DeleteVersion(space, version.Key, version.Timestamp, len(version.Value))
 		}
 		return true
 	})

@@ -147,9 +147,9 @@ func (c *Command) putSpilledPrepare(record *storepb.SpilledTransaction, request 
 func (c *Command) deleteSpilledPrepare(request *storepb.PrepareRequest, writes []storepb.Write, logIndex uint64) {
 	for _, write := range writes {
 		if isInLockSpace(write.Kind) {
-			c.batch.DeleteVersionPutOnce(c.table.getSpace(spaceSpilledLocks), write.Key, logIndex)
+			c.batch.DeleteVersion(c.table.getSpace(spaceSpilledLocks), write.Key, logIndex, len(write.Value))
 		} else {
-			c.batch.DeleteVersionPutOnce(c.table.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence))
+			c.batch.DeleteVersion(c.table.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence), len(write.Value))
 		}
 	}
 	c.deletePrepareRecord(spaceSpilledPrepares, request, logIndex)
