@@ -6,3 +6,9 @@
 - **Fix:** a prepared statement keeps the time and zone of its preparation, in which its own literals are parsed. Literals of stored definitions and parameters are not affected.
 - **Test:** `session/testdata/prepared_literals.sql`.
 - **Cost:** a program that relied on the documented behavior must write `now()`. PostgreSQL reads the literal again when it happens to invalidate the plan; Ordex never does.
+
+## Reverted
+
+The change was commit 6bfaf9d, and is not in the product. The manual of d01c3c0 promises that a prepared `'now'` is read at each execution.
+Drivers prepare statements without being asked, so a program that follows that manual would have stored a stale time without an error.
+The documented difference stays.

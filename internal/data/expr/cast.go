@@ -124,9 +124,6 @@ func assignType(operand Expr, target types.Type) (Expr, error) {
 		if !DependsOnSession(operand.Value, target) {
 			return NewConstant(value, target), nil
 		}
-		if operand.IsInStatement {
-			return newLiteralCast(target).newCall(operand, target), nil
-		}
 	}
 	return newInputCast(target).newCall(operand, target), nil
 }
@@ -238,13 +235,6 @@ func newInputCast(target types.Type) cast {
 	return cast{Explicit, func(ctx *Context, value types.Datum) (types.Datum, error) {
 		return parse(value.Bytes(), &ctx.Environment)
 	}, getFormatVolatility(target)}
-}
-
-func newLiteralCast(target types.Type) cast {
-	parse := types.GetInputFunc(target, types.TextFormat)
-	return cast{Explicit, func(ctx *Context, value types.Datum) (types.Datum, error) {
-		return parse(value.Bytes(), ctx.GetLiteralEnvironment())
-	}, stable}
 }
 
 func newOutputCast(source, target types.Type) cast {

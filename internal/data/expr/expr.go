@@ -8,7 +8,6 @@
 package expr
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -32,8 +31,6 @@ type Expr interface {
 // Context is the state of one execution of a statement.
 type Context struct {
 	types.Environment
-	// PreparedEnvironment is that in which the statement was prepared, or nil.
-	PreparedEnvironment *types.Environment
 	// StatementTime is the timestamptz that statement_timestamp() returns.
 	StatementTime int64
 	Parameters    []types.Datum
@@ -42,12 +39,6 @@ type Context struct {
 	// Memory pays for large computed values. It may be nil.
 	Memory Memory
 	executionCache
-}
-
-// GetLiteralEnvironment returns the environment of the statement's own literals, such as 'now'.
-// As in PostgreSQL, their values are fixed when the statement is prepared.
-func (c *Context) GetLiteralEnvironment() *types.Environment {
-	return cmp.Or(c.PreparedEnvironment, &c.Environment)
 }
 
 // Session gives functions access to the client's session.

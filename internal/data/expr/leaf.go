@@ -36,8 +36,6 @@ type Constant struct {
 	DataType types.Type
 	// AssignedTypes, unless it is nil, collects the types that constructors give to a quoted literal.
 	AssignedTypes *[]types.Type
-	// IsInStatement marks a quoted literal of the statement's text, as opposed to one of a stored definition.
-	IsInStatement bool
 }
 
 // NewConstant returns a constant. NewConstant(types.NewText(s), types.Unknown) is a quoted literal.

@@ -167,8 +167,7 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	case *pg.A_Const_Boolval:
 		return expr.NewBoolean(value.Boolval.Boolval), nil
 	case *pg.A_Const_Sval:
-		isInStatement := b.catalog != nil && b.stored == nil
-		return &expr.Constant{Value: types.NewText(value.Sval.Sval), AssignedTypes: b.assignedTypes[node], IsInStatement: isInStatement}, nil
+		return &expr.Constant{Value: types.NewText(value.Sval.Sval), AssignedTypes: b.assignedTypes[node]}, nil
 	}
 	return nil, sqlerror.NewUnsupported("a bit string constant")
 }

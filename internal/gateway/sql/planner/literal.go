@@ -55,7 +55,7 @@ func (p *LiteralParameter) AppendValues(ctx *expr.Context, text string, literal 
 }
 
 func parseLiteral(ctx *expr.Context, parse types.InputFunc, text string, literal parser.Literal) (types.Datum, error) {
-	value, err := parse(types.NewText(literal.GetValue(text)).Bytes(), ctx.GetLiteralEnvironment())
+	value, err := parse(types.NewText(literal.GetValue(text)).Bytes(), &ctx.Environment)
 	if err != nil {
 		return types.Null, addPosition(err, literal.Start)
 	}

@@ -137,7 +137,6 @@ func (p *portal) startWithRestarts(isLast bool) error {
 }
 
 func (p *portal) startStatement(prepared *preparedStatement, isLast bool) error {
-	p.context.PreparedEnvironment = nil
 	if !prepared.isQuery {
 		return p.startUtility(prepared, isLast)
 	}
@@ -168,7 +167,7 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 	if len(plan.ParameterTypes) > p.parameterCount {
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))
 	}
-	p.context.Parameters, p.context.PreparedEnvironment = p.context.Parameters[:len(plan.ParameterTypes)], prepared.environment
+	p.context.Parameters = p.context.Parameters[:len(plan.ParameterTypes)]
 	if err := p.convertEnumParameters(plan.ParameterTypes); err != nil {
 		return nil, err
 	}

@@ -42,8 +42,6 @@ type preparedStatement struct {
 	// sizeBytes is what the statement holds once it is in a statementSet.
 	sizeBytes int
 
-	// environment is that of the query's literals. It is nil unless the statement is in a statementSet.
-	environment   *types.Environment
 	declaredTypes []types.Type
 	// isDescribed reports that the client may rely on parameterTypes and columns. They were derived
 	// from the plan with describedPlanID, if that is not 0, and so were isWriting and isMutation.
@@ -116,9 +114,6 @@ func (s *statementSet) add(name string, prepared *preparedStatement) error {
 	}
 	if len(s.byName) >= maxPreparedStatementCount {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxPreparedStatementCount)
-	}
-	if prepared.isQuery {
-		prepared.environment = new(s.settings.Current.NewEnvironment(s.transaction.GetStartTime()))
 	}
 	prepared.sizeBytes = len(name) + prepared.dropCachedParts()
 	if err := s.reserveState(prepared.sizeBytes); err != nil {
