@@ -14,11 +14,12 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// The ballast is an empty file that holds the space for a restart, which writes a manifest and replays the log. It exists only
-// while the disk is nearly full, so that other stores pay nothing for it.
+// The ballast is an empty file whose allocation holds the space for a restart, which writes a manifest and replays the log.
+// It has its full size only while the disk is nearly full, so that other stores pay little for it.
 const (
 	ballastFile           = "ballast"
 	ballastReserveDivisor = 4
+	smallBallastBytes     = 4 << 20
 	ballastCheckInterval  = 400 * time.Millisecond
 )
 
@@ -41,18 +42,21 @@ func (s *server) removeBallast() error {
 	return nil
 }
 
-// runBallastUpdates creates the ballast when the disk nears its reserve, and removes it when there is ample space again.
+// runBallastUpdates keeps the ballast at its size whenever that leaves the reserve intact.
 func (s *server) runBallastUpdates(ctx context.Context) {
-	_, err := os.Stat(s.getBallastPath())
-	exists := err == nil
+	var allocatedBytes uint64
 	for range wait.Tick(ctx, ballastCheckInterval) {
-		switch usage := s.space.Get(); {
-		case !exists && usage.IsNearReserve() && !usage.IsAtReserve():
-			exists, err = true, s.createBallast(int64(usage.GetReserveBytes()/ballastReserveDivisor))
-		case exists && usage.CanFit(2*usage.GetReserveBytes()):
-			exists, err = false, s.removeBallast()
-		default:
-			continue
+		var err error
+		usage := s.space.Get()
+		sizeBytes := usage.GetReserveBytes() / ballastReserveDivisor
+		if !usage.IsNearReserve() {
+			sizeBytes = min(sizeBytes, smallBallastBytes)
+		}
+		if allocatedBytes > smallBallastBytes && usage.CanFit(2*usage.GetReserveBytes()) {
+			allocatedBytes, err = 0, s.removeBallast()
+		}
+		if allocatedBytes < sizeBytes && usage.CanFit(sizeBytes-allocatedBytes) {
+			allocatedBytes, err = sizeBytes, s.allocateBallast(int64(sizeBytes))
 		}
 		if err != nil {
 			slog.Warn("cannot update the space that is set aside for a restart", "error", err)
@@ -60,11 +64,10 @@ func (s *server) runBallastUpdates(ctx context.Context) {
 	}
 }
 
-func (s *server) createBallast(sizeBytes int64) error {
-	file, err := vfs.Default.Create(s.getBallastPath(), vfs.WriteCategoryUnspecified)
+func (s *server) allocateBallast(sizeBytes int64) error {
+	file, err := vfs.Default.OpenReadWrite(s.getBallastPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// The length makes the space count as the store's own.
-	return errors.Join(file.Preallocate(0, sizeBytes), os.Truncate(s.getBallastPath(), sizeBytes), file.Close())
+	return errors.Join(file.Preallocate(0, sizeBytes), file.Close())
 }
