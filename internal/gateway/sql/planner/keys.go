@@ -178,7 +178,7 @@ func (k *keyBinder) bindKey(s *scope, node *pg.Node, clause string) (*expr.Colum
 		return nil, k.locateError(err, getLocation(node))
 	}
 	k.scope.keyColumns = append(k.scope.keyColumns, column)
-	return column, nil
+	return column, k.checkComplexity()
 }
 
 // findTarget returns the index of the select list item that node names or numbers, or -1.

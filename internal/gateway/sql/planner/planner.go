@@ -57,7 +57,14 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	if err := b.checkComplexity(); err != nil {
 		return nil, err
 	}
+	if options.Memory != nil {
+		options.ReserveTotal = func(searchBytes int) error { return options.Memory.ReserveTotal(3*b.estimateBytes() + searchBytes) }
+	}
 	statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options)
+	if err == nil {
+		// The search skips an alternative that fails, so a canceled one can end with a poor plan, which must not be cached.
+		err = b.checkComplexity()
+	}
 	if err != nil {
 		return nil, err
 	}

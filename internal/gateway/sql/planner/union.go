@@ -13,7 +13,7 @@ import (
 func (b *binder) bindSetOperation(s *scope, node *pg.SelectStmt) ([]target, error) {
 	var branches []logical.Branch
 	var firstTargets, allTargets []target
-	for _, operand := range listUnionOperands(node) {
+	for _, operand := range listUnionOperands(node, !node.All) {
 		bound, err := b.bindSelect(s, operand)
 		if err != nil {
 			return nil, err
@@ -71,12 +71,13 @@ func (b *binder) combineBranches(node *pg.SelectStmt, branches []logical.Branch,
 	return union, columns, checkKeyTypes(union)
 }
 
-// listUnionOperands returns the queries of a chain of UNION ALL, or the two of any other set operation.
-func listUnionOperands(node *pg.SelectStmt) []*pg.SelectStmt {
+// listUnionOperands returns the queries of a chain of unions, or the two of any other set operation. An inner UNION
+// without ALL is part of the chain only if isDistinct, which says that the outermost removes the duplicates anyway.
+func listUnionOperands(node *pg.SelectStmt, isDistinct bool) []*pg.SelectStmt {
 	left := node.Larg
 	hasOwnClauses := left.WithClause != nil || left.LimitCount != nil || left.LimitOffset != nil || len(left.SortClause)+len(left.LockingClause) > 0
-	if node.Op == left.Op && left.Op == pg.SetOperation_SETOP_UNION && left.All && !hasOwnClauses {
-		return append(listUnionOperands(left), node.Rarg)
+	if node.Op == left.Op && left.Op == pg.SetOperation_SETOP_UNION && (left.All || isDistinct) && !hasOwnClauses {
+		return append(listUnionOperands(left, isDistinct), node.Rarg)
 	}
 	return []*pg.SelectStmt{left, node.Rarg}
 }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 )
@@ -26,6 +28,8 @@ type statementMemory struct {
 	// A total of up to maxSmallBytes has smallPriority.
 	maxSmallBytes                int
 	smallPriority, largePriority exec.Priority
+	// checksCancellation is set for planning, which has no other access to the statement's context.
+	checksCancellation bool
 }
 
 func (c *components) newTextMemory() statementMemory {
@@ -33,7 +37,9 @@ func (c *components) newTextMemory() statementMemory {
 }
 
 func (c *components) newPlanMemory() statementMemory {
-	return statementMemory{owner: c, maxSmallBytes: maxSmallStatementBytes, smallPriority: exec.PrioritySmall, largePriority: exec.PriorityOrdinary}
+	return statementMemory{
+		owner: c, maxSmallBytes: maxSmallStatementBytes, smallPriority: exec.PrioritySmall, largePriority: exec.PriorityOrdinary, checksCancellation: true,
+	}
 }
 
 func (c *components) newValueMemory() statementMemory {
@@ -43,6 +49,9 @@ func (c *components) newValueMemory() statementMemory {
 func (m *statementMemory) ReserveTotal(totalBytes int) error {
 	if totalBytes <= freeStatementBytes {
 		return nil
+	}
+	if ctx := m.owner.getContext(); m.checksCancellation && ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	priority := m.smallPriority
 	if totalBytes > m.maxSmallBytes {

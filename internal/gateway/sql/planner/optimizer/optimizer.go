@@ -27,6 +27,8 @@ const (
 	// thoroughEffort is the effort after which the search turns greedy.
 	thoroughEffort = 4000
 	maxEffort      = 100_000
+	// effortBytes is the memory that a unit of effort keeps, with the collector's overhead.
+	effortBytes = 8 << 10
 )
 
 // optimizer holds the state for one statement.
@@ -69,6 +71,8 @@ type Options struct {
 	Values *expr.Context
 	// ListsCandidates asks for Result.Candidates.
 	ListsCandidates bool
+	// ReserveTotal, if set, pays for the memory of a long search. Its error ends the search.
+	ReserveTotal func(totalBytes int) error
 }
 
 // Result is a plan with what its choice rested on.
