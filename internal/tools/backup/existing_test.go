@@ -89,3 +89,12 @@ func TestRestoreEndsAfterReusedObjectsChange(t *testing.T) {
 	}
 	client.Expect("INSERT INTO copies VALUES ('paid'); TABLE copies ORDER BY 1", "INSERT 0 1\nopen\npaid")
 }
+
+func TestRestoreOfTableWithSchemaInItsName(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, `CREATE TABLE "public.z" (id int); INSERT INTO "public.z" VALUES (1)`)
+	client.MustRun(`DROP TABLE "public.z"`)
+	_, err := Restore(t.Context(), options, Selection{TableName: "public.z"})
+	require.NoError(t, err)
+	client.Expect(`TABLE "public.z"`, "1")
+}

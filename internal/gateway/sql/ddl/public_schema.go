@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -41,9 +42,19 @@ func isInPublicSchema(entry catalog.Entry) bool {
 	return entry.GetKind().IsInSchema() && entry.GetProperties().Schema == ""
 }
 
-// requireNoNewMembers makes change fail unless it drops or moves every member of schema.
+// requireNoNewMembers makes change fail unless it drops or moves every member of schema. It looks at the latest catalog,
+// and meta refuses the change if a later commit has used the schema.
 func (t *Transaction) requireNoNewMembers(change *metapb.CatalogChange, schema *catalog.Object) error {
-	return t.manager.withSnapshot(t.manager.client.Context(), func(reader *kv.Reader) error {
+	ctx := t.manager.client.Context()
+	removal := change.Tables[slices.IndexFunc(change.Tables, func(table *metapb.TableChange) bool { return table.TableId == schema.ID })]
+	if schema.Version == 0 {
+		// Meta records the uses only of an entry that it holds.
+		if err := t.manager.storeBuiltInObject(ctx, schema); err != nil {
+			return err
+		}
+		removal.ExpectedVersion, removal.Table.Version = 1, 2
+	}
+	return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {
 		latest, err := t.manager.LoadCatalog(reader.Snapshot())
 		if err != nil {
 			return err
@@ -53,25 +64,38 @@ func (t *Transaction) requireNoNewMembers(change *metapb.CatalogChange, schema *
 				return newConcurrentChangeError(schema)
 			}
 		}
-		change.ExpectedCatalogVersion = latest.Version
+		removal.RequiresNoWrites, removal.ScanTimestamp = true, reader.Snapshot().Timestamp
 		return nil
+	})
+}
+
+// storeBuiltInObject makes meta hold object, unchanged, at version 1. It fails if meta already holds a version.
+func (m *Manager) storeBuiltInObject(ctx context.Context, object *catalog.Object) error {
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		if snapshot.Catalog.GetTable(object.ID) != nil {
+			return nil, newConcurrentChangeError(object)
+		}
+		change, err := objectChange{object, object}.encode()
+		return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
 	})
 }
 
 // requirePublicSchema makes change fail unless the schema still exists.
 func (t *Transaction) requirePublicSchema(change *metapb.CatalogChange) error {
-	latest, err := t.manager.DecodeCatalog(t.manager.client.Mirror.GetLatestView().Catalog)
-	if err != nil {
-		return err
-	}
-	switch schema := latest.FindObject(catalog.KindSchema, catalog.PublicSchemaName); {
-	case schema == nil:
-		return newConcurrentChangeError(&catalog.Object{Kind: catalog.KindSchema, Name: catalog.PublicSchemaName})
-	case schema.Version == 0:
-		// Meta holds a built-in object only once it has changed. Dropping an absent entry only checks that it is absent.
-		change.Tables = append(change.Tables, &metapb.TableChange{TableId: schema.ID})
-	default:
-		t.host.GetWrites().UseTable(schema.ID, schema.Version)
-	}
-	return nil
+	return t.manager.withSnapshot(t.manager.client.Context(), func(reader *kv.Reader) error {
+		latest, err := t.manager.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		switch schema := latest.FindObject(catalog.KindSchema, catalog.PublicSchemaName); {
+		case schema == nil:
+			return newConcurrentChangeError(&catalog.Object{Kind: catalog.KindSchema, Name: catalog.PublicSchemaName})
+		case schema.Version == 0:
+			// Meta holds a built-in object only once it has changed. Dropping an absent entry only checks that it is absent.
+			change.Tables = append(change.Tables, &metapb.TableChange{TableId: schema.ID})
+		default:
+			t.host.GetWrites().UseTable(schema.ID, schema.Version)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,8 @@
 package ddl_test
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -40,4 +42,35 @@ func TestDropOfPublicSchemaConflictsWithDefaultPrivileges(t *testing.T) {
 	grantor.MustRun("BEGIN; ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO PUBLIC")
 	remover.MustRun("DROP SCHEMA public")
 	grantor.Expect("COMMIT", "ERROR 40001")
+}
+
+func TestGrantOnPublicSchemaKeepsOpenMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	creator, grantor := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, name := range []string{"first", "second", "third"} {
+		creator.MustRun("BEGIN; CREATE TABLE " + name + " (id int); INSERT INTO " + name + " VALUES (1)")
+		grantor.MustRun("CREATE ROLE " + name + "; GRANT USAGE ON SCHEMA public TO " + name)
+		creator.Expect("COMMIT", "COMMIT")
+	}
+}
+
+func TestDropOfPublicSchemaIgnoresOtherSchemas(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	remover, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE SCHEMA other; CREATE TABLE other.notes (id int)")
+	var isDone atomic.Bool
+	var changing sync.WaitGroup
+	defer changing.Wait()
+	defer isDone.Store(true)
+	changing.Go(func() {
+		for !isDone.Load() {
+			other.Expect("COMMENT ON TABLE other.notes IS 'changed'", "COMMENT")
+		}
+	})
+	for range 15 {
+		remover.MustRun("BEGIN; DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+		remover.Expect("COMMIT", "COMMIT")
+	}
 }

@@ -52,7 +52,11 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 	if tableName == "" {
 		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "a new table name needs one table to restore")
 	}
-	table, isFound := saved.GetTable(strings.TrimPrefix(tableName, catalog.PublicSchemaName+"."))
+	// A table may have "public." in its own name.
+	table, isFound := saved.GetTable(tableName)
+	if !isFound {
+		table, isFound = saved.GetTable(strings.TrimPrefix(tableName, catalog.PublicSchemaName+"."))
+	}
 	if !isFound {
 		return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `the backup has no table "%s"`, tableName)
 	}
