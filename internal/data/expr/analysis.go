@@ -67,3 +67,24 @@ func containsCall(root Expr, name string) bool {
 		return isCall && call.function.name == name
 	})
 }
+
+// MayHaveSideEffect reports whether a built-in function with name can change or delay the session that calls it, or another.
+func MayHaveSideEffect(name string) bool {
+	return name == "pg_sleep" || IsVolatileFunction(name) && !slices.Contains(statelessVolatileFunctions, name)
+}
+
+// MeasureSize returns the number of nodes of root plus one for each nodeBytes of its constants and names, or a number
+// above limit. A shared node counts at each use, as it does in the text and the stored form.
+func MeasureSize(root Expr, limit int) (size int) {
+	const nodeBytes = 64
+	Walk(root, func(node Expr) bool {
+		size++
+		if constant, isConstant := node.(*Constant); isConstant && constant.Value.IsBytes() {
+			size += len(constant.Value.Bytes()) / nodeBytes
+		} else if column, isColumn := node.(*Column); isColumn {
+			size += len(column.Name) / nodeBytes
+		}
+		return size <= limit
+	})
+	return size
+}

@@ -57,9 +57,7 @@ func NewIn(left Expr, values []Expr, isNegated bool) (Expr, error) {
 		operator, combine = NotEqual, NewAnd
 	}
 	var terms []Expr
-	columnFree := slices.DeleteFunc(slices.Clone(values), HasColumn)
-	common, err := findCommonType("IN", append([]Expr{left}, columnFree...))
-	if len(columnFree) > 1 && err == nil && !common.IsArray {
+	if columnFree, common := selectArrayElements(left, values); columnFree != nil {
 		array, err := NewArray(columnFree, common.Base())
 		if err != nil {
 			return nil, err
@@ -84,6 +82,22 @@ func NewIn(left Expr, values []Expr, isNegated bool) (Expr, error) {
 		terms = append(terms, term)
 	}
 	return combine(terms...)
+}
+
+// selectArrayElements returns the values of an IN list that become one array, if any, and their common type.
+func selectArrayElements(left Expr, values []Expr) ([]Expr, types.Type) {
+	columnFree := slices.DeleteFunc(slices.Clone(values), HasColumn)
+	common, err := findCommonType("IN", append([]Expr{left}, columnFree...))
+	if len(columnFree) <= 1 || err != nil || common.IsArray {
+		return nil, common
+	}
+	return columnFree, common
+}
+
+// CountInCopies returns how many times NewIn uses left beyond the first.
+func CountInCopies(left Expr, values []Expr) int {
+	elements, _ := selectArrayElements(left, values)
+	return len(values) - max(len(elements), 1)
 }
 
 // quantifier folds the tests of one value against the elements of an array.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -26,8 +28,14 @@ type Stored struct {
 	Operands []Stored         `json:"operands,omitempty"`
 }
 
+// maxStoredSize is in the units of MeasureSize. Every gateway holds each stored expression.
+const maxStoredSize = 200_000
+
 // Store returns the durable form of root, whose slots are positions in columnTypes.
 func Store(root Expr, columnTypes []types.Type) (Stored, error) {
+	if MeasureSize(root, maxStoredSize) > maxStoredSize {
+		return Stored{}, sqlerror.Newf(pgerrcode.StatementTooComplex, "the expression of an index expands to more than %d terms", maxStoredSize)
+	}
 	stored := Encode(root)
 	rebuilt, err := stored.Build(columnTypes)
 	if err != nil || !AreEqual(root, rebuilt) {

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -36,4 +37,21 @@ func (t *Table) ListReferencedColumns(root *pg.Node) (positions []int) {
 		return true
 	})
 	return positions
+}
+
+// mayHaveSideEffect reports whether c calls a function such as set_config. A dump must not evaluate such a constraint:
+// its author would act in the session of the superuser who loads the rows.
+func (c Check) mayHaveSideEffect() bool {
+	root, err := parser.ParseExpression(c.Expression)
+	return err != nil || slices.ContainsFunc(listMessages[*pg.FuncCall](root), func(call *pg.FuncCall) bool {
+		return expr.MayHaveSideEffect(call.Funcname[len(call.Funcname)-1].GetString_().GetSval())
+	})
+}
+
+// PrepareCheck returns the constraint with the given name, with the text that recreates it.
+func (t *Table) PrepareCheck(name string) Check {
+	t = t.QualifyEnums()
+	check := *t.FindCheck(name)
+	check.Expression = textUpdater.UpdateCheck(t, check.Expression)
+	return check
 }

@@ -38,7 +38,8 @@ func (t *Table) FormatDefinition() string {
 		}
 	}
 	for _, check := range t.Checks {
-		if !check.IsNotValid {
+		if !check.IsNotValid && !check.mayHaveSideEffect() {
+			check.Expression = textUpdater.UpdateCheck(t, check.Expression)
 			elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
 		}
 	}
@@ -65,7 +66,7 @@ func (c *Column) formatDefinition() string {
 		definition += " NOT NULL"
 	}
 	if c.Default != "" && len(c.DefaultDependencies) == 0 {
-		definition += " DEFAULT (" + c.Default + ")"
+		definition += " DEFAULT (" + textUpdater.UpdateDefault(c) + ")"
 	}
 	if c.Identity != IdentityNone && !c.SequenceObject.IsSerial {
 		options := c.Sequence.FormatOptions()

@@ -58,7 +58,7 @@ func (c *Catalog) ResolveName(kind Kind, schema, name string) string {
 	candidates := c.SearchPath
 	if schema != "" || !kind.IsInSchema() {
 		candidates = []string{schema}
-	} else if kind.getKey(name) == name && systemRelationNames[name] {
+	} else if kind.getKey(name) == name && isSystemRelationName(name) {
 		candidates = candidates[:min(c.systemSchemaIndex, len(candidates))]
 	}
 	for _, candidate := range candidates {

@@ -53,6 +53,7 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 	}
 	for _, table := range c.ListTables() {
 		s.addDefaults(table)
+		s.addChecksWithSideEffects(table)
 	}
 	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
 		return nil, err
@@ -106,6 +107,17 @@ func (s *script) addDefaults(table *Table) {
 	for i := range table.Columns {
 		if column := &table.Columns[i]; len(column.DefaultDependencies) > 0 || column.SequenceObject.IsSerial && !column.hasDefaultSerialName() {
 			s.add(AfterTables, "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s", FormatName(table), QuoteName(column.Name), s.FormatDefault(column))
+		}
+	}
+}
+
+// addChecksWithSideEffects adds, without evaluating them, the valid constraints that FormatDefinition omits.
+func (s *script) addChecksWithSideEffects(table *Table) {
+	for _, check := range table.Checks {
+		if !check.IsNotValid && check.mayHaveSideEffect() {
+			check = table.PrepareCheck(check.Name)
+			check.IsNotValid = true
+			s.add(AfterTables, "ALTER TABLE %s ADD CONSTRAINT %s %s", FormatName(table), QuoteName(check.Name), check.FormatConstraint())
 		}
 	}
 }

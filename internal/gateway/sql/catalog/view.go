@@ -87,10 +87,11 @@ func (c *Catalog) FormatDefault(column *Column) string {
 	if literal, isCast := strings.CutSuffix(column.Default, "'::"+column.Type.String()); isCast && column.TypeID != 0 {
 		return literal + "'::" + c.FormatType(column.Type)
 	}
+	stored := textUpdater.UpdateDefault(column)
 	if len(column.DefaultDependencies) == 0 {
-		return column.Default
+		return stored
 	}
-	root, _ := parser.ParseExpression(column.Default) // The text was formatted from a syntax tree.
+	root, _ := parser.ParseExpression(stored) // The text was formatted from a syntax tree.
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
 		c.updateSequenceName(node.GetTypeCast(), column.DefaultDependencies)
 		return true
@@ -98,5 +99,5 @@ func (c *Catalog) FormatDefault(column *Column) string {
 	if text, err := parser.FormatExpression(root); err == nil {
 		return text
 	}
-	return column.Default
+	return stored
 }

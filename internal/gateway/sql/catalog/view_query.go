@@ -15,7 +15,8 @@ import (
 
 // FormatViewQuery returns SQL that means in c what the query of view does.
 func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
-	query, err := parser.ParseQuery(view.View.Query)
+	text := textUpdater.UpdateView(c, view)
+	query, err := parser.ParseQuery(text)
 	if err != nil {
 		return "", err
 	}
@@ -24,7 +25,7 @@ func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
 		c.updateSequenceName(node.GetTypeCast(), view.Dependencies)
 		return true
 	})
-	updater := viewUpdater{Catalog: c, view: view}
+	updater := viewUpdater{Catalog: c, view: view, text: text}
 	// Each query precedes those inside it, whose FROM items it thus sees unchanged.
 	for _, query := range listMessages[*pg.SelectStmt](query) {
 		for _, item := range listFromItems(query.FromClause, false) {
@@ -82,11 +83,12 @@ func newColumnReference(qualifier string, field *pg.Node) *pg.Node {
 type viewUpdater struct {
 	*Catalog
 	view          *Object
+	text          string
 	lastNameIndex int
 }
 
 func (u *viewUpdater) isInQuery(name string) bool {
-	return strings.Contains(u.view.View.Query, strings.ReplaceAll(name, `"`, `""`))
+	return strings.Contains(u.text, strings.ReplaceAll(name, `"`, `""`))
 }
 
 // chooseName returns a name that is neither in the query nor among takenNames.
@@ -226,7 +228,7 @@ func (u *viewUpdater) removeSchemaQualifiers(query *pg.SelectStmt, relation *pg.
 
 // expandStars replaces each * that covers item by the recorded columns. It returns false where that takes a binder.
 func expandStars(query *pg.SelectStmt, item fromItem, columns []columnMapping) bool {
-	if item.isInAliasedJoin || !qualifyStars(query) {
+	if item.isInAliasedJoin && usesPositionsOfJoin(query, item) || !qualifyStars(query) {
 		return false
 	}
 	name := item.getName()
@@ -241,6 +243,21 @@ func expandStars(query *pg.SelectStmt, item fromItem, columns []columnMapping) b
 		})
 	}
 	return true
+}
+
+// usesPositionsOfJoin reports whether query may depend on the number of columns of item, which is in a join with an alias.
+func usesPositionsOfJoin(query *pg.SelectStmt, item fromItem) bool {
+	patterns := [][]string{{""}, {item.getName(), ""}}
+	for _, other := range listFromItems(query.FromClause, false) {
+		if alias := other.GetJoinExpr().GetAlias(); len(alias.GetColnames()) > 0 {
+			return true
+		} else if alias != nil {
+			patterns = append(patterns, []string{alias.Aliasname}, []string{alias.Aliasname, ""})
+		}
+	}
+	return slices.ContainsFunc(listMessages[*pg.ColumnRef](query), func(reference *pg.ColumnRef) bool {
+		return slices.ContainsFunc(patterns, func(pattern []string) bool { return slices.Equal(listNameParts(reference), pattern) })
+	})
 }
 
 // qualifyStars replaces * by one for each FROM item. It returns false if an item has no name, or a join merges columns.

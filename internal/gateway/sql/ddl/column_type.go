@@ -106,7 +106,7 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 		if !isChanged(table.ListCheckColumns(check)) {
 			continue
 		}
-		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table)
+		node, err := planner.ParseForTypeChange(s.evaluation, planner.UpdateCheck(table, check.Expression), table)
 		if err != nil {
 			return err
 		}

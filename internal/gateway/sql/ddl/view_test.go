@@ -27,6 +27,11 @@ func testViewDefinitions(t *testing.T, client, _ *sqltest.Client) {
 		"SELECT second, total FROM shop.orders AS o (dropped, second)",
 		"SELECT inner_row.* FROM shop.customers c, LATERAL (SELECT c.*) AS inner_row",
 		"SELECT to_json(c)::text AS document, name FROM shop.customers c",
+		"SELECT *, to_jsonb(c) AS document FROM shop.customers c JOIN (SELECT id, total FROM shop.orders) AS o USING (id)",
+		"SELECT *, count(*) FROM shop.customers c NATURAL JOIN (SELECT id FROM shop.orders) AS o GROUP BY c.id",
+		"SELECT *, count(*) FROM shop.customers c, (SELECT total FROM shop.orders) GROUP BY c.id, total",
+		"SELECT count(*) FROM (SELECT *, count(*) AS n FROM shop.customers c JOIN archive.customers a USING (id) GROUP BY c.id, a.id) AS pairs",
+		"SELECT j.*, count(*) FROM (shop.customers JOIN (SELECT id FROM shop.orders) AS o USING (id)) AS j GROUP BY j.id",
 		"TABLE shop.customers UNION ALL SELECT * FROM archive.customers",
 		`SELECT currval('shop.counter') AS "'shop.counter'::regclass"`,
 	}

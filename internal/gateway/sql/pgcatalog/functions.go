@@ -154,7 +154,7 @@ func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
 	case "":
 		return types.Null
 	case "c":
-		check := *found.table.QualifyEnums().FindCheck(found.name)
+		check := found.table.PrepareCheck(found.name)
 		if isPretty := values[1].Bool(); !isPretty {
 			check.Expression = "(" + check.Expression + ")" // Frameworks match the two parentheses.
 		}

@@ -101,7 +101,24 @@ func (b *binder) bindBetween(s *scope, node *pg.A_Expr, name string) (expr.Expr,
 	if err != nil {
 		return nil, err
 	}
-	return expr.NewBetween(subject, low, high, strings.HasPrefix(name, "NOT"), strings.HasSuffix(name, "SYMMETRIC"))
+	isSymmetric := strings.HasSuffix(name, "SYMMETRIC")
+	repeated := []expr.Expr{subject}
+	if isSymmetric {
+		repeated = append(repeated, subject, subject, low, high)
+	}
+	if err := b.countCopies(repeated, 1); err != nil {
+		return nil, err
+	}
+	return expr.NewBetween(subject, low, high, strings.HasPrefix(name, "NOT"), isSymmetric)
+}
+
+// countCopies precedes an expansion that uses each of operands copyCount more times. The copies share their nodes, but
+// the optimizer, the text and the stored form of the expression do not.
+func (b *binder) countCopies(operands []expr.Expr, copyCount int) error {
+	for i := 0; i < len(operands) && copyCount > 0 && b.expressionCount <= maxExpressionCount; i++ {
+		b.expressionCount += copyCount * (expr.MeasureSize(operands[i], maxExpressionCount) - 1)
+	}
+	return b.checkComplexity()
 }
 
 func checkFieldCounts(left, right []expr.Expr) error {
@@ -163,7 +180,13 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 		if err != nil {
 			return nil, err
 		}
+		if err := b.countCopies(left, expr.CountInCopies(left[0], values)); err != nil {
+			return nil, err
+		}
 		return expr.NewIn(left[0], values, isNegated)
+	}
+	if err := b.countCopies(left, len(items)-1); err != nil {
+		return nil, err
 	}
 	return combineTerms(len(items), isNegated, func(i int) (expr.Expr, error) {
 		right, err := b.bindFields(s, items[i])

@@ -255,6 +255,7 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 	} else if len(sources) == 0 {
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
+	b.stored.recordStar(s, node, sources)
 	var targets []target
 	for _, item := range sources {
 		for _, column := range item.columns {

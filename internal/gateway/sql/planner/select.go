@@ -167,6 +167,9 @@ func (b *binder) bindSimpleSelect(s *scope, node *pg.SelectStmt) ([]target, erro
 func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 	var targets []target
 	for _, node := range nodes {
+		if len(targets) > maxTargetCount {
+			break
+		}
 		item := node.GetResTarget()
 		if reference := item.Val.GetColumnRef(); reference != nil && isStar(reference) {
 			expanded, err := b.expandStar(s, reference)

@@ -32,6 +32,8 @@ type storedText struct {
 	owner *catalog.Principal
 	// isInspected marks a view that a schema change binds only to learn about it, whatever privileges its owner has.
 	isInspected bool
+	// starTargets has the select list of each * that recordStar has expanded. It is nil except in the outermost inspected view.
+	starTargets map[*pg.ColumnRef][]*pg.Node
 }
 
 // resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
@@ -135,7 +137,7 @@ func selectRecordedColumns(visible []target, entry catalog.Entry, names []string
 func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
-	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true}
+	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
 	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	return err
 }

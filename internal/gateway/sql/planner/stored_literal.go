@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -52,20 +53,31 @@ func (a assignedTypes) resolveTimes(ctx *expr.Context, isSelected func(literal t
 // resolveTime returns "" if no text keeps the value for each of targets. It writes a timestamptz with the session's
 // offset, so that it also reads as the same date or timestamp.
 func resolveTime(environment *types.Environment, text string, targets []types.Type) (string, error) {
-	widest := slices.MaxFunc(targets, func(a, b types.Type) int { return cmp.Compare(a.Kind, b.Kind) })
+	widest := findWidestType(targets)
 	value, err := types.ParseText(widest, text, environment)
 	if err != nil {
 		return "", err
 	}
-	resolved := string(types.GetOutputFunc(widest, types.TextFormat)(nil, value, environment))
-	for _, target := range targets {
-		expected, expectedError := types.ParseText(target, text, environment)
-		actual, err := types.ParseText(target, resolved, environment)
-		if err != nil || expectedError != nil || !bytes.Equal(expected.AppendPacked(nil), actual.AppendPacked(nil)) {
-			return "", nil
+	candidates := []string{string(types.GetOutputFunc(widest, types.TextFormat)(nil, value, environment))}
+	// A local time in a daylight-saving gap is printed as a later one, so it needs the offset with which it was read.
+	if local, err := types.ParseText(types.Timestamp, text, environment); err == nil && widest.Base() == types.TimestampTZ {
+		offset := time.Duration(local.Int()-value.Int()) * time.Microsecond
+		candidates = append(candidates, types.FormatText(types.Timestamp, local)+time.Time{}.In(time.FixedZone("", int(offset.Seconds()))).Format("-07:00:00"))
+	}
+	for _, candidate := range candidates {
+		if !slices.ContainsFunc(targets, func(target types.Type) bool {
+			expected, expectedError := types.ParseText(target, text, environment)
+			actual, err := types.ParseText(target, candidate, environment)
+			return err != nil || expectedError != nil || !bytes.Equal(expected.AppendPacked(nil), actual.AppendPacked(nil))
+		}) {
+			return candidate, nil
 		}
 	}
-	return resolved, nil
+	return "", nil
+}
+
+func findWidestType(targets []types.Type) types.Type {
+	return slices.MaxFunc(targets, func(a, b types.Type) int { return cmp.Compare(a.Kind, b.Kind) })
 }
 
 func resolveTableLiterals(ctx *expr.Context, node *pg.Node, table *catalog.Table, isSelected func(types.Datum, types.Type) bool,

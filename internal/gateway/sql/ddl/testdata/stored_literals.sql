@@ -13,6 +13,7 @@ CREATE VIEW timed_forms AS WITH bounds (at) AS (VALUES ('2024-01-01'), (NULL::ti
 	SELECT at FROM bounds UNION SELECT '2024-01-02' UNION SELECT coalesce(NULL::timestamptz, '2024-01-03')
 	UNION SELECT generate_series('2024-01-04'::timestamptz, '2024-01-04', '1 hour') UNION SELECT greatest('2024-01-05', min(at)) FROM bounds
 	UNION SELECT lag(at, 5, '2024-01-06') OVER () FROM bounds UNION SELECT CASE WHEN at IS NULL THEN '2024-01-07' ELSE at END FROM bounds
+CREATE VIEW timed_gap AS SELECT '2024-03-10 02:30' BETWEEN timestamptz '2024-03-10 07:30+00' AND timestamp '2024-03-10 02:30' AS is_inside
 CREATE VIEW timed_clock AS SELECT 'now'::timestamptz AS defined, 'now'::text::timestamptz AS read
 SET timezone = 'Asia/Tokyo'
 INSERT INTO timed (id, at) VALUES (1, '2024-01-01 04:00+00')
@@ -26,6 +27,7 @@ SELECT * FROM timed_february
 SELECT * FROM timed_groups ORDER BY 1
 SELECT * FROM timed_subqueries ORDER BY 1
 SELECT * FROM timed_forms ORDER BY 1
+SELECT * FROM timed_gap
 SELECT defined < now(), read = now() FROM timed_clock
 
 -- Only the literals that depend on the session change.

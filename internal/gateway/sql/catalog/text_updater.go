@@ -1,0 +1,18 @@
+package catalog
+
+// TextUpdater rewrites the stored SQL that would mean something else in a new definition. That takes the binder, which
+// imports this package. Each function returns the stored text if it needs no change.
+type TextUpdater struct {
+	UpdateDefault func(column *Column) string
+	UpdateCheck   func(table *Table, expression string) string
+	UpdateView    func(schema *Catalog, view *Object) string
+}
+
+var textUpdater = TextUpdater{
+	UpdateDefault: func(column *Column) string { return column.Default },
+	UpdateCheck:   func(_ *Table, expression string) string { return expression },
+	UpdateView:    func(_ *Catalog, view *Object) string { return view.View.Query },
+}
+
+// RegisterTextUpdater makes all formatted definitions use updater. It may be called only during initialization.
+func RegisterTextUpdater(updater TextUpdater) { textUpdater = updater }
