@@ -6,4 +6,4 @@
 - **Fix:** The target limit stops the expansion. Each copy counts, with the bytes of its constants, towards the statement's limit and reservation (`countCopies`). The expression of an index may have 200,000 terms, of which each 64 bytes of a constant are one.
 - **Test:** `testExpansionsAreBounded`.
 - **Cost:** Statements beyond these limits get 54001.
-- **Not fixed:** `CREATE TABLE` with 20,000 unnamed CHECKs outlasts its timeout, and each column holds a copy of its enum.
+- **Related:** Each column, and each constant of an index, holds a copy of its enum; more than a commit can hold is now refused before encoding (`testCopiesOfEnumAreBounded`), but a smaller encoding is not reserved. Each new CHECK looks for cancellation (`testTimeoutEndsPlanning`).

@@ -36,6 +36,16 @@ func Store(root Expr, columnTypes []types.Type) (Stored, error) {
 	if MeasureSize(root, maxStoredSize) > maxStoredSize {
 		return Stored{}, sqlerror.Newf(pgerrcode.StatementTooComplex, "the expression of an index expands to more than %d terms", maxStoredSize)
 	}
+	enumBytes := 0
+	Walk(root, func(node Expr) bool {
+		if _, isColumn := node.(*Column); !isColumn {
+			enumBytes += node.Type().GetStoredEnumBytes()
+		}
+		return true
+	})
+	if err := types.CheckStoredEnumBytes(enumBytes); err != nil {
+		return Stored{}, err
+	}
 	stored := Encode(root)
 	rebuilt, err := stored.Build(columnTypes)
 	if err != nil || !AreEqual(root, rebuilt) {

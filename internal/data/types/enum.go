@@ -9,6 +9,8 @@ import (
 	"weak"
 
 	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
 // Enum is one version of an enum type.
@@ -33,7 +35,8 @@ type EnumMember struct {
 // enumVersion is the single instance of all equal Enum values, which keeps Type comparable with ==.
 type enumVersion struct {
 	Enum
-	keyByLabel map[string]string
+	keyByLabel   map[string]string
+	encodedBytes int
 }
 
 var enumVersions = struct {
@@ -49,7 +52,7 @@ func NewEnumType(enum Enum) Type {
 	defer enumVersions.Unlock()
 	version := enumVersions.byDefinition[definition].Value()
 	if version == nil {
-		version = &enumVersion{Enum: enum, keyByLabel: map[string]string{}}
+		version = &enumVersion{Enum: enum, keyByLabel: map[string]string{}, encodedBytes: len(encoded)}
 		for _, member := range enum.Members {
 			version.keyByLabel[member.Label] = member.Key
 		}
@@ -139,4 +142,21 @@ func (e *enumVersion) parseLabel(data []byte, _ *Environment) (Datum, error) {
 		return Null, newInputError(pgerrcode.InvalidTextRepresentation, "invalid input value for enum "+name+": %s", data)
 	}
 	return NewText(key), nil
+}
+
+// GetStoredEnumBytes returns the size of the enum in the StoredType of t.
+func (t Type) GetStoredEnumBytes() int {
+	if t.enum == nil {
+		return 0
+	}
+	return t.enum.encodedBytes
+}
+
+// CheckStoredEnumBytes precedes the encoding of a descriptor whose copies of enums have totalBytes. No commit could hold more.
+func CheckStoredEnumBytes(totalBytes int) error {
+	const maxBytes = 48 << 20
+	if totalBytes > maxBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the definition's copies of enums have %d bytes, but can have at most %d", totalBytes, maxBytes)
+	}
+	return nil
 }

@@ -30,6 +30,9 @@ const (
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
 func (t *Table) EncodeDescriptor() ([]byte, error) {
+	if err := checkEnumCopies(t); err != nil {
+		return nil, err
+	}
 	body, err := json.Marshal(t)
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
@@ -51,6 +54,15 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 		version = computedIndexFormatVersion
 	}
 	return verifyDescriptor(t, append([]byte{version}, body...))
+}
+
+// checkEnumCopies bounds the memory of encoding entry, each of whose columns holds a copy of its enum.
+func checkEnumCopies(entry Entry) error {
+	totalBytes := 0
+	for _, column := range GetColumns(entry) {
+		totalBytes += column.Type.GetStoredEnumBytes()
+	}
+	return types.CheckStoredEnumBytes(totalBytes)
 }
 
 // verifyDescriptor returns the descriptor of entry if it can be decoded. No gateway could load a catalog with any other.

@@ -95,6 +95,9 @@ func (o *Object) Clone() *Object {
 
 // EncodeDescriptor implements Entry.
 func (o *Object) EncodeDescriptor() ([]byte, error) {
+	if err := checkEnumCopies(o); err != nil {
+		return nil, err
+	}
 	body, err := json.Marshal(o)
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of %s: %w", DescribeEntry(o), err)

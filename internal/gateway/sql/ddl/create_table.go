@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -207,6 +208,10 @@ func (s *statement) addNewIndex(table *catalog.Table, index *catalog.Index, defa
 }
 
 func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*catalog.Check, error) {
+	// Choosing the names of thousands of constraints takes long.
+	if err := context.Cause(s.ctx); err != nil {
+		return nil, err
+	}
 	text, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ func TestSchemaChanges(t *testing.T) {
 		"a short statement cannot expand without bound": testExpansionsAreBounded,
 		"no relation hides one of PostgreSQL":           testMissingSystemRelationIsNotShadowed,
 		"a timeout ends planning":                       testTimeoutEndsPlanning,
+		"the copies of an enum are bounded":             testCopiesOfEnumAreBounded,
 		"pre-split tables":                              testSplitOptions,
 		"a build reports a duplicate in another range":  testDistantDuplicate,
 		"hash buckets":                              testHashBuckets,

@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,6 +21,16 @@ func testExpansionsAreBounded(_ *testing.T, client, _ *sqltest.Client) {
 	client.Expect("SELECT count(*) FROM expanded WHERE "+operand+" IN ('y'"+strings.Repeat(", 'y'", 200)+")", "0")
 }
 
+func testCopiesOfEnumAreBounded(_ *testing.T, client, _ *sqltest.Client) {
+	labels, columns := make([]string, 1000), make([]string, 1000)
+	for i := range labels {
+		labels[i], columns[i] = fmt.Sprintf("'%060d'", i), fmt.Sprintf("column_%d large_enum", i)
+	}
+	client.MustRun("CREATE TYPE large_enum AS ENUM (" + strings.Join(labels, ", ") + "); CREATE TABLE one_enum (a large_enum)")
+	client.Expect("CREATE TABLE many_enums ("+strings.Join(columns, ", ")+")", "ERROR 54000")
+	client.Expect("CREATE INDEX ON one_enum (a) WHERE a = "+strings.Join(labels, " OR a = "), "ERROR 54000")
+}
+
 func testMissingSystemRelationIsNotShadowed(_ *testing.T, client, _ *sqltest.Client) {
 	client.MustRun("CREATE VIEW pg_stat_database AS SELECT 1; CREATE VIEW pg_own AS SELECT 2")
 	client.Expect("TABLE pg_stat_database", "ERROR 42P01")
@@ -33,4 +44,5 @@ func testTimeoutEndsPlanning(_ *testing.T, client, _ *sqltest.Client) {
 	}
 	client.MustRun("SET statement_timeout = '1s'")
 	client.Expect("SELECT FROM (SELECT 1 AS id) AS one ORDER BY "+strings.Join(keys, ", "), "ERROR 57014")
+	client.Expect("CREATE TABLE many_checks (a int"+strings.Repeat(", CHECK (a > 0)", 20_000)+")", "ERROR 57014")
 }
