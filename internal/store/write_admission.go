@@ -33,11 +33,16 @@ type writeConditions struct {
 	needsCapacity    bool
 	spaceUse         spaceUse
 	needsInsertCheck bool
+	// deletion is the move, if the write deletes dropped indexes. Their intents must be resolved first.
+	deletion *storepb.Move
 }
 
 // admitWrite returns the conditions of a request to a leader, or why it is refused.
 func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	conditions := writeConditions{needsCapacity: len(request) >= bulkWriteBytes || w.kind == mvcc.CommandResolve && w.group.IsResolving()}
+	if w.kind == mvcc.CommandFinishMove {
+		conditions.deletion = findDeletion(request)
+	}
 	if w.kind != mvcc.CommandPrepare {
 		return conditions, nil
 	}
@@ -99,6 +104,11 @@ func (s *server) proposeAfterConditions(w *write, conditions writeConditions) {
 func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error) {
 	for start := time.Now(); conditions.yieldsToResolutions && w.group.IsResolving() && time.Since(start) < yieldTimeout; {
 		time.Sleep(yieldPollInterval)
+	}
+	if conditions.deletion != nil {
+		if err := s.drainIntents(w.group, conditions.deletion.Spans); err != nil {
+			return err
+		}
 	}
 	if conditions.needsInsertCheck {
 		w.command, err = s.addInsertCheck(context.Background(), w.group, w.command)

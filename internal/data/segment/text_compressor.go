@@ -23,7 +23,7 @@ const yieldTextCount = 256
 // textCompressor chooses the encoding of each batch of a text column, and collects the models of one file.
 type textCompressor struct {
 	yield         func()
-	trainedModels *Models
+	trainedModels *modelCache
 	models        []*textModel
 	dictionaries  map[columnID]*dictionaryBuilder
 	// symbolEncodings has the text encoding of each trained model that is in models.
@@ -43,7 +43,7 @@ type dictionaryBuilder struct {
 }
 
 func (c *textCompressor) resetModels() {
-	c.models = nil
+	c.models, c.trainedModels = nil, &modelCache{}
 	c.dictionaries = map[columnID]*dictionaryBuilder{}
 	c.symbolEncodings = map[*trainedModel]int{}
 }
@@ -156,7 +156,7 @@ func (c *textCompressor) applySymbols(column columnID, s *streamBuilder) {
 	}
 	ratio := c.encodeTexts(s, trained.encoder.appendEncoded)
 	if isLarge && ratio > trained.ratio*maxRatioDrift {
-		trained.hasDrifted.Store(true)
+		trained.hasDrifted = true
 	}
 	if ratio > maxUsefulRatio {
 		return

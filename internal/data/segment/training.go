@@ -3,8 +3,6 @@ package segment
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -23,18 +21,17 @@ const (
 	maxUsefulRatio = 0.9
 	// maxRatioDrift is the factor by which compression may worsen before a table is outdated.
 	maxRatioDrift = 1.15
-	// maxCachedModelCount bounds Models to 23 MiB.
+	// maxCachedModelCount bounds modelCache to 23 MiB.
 	maxCachedModelCount = 128
 )
 
-// Models caches the symbol tables that writers train, so that the files of an index reuse them. The
-// zero value is ready for use. It is safe for concurrent use.
-type Models struct {
-	once  sync.Once
+// modelCache has the symbol tables that were trained for one file. Symbols are parts of values, so a table
+// that served another file would outlive the erasure of those.
+type modelCache struct {
 	cache *lru.Cache[columnID, *trainedModel]
 }
 
-// columnID identifies the cells of one stream across files.
+// columnID identifies the cells of one stream across batches.
 type columnID struct {
 	indexPrefix string
 	isKey       bool
@@ -48,28 +45,30 @@ type trainedModel struct {
 	// ratio is the compressed fraction of a sample that was not used for training.
 	ratio float64
 	// usedSize counts the text that was offered to the model.
-	usedSize atomic.Int64
+	usedSize int
 	// hasDrifted records that a later batch compressed worse than ratio.
-	hasDrifted atomic.Bool
+	hasDrifted bool
 }
 
 func (t *trainedModel) isUseful() bool { return t.ratio <= maxUsefulRatio }
 
 func (t *trainedModel) isOutdated() bool {
-	return t.usedSize.Load() >= retrainingInterval && (!t.isUseful() || t.hasDrifted.Load())
+	return t.usedSize >= retrainingInterval && (!t.isUseful() || t.hasDrifted)
 }
 
 // getOrTrain returns the model for texts, which need maxSymbolLength bytes of spare capacity. It
 // returns nil if there is none and texts are too short for training.
-func (m *Models) getOrTrain(column columnID, texts *stringList) *trainedModel {
-	m.once.Do(func() { m.cache, _ = lru.New[columnID, *trainedModel](maxCachedModelCount) })
+func (m *modelCache) getOrTrain(column columnID, texts *stringList) *trainedModel {
+	if m.cache == nil {
+		m.cache, _ = lru.New[columnID, *trainedModel](maxCachedModelCount)
+	}
 	model, found := m.cache.Get(column)
 	if len(texts.data) >= minTrainingSize && (!found || model.isOutdated()) {
 		model = trainModel(texts)
 		m.cache.Add(column, model)
 	}
 	if model != nil {
-		model.usedSize.Add(int64(len(texts.data)))
+		model.usedSize += len(texts.data)
 	}
 	return model
 }

@@ -33,8 +33,6 @@ var errFinished = errors.New("segment writer is finished")
 
 // WriterOptions configures a Writer.
 type WriterOptions struct {
-	// Models shares trained text models between writers. If it is nil, the Writer has its own.
-	Models *Models
 	// Salt identifies a file in the checksums of its pages. If it is 0, each file gets a random one.
 	Salt uint64
 	// Yield, if set, is called between the steps of encoding, since one call of Add can encode for milliseconds.
@@ -78,7 +76,6 @@ type Writer struct {
 // NewWriter returns a Writer for one file. It writes to output in large blocks.
 func NewWriter(output io.Writer, options WriterOptions) *Writer {
 	w := &Writer{options: options, digest: sha256.New()}
-	w.builder.compressor.trainedModels = cmp.Or(options.Models, &Models{})
 	w.Reset(output)
 	return w
 }

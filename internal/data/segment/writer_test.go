@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -59,13 +60,47 @@ func TestWriterMemoryDoesNotGrowWithFile(t *testing.T) {
 	require.InEpsilon(t, summary.Size, estimatedSize, 0.01)
 }
 
-func TestFilesOfAnIndexShareTrainedModels(t *testing.T) {
-	entries := generateOrders(t, 20_000)
-	options := WriterOptions{Models: &Models{}}
-	first := buildFile(t, NewWriter(nil, options), entries[:10_000])
-	second := buildFile(t, NewWriter(nil, options), entries[10_000:])
-	require.NotNil(t, first.index.models[1].symbols)
-	require.Same(t, first.index.models[1], second.index.models[1])
+func TestSymbolTablesHoldOnlyTextOfTheirFile(t *testing.T) {
+	const deleted = "Qzxjvkwy"
+	generate := func(surname string) []entry {
+		return generateTextEntries(1, 30_000, func(row int) string {
+			if row%50 == 7 {
+				return surname
+			}
+			return fmt.Sprint("name ", row*7919%10007)
+		})
+	}
+	hasForeignSymbols := func(file *testFile, index *Index) bool {
+		result, err := HasForeignSymbols(bytes.NewReader(file.data), index, func(int) error { return nil })
+		require.NoError(t, err)
+		return result
+	}
+	writer := newTestWriter()
+	first, second := buildFile(t, writer, generate(deleted)), buildFile(t, writer, generate("other"))
+	require.True(t, bytes.Contains(first.data, []byte(deleted)))
+	require.False(t, bytes.Contains(second.data, []byte(deleted)))
+	orders := buildFile(t, writer, generateOrders(t, 20_000))
+	for _, file := range []*testFile{first, second, orders} {
+		require.False(t, hasForeignSymbols(file, file.index))
+	}
+
+	// A file of an earlier release has the table of its predecessor.
+	writer.Reset(io.Discard)
+	for _, e := range generate(deleted) {
+		require.NoError(t, writer.Add(e.key, e.value))
+	}
+	trainedModels := writer.builder.compressor.trainedModels
+	var output bytes.Buffer
+	writer.Reset(&output)
+	writer.builder.compressor.trainedModels = trainedModels
+	for _, e := range generate("other") {
+		require.NoError(t, writer.Add(e.key, e.value))
+	}
+	summary, err := writer.Finish()
+	require.NoError(t, err)
+	index, err := ReadIndex(bytes.NewReader(output.Bytes()), summary.Size)
+	require.NoError(t, err)
+	require.True(t, hasForeignSymbols(&testFile{data: output.Bytes()}, index))
 }
 
 func TestTextEncodingFollowsChangingContents(t *testing.T) {
@@ -91,14 +126,16 @@ func TestTextEncodingFollowsChangingContents(t *testing.T) {
 }
 
 func TestOutdatedModelIsTrainedAgain(t *testing.T) {
+	const randomRowCount, textLength = 4000, 400
 	random := newRandom(1)
-	writer := newTestWriter()
-	buildFile(t, writer, generateTextEntries(1, 1000, func(int) string { return string(drawBytes(random, 100)) }))
-	entries := generateTextEntries(1, 10_000, func(row int) string { return fmt.Sprintf("%400d", row) })
-	require.Empty(t, buildFile(t, writer, entries).index.models)
-	var file *testFile
-	for range retrainingInterval/(400*len(entries)) + 1 {
-		file = buildFile(t, writer, entries)
+	countModels := func(rowCount int) int {
+		return len(buildFile(t, newTestWriter(), generateTextEntries(1, randomRowCount+rowCount, func(row int) string {
+			if row < randomRowCount {
+				return string(drawBytes(random, textLength))
+			}
+			return fmt.Sprintf("%*d", textLength, row)
+		})).index.models)
 	}
-	require.Len(t, file.index.models, 1)
+	require.Zero(t, countModels(10_000))
+	require.Equal(t, 1, countModels(retrainingInterval/textLength+10_000))
 }

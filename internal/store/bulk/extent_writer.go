@@ -55,7 +55,7 @@ func (s *Service) newExtentWriter(ctx context.Context) *extentWriter {
 func (w *extentWriter) acquireWriter() {
 	w.writer, _ = w.store.idleWriters.Get().(*segment.Writer)
 	if w.writer == nil {
-		w.writer = segment.NewWriter(nil, segment.WriterOptions{Models: &w.store.Files.Models, Yield: w.store.Pause})
+		w.writer = segment.NewWriter(nil, segment.WriterOptions{Yield: w.store.Pause})
 	}
 	w.writer.Reset(w.file)
 }

@@ -84,10 +84,6 @@ func (f *damageFixture) requireRepair(db *DB) {
 	require.NoError(f.t, db.Err())
 	require.Error(f.t, db.ListDamage()[testSpace.GroupID])
 	require.Len(f.t, db.ListDamage(), 1)
-	f.requireReplacement(db)
-}
-
-func (f *damageFixture) requireReplacement(db *DB) {
 	replacement, err := db.ReceiveGroup(testSpace.GroupID, &f.snapshot)
 	require.NoError(f.t, err)
 	require.NoError(f.t, replacement.Install())
@@ -130,12 +126,6 @@ func TestDamageThatTableStatisticsMeetIsRepaired(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	require.NoError(t, db.Flush())
 	f.requireRepair(db)
-}
-
-func TestReplacementSurvivesUndetectedDamage(t *testing.T) {
-	f := newDamageFixture(t)
-	f.flipBit(func([]byte) int { return 0 })
-	f.requireReplacement(f.open())
 }
 
 func TestUnreadableTableIsRepaired(t *testing.T) {

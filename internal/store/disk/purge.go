@@ -15,10 +15,15 @@ const purgePollInterval = 10 * time.Millisecond
 
 // Purge returns once no file of the database holds anything that was deleted before the call.
 func (db *DB) Purge(ctx context.Context) error {
-	if err := db.Flush(); err != nil {
+	// Pebble moves a single table to the next level as it is, with the keys of its tombstones. A deletion at each end
+	// of the key space makes it rewrite every table.
+	batch := db.NewBatch()
+	batch.DeleteRecord(Space{}, nil)
+	batch.DeleteRecord(Space{GroupID: math.MaxInt32}, nil)
+	if err := errors.Join(batch.Commit(), db.Flush()); err != nil {
 		return err
 	}
-	if err := db.pebble.Compact(ctx, getGroupSpan(0).Start, getGroupSpan(math.MaxUint32).End, false); err != nil {
+	if err := db.compact(ctx, getGroupSpan(0).Start, getGroupSpan(math.MaxUint32).End); err != nil {
 		return err
 	}
 	fileNames, err := db.options.FS.List(db.directory)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ type scheduler struct {
 	cancelledAt atomic.Int64
 	// sublevelCount is as of the last sample.
 	sublevelCount, runningCount atomic.Int32
+	// manualCount is the number of callers that wait for a compaction. It suspends the deferral.
+	manualCount atomic.Int32
 
 	wake, stop chan struct{}
 	granter    sync.WaitGroup
@@ -53,6 +56,13 @@ func (db *DB) recordWrite(byteCount int) {
 	if now := time.Now().UnixNano(); now-s.sampledAt.Swap(now) < int64(loadWindow) {
 		s.loadingUntil.Store(now + int64(loadWindow))
 	}
+}
+
+// compact compacts the tables that overlap [start, end], also during a load.
+func (db *DB) compact(ctx context.Context, start, end []byte) error {
+	db.scheduler.manualCount.Add(1)
+	defer db.scheduler.manualCount.Add(-1)
+	return db.pebble.Compact(ctx, start, end, false)
 }
 
 // IsOnlyLoading reports that a bulk load is writing, and that no query reads.
@@ -82,7 +92,7 @@ func (s *scheduler) Unregister() {
 }
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	count, isDeferred := s.runningCount.Load(), s.isOnlyLoading() && s.sublevelCount.Load() < loadSublevels
+	count, isDeferred := s.runningCount.Load(), s.isOnlyLoading() && s.sublevelCount.Load() < loadSublevels && s.manualCount.Load() == 0
 	if isDeferred || s.hasLackedSpaceWithin(noSpaceDelay) || int(count) >= s.db.GetAllowedWithoutPermission() || !s.runningCount.CompareAndSwap(count, count+1) {
 		return false, nil
 	}

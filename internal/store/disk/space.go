@@ -93,7 +93,7 @@ func (db *DB) ReclaimSpace(ctx context.Context) error {
 		if comparer.Compare(start, end) >= 0 || db.IsOnlyLoading() {
 			continue
 		}
-		if err := db.pebble.Compact(ctx, start, end, false); err != nil {
+		if err := db.compact(ctx, start, end); err != nil {
 			return err
 		}
 	}

@@ -169,21 +169,14 @@ func (r *Replacement) finishFile() error {
 
 // Install atomically and durably replaces all spaces of the group.
 func (r *Replacement) Install() error {
-	if len(r.paths) > 0 && r.db.ListDamage()[r.groupID] == nil {
-		if err := r.ingest(); !pebble.IsCorruptionError(err) {
-			return r.db.check(err)
+	// An ingestion reads the tables that it replaces. A crash after the deletion leaves the group empty.
+	if len(r.paths) == 0 || r.db.ListDamage()[r.groupID] != nil {
+		if err := r.db.DeleteGroup(r.groupID); err != nil || len(r.paths) == 0 {
+			return err
 		}
 	}
-	// An ingestion reads the tables that it replaces. A crash after the deletion leaves the group empty.
-	if err := r.db.DeleteGroup(r.groupID); err != nil || len(r.paths) == 0 {
-		return err
-	}
-	return r.db.check(r.ingest())
-}
-
-func (r *Replacement) ingest() error {
 	_, err := r.db.pebble.IngestAndExcise(context.Background(), r.paths, nil, nil, getGroupSpan(r.groupID))
-	return err
+	return r.db.check(err)
 }
 
 // Discard removes the files that Install has not taken. Open removes those that it cannot.

@@ -34,9 +34,6 @@ var lastFileID atomic.Uint64
 
 // Directory holds the segment files of a store. It is safe for concurrent use.
 type Directory struct {
-	// Models caches the text models of the files that this store writes.
-	Models segment.Models
-
 	fileSystem vfs.FS
 	// testFS is nil if fileSystem is that of the operating system.
 	testFS vfs.FS

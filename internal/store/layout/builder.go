@@ -41,7 +41,7 @@ func (b *FileBuilder) add(entry Entry) error {
 		if err != nil {
 			return err
 		}
-		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Models: &b.directory.Models, Yield: b.yield})
+		b.output, b.writer = output, segment.NewWriter(output, segment.WriterOptions{Yield: b.yield})
 	}
 	b.lastKey = append(b.lastKey[:0], entry.Key...)
 	b.digest = extendDigest(b.digest, entry.Key, entry.Value)

@@ -124,7 +124,7 @@ func (g *Group) FindOwners(spans []*storepb.Span) []*intents.Transaction {
 }
 
 // finishMove follows meta's decision. It also deletes dropped indexes, which are switched moves
-// without a destination. Intents that remain in those are resolved as usual, into unreachable versions.
+// without a destination. The leader resolves the intents in those before it logs the command.
 func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcome {
 	group, move := c.group, request.Move
 	isSource, isSwitched := move.GetSourceGroupId() == group.id, request.SwitchTimestamp != 0

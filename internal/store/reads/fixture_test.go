@@ -180,7 +180,7 @@ func writeFiles(t testing.TB, directory *files.Directory, options fixtureOptions
 	for firstID := 0; firstID < options.rowCount; firstID += rowsPerFile {
 		output, err := directory.Create()
 		require.NoError(t, err)
-		writer := segment.NewWriter(output, segment.WriterOptions{Models: &directory.Models})
+		writer := segment.NewWriter(output, segment.WriterOptions{})
 		for id := firstID; id < min(firstID+rowsPerFile, options.rowCount); id++ {
 			if err := writer.Add(buildKey(id), buildValue(id, options.getText(id))); err != nil {
 				t.Fatal(err)

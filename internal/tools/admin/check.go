@@ -104,8 +104,8 @@ func (c *checker) addProblem(format string, arguments ...any) {
 	c.report.Problems = append(c.report.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// callStores calls every store that has a replica, in parallel, and returns their errors.
-func callStores(view *feed.View, stage string, progress Progress, call func(*metapb.Store) error) (errs []error) {
+// findReplicaStores returns the stores that have a replica.
+func findReplicaStores(view *feed.View) map[*metapb.Store]bool {
 	stores := map[*metapb.Store]bool{}
 	for _, group := range view.Topology.Groups {
 		if group == nil {
@@ -115,6 +115,11 @@ func callStores(view *feed.View, stage string, progress Progress, call func(*met
 			stores[view.Topology.GetStore(storeID)] = true
 		}
 	}
+	return stores
+}
+
+// callStores calls stores in parallel, and returns their errors.
+func callStores(stores map[*metapb.Store]bool, stage string, progress Progress, call func(*metapb.Store) error) (errs []error) {
 	results := make(chan error)
 	for store := range stores {
 		go func() { results <- call(store) }()
@@ -132,7 +137,7 @@ func (c *Client) callStore(ctx context.Context, view *feed.View, store *metapb.S
 }
 
 func (c *checker) scrubStores(ctx context.Context, view *feed.View) {
-	for _, err := range callStores(view, "reading the files of stores", c.progress, func(store *metapb.Store) error {
+	for _, err := range callStores(findReplicaStores(view), "reading the files of stores", c.progress, func(store *metapb.Store) error {
 		reply := &storepb.ScrubReply{}
 		if err := c.client.callStore(ctx, view, store, storepb.MethodScrub, &storepb.ScrubRequest{}, reply); err != nil {
 			return fmt.Errorf("the files of store %d are unchecked: %w", store.Id, err)

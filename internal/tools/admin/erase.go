@@ -11,7 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// Erase returns once no file of a store with a replica holds a row, a value or a table that was deleted, replaced
+// Erase returns once no file of a store holds a row, a value or a table that was deleted, replaced
 // or dropped before the call. It waits for the transactions that can still read them.
 func (c *Client) Erase(ctx context.Context, progress Progress) error {
 	view, err := c.getView(ctx)
@@ -53,7 +53,14 @@ func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress P
 			request.Groups = append(request.Groups, buildSnapshotRef(view, group.Id, timestamp))
 		}
 	}
-	return errors.Join(callStores(view, "rewriting the files of stores", progress, func(store *metapb.Store) error {
+	// A store without a replica has the rows of its former ones, and may get replicas again.
+	stores := findReplicaStores(view)
+	for _, store := range view.Topology.Stores {
+		if store != nil && !store.Replaced && store.Membership != metapb.Membership_MEMBERSHIP_REMOVED {
+			stores[store] = true
+		}
+	}
+	return errors.Join(callStores(stores, "rewriting the files of stores", progress, func(store *metapb.Store) error {
 		if err := c.callStore(ctx, view, store, storepb.MethodErase, request, &storepb.EraseReply{}); err != nil {
 			return fmt.Errorf("store %d may still hold deleted rows: %w", store.Id, err)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
@@ -155,6 +156,26 @@ func TestEraseLeavesNoTraceOfDeletedRows(t *testing.T) {
 	emails, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	require.NoError(t, err)
 	require.Equal(t, []string{kept}, emails)
+}
+
+func TestEraseFailsWhileAStoreWithoutReplicasIsDown(t *testing.T) {
+	f := newFixture(t, "--gc-delay=100ms", "--repair-delay=1s")
+	// The first store shares its zone with the fourth, so its silence is no zone outage.
+	store := f.cluster.Stores[0]
+	storeIDs, err := f.FindStores(t.Context(), []string{store.Address})
+	require.NoError(t, err)
+	store.Kill()
+	f.waitUntil(func(status *admin.Status) bool {
+		for _, group := range status.Groups {
+			if slices.Contains(group.StoreIDs, storeIDs[0]) {
+				return false
+			}
+		}
+		return true
+	})
+	require.ErrorContains(t, f.Erase(t.Context(), nil), fmt.Sprintf("store %d may still hold deleted rows", storeIDs[0]))
+	require.NoError(t, f.Decommission(t.Context(), storeIDs, nil))
+	require.NoError(t, f.Erase(t.Context(), nil))
 }
 
 func TestSettledKeysStayUniqueAndADroppedTableFreesItsFiles(t *testing.T) {

@@ -1,0 +1,45 @@
+package merger
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
+
+func TestEraseLeavesOnlyBoundsThatComeFromLiveKeys(t *testing.T) {
+	const rowCount = 40_000
+	s := newTestStore(t, 1<<30)
+	s.commit(1, storepb.Put, listIDs(0, rowCount))
+	s.settle()
+	isLive := func(id int) bool { return id%1000 == 123 && (id < rowCount/4 || id > 3*rowCount/4) }
+	var liveKeys [][]byte
+	for id := range rowCount {
+		if isLive(id) {
+			liveKeys = append(liveKeys, buildKey(1, id))
+		}
+	}
+	s.commit(1, storepb.Delete, slices.DeleteFunc(listIDs(0, rowCount), isLive))
+	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp))
+
+	view := s.group.AcquireView()
+	defer view.Release()
+	require.Greater(t, len(view.Extents()), 2)
+	for _, extent := range view.Extents() {
+		comesFromKey := func(key []byte) bool { return bytes.HasPrefix(slices.Concat(key, []byte{0}), extent.Start) }
+		require.True(t, len(extent.Start) <= encoding.IndexIDLength || slices.ContainsFunc(liveKeys, comesFromKey), "bound %x", extent.Start)
+	}
+	snapshot, _, err := s.group.OpenSnapshotAt(t.Context(), &storepb.SnapshotRef{Timestamp: s.timestamp, RouteVersion: s.timestamp})
+	require.NoError(t, err)
+	defer snapshot.Close()
+	var keys [][]byte
+	require.NoError(t, snapshot.Scan(encoding.AppendIndexID(nil, 1), encoding.AppendIndexID(nil, 2), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	}))
+	require.Equal(t, liveKeys, keys)
+}
