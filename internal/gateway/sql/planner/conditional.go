@@ -36,6 +36,12 @@ func (s scope) withGuard(listTests func() (earlier []expr.Expr, own expr.Expr, e
 	return &s
 }
 
+// withoutSetFunctions returns the scope of the first test of CASE or COALESCE, which needs no guard of its own.
+func (s scope) withoutSetFunctions() *scope {
+	s.allowsSetFunctions = false
+	return &s
+}
+
 // guardByCondition returns the scope of expressions that are evaluated only where node, which may be nil, is true. The
 // returned function binds node once. Unless a guard needs it earlier, that follows those expressions, as in PostgreSQL.
 func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scope, func() (expr.Expr, error)) {
@@ -57,10 +63,11 @@ func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scop
 	}), bind
 }
 
-// getTermScope returns the scope of the term of an AND or an OR that follows earlier.
+// getTermScope returns the scope of the term of an AND or an OR that follows earlier. Its guard ends before
+// the first term that reads a window.
 func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction bool) *scope {
 	result := s.withGuard(func() (tests []expr.Expr, _ expr.Expr, err error) {
-		for i := 0; i < len(earlier) && err == nil; i++ {
+		for i := 0; i < len(earlier) && err == nil && !s.readsWindow(earlier[i]); i++ {
 			if logical.IsVolatile(earlier[i]) {
 				err = b.shareVolatileValue(b.getTermScope(s, earlier[:i], isConjunction), &earlier[i])
 			}
@@ -71,7 +78,7 @@ func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction bool)
 		}
 		return tests, nil, err
 	})
-	result.allowsSetFunctions, result.isShortCircuit = s.allowsSetFunctions, s.isShortCircuit || s.buildGuard == nil
+	result.allowsSetFunctions, result.isShortCircuit = s.allowsSetFunctions, (s.isShortCircuit || s.buildGuard == nil) && !slices.ContainsFunc(earlier, expr.ChangesSetting)
 	return result
 }
 
@@ -106,11 +113,20 @@ func (b *binder) guardScalarSubquery(s *scope, query *logical.Query) (*logical.Q
 	if s.buildGuard == nil {
 		return query, nil
 	}
-	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
-	if (s.isShortCircuit || inputs.IsEmpty() && query.IsScalarAggregate()) && !query.CanFail() && !dependsOnEvaluationOrder(query) {
+	runsOnce := !isCorrelated(query)
+	// A guard would keep the value from being the bound of an index scan.
+	if s.isShortCircuit && runsOnce && !query.IsVolatile() {
+		return query, nil
+	}
+	if (s.isShortCircuit || runsOnce) && query.IsScalarAggregate() && !query.CanFail() && !dependsOnEvaluationOrder(query) {
 		return query, nil
 	}
 	return b.guardSubquery(s, query)
+}
+
+func isCorrelated(query *logical.Query) bool {
+	inputs, _ := (&logical.Relation{Query: query}).GetSlots()
+	return !inputs.IsEmpty()
 }
 
 func isTrue(guard expr.Expr) bool {
@@ -132,7 +148,7 @@ func dependsOnEvaluationOrder(query *logical.Query) bool {
 // failing for a branch that is not taken.
 func (b *binder) guardSubquery(s *scope, query *logical.Query) (*logical.Query, error) {
 	guard, err := s.buildGuard()
-	if err != nil || isTrue(guard) || s.isShortCircuit && s.readsWindow(guard) {
+	if err != nil || isTrue(guard) {
 		return query, err
 	}
 	// The guard must come before the conditions of query that read none of its relations.
@@ -149,6 +165,9 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 	// getScope returns the scope after earlierCount conditions, and with a further one if hasOwn is set.
 	var getScope func(earlierCount int, hasOwn bool) *scope
 	getScope = func(earlierCount int, hasOwn bool) *scope {
+		if earlierCount == 0 && !hasOwn {
+			return s.withoutSetFunctions()
+		}
 		return s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
 			err = b.shareVolatileValue(s, &operand)
 			for i := 0; i < earlierCount || i == earlierCount && hasOwn; i++ {
@@ -194,6 +213,9 @@ func (b *binder) bindCoalesce(s *scope, nodes []*pg.Node) (expr.Expr, error) {
 	var arguments []expr.Expr
 	var getScope func(earlierCount int) *scope
 	getScope = func(earlierCount int) *scope {
+		if earlierCount == 0 {
+			return s.withoutSetFunctions()
+		}
 		return s.withGuard(func() (tests []expr.Expr, own expr.Expr, err error) {
 			for i := 0; i < earlierCount && err == nil; i++ {
 				// A parameter must not get its type from the test.

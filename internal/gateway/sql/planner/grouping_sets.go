@@ -218,7 +218,11 @@ func (e *groupingExpansion) keepEmptySets() (err error) {
 	if !slices.ContainsFunc(e.result.groupingSets, logical.SlotSet.IsEmpty) && !query.IsVolatile() {
 		return nil
 	}
-	input := detachJoins(query, e.defineVolatileInputs())
+	sharedSlots, err := e.defineVolatileInputs()
+	if err != nil {
+		return err
+	}
+	input := detachJoins(query, sharedSlots)
 	hasRow, isGrouped := e.slots.Define(input, "has input", expr.NewBoolean(true)), e.slots.Add("is grouped", types.Bool)
 	query.Relations = append(query.Relations, &logical.Relation{Join: plan.Left, Query: input, IsCosted: true})
 	query.Conditions = []expr.Expr{isGrouped}
@@ -235,21 +239,30 @@ func (e *groupingExpansion) keepEmptySets() (err error) {
 	return err
 }
 
-// defineVolatileInputs returns the slots of the volatile keys and arguments, which all sets must share.
-func (e *groupingExpansion) defineVolatileInputs() (slots logical.SlotSet) {
+// defineVolatileInputs returns, for a volatile query, the slots of the keys, filters and arguments. All sets must share them.
+func (e *groupingExpansion) defineVolatileInputs() (slots logical.SlotSet, err error) {
 	query := e.result.query
-	for index, key := range query.GroupKeys {
-		if logical.IsVolatile(e.keys[index]) {
-			slots.Add(key.Slot)
-		}
+	if !query.IsVolatile() {
+		return nil, nil
 	}
-	for _, call := range query.Aggregates {
-		if call.Filter == nil && logical.IsVolatile(call.Function.Argument) {
-			call.Function.Argument = e.slots.GetColumn(query, call.Function.Argument)
-			slots.AddExpression(call.Function.Argument)
+	slots.AddColumns(query.GroupKeys)
+	for i := range query.Aggregates {
+		call := &query.Aggregates[i]
+		if logical.IsVolatile(call.Filter) {
+			call.Filter = e.slots.GetColumn(query, call.Filter)
 		}
+		if argument := call.Function.Argument; logical.IsVolatile(argument) {
+			if call.Filter != nil {
+				argument, err = expr.NewCase(nil, []expr.Expr{call.Filter}, []expr.Expr{argument}, expr.NewConstant(types.Null, argument.Type()))
+				if err != nil {
+					return nil, err
+				}
+			}
+			call.Function.Argument = e.slots.GetColumn(query, argument)
+		}
+		slots.AddExpression(call.Function.Argument, call.Filter)
 	}
-	return slots
+	return slots, nil
 }
 
 // replaceKeys makes the clauses after the grouping read the copies of the keys.

@@ -60,3 +60,29 @@ func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
 		assert.Equal(t, expected, join.(*plan.HashJoin).MayRebuild, sample)
 	}
 }
+
+func TestAggregateThatCanFailMayPrecedeItsLeftJoin(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t),
+		"SELECT p.id, sum(l.price_cents * l.quantity) FROM products p LEFT JOIN line_items l ON l.product_id = p.id GROUP BY p.id")
+	require.NoError(t, err)
+	first := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+		_, isAggregate := step.(*plan.Aggregate)
+		return isAggregate
+	})
+	assert.Contains(t, first.(*plan.Aggregate).Calls[0].Function.String(), "catch_error")
+}
+
+func TestUncorrelatedSubqueryAfterOrBoundsAnIndexScan(t *testing.T) {
+	for _, term := range []string{
+		"id > (SELECT max(id) - 10 FROM orders)",
+		"seller_id = (SELECT current_setting('app.seller_id')::bigint)",
+		"seller_id = coalesce((SELECT team_id FROM users WHERE id = 2), 0)",
+	} {
+		statement, err := buildStatement(loadCatalog(t), "SELECT id FROM orders WHERE customer_id = 11 OR "+term)
+		require.NoError(t, err, term)
+		assert.NotNil(t, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			scan, isScan := step.(*plan.Lookup)
+			return isScan && scan.IndexName == "orders_by_customer"
+		}), term)
+	}
+}

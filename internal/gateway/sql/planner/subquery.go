@@ -106,10 +106,12 @@ func listValues(targets []target) []expr.Expr {
 // addExistenceTest returns whether some row of query satisfies condition, which may be nil. The
 // test is on a marker slot, which lets the optimizer recognize a semi-join or an anti-join.
 func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr.Expr, isNegated bool) (expr.Expr, error) {
+	// Only a correlated query can fail for some rows and not for others.
+	isOrderSignificant := !s.isShortCircuit || isCorrelated(query) && query.CanFail()
 	if condition != nil {
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
-	if s.buildGuard != nil && (query.IsVolatile() || !s.isShortCircuit && (query.CanFail() || dependsOnEvaluationOrder(query))) {
+	if s.buildGuard != nil && (query.IsVolatile() || isOrderSignificant && (query.CanFail() || dependsOnEvaluationOrder(query))) {
 		var err error
 		query, err = b.guardSubquery(s, query)
 		if err != nil {

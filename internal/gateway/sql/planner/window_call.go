@@ -162,7 +162,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 	if hasOption(frameExclusions) || hasOption(frameCountsGroups) && (node.StartOffset != nil || node.EndOffset != nil) {
 		return sqlerror.NewUnsupported("a window frame with EXCLUDE, or with an offset in GROUPS")
 	}
-	var compareKeys [2]types.Comparator
+	call.Frame = window.Frame{HasPeers: !hasOption(frameCountsRows)}
 	bindBound := func(side int, offsetNode *pg.Node, unboundedMask, precedingMask int32) (window.Bound, error) {
 		switch {
 		case hasOption(unboundedMask):
@@ -176,7 +176,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 		}
 		if !hasOption(frameCountsRows) {
 			var err error
-			compareKeys[side], err = b.bindRangeOffset(s, offsetNode, call, bound, side == 1)
+			call.Frame.CompareKeys[side], err = b.bindRangeOffset(s, offsetNode, call, bound, side)
 			return bound, err
 		}
 		offset, err := b.bindLimit(s, offsetNode, "ROWS")
@@ -185,12 +185,12 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 	}
 	start, startError := bindBound(0, node.StartOffset, frameStartIsUnbounded, frameStartPrecedes)
 	end, endError := bindBound(1, node.EndOffset, frameEndIsUnbounded, frameEndPrecedes)
-	call.Frame = window.Frame{Start: start, End: end, HasPeers: !hasOption(frameCountsRows), CompareKeys: compareKeys}
+	call.Frame.Start, call.Frame.End = start, end
 	return cmp.Or(startError, endError)
 }
 
-// bindRangeOffset adds the sort key and its value at the bound to the arguments of call, and returns their order.
-func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, bound window.Bound, isEnd bool) (types.Comparator, error) {
+// bindRangeOffset adds the sort key and its value at the bound, or an integer offset, to the arguments of call, and returns their order.
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, bound window.Bound, side int) (types.Comparator, error) {
 	if len(call.order) != 1 {
 		return nil, sqlerror.New(pgerrcode.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
@@ -203,7 +203,8 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 	offsetType := keyType
 	switch {
 	case keyType.IsInteger():
-		keyType, offsetType = types.Numeric, types.Int8
+		keyType, offsetType = types.Int8, types.Int8
+		call.Frame.OffsetSigns[side] = map[string]int64{"+": 1, "-": -1}[operator]
 	case keyType.IsFloat():
 		keyType, offsetType = types.Float8, types.Float8
 	case keyType.IsDateTime():
@@ -221,8 +222,8 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		offset, err = refuseNaNOffset(offset)
 	}
 	keyValue, keyError := expr.NewCast(key.Value, keyType, expr.Implicit)
-	if err = cmp.Or(err, keyError); err == nil {
-		offset, err = newRangeBound(keyValue, operator, offset, isEnd != key.Descending)
+	if err = cmp.Or(err, keyError); err == nil && !keyType.IsInteger() {
+		offset, err = newRangeBound(keyValue, operator, offset, (side == 1) != key.Descending)
 	}
 	if err != nil {
 		return nil, sqlerror.NewUnsupported("RANGE with this offset for a key of type " + key.Value.Type().String())
@@ -253,8 +254,8 @@ func refuseNaNOffset(offset expr.Expr) (expr.Expr, error) {
 // newRangeBound applies operator to key and offset. The difference of two infinities excludes no key from the frame.
 func newRangeBound(key expr.Expr, operator string, offset expr.Expr, isUpperBound bool) (expr.Expr, error) {
 	bound, err := expr.NewOperator(operator, key, offset)
-	if err != nil || offset.Type().IsInteger() {
-		return bound, err
+	if err != nil {
+		return nil, err
 	}
 	newInfinity := func(isPositive bool) expr.Expr {
 		return expr.NewConstant(types.NewText(map[bool]string{true: "Infinity", false: "-Infinity"}[isPositive]), types.Unknown)

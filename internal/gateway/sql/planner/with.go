@@ -115,8 +115,8 @@ func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error)
 	if err != nil {
 		return nil, err
 	}
-	// PostgreSQL also materializes a query that is used more than once, unless told not to.
-	if !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
+	// PostgreSQL also materializes a query that is used more than once, unless told not to, and any volatile one.
+	if !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways || use.query.IsVolatile() ||
 		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse) {
 		use.query.IsMaterialized, common.firstUse.query.IsMaterialized = true, true
 	}

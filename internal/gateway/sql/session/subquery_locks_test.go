@@ -17,6 +17,11 @@ func TestSubqueryLocksTheRowsThatItSelects(t *testing.T) {
 		"WITH locked AS (SELECT * FROM jobs WHERE id = 1 FOR UPDATE) SELECT q.id FROM queues q LEFT JOIN locked USING (id)": "{2,3}",
 		"SELECT count(*) FROM (SELECT (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) FROM queues q) unread":         "{3}",
 		"SELECT EXISTS (SELECT FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE)":                                             "{1,2}",
+		"SELECT EXISTS (SELECT FROM jobs FOR UPDATE SKIP LOCKED)":                                                           "{2,3}",
+		"SELECT id FROM queues WHERE id = 0 OR EXISTS (SELECT FROM jobs FOR UPDATE)":                                        "{2,3}",
+		"SELECT * FROM (SELECT id, (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) FROM queues q) v WHERE id = 2":    "{1,3}",
+		"SELECT * FROM (SELECT id FROM jobs FOR UPDATE) locked WHERE id = 3":                                                "{1,2}",
+		"WITH locked AS (SELECT id FROM jobs FOR UPDATE) SELECT * FROM locked WHERE id > 1":                                 "NULL",
 	} {
 		holder.MustRun("BEGIN; " + query)
 		observer.Expect("SELECT array_agg(id ORDER BY id) FROM (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) unlocked", unlockedIDs)

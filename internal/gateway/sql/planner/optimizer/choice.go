@@ -219,16 +219,18 @@ func (g *joinGraph) applyJoinKind(choice *joinChoice) {
 // clauses, and the other conditions.
 func (g *joinGraph) pushConditions(node *joinNode, conditions []expr.Expr) (*logical.Query, []expr.Expr) {
 	query := *node.Query
-	if query.HasLimit() || query.IsScalarAggregate() || query.IsVolatile() {
+	if query.Limit != nil || query.Offset != nil || query.IsScalarAggregate() {
 		return node.Query, conditions
 	}
+	isVolatile := query.IsVolatile()
 	isAmong := func(keys []plan.Column, slot int) bool {
 		return len(keys) == 0 || slices.ContainsFunc(keys, func(key plan.Column) bool { return key.Slot == slot })
 	}
 	query.Conditions = slices.Clone(query.Conditions)
 	var remaining []expr.Expr
 	for _, condition := range conditions {
-		canPush := g.getExpressionDependencies(condition)&afterJoins == 0 && (!query.IsMaterialized || !canFailInside(&query, condition))
+		canPush := g.getExpressionDependencies(condition)&afterJoins == 0 && (!query.IsMaterialized || !canFailInside(&query, condition)) &&
+			(!isVolatile || canPrecedeVolatileSlots(condition, node))
 		for slot := range logical.GetInputSlots(condition).All() {
 			if g.dependencies[slot]&node.bit != 0 {
 				canPush = canPush && node.outputs.Has(slot) && isAmong(query.GroupKeys, slot) && isAmong(query.DistinctKeys, slot) &&

@@ -68,9 +68,27 @@ func isVolatilePerRow(relation *logical.Relation) bool {
 	return !inputs.IsEmpty()
 }
 
-// hasVolatileRows reports whether query evaluates something volatile for each of its rows.
-func hasVolatileRows(query *logical.Query) bool {
-	return logical.IsVolatile(slices.Collect(query.ListExpressions())...) || slices.ContainsFunc(query.Relations, isVolatilePerRow)
+func hasVolatileExpression(query *logical.Query) bool {
+	return logical.IsVolatile(slices.Collect(query.ListExpressions())...)
+}
+
+// hasVolatileRows reports whether child evaluates something volatile for each of its rows. As in PostgreSQL, an
+// expression subquery that only locks runs for the rows that parent selects instead, unless parent merges rows.
+func hasVolatileRows(parent, child *logical.Query) bool {
+	mergesRows := parent.IsGrouped || len(parent.DistinctKeys) > 0
+	return hasVolatileExpression(child) || slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
+		return isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
+	})
+}
+
+// canPrecedeVolatileSlots reports whether condition may filter the rows of the volatile query of node before that locks
+// them or computes its select list. As in PostgreSQL, it must read only stable columns of node.
+func canPrecedeVolatileSlots(condition expr.Expr, node *joinNode) bool {
+	if node.Query.IsMaterialized || node.Query.UnionColumns != nil || logical.IsVolatile(condition) {
+		return false
+	}
+	inputs, isVolatile := logical.GetInputSlots(condition), func(value expr.Expr) bool { return logical.IsVolatile(value) }
+	return node.outputs.ContainsAll(inputs) && !inputs.Intersects(findComputedSlots(node.Query, isVolatile, (*logical.Relation).IsVolatile))
 }
 
 // readsVolatileSlot reports whether child reads a value that parent computes anew for each of its rows.

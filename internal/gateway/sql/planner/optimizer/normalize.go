@@ -40,6 +40,9 @@ func (o *optimizer) normalize(query *logical.Query) {
 
 // simplifyExistenceTest drops the clauses that cannot change whether query has a row, or which rows it locks.
 func simplifyExistenceTest(query *logical.Query) {
+	if query.Locker != nil {
+		limitToOneRow(query)
+	}
 	if query.Offset != nil || query.Locker != nil {
 		return
 	}
@@ -52,6 +55,37 @@ func simplifyExistenceTest(query *logical.Query) {
 		var read logical.SlotSet
 		query.CollectSlots(&read, new(logical.SlotSet))
 		query.Definitions = slices.DeleteFunc(query.Definitions, func(d logical.Definition) bool { return !d.IsMarker && !read.Has(d.Slot) })
+	}
+	if child := findUnreadInput(query); child != nil {
+		// It may be buffered whole before query takes its first row.
+		simplifyExistenceTest(child)
+		limitToOneRow(child)
+	}
+}
+
+// findUnreadInput returns the only relation of query, if that is materialized and query treats all its rows alike.
+func findUnreadInput(query *logical.Query) *logical.Query {
+	if len(query.Relations) != 1 || query.IsGrouped || hasVolatileExpression(query) {
+		return nil
+	}
+	relation, clauses := query.Relations[0], *query
+	if relation.Query == nil || relation.Join != plan.Inner || relation.UnionOutputs != nil || !relation.Query.IsMaterialized {
+		return nil
+	}
+	clauses.Relations = nil
+	var read logical.SlotSet
+	clauses.CollectSlots(&read, new(logical.SlotSet))
+	if _, outputs := relation.GetSlots(); read.Intersects(outputs) {
+		return nil
+	}
+	return relation.Query
+}
+
+func limitToOneRow(query *logical.Query) {
+	if count, isConstant := getConstantCount(query.Limit); query.Limit == nil || count > 0 {
+		query.Limit = newCount(1)
+	} else if !isConstant {
+		query.Limit = requireBuilt(expr.NewFunction("least", []expr.Expr{query.Limit, newCount(1)}))
 	}
 }
 
@@ -105,7 +139,7 @@ func canFlatten(parent, child *logical.Query) bool {
 	if child.IsMaterialized || child.IsGrouped || child.HasLimit() || child.UnionColumns != nil || len(child.DistinctKeys) > 0 || len(child.Order) > 0 && !replacesOrder(parent) {
 		return false
 	}
-	return len(parent.Relations)+len(child.Relations) <= maxRelationCount && !hasVolatileRows(child) && !readsVolatileSlot(parent, child)
+	return len(parent.Relations)+len(child.Relations) <= maxRelationCount && !hasVolatileRows(parent, child) && !readsVolatileSlot(parent, child)
 }
 
 // replacesOrder reports whether the order in which query reads its input cannot show in its result.

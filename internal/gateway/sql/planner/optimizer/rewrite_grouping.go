@@ -21,7 +21,7 @@ func (g *joinGraph) rewriteEarlyGrouping(node *joinNode) *logical.Query {
 		return nil
 	}
 	// The first phase also sees the rows that the join drops.
-	if g.canAggregatesFail() || (&logical.Query{Relations: node.Query.Relations, Definitions: node.Query.Definitions}).CanFail() {
+	if (&logical.Query{Relations: node.Query.Relations, Definitions: node.Query.Definitions}).CanFail() {
 		return nil
 	}
 	e := earlyGrouping{optimizer: g.optimizer, outer: g.withRelations(node)}
@@ -53,7 +53,7 @@ func (g *joinGraph) rewriteEarlyGrouping(node *joinNode) *logical.Query {
 		// A row without a match must add nothing to the call.
 		argument := call.Function.Argument
 		if argument == nil || call.Distinct || call.Function.DependsOnOrder() || !isNullWith(argument, node.outputs) ||
-			!node.outputs.ContainsAll(logical.GetInputSlots(argument, call.Filter)) {
+			!node.outputs.ContainsAll(logical.GetInputSlots(argument, call.Filter)) || g.canExpressionsFail(call.Filter) {
 			return nil
 		}
 		e.outer.Definitions = append(e.outer.Definitions, logical.Definition{Slot: call.Slot, Value: e.splitCall(call)})
@@ -77,7 +77,14 @@ func (e earlyGrouping) splitCall(call plan.AggregateCall) expr.Expr {
 }
 
 func (e earlyGrouping) addPhases(call plan.AggregateCall, innerName, outerName string) expr.Expr {
-	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, call.Function.Argument, call.Filter), nil)
+	argument := call.Function.Argument
+	var outerFilter expr.Expr
+	if expr.CanFail(argument) {
+		// An error counts only if the join keeps its group.
+		outerFilter = newErrorCheck(e.addAggregate(e.inner, "min", &deferredError{operand: argument, returnsError: true}, call.Filter))
+		argument = &deferredError{operand: argument}
+	}
+	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, argument, call.Filter), outerFilter)
 }
 
 func (o *optimizer) addAggregate(query *logical.Query, name string, argument, filter expr.Expr) expr.Expr {

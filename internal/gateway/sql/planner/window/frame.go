@@ -1,6 +1,7 @@
 package window
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -27,6 +28,8 @@ type Frame struct {
 	HasPeers   bool
 	// With HasPeers, an offset takes two arguments: the sort key, and the key at the bound. CompareKeys has their order, by side.
 	CompareKeys [2]types.Comparator
+	// OffsetSigns is 1 or -1 for an integer key, whose bound can overflow. The second argument is then the offset itself.
+	OffsetSigns [2]int64
 }
 
 // getBounds returns the index of the first row of the frame, and the index after its last. arguments are the fields of the
@@ -71,13 +74,35 @@ var (
 // findRangeBound returns the index of the first row whose field keyField is at bound or, for side 1, beyond it.
 func (f Frame) findRangeBound(p *partition, side, keyField int, bound types.Datum) (int, error) {
 	compare, key := f.CompareKeys[side], p.getRow(p.index)[keyField]
-	switch {
-	case bound.IsNull() && !key.IsNull():
+	minOrder := side
+	switch sign := f.OffsetSigns[side]; {
+	case bound.IsNull() && (sign != 0 || !key.IsNull()):
 		return 0, errNullOffset
+	case sign != 0 && bound.Int() < 0:
+		return 0, errNegativeOffset
+	case sign != 0:
+		var hasOverflowed bool
+		if bound, hasOverflowed = addOffset(key, sign*bound.Int()); hasOverflowed {
+			// The exact bound lies beyond the saturated one.
+			minOrder = max(int([2]Bound{f.Start, f.End}[side]), 0)
+		}
 	case compare(bound, key)*int([2]Bound{f.Start, f.End}[side]) < 0:
 		return 0, errNegativeOffset
 	}
-	return sort.Search(p.rowCount, func(index int) bool { return compare(p.getRow(index)[keyField], bound) >= side }), nil
+	return sort.Search(p.rowCount, func(index int) bool { return compare(p.getRow(index)[keyField], bound) >= minOrder }), nil
+}
+
+// addOffset returns the sum of an integer key, which may be NULL, and offset. It saturates at the limits of bigint.
+func addOffset(key types.Datum, offset int64) (sum types.Datum, hasOverflowed bool) {
+	switch {
+	case key.IsNull():
+		return key, false
+	case offset > 0 && key.Int() > math.MaxInt64-offset:
+		return types.NewInt(math.MaxInt64), true
+	case offset < 0 && key.Int() < math.MinInt64-offset:
+		return types.NewInt(math.MinInt64), true
+	}
+	return types.NewInt(key.Int() + offset), false
 }
 
 // HasSameBounds reports whether two frames are equal if their arguments are.

@@ -1,0 +1,53 @@
+-- A subquery, a condition or an aggregate is evaluated for the rows that PostgreSQL evaluates it for.
+CREATE TABLE gd_users (id int PRIMARY KEY);
+CREATE TABLE gd_rules (id int PRIMARY KEY, kind text, target text, share_count int);
+CREATE SEQUENCE gd_calls;
+INSERT INTO gd_users SELECT generate_series(1, 20);
+INSERT INTO gd_rules VALUES (1, 'user', '1', 2), (2, 'all', '*', 0);
+
+-- A guarded EXISTS stops at its first row, and evaluates no select list.
+SELECT id FROM gd_rules WHERE id = 2 OR EXISTS (SELECT FROM gd_users WHERE nextval('gd_calls') > 2) ORDER BY id;
+SELECT CASE WHEN id = 1 THEN EXISTS (SELECT nextval('gd_calls') FROM gd_users) END FROM gd_rules ORDER BY id;
+SELECT id = 2 OR EXISTS (SELECT FROM gd_users WHERE random() < 2 OFFSET 19), id = 2 OR EXISTS (SELECT FROM gd_users WHERE random() < 2 OFFSET 20), id = 2 OR EXISTS (SELECT random() FROM gd_users LIMIT 0) FROM gd_rules ORDER BY id;
+SELECT id = 2 OR EXISTS (SELECT FROM gd_users WHERE random() < 2 LIMIT NULL), id = 2 OR EXISTS (SELECT FROM gd_users WHERE random() < 2 LIMIT 2 - share_count), id = 2 OR EXISTS (SELECT random() WHERE false UNION ALL SELECT random()) FROM gd_rules ORDER BY id;
+SELECT currval('gd_calls');
+
+-- AND and OR guard a correlated subquery that can fail.
+SELECT id FROM gd_rules WHERE kind <> 'user' OR EXISTS (SELECT FROM gd_users u WHERE u.id = target::int) ORDER BY id;
+SELECT id FROM gd_rules WHERE share_count = 0 OR 1 IN (SELECT u.id / share_count FROM gd_users u) ORDER BY id;
+SELECT id FROM gd_rules WHERE kind = 'all' OR 1 = (SELECT id FROM gd_users WHERE id::text = target OR kind = 'all') ORDER BY id;
+SELECT id, lag(id) OVER (ORDER BY id) IS NULL OR id > coalesce((SELECT share_count FROM gd_rules r WHERE r.id = u.id), 5) FROM gd_users u ORDER BY id;
+
+-- A condition on a stable column precedes the volatile ones, except in a WITH query.
+SELECT * FROM (SELECT id, nextval('gd_calls') AS number FROM gd_users) numbered WHERE id = 7;
+SELECT * FROM (SELECT id, nextval('gd_calls') AS number FROM gd_users ORDER BY id) numbered WHERE number % 10 = 0 AND id > 3;
+WITH numbered AS (SELECT id, nextval('gd_calls') AS number FROM gd_users ORDER BY id) SELECT * FROM numbered WHERE id = 7;
+SELECT currval('gd_calls');
+
+-- Grouping sets share each volatile input.
+SELECT id % 2, count(*) FILTER (WHERE nextval('gd_calls') > 0), count(nextval('gd_calls')) FILTER (WHERE id > 5), count((SELECT nextval('gd_calls') + id)) FROM gd_users GROUP BY ROLLUP (1) ORDER BY 1;
+SELECT id % 2, count(*) FILTER (WHERE nextval('gd_calls') > 0), count(id) FROM gd_users WHERE id < 0 GROUP BY ROLLUP (1);
+SELECT currval('gd_calls');
+
+-- The bound of an integer RANGE frame can pass the limits of bigint.
+CREATE TABLE gd_keys (key bigint);
+INSERT INTO gd_keys VALUES (NULL), (-9223372036854775808), (-9223372036854775807), (0), (9223372036854775806), (9223372036854775807);
+SELECT key, count(*) OVER (ORDER BY key RANGE BETWEEN 5 PRECEDING AND 1 PRECEDING), count(*) OVER (ORDER BY key RANGE BETWEEN 1 FOLLOWING AND 5 FOLLOWING) FROM gd_keys ORDER BY key;
+SELECT key, count(*) OVER (ORDER BY key DESC RANGE BETWEEN 5 PRECEDING AND 1 PRECEDING), count(*) OVER (ORDER BY key DESC NULLS LAST RANGE BETWEEN 1 FOLLOWING AND 9223372036854775807 FOLLOWING) FROM gd_keys ORDER BY key;
+SELECT count(*) OVER (ORDER BY key RANGE -1 PRECEDING) FROM gd_keys;
+SELECT count(*) OVER (ORDER BY key RANGE NULL PRECEDING) FROM gd_keys;
+SELECT sum(total) FROM (SELECT sum(i % 997) OVER (ORDER BY i RANGE BETWEEN 10 PRECEDING AND 10 FOLLOWING) AS total FROM generate_series(1, 150000) i) sums;
+
+-- An aggregate that is computed before its left join fails only for a row that the join keeps.
+CREATE TABLE gd_products (id int PRIMARY KEY, name text);
+CREATE TABLE gd_items (id int PRIMARY KEY, product_id int NOT NULL, price int, quantity int);
+INSERT INTO gd_products SELECT i, 'product ' || i FROM generate_series(1, 2000) i;
+INSERT INTO gd_items SELECT i, i % 1999 + 1, i % 997, i % 5 + 1 FROM generate_series(1, 60000) i;
+INSERT INTO gd_items VALUES (0, -1, 2000000000, 2), (-1, 7, 1, 0);
+ANALYZE gd_products, gd_items;
+SELECT p.id, sum(price * quantity), avg(price * quantity), count(price * quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY p.id;
+SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 2 DESC, 1 LIMIT 3;
+SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id WHERE name <> 'product 7' GROUP BY p.id ORDER BY p.id;
+SELECT p.id, sum(price / quantity) FILTER (WHERE quantity > 0) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY p.id;
+DROP TABLE gd_users, gd_rules, gd_keys, gd_products, gd_items;
+DROP SEQUENCE gd_calls;
