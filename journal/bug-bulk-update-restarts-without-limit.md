@@ -7,7 +7,7 @@
 - **Fix:** After two conflicts of attempts with 1,024 rows or more, the statement takes its tables' locks, and sets a write fence
   of a new kind, until it ends. Updates wait for the lock. Inserts, and transactions that already hold rows of the table, do not,
   and no commit is refused.
-- **Test:** `TestLockWaits` in `sql/transaction`: "a bulk update ends although new rows keep changing".
+- **Test:** `TestUpdatePause` in `sql/transaction`: "a bulk update ends although new rows keep changing".
 - **Cost:** A new field, used from cluster version 3 on. Other updates wait for the last attempts. On a shared machine the
   script's UPDATE took 9.4 s, against 0.8 s on the idle table; with three conflicts as the threshold it took 15.2 s (one run
   each).

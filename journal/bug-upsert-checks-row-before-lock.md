@@ -6,5 +6,5 @@
 - **Fix:** A statement with row locks or ON CONFLICT takes its buffered locks before it reports an error of class 22 or 23. A
   conflict restarts it instead.
 - **Test:** `sql/transaction/testdata/locks.txt`: "an upsert checks its row after the lock".
-- **Cost:** One prepare before such an error. An error in the SET expression of an upsert, such as a division by zero, still
-  precedes the lock.
+- **Cost:** One prepare before such an error. An error in the SET expression of an upsert needed [another
+  fix](bug-upsert-expression-fails-on-unlocked-row.md).

@@ -12,6 +12,8 @@ import (
 // AdvisoryLocks counts a session's uses of advisory locks. Meta learns only of the first and the last use of each.
 type AdvisoryLocks struct {
 	owner advisoryOwner
+	// rowTimer measures the waits of the transactions that use these locks.
+	rowTimer waitTimer
 	// uses has every lock that meta has granted and was not told to release.
 	uses map[metapb.AdvisoryKey]*lockUses
 	// transactionKeys are the transaction's locks, oldest first.

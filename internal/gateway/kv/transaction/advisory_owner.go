@@ -18,6 +18,7 @@ type advisoryOwner struct {
 	// id is 0 while meta has no entry. A waiting flush reads it.
 	id       atomic.Uint64
 	sequence uint64
+	timer    waitTimer
 	// releaseDone is closed when meta has the last release. It is nil before the first.
 	releaseDone chan struct{}
 }
@@ -52,11 +53,10 @@ func (o *advisoryOwner) acquire(ctx context.Context, request AdvisoryRequest) (i
 }
 
 func (o *advisoryOwner) waitAndAcquire(ctx context.Context, request AdvisoryRequest) error {
-	if request.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, request.Timeout, errLockTimeout)
-		defer cancel()
-	}
+	ctx, cancel := withLockTimeout(ctx, request.Timeout)
+	defer cancel()
+	o.timer.start(time.Now())
+	defer o.timer.stop()
 	waitRequest := &metapb.LockWaitRequest{
 		Transaction: &storepb.Transaction{Id: o.id.Load(), Snapshot: math.MaxUint64}, AliasId: request.TransactionID,
 		AdvisoryLock: request.Key.Encode(), Key: request.Key.GetQueueKey(), Mode: request.Key.Mode,

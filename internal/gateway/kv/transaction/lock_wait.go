@@ -76,6 +76,8 @@ func (t *Transaction) waitForBlockers(ctx context.Context, statement *Statement,
 	}
 	if locks := t.advisoryLocks.Load(); locks != nil {
 		request.AliasId = locks.owner.id.Load()
+		locks.rowTimer.start(waiter.keyTime)
+		defer locks.rowTimer.stop()
 	}
 	reply, err := t.client.waitInQueue(ctx, request)
 	switch reply.GetResult() {

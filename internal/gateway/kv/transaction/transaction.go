@@ -23,6 +23,8 @@ const (
 	// A buffer is of an efficient size with efficientBytesPerGroup for each group, or with maxEfficientBytes.
 	efficientBytesPerGroup = 32 << 10
 	maxEfficientBytes      = 32 << 20
+	// maxUnlockedRestartCount bounds the restarts of a statement that meets another deletion in each attempt.
+	maxUnlockedRestartCount = 2
 )
 
 var errTransactionFinished = errors.New("kv: the transaction has finished")
@@ -97,9 +99,12 @@ func (t *Transaction) LockWithoutWaiting(key []byte, mode storepb.LockMode) {
 }
 
 // CheckNotDeleted makes a later flush wait for a transaction that is deleting key, and count a deletion since the
-// snapshot as a conflict. It takes no lock, and does nothing below version.Integrity.
+// snapshot as a conflict. It takes no lock until the statement has restarted maxUnlockedRestartCount times, and
+// checks nothing below version.Integrity.
 func (t *Transaction) CheckNotDeleted(key []byte) {
-	if t.client.Node.GetClusterVersion() >= version.Integrity {
+	if t.restartCount >= maxUnlockedRestartCount {
+		t.Lock(key, storepb.LockMode_LOCK_MODE_KEY_SHARE)
+	} else if t.client.Node.GetClusterVersion() >= version.Integrity {
 		_ = t.Fail(t.buffers[flushDeletionChecks].add(storepb.LockKeyShare, key, nil))
 	}
 }

@@ -153,6 +153,7 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			}
 		}
 		s.replaceTable(table, next, false)
+		s.changes[table.ID].isTruncated = true
 		if node.RestartSeqs {
 			err = cmp.Or(err, s.restartOwnedSequences(table))
 		}

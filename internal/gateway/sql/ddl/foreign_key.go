@@ -55,7 +55,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 	s.replaceTable(child, next, false)
 	// A new version of the parent ends the transactions that write it without knowing of the constraint.
 	parent, _ = s.schema.GetTable(key.ParentName)
-	s.replaceTable(parent, parent.Clone(), false)
+	s.replaceParent(parent)
 	if key.IsNotValid {
 		return nil
 	}

@@ -30,20 +30,30 @@ func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) erro
 func (t *Transaction) lockChangedTables(ctx context.Context) error {
 	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
 		change := t.changes[tableID]
-		if change.committed == nil || change.keepsWriters {
+		if change.committed == nil || change.keepsWriters || change.isOnlyReferenced {
 			continue
 		}
-		if change.lockTimestamp == 0 && change.scanTimestamp == 0 {
+		if change.isUnprotected() {
 			if err := t.lockTable(ctx, change); err != nil {
 				return err
 			}
 		}
-		isDiscarded := change.working == nil || change.scanTimestamp == 0 && !change.keepsPrimaryIndex()
+		isDiscarded := change.working == nil || change.isTruncated
 		if timestamp := t.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
 			change.requireNoWritesAfter(timestamp)
 		}
 	}
 	return nil
+}
+
+// LockReferencedTable precedes a query of a table, and reports whether it has taken the lock. The parent of a new
+// foreign key is locked only once its rows are read, since the lock also stops the writers of its other children.
+func (t *Transaction) LockReferencedTable(ctx context.Context, tableID uint32) (isLocked bool, err error) {
+	change := t.changes[tableID]
+	if change == nil || !change.isOnlyReferenced || !change.isUnprotected() {
+		return false, nil
+	}
+	return true, t.lockTable(ctx, change)
 }
 
 // RecordRead precedes a query of a table. A fixed snapshot lacks the writes that came before the table's lock.
@@ -60,17 +70,6 @@ func (t *Transaction) GetScanTimestamp() (latest uint64) {
 		latest = max(latest, change.scanTimestamp)
 	}
 	return latest
-}
-
-// PauseUpdates sets a fence that refuses no commit, for a transaction that holds the table's lock. The caller must call
-// resume, even after an error.
-func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64) (resume func(), err error) {
-	resume = func() {
-		m.undoStep(func(ctx context.Context) error {
-			return m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
-		})
-	}
-	return resume, m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true})
 }
 
 func (m *Manager) changeFences(ctx context.Context, changes ...*metapb.FenceChange) error {

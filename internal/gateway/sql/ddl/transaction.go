@@ -81,6 +81,9 @@ type pendingChange struct {
 	working *catalog.Table
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
+	isTruncated  bool
+	// isOnlyReferenced reports that the table would keep its writers, but for the new foreign keys that refer to it.
+	isOnlyReferenced bool
 	// scanTimestamp is the oldest snapshot on whose rows the change relies, or 0. lockTimestamp follows the table's write
 	// fence, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
 	scanTimestamp, lockTimestamp uint64
@@ -90,6 +93,8 @@ type pendingChange struct {
 func (c *pendingChange) keepsPrimaryIndex() bool {
 	return c.committed != nil && c.working != nil && c.committed.GetPrimaryIndex().ID == c.working.GetPrimaryIndex().ID
 }
+
+func (c *pendingChange) isUnprotected() bool { return c.lockTimestamp == 0 && c.scanTimestamp == 0 }
 
 // requireNoWritesAfter makes the change rely on the rows of the snapshot at timestamp.
 func (c *pendingChange) requireNoWritesAfter(timestamp uint64) {
@@ -124,6 +129,15 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 		t.changes[changed.ID] = change
 	}
 	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
+	change.isOnlyReferenced = change.isOnlyReferenced && keepsWriters
+}
+
+// replaceParent gives a new version to the parent of a new foreign key.
+func (t *Transaction) replaceParent(parent *catalog.Table) {
+	previous := t.changes[parent.ID]
+	isOnlyReferenced := previous == nil || previous.keepsWriters || previous.isOnlyReferenced
+	t.replaceTable(parent, parent.Clone(), false)
+	t.changes[parent.ID].isOnlyReferenced = isOnlyReferenced
 }
 
 func (t *Transaction) isUnstaged(index *catalog.Index) bool {

@@ -1,18 +1,11 @@
 package foreignkey
 
 import (
-	"maps"
 	"slices"
 
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
-
-// allConstraints stands for ALL among the names of SET CONSTRAINTS.
-const allConstraints = ""
 
 // Queue holds the deferred checks of a transaction. A copy is a savepoint, since nothing is changed in place.
 type Queue struct {
@@ -20,8 +13,8 @@ type Queue struct {
 	sizeBytes         int
 	ownParents        []ownParent
 	unvalidatedWrites []unvalidatedWrite
-	// isDeferredByName has the effects of SET CONSTRAINTS.
-	isDeferredByName map[string]bool
+	// modes has the effects of SET CONSTRAINTS, oldest first.
+	modes []constraintMode
 }
 
 // GetSizeBytes returns the memory of the keys that await a check or an action.
@@ -29,18 +22,6 @@ func (q *Queue) GetSizeBytes() int { return q.sizeBytes }
 
 func (b *batch) getAction() catalog.Action {
 	return [changeCount]catalog.Action{parentDeleted: b.OnDelete, parentUpdated: b.OnUpdate}[b.change]
-}
-
-func (q *Queue) isDeferred(b *batch) bool {
-	if !b.IsDeferrable || b.getAction() != catalog.NoAction {
-		return false
-	}
-	for _, name := range []string{b.Name, allConstraints} {
-		if isDeferred, isSet := q.isDeferredByName[name]; isSet {
-			return isDeferred
-		}
-	}
-	return b.IsInitiallyDeferred
 }
 
 // Enforce follows a statement whose writes are prepared. It runs the actions of its changes, and theirs in turn,
@@ -124,39 +105,19 @@ func (q *Queue) checkBatch(host Host, b *batch, mayBeOutdated bool) error {
 }
 
 // DiscardChecks follows the end of all writes. The effects of SET CONSTRAINTS stay, for a retry.
-func (q *Queue) DiscardChecks() { *q = Queue{isDeferredByName: q.isDeferredByName} }
+func (q *Queue) DiscardChecks() { *q = Queue{modes: q.modes} }
 
 // HasDeferredChecks reports whether a commit must be preceded by SetConstraints.
 func (q *Queue) HasDeferredChecks() bool { return len(q.deferred) > 0 }
 
 // SetConstraints runs SET CONSTRAINTS. No names means ALL.
 func (q *Queue) SetConstraints(host Host, schema *catalog.Catalog, names []string, isDeferred bool) error {
-	modes := map[string]bool{allConstraints: isDeferred}
-	if len(names) > 0 {
-		clear(modes)
-		maps.Copy(modes, q.isDeferredByName)
-	}
-	for _, name := range names {
-		if err := checkDeferrable(schema, name); err != nil {
-			return err
-		}
-		modes[name] = isDeferred
+	if err := q.setModes(schema, names, isDeferred); err != nil {
+		return err
 	}
 	checks := mergeBatches(schema, q.deferred)
-	q.isDeferredByName, q.deferred = modes, nil
+	q.deferred = nil
 	return q.checkOrDefer(host, checks, true)
-}
-
-func checkDeferrable(schema *catalog.Catalog, name string) error {
-	err := sqlerror.Newf(pgerrcode.UndefinedObject, `constraint "%s" does not exist`, name)
-	for _, table := range schema.ListTables() {
-		if key := table.FindForeignKey(name); key != nil && key.IsDeferrable {
-			return nil
-		} else if key != nil || table.FindIndex(name) != nil {
-			err = sqlerror.Newf(pgerrcode.WrongObjectType, `constraint "%s" is not deferrable`, name)
-		}
-	}
-	return err
 }
 
 // mergeBatches combines the small batches of many statements, and omits those of dropped constraints.

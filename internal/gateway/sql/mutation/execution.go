@@ -96,10 +96,12 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 	case isRepeated:
 		return false, nil
 	case action == planner.SkipRow && !clause.IsUpdate:
-		for _, index := range clause.Arbiters {
-			if e.encodeUniqueKey(index, proposedRow) && len(e.key) <= MaxKeyBytes {
-				e.Sink.CheckNotDeleted(e.key)
-			}
+		arbiter := clause.Arbiters[0]
+		if len(clause.Arbiters) > 1 {
+			arbiter = clause.Arbiters[row[clause.ArbiterOffset].Int()]
+		}
+		if e.encodeUniqueKey(arbiter, proposedRow) && len(e.key) <= MaxKeyBytes {
+			e.Sink.CheckNotDeleted(e.key)
 		}
 		return false, nil
 	case action != planner.InsertRow && e.IsKeyVacated(clause.Arbiters[0], proposedRow):

@@ -47,9 +47,14 @@ func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 	for i, position := range lock.ListKeyPositions() {
 		tableRow[position] = row[lock.KeyOffset+i]
 	}
+	mode := storepb.LockMode_LOCK_MODE_SHARE
+	if e.Sink.RestartsOnConflict() {
+		// The entry's lock is new, so any version restarts the statement. This mode waits for no update of an included column.
+		mode = storepb.LockMode_LOCK_MODE_KEY_SHARE
+	}
 	for _, index := range lock.UniqueIndexes {
 		e.key, _ = index.Layout.AppendKey(e.key[:0], tableRow)
-		e.lockKey(storepb.LockMode_LOCK_MODE_SHARE, lock.WaitPolicy != planner.NoWait)
+		e.lockKey(mode, lock.WaitPolicy != planner.NoWait)
 	}
 }
 

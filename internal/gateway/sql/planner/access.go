@@ -14,6 +14,8 @@ import (
 type Access struct {
 	Entry      catalog.Entry
 	Privileges catalog.Privileges
+	// IsOfInsertedRows reports that the access concerns only the rows or keys that an INSERT proposes.
+	IsOfInsertedRows bool
 }
 
 // requirePrivilege records an access of the user. Inside a view it checks that of the view's owner, which is the same for
@@ -22,7 +24,7 @@ func (b *binder) requirePrivilege(entry catalog.Entry, privilege catalog.Privile
 	if b.stored != nil && b.stored.owner != nil {
 		return b.stored.owner.CheckAny(entry, privilege)
 	}
-	if access := (Access{entry, privilege}); !slices.Contains(b.accesses, access) {
+	if access := (Access{Entry: entry, Privileges: privilege}); !slices.Contains(b.accesses, access) {
 		b.accesses = append(b.accesses, access)
 	}
 	return nil
@@ -40,9 +42,10 @@ func (b *binder) requireSchemaUsage(entry catalog.Entry) error {
 // listWriteAccesses returns the accesses to the target of an INSERT, UPDATE or DELETE.
 func listWriteAccesses(node *pg.Node, statement *Statement) []Access {
 	table := statement.Mutation.Table
-	accesses := []Access{{table, [...]catalog.Privileges{Insert: catalog.Insert, Update: catalog.Update, Delete: catalog.Delete}[statement.Kind]}}
+	isInsert := statement.Kind == Insert
+	accesses := []Access{{table, [...]catalog.Privileges{Insert: catalog.Insert, Update: catalog.Update, Delete: catalog.Delete}[statement.Kind], isInsert}}
 	if conflict := statement.Mutation.OnConflict; conflict != nil && conflict.IsUpdate {
-		accesses = append(accesses, Access{table, catalog.Update})
+		accesses = append(accesses, Access{Entry: table, Privileges: catalog.Update})
 	}
 	mayReadTarget := false
 	if insert := node.GetInsertStmt(); insert != nil {
@@ -53,7 +56,7 @@ func listWriteAccesses(node *pg.Node, statement *Statement) []Access {
 		return !mayReadTarget
 	})
 	if mayReadTarget {
-		accesses = append(accesses, Access{table, catalog.Select})
+		accesses = append(accesses, Access{table, catalog.Select, isInsert})
 	}
 	return accesses
 }

@@ -69,6 +69,17 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 		mutation.OldOffset, conflict.ProposedOffset = b.addOutput(getTableRow(table)...), b.addOutput(proposed...)
 	}
 	conflict.ActionOffset = b.addOutput(actionColumn)
+	if len(matches) > 1 {
+		var indexes []expr.Expr
+		for index := range matches {
+			indexes = append(indexes, expr.NewConstant(types.NewInt(int64(index)), types.Int4))
+		}
+		arbiter, err := expr.NewCase(nil, matches, indexes, nil)
+		if err != nil {
+			return nil, err
+		}
+		conflict.ArbiterOffset = b.addOutput(b.slots.Define(s.query, "arbiter", arbiter))
+	}
 	statement.Mutation = mutation
 	return s.query, b.checkUnusedCommonTables(s)
 }
@@ -94,7 +105,7 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 		if err != nil {
 			return nil, nil, err
 		}
-		condition, err = expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{condition}, nil)
+		condition, err = expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{newConflictValue(table, condition)}, nil)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -105,7 +116,7 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 		if value == nil {
 			value = table.GetColumn(position)
 		}
-		value, err = expr.NewCase(nil, []expr.Expr{isUpdated}, []expr.Expr{value}, proposed[position])
+		value, err = expr.NewCase(nil, []expr.Expr{isUpdated}, []expr.Expr{newConflictValue(table, value)}, proposed[position])
 		if err != nil {
 			return nil, nil, err
 		}

@@ -84,6 +84,8 @@ type OnConflict struct {
 	ProposedOffset int
 	// ActionOffset locates an integer ConflictAction.
 	ActionOffset int
+	// ArbiterOffset locates the index in Arbiters of the first one with a conflict. It is set only if there are several.
+	ArbiterOffset int
 }
 
 // ConflictAction says what to do with one row of an INSERT ... ON CONFLICT.

@@ -52,6 +52,7 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 func (p *portal) run(maxRowCount int64, isSyncNext bool) (err error) {
 	if !p.isStarted {
 		err = p.startAdmitted(isSyncNext && p.transaction.GetStatus() == transaction.StatusIdle)
+		p.transaction.ResumeUpdates()
 	}
 	if err == nil {
 		err = p.sendResult(maxRowCount)
@@ -163,6 +164,13 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 	plan, err := p.statements.getPlan(prepared, &p.planMemory)
 	if err != nil {
 		return nil, err
+	}
+	if !p.isInternal {
+		if hasLocked, err := p.transaction.LockReferencedTables(p.getContext(), plan.Statement); err != nil {
+			return nil, err
+		} else if hasLocked {
+			return p.getExecutablePlan(prepared)
+		}
 	}
 	if len(plan.ParameterTypes) > p.parameterCount {
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))

@@ -2,7 +2,9 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -45,6 +47,9 @@ func listTableUses(plan *cachedPlan) iter.Seq2[*catalog.Table, transaction.Table
 	getUse := func(onlyAddsRows bool) transaction.TableUse {
 		if onlyAddsRows {
 			return transaction.AddsRows
+		}
+		if slices.ContainsFunc(plan.Locks, func(lock planner.RowLock) bool { return lock.WaitPolicy >= planner.SkipLocked }) {
+			return transaction.ChangesRowsWithoutWaiting
 		}
 		return transaction.ChangesRows
 	}
@@ -108,6 +113,9 @@ func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
 	locksFirst := len(plan.Locks) > 0 || plan.Mutation.OnConflict != nil
 	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) {
 		return err
+	}
+	if failed, isOfRow := errors.AsType[*planner.ConflictRowError](err); isOfRow {
+		p.transaction.GetWrites().Lock(failed.Key, storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
 	}
 	return cmp.Or(p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext())), err)
 }

@@ -17,6 +17,7 @@ func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
 	if t.keyChanges == nil {
 		return nil
 	}
+	t.foreignKeys.FollowRenames(t.schema)
 	return t.keyChanges
 }
 

@@ -13,12 +13,12 @@ import (
 func TestLockWaits(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
-		"a shared request overtakes one that waits for it":   testSharedRequestOvertakes,
-		"a deadlock is found among many holders":             testDeadlockAmongManyHolders,
-		"a statement is described after a migration":         testDescriptionAfterMigration,
-		"a statement keeps the rows that it has waited for":  testPartialLocks,
-		"a duplicate key is checked again after a wait":      testDuplicateAfterWait,
-		"a bulk update ends although new rows keep changing": testBulkUpdateEnds,
+		"a shared request overtakes one that waits for it":  testSharedRequestOvertakes,
+		"a deadlock is found among many holders":            testDeadlockAmongManyHolders,
+		"a statement is described after a migration":        testDescriptionAfterMigration,
+		"a statement keeps the rows that it has waited for": testPartialLocks,
+		"a duplicate key is checked again after a wait":     testDuplicateAfterWait,
+		"DO NOTHING ends although rows keep being deleted":  testDoNothingEnds,
 	})
 }
 
@@ -70,29 +70,6 @@ func testDescriptionAfterMigration(c clientPair) {
 	running.Wait()
 }
 
-// testBulkUpdateEnds makes each attempt wait for a row that was inserted during the previous one, and then changed.
-func testBulkUpdateEnds(c clientPair) {
-	c.first.MustRun(createItems + "; INSERT INTO items SELECT n, 0 FROM generate_series(101, 5100) n")
-	holder, next := c.second, c.connect()
-	holder.MustRun("BEGIN; UPDATE items SET amount = 1 WHERE id = 1")
-	var running sync.WaitGroup
-	running.Go(func() { c.first.Expect("UPDATE items SET amount = 7", "UPDATE 5004") })
-	for id := 2; id <= 3; id++ {
-		c.waitUntilBlocked(c.first, holder)
-		next.MustRun(fmt.Sprintf("INSERT INTO items VALUES (%d, 0)", id))
-		next.MustRun(fmt.Sprintf("BEGIN; UPDATE items SET amount = 1 WHERE id = %d", id))
-		holder.MustRun("COMMIT")
-		holder, next = next, holder
-	}
-	c.waitUntilBlocked(c.first, holder)
-	next.MustRun("INSERT INTO items VALUES (6, 0)")
-	running.Go(func() { next.Expect("UPDATE items SET amount = amount + 1 WHERE id = 6", "UPDATE 1") })
-	c.waitForWaiters(2)
-	holder.MustRun("UPDATE items SET amount = 2 WHERE id = 3; COMMIT")
-	running.Wait()
-	c.first.Expect("SELECT id, amount FROM items WHERE amount <> 7", "6|8")
-}
-
 // testPartialLocks never leaves all rows free at once.
 func testPartialLocks(c clientPair) {
 	c.first.MustRun(createItems + "; INSERT INTO items VALUES (2, 0), (3, 0)")
@@ -124,4 +101,26 @@ func testDuplicateAfterWait(c clientPair) {
 			c.first.MustRun("DELETE FROM accounts WHERE id = 0; COMMIT")
 		})
 	}
+}
+
+func testDoNothingEnds(c clientPair) {
+	c.first.MustRun(createItems + "; INSERT INTO items SELECT n, 0 FROM generate_series(2, 9) n")
+	holder, next := c.second, c.connect()
+	holder.MustRun("BEGIN; DELETE FROM items WHERE id = 1")
+	var running sync.WaitGroup
+	running.Go(func() {
+		c.first.Expect("BEGIN; INSERT INTO items SELECT n, 0 FROM generate_series(1, 9) n ON CONFLICT DO NOTHING", "BEGIN\nINSERT 0 3")
+	})
+	for id := 2; id <= 3; id++ {
+		c.waitUntilBlocked(c.first, holder)
+		next.MustRun(fmt.Sprintf("BEGIN; DELETE FROM items WHERE id = %d", id))
+		holder.MustRun("COMMIT")
+		holder, next = next, holder
+	}
+	c.waitUntilBlocked(c.first, holder)
+	holder.MustRun("COMMIT")
+	running.Wait()
+	// These locks keep further deletions from restarting the statement.
+	next.Expect("SELECT id FROM items FOR UPDATE SKIP LOCKED", "")
+	c.first.MustRun("ROLLBACK")
 }

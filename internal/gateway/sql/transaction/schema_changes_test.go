@@ -53,6 +53,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 		"a writer waits for a migration":                 testWriterWaitsForMigration,
 		"a migration fails if its copy missed a write":   testCopyMissesWrite,
 		"a migration without a copy ignores writes":      testMigrationWithoutCopy,
+		"a new child locks its parent only for a read":   testNewChildLocksParent,
 		"a key check leaves the transaction's catalog":   testKeyCheckKeepsCatalog,
 		"a key check does not use outdated names":        testKeyCheckAfterRename,
 		"a deferred check survives a rename":             testDeferredCheckAfterRename,
@@ -87,6 +88,8 @@ func testCopyMissesWrite(c clientPair) {
 	for _, parts := range [][2]string{
 		{beginFixedSnapshot, rebuildItems}, {beginFixedSnapshot, replaceAmount}, {beginFixedSnapshot, copyItems + swapItems},
 		{beginReadCommitted + copyItems, swapItems}, {beginReadCommitted + copyItems, "TRUNCATE items"},
+		{beginReadCommitted + copyItems, "CREATE INDEX ON items (amount); TRUNCATE items"},
+		{beginReadCommitted + copyItems, "ALTER TABLE items ALTER amount TYPE text; TRUNCATE items"},
 		{
 			beginReadCommitted + "CREATE VIEW source AS SELECT * FROM items; CREATE TABLE new_items (id int); INSERT INTO new_items SELECT id FROM source",
 			"DROP TABLE items CASCADE",
@@ -102,7 +105,10 @@ func testCopyMissesWrite(c clientPair) {
 }
 
 func testMigrationWithoutCopy(c clientPair) {
-	for _, migration := range []string{"ALTER TABLE items ADD note text", "TRUNCATE items; SELECT * FROM items", "DROP TABLE items"} {
+	for _, migration := range []string{
+		"ALTER TABLE items ADD note text", "TRUNCATE items; SELECT * FROM items", "DROP TABLE items",
+		"ALTER TABLE items ADD note text; INSERT INTO items VALUES (3, 300) RETURNING id",
+	} {
 		c.first.MustRun(createItems)
 		c.first.MustRun(beginFixedSnapshot + "SELECT * FROM items")
 		c.second.MustRun(insertItem)
@@ -113,6 +119,16 @@ func testMigrationWithoutCopy(c clientPair) {
 const createFamily = `DROP TABLE IF EXISTS parents, children, old_children; CREATE TABLE parents (id int PRIMARY KEY);
 	CREATE TABLE children (parent_id int CONSTRAINT has_parent REFERENCES parents DEFERRABLE);
 	INSERT INTO parents VALUES (1), (2); INSERT INTO children VALUES (1)`
+
+func testNewChildLocksParent(c clientPair) {
+	c.first.MustRun(createFamily)
+	c.second.MustRun("BEGIN; SET LOCAL lock_timeout = '10s'; INSERT INTO children VALUES (1)")
+	c.first.MustRun("BEGIN; CREATE TABLE notes (parent_id int REFERENCES parents)")
+	c.second.MustRun("INSERT INTO children VALUES (2); COMMIT")
+	c.second.MustRun("INSERT INTO parents VALUES (3)")
+	c.first.Expect("INSERT INTO notes SELECT id FROM parents", "INSERT 0 3")
+	c.expectAfterWait(c.second, "INSERT INTO parents VALUES (4)", "INSERT 0 1", func() { c.first.MustRun("COMMIT") })
+}
 
 func testKeyCheckKeepsCatalog(c clientPair) {
 	c.first.MustRun(createFamily + ";" + createItems)

@@ -30,7 +30,7 @@ func (t *Transaction) BeginStatement() {
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
 func (t *Transaction) EndStatement() {
-	t.resumeUpdates()
+	t.ResumeUpdates()
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}

@@ -47,6 +47,8 @@ const (
 	AddsRows TableUse = iota
 	// ChangesRows stands for all other writes and locks.
 	ChangesRows
+	// ChangesRowsWithoutWaiting is ChangesRows in a statement with NOWAIT or SKIP LOCKED.
+	ChangesRowsWithoutWaiting
 )
 
 // waitForFence waits while another transaction has locked table, and reports whether it has.
@@ -55,15 +57,29 @@ func (t *Transaction) waitForFence(ctx context.Context, table *catalog.Table, us
 	if fence == nil || fence.TransactionId == t.GetID() || slices.Contains(t.awaitedFences, fence.Timestamp) {
 		return false, nil
 	}
-	// The statement that has paused updates may be waiting for the rows that this transaction has locked.
-	if fence.AdmitsWriters && (use == AddsRows || slices.Contains(t.lockedTableIDs, table.ID)) {
+	switch {
+	case !fence.AdmitsWriters:
+		err = t.acquireTableLock(ctx, table.ID, storepb.LockMode_LOCK_MODE_SHARE)
+	case use != ChangesRows || slices.Contains(t.lockedTableIDs, table.ID) || len(t.updatePauses) > 0:
+		// The statement that has paused updates may be waiting for this transaction's rows, or for its pause.
 		return false, nil
+	default:
+		err = t.waitForUpdatePause(ctx, table.ID)
 	}
-	if err := t.acquireTableLock(ctx, table.ID, storepb.LockMode_LOCK_MODE_SHARE); err != nil {
+	if err != nil {
 		return false, err
 	}
 	t.awaitedFences = append(t.awaitedFences, fence.Timestamp)
 	return true, nil
+}
+
+func (t *Transaction) waitForUpdatePause(ctx context.Context, tableID uint32) error {
+	if err := t.ConfirmSnapshot(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := t.writes.WithLockTimeout(ctx)
+	defer cancel()
+	return t.services.Schemas.WaitForUpdatePause(ctx, tableID, &t.services.pauseLeases)
 }
 
 // WaitForSchemaChange precedes the description of a statement that writes table, so that the client gets the types with
@@ -97,7 +113,7 @@ func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
 		isGranted, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: key, ProcessID: t.ProcessID})
 		if isGranted {
 			var resume func()
-			resume, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID())
+			resume, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID(), t.advisoryLocks.GetLockWait)
 			t.updatePauses = append(t.updatePauses, updatePause{key, resume})
 		}
 		if err != nil {
@@ -107,13 +123,14 @@ func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
 	return nil
 }
 
-// updatePause is a table lock that lasts until the end of the client's statement.
+// updatePause is a table lock that lasts until the client's statement has prepared its writes.
 type updatePause struct {
 	key    metapb.AdvisoryKey
 	resume func()
 }
 
-func (t *Transaction) resumeUpdates() {
+// ResumeUpdates follows the last attempt of a statement, and precedes any wait for the client.
+func (t *Transaction) ResumeUpdates() {
 	for _, pause := range t.updatePauses {
 		pause.resume()
 		t.advisoryLocks.RemoveTransactionUse(pause.key)

@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"context"
+
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
@@ -17,27 +19,47 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 	if t.schemaChanges == nil && statement.Mutation == nil {
 		return
 	}
+	t.visitReadTables(statement, func(tableID uint32) {
+		if t.schemaChanges != nil {
+			t.schemaChanges.RecordRead(tableID)
+		}
+		if mutation := statement.Mutation; mutation != nil && mutation.Table.ID != tableID && t.GetCopyTimestamp(tableID) == 0 {
+			t.copiedTables = append(t.copiedTables, copiedTable{tableID, t.reader.Snapshot().Timestamp})
+		}
+	})
+}
+
+// LockReferencedTables precedes a client's query. If it reports a new lock, the query must be planned again.
+func (t *Transaction) LockReferencedTables(ctx context.Context, statement *planner.Statement) (hasLocked bool, err error) {
+	if t.schemaChanges == nil {
+		return false, nil
+	}
+	t.visitReadTables(statement, func(tableID uint32) {
+		if !hasLocked {
+			hasLocked, err = t.schemaChanges.LockReferencedTable(ctx, tableID)
+		}
+	})
+	return hasLocked, err
+}
+
+func (t *Transaction) visitReadTables(statement *planner.Statement, visit func(tableID uint32)) {
+	schema := t.schema
 	for _, access := range statement.Accesses {
-		if access.Privileges != catalog.Insert {
-			t.recordRead(access.Entry, statement.Mutation)
+		if !access.IsOfInsertedRows {
+			visitTables(schema, access.Entry, visit)
 		}
 	}
 }
 
-// recordRead records a read of entry, which may be a view. mutation is nil unless the statement writes.
-func (t *Transaction) recordRead(entry catalog.Entry, mutation *planner.Mutation) {
+// visitTables visits entry if it is a table, or the tables under it if it is a view.
+func visitTables(schema *catalog.Catalog, entry catalog.Entry, visit func(tableID uint32)) {
 	switch entry := entry.(type) {
 	case *catalog.Table:
-		if t.schemaChanges != nil {
-			t.schemaChanges.RecordRead(entry.ID)
-		}
-		if mutation != nil && mutation.Table.ID != entry.ID && t.GetCopyTimestamp(entry.ID) == 0 {
-			t.copiedTables = append(t.copiedTables, copiedTable{entry.ID, t.reader.Snapshot().Timestamp})
-		}
+		visit(entry.ID)
 	case *catalog.Object:
 		if entry.Kind == catalog.KindView {
 			for _, dependency := range entry.Dependencies {
-				t.recordRead(t.schema.GetEntry(dependency.ID), mutation)
+				visitTables(schema, schema.GetEntry(dependency.ID), visit)
 			}
 		}
 	}

@@ -37,6 +37,8 @@ type Services struct {
 	Pool      *exec.MemoryPool
 	Schemas   *ddl.Manager
 	Estimates *statistics.Cache
+
+	pauseLeases ddl.PauseLeases
 }
 
 // Portals is the set of a session's portals, which end with the transaction or savepoint that they were opened in.

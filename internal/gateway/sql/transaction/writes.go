@@ -40,7 +40,7 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 	} else if hasWaited && t.MayChangeSnapshot() {
 		return kv.ErrRestartStatement
 	}
-	if use == ChangesRows {
+	if use != AddsRows {
 		t.statement.lockedTableIDs = appendUnique(t.statement.lockedTableIDs, table.ID)
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}

@@ -44,3 +44,13 @@ CREATE TABLE approximate (kind_id float8 REFERENCES kinds)
 CREATE TABLE fractional (tenant_id numeric REFERENCES tenants)
 CREATE TYPE stage AS ENUM ('open', 'shipped'); CREATE TABLE shipments (code int, stage stage)
 CREATE UNIQUE INDEX ON shipments (code) WHERE stage < enum_last(stage)
+
+-- The mode of SET CONSTRAINTS follows a rename.
+CREATE TABLE mode_parents (id int PRIMARY KEY)
+CREATE TABLE mode_children (parent_id int CONSTRAINT mode_key REFERENCES mode_parents DEFERRABLE)
+BEGIN
+SET CONSTRAINTS mode_key DEFERRED
+ALTER TABLE mode_children RENAME CONSTRAINT mode_key TO renamed_mode_key
+INSERT INTO mode_children VALUES (1)
+INSERT INTO mode_parents VALUES (1)
+COMMIT

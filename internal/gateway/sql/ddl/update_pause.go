@@ -1,0 +1,106 @@
+package ddl
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// A pause of a table's updates is a fence that refuses no commit. Its waiters poll it and join no lock queue, so they are
+// never the victims of a deadlock. In turn, it is a lease, and is suspended while its statement waits long for a lock.
+const (
+	pausePollInterval    = 50 * time.Millisecond
+	pauseRenewalInterval = time.Second
+	pauseLeaseDuration   = 3 * time.Second
+	// The lock wait that suspends a pause doubles with each suspension, so that a stream of long transactions ends too.
+	minPausedLockWait = time.Second
+	maxPausedLockWait = 8 * time.Second
+)
+
+// PauseUpdates pauses the updates of a table for a transaction that holds the table's lock. Another goroutine calls
+// getLockWait for the duration of the statement's current lock wait. The caller must call resume, even after an error.
+func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64, getLockWait func() time.Duration) (resume func(), err error) {
+	pause := &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true}
+	removal := &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true}
+	err = m.changeFences(ctx, pause)
+	renewalContext, cancel := context.WithCancel(m.client.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		renewalTime, lockWaitLimit, isSuspended := time.Now(), minPausedLockWait, false
+		for wait.Sleep(renewalContext, pausePollInterval) == nil {
+			// If a change fails, the lease expires. A canceled one could follow the final removal.
+			if lockWait := getLockWait(); !isSuspended && lockWait > lockWaitLimit {
+				isSuspended, lockWaitLimit = true, min(2*lockWaitLimit, maxPausedLockWait)
+				_ = m.changeFences(m.client.Context(), removal)
+			} else if isSuspended && lockWait < minPausedLockWait || !isSuspended && time.Since(renewalTime) > pauseRenewalInterval {
+				isSuspended, renewalTime = false, time.Now()
+				_ = m.renewPause(m.client.Context(), pause)
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		m.undoStep(func(ctx context.Context) error {
+			<-done
+			return m.changeFences(ctx, removal)
+		})
+	}, err
+}
+
+// renewPause leaves the fence of another transaction, which has the table's lock if this one has lost it.
+func (m *Manager) renewPause(ctx context.Context, pause *metapb.FenceChange) error {
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		if fence := snapshot.Catalog.GetTable(pause.TableId).GetWriteFence(); fence != nil && fence.TransactionId != pause.TransactionId {
+			return nil, nil
+		}
+		return &metapb.CatalogChange{Fences: []*metapb.FenceChange{pause}}, nil
+	})
+}
+
+// PauseLeases has the last renewal that a gateway has seen of each table's pause. The zero value is empty.
+type PauseLeases struct {
+	mutex    sync.Mutex
+	renewals map[uint32]pauseRenewal
+}
+
+type pauseRenewal struct {
+	timestamp    uint64
+	observedTime time.Time
+}
+
+func (l *PauseLeases) isExpired(tableID uint32, fence *metapb.WriteFence) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.renewals == nil {
+		l.renewals = map[uint32]pauseRenewal{}
+	}
+	if l.renewals[tableID].timestamp < fence.Timestamp {
+		l.renewals[tableID] = pauseRenewal{fence.Timestamp, time.Now()}
+	}
+	return time.Since(l.renewals[tableID].observedTime) > pauseLeaseDuration
+}
+
+// WaitForUpdatePause returns once the table's updates are not paused. It removes a pause whose lease has expired.
+func (m *Manager) WaitForUpdatePause(ctx context.Context, tableID uint32, leases *PauseLeases) error {
+	for {
+		var fence *metapb.WriteFence
+		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
+			fence = reader.Snapshot().Catalog.GetTable(tableID).GetWriteFence()
+			return nil
+		})
+		if err != nil || !fence.GetAdmitsWriters() {
+			return err
+		}
+		if leases.isExpired(tableID, fence) {
+			return m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: fence.TransactionId, IsRemoval: true})
+		}
+		if wait.Sleep(ctx, pausePollInterval) != nil {
+			return context.Cause(ctx)
+		}
+	}
+}

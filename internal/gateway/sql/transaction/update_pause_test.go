@@ -1,0 +1,124 @@
+package transaction_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+const (
+	createManyItems = createItems + "; INSERT INTO items SELECT n, 0 FROM generate_series(101, 5100) n; INSERT INTO items VALUES (-1, 0)"
+	updateFreeItem  = "UPDATE items SET amount = 1 WHERE id = -1"
+	// bulkUpdate waits for advisory lock N in attempt N, and so has its snapshot before each wait. Attempt 3 then sleeps.
+	bulkUpdate = `UPDATE items SET amount = 7 WHERE id > 0
+		AND (SELECT pg_advisory_xact_lock(nextval('attempts'))::text || pg_sleep(CASE currval('attempts') WHEN 3 THEN %d ELSE 0 END)::text) IS NOT NULL`
+)
+
+func TestUpdatePause(t *testing.T) {
+	t.Parallel()
+	runPairTests(t, map[string]func(clientPair){
+		"a bulk update ends although new rows keep changing": testBulkUpdateEnds,
+		"NOWAIT and SKIP LOCKED pass":                        testPauseAdmitsNoWait,
+		"a long lock wait suspends it":                       testLockWaitSuspendsPause,
+		"it ends before the result is sent":                  testPauseEndsBeforeResult,
+	})
+}
+
+// testBulkUpdateEnds makes each attempt wait for a row that was inserted during the previous one, and then changed.
+func testBulkUpdateEnds(c clientPair) {
+	c.first.MustRun(createManyItems)
+	holder, next := c.second, c.connect()
+	holder.MustRun("SET lock_timeout = '100ms'; BEGIN; UPDATE items SET amount = 1 WHERE id = 1")
+	next.MustRun("SET lock_timeout = '100ms'")
+	var running sync.WaitGroup
+	running.Go(func() { c.first.MustRun("UPDATE items SET amount = 7") })
+	id := 2
+	// A slow round suspends the pause, and so adds an attempt.
+	for ; id < 12; id++ {
+		c.waitUntilBlocked(c.first, holder)
+		next.MustRun(fmt.Sprintf("INSERT INTO items VALUES (%d, 0)", id))
+		if next.Run(fmt.Sprintf("BEGIN; UPDATE items SET amount = 1 WHERE id = %d", id)) == "BEGIN\nERROR 55P03" {
+			break
+		}
+		holder.MustRun("COMMIT")
+		holder, next = next, holder
+	}
+	next.MustRun("ROLLBACK")
+	holder.MustRun(fmt.Sprintf("UPDATE items SET amount = 2 WHERE id = %d; COMMIT", id-1))
+	running.Wait()
+	require.Less(c.t, id, 12)
+	c.first.Expect("SELECT count(*) FROM items WHERE amount <> 7", "0")
+}
+
+// pauseUpdates calls start, which must run bulkUpdate, and returns once its third attempt waits for advisory lock 3 of c.second.
+func (c clientPair) pauseUpdates(start func()) {
+	c.second.MustRun(createManyItems + "; CREATE SEQUENCE attempts")
+	c.second.MustRun("SELECT pg_advisory_lock(n) FROM generate_series(1, 3) n")
+	start()
+	for attempt := 1; attempt <= 2; attempt++ {
+		c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", fmt.Sprint(attempt))
+		c.second.MustRun(fmt.Sprintf("UPDATE items SET amount = 1 WHERE id = %d; INSERT INTO items VALUES (%d, 0)", attempt, attempt+1))
+		c.second.MustRun(fmt.Sprintf("SELECT pg_advisory_unlock(%d)", attempt))
+	}
+	c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", "3")
+}
+
+// waitUntilPaused lets the third attempt go on, and leaves c.second with a short lock_timeout.
+func (c clientPair) waitUntilPaused() {
+	c.second.MustRun("SELECT pg_advisory_unlock(3); SET lock_timeout = '100ms'")
+	for deadline := time.Now().Add(sqltest.Timeout); c.second.Run(updateFreeItem) != "ERROR 55P03"; {
+		require.True(c.t, time.Now().Before(deadline), "the updates were never paused")
+	}
+}
+
+func testPauseAdmitsNoWait(c clientPair) {
+	var running sync.WaitGroup
+	c.pauseUpdates(func() { running.Go(func() { c.first.Expect(fmt.Sprintf(bulkUpdate, 600), "ERROR 57014") }) })
+	c.waitUntilPaused()
+	c.second.Expect("SELECT id FROM items WHERE id = -1 FOR UPDATE NOWAIT", "-1")
+	c.second.Expect("UPDATE items SET amount = 1 WHERE id IN (SELECT id FROM items WHERE id < 0 FOR UPDATE SKIP LOCKED)", "UPDATE 1")
+	c.second.MustRun(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()))
+	running.Wait()
+}
+
+func testLockWaitSuspendsPause(c clientPair) {
+	var running sync.WaitGroup
+	c.pauseUpdates(func() { running.Go(func() { c.first.Expect(fmt.Sprintf(bulkUpdate, 0), "UPDATE 5003") }) })
+	c.second.Expect(updateFreeItem, "UPDATE 1")
+	c.second.MustRun("SELECT pg_advisory_unlock(3)")
+	running.Wait()
+}
+
+func testPauseEndsBeforeResult(c clientPair) {
+	var readResult func() error
+	// The result exceeds the buffers of the socket.
+	c.first.MustRun("SET ordex.query_memory_budget = '128MB'; BEGIN")
+	c.pauseUpdates(func() {
+		readResult = c.first.Exec(c.t.Context(), fmt.Sprintf(bulkUpdate, 0)+" RETURNING repeat('x', 5000)").Close
+	})
+	c.second.MustRun("SELECT pg_advisory_unlock(3); SET lock_timeout = '20s'")
+	c.second.Expect(updateFreeItem, "UPDATE 1")
+	require.NoError(c.t, readResult())
+	c.first.MustRun("ROLLBACK")
+}
+
+func TestUpdatePauseEndsBeforeTheLocksOfItsGateway(t *testing.T) {
+	t.Parallel()
+	cluster := sqltest.StartCluster(t)
+	dsns := cluster.DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	var running sync.WaitGroup
+	c.pauseUpdates(func() { running.Go(func() { c.first.Run(fmt.Sprintf(bulkUpdate, 600)) }) })
+	c.waitUntilPaused()
+	cluster.Gateways[0].Pause()
+	c.second.MustRun("SET lock_timeout = '12s'")
+	c.second.Expect(updateFreeItem, "UPDATE 1")
+	cluster.Gateways[0].Resume()
+	c.second.WaitUntil(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()), "t")
+	running.Wait()
+}
