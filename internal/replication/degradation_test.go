@@ -218,3 +218,22 @@ func TestDeletionsUseHalfOfTheReserveAndThenAnAllowance(t *testing.T) {
 		fillFollowers(0)
 	})
 }
+
+func TestExhaustedFollowerGetsEntriesWhileTheOtherRefusesItsSnapshot(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		followers := c.listFollowers(1)
+		c.crash(followers[0])
+		c.writeValues(1, 500)
+		time.Sleep(5 * time.Second)
+		followers[0].disk.usedPercent.Store(96)
+		followers[1].disk.usedPercent.Store(99)
+		c.start(followers[0])
+		time.Sleep(10 * time.Second)
+		leader := c.findLeaderMachine(1)
+		c.crash(leader)
+		c.start(leader)
+		c.writeValues(1, 3)
+		followers[0].disk.usedPercent.Store(0)
+		followers[1].disk.usedPercent.Store(0)
+	})
+}

@@ -149,7 +149,7 @@ func (m *member) withholdsEntries(follower *peer) bool {
 	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
 		isPreferred := other.diskLevel.Load() != diskExhausted ||
 			m.getMatchIndex(other) >= m.committed.Index && m.getMatchIndex(follower)+maxExhaustedLagCount < m.committed.Index
-		return isPreferred && m.host.isResponsive(other)
+		return isPreferred && m.host.isResponsive(other) && !m.needsRefusedSnapshot(other)
 	})
 }
 
