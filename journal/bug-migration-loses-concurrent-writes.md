@@ -11,7 +11,8 @@
 - **Test:** `TestConcurrentSchemaChanges` in `sql/transaction`: "a writer waits for a migration", "a migration fails if its copy
   missed a write", "a migration without a copy ignores writes".
 - **Cost:** Writers wait for every migration of several statements, as in PostgreSQL. Each locked table adds an advisory lock, a
-  commit and a snapshot to the migration (not timed). A copy that precedes the lock gives 40001 on a busy table, where PostgreSQL
+  commit and a snapshot to the migration. Altering 300 tables in one block took 2.9 and 2.8 s, against 0.09 s before (single runs
+  on a shared machine). A copy that precedes the lock gives 40001 on a busy table, where PostgreSQL
   loses the rows.
 - **Rejected:** Requiring no writes since the snapshot for every change at REPEATABLE READ would fail each ADD COLUMN on a busy
   table. Taking no lock there would let a TRUNCATE remove rows that were inserted after it.
