@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
@@ -20,6 +21,17 @@ func testStandaloneSequences(t *testing.T, c *cluster.Cluster) {
 	require.NoError(t, f.importContents("3,25,70,9,1,,9\n40,,2,30,2,,1\n"))
 	f.expect("INSERT INTO @ (owned, bounded) VALUES (nextval('@_owned'), 0) RETURNING *", "41|31|71|72|501|1|0\nINSERT 0 1")
 	f.expect("SELECT nextval('@_bounded')", "ERROR 2200H")
+}
+
+func TestImportOutlastsMoveOfItsSequence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sqltest.StartCluster(t), "CREATE TABLE @ (id serial PRIMARY KEY)")
+	input, err := f.scanContents("1\n2\n")
+	require.NoError(t, err)
+	interceptPart(input, 0, func() error { return f.Exec(t.Context(), f.expand("SELECT setval('@_id_seq', 500)")).Close() })
+	_, err = Run(t.Context(), f.options, input)
+	require.NoError(t, err)
+	f.expect("SELECT count(*), nextval('@_id_seq') FROM @", "2|501")
 }
 
 func testConcurrentGrantAndComment(t *testing.T, c *cluster.Cluster) {

@@ -84,6 +84,9 @@ func (m *Manager) JoinImport(ctx context.Context, reader *kv.Reader, table *cata
 	}
 	// A job from before the upgrade has no settings.
 	definition.Settings = stored.Settings
+	if hasImportDescriptor(table, stored.TableDescriptor) {
+		definition.TableDescriptor = stored.TableDescriptor
+	}
 	if err := cmp.Or(checkSameImport(joined.ID, stored, definition), checkImportSettings(joined.ID, stored, readSetting)); err != nil {
 		return 0, err
 	}
@@ -122,8 +125,26 @@ func findImportTable(schema *catalog.Catalog, table *catalog.Table, descriptor [
 	if !found || current.ID != table.ID {
 		return nil, false
 	}
-	encoded, err := encodeImportDescriptor(current)
-	return current, err == nil && bytes.Equal(encoded, descriptor)
+	return current, hasImportDescriptor(current, descriptor)
+}
+
+// hasImportDescriptor ignores how far the sequences of table are, which setval and the import of another table can change.
+func hasImportDescriptor(table *catalog.Table, descriptor []byte) bool {
+	original, err := catalog.DecodeDescriptor(table.ID, 0, descriptor)
+	if err != nil || len(original.Columns) != len(table.Columns) {
+		return false
+	}
+	table = table.Clone()
+	clearGrantsAndComments(table)
+	for position, column := range original.Columns {
+		if column.HasVisibleSequence() {
+			moved := &table.Columns[position].Sequence
+			moved.CounterID, moved.Origin = column.Sequence.CounterID, column.Sequence.Origin
+			moved.First, moved.SkipsFirst = column.Sequence.First, column.Sequence.SkipsFirst
+		}
+	}
+	encoded, err := encodeImportDescriptor(table)
+	return err == nil && bytes.Equal(encoded, descriptor)
 }
 
 func getImportKey(tableID uint32) string { return fmt.Sprintf("import/%d", tableID) }

@@ -16,6 +16,7 @@ type Savepoint struct {
 	baseVersion         uint64
 	retiredCounters     map[string]uint64
 	droppedCounterCount int
+	alteredCounterCount int
 	settings            *metapb.DatabaseSettings
 }
 
@@ -27,7 +28,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
-		retiredCounters: maps.Clone(t.retiredCounters),
+		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs),
 	}, nil
 }
 
@@ -40,8 +41,9 @@ func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)
-	for id, definition := range replayAssignments(t.schema, t.assignments) {
-		t.replaceSequence(id, definition)
+	t.alteredCounterIDs = t.alteredCounterIDs[:savepoint.alteredCounterCount]
+	for _, assignment := range t.assignments {
+		t.adoptAssignment(assignment)
 	}
 }
 

@@ -104,6 +104,9 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 	if err := cmp.Or(err, applySequenceOptions(changed, options)); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().Defname != ownedByOption }) {
+		s.alteredCounterIDs = append(s.alteredCounterIDs, changed.CounterID)
+	}
 	if restart != nil {
 		changed.First, changed.SkipsFirst = changed.Start, false
 	}

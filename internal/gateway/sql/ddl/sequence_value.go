@@ -1,8 +1,10 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -13,11 +15,12 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
-// sequenceAssignment is a setval that waits for the commit, because the transaction has changed the sequence or its table.
-// As in PostgreSQL it outlasts a rollback, unless that undoes an earlier change of the sequence's values.
+// sequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
 type sequenceAssignment struct {
-	id                 uint32
-	previous, assigned *catalog.Sequence
+	id       uint32
+	assigned *catalog.Sequence
+	// replaced is the table or object that stored the sequence before.
+	replaced catalog.Entry
 }
 
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
@@ -44,14 +47,63 @@ func (m *Manager) buildAssignment(ctx context.Context, schema *catalog.Catalog, 
 	return assigned, err
 }
 
-// AssignSequence is setval as a change of the transaction.
+// hasAlteredSequence reports whether the transaction has created the sequence with the ID, or changed its values or options.
+func (t *Transaction) hasAlteredSequence(id uint32) bool {
+	if !t.HasChangedSequence(id) {
+		return false
+	}
+	working, committed := t.schema.GetObject(id), t.objectChanges[id].committed
+	if working != nil && working.IsInTable {
+		committed = nil
+		if table := t.changes[working.Dependencies[0].ID].committed; table != nil {
+			sequences := table.ListSequenceObjects()
+			if index := slices.IndexFunc(sequences, func(other *catalog.Object) bool { return other.ID == id }); index >= 0 {
+				committed = sequences[index]
+			}
+		}
+	}
+	return working == nil || committed == nil || slices.Contains(t.alteredCounterIDs, working.Sequence.CounterID) ||
+		sequence.CompareVersions(working.Sequence, committed.Sequence) != 0 || working.Sequence.SizeBytes != committed.Sequence.SizeBytes
+}
+
+// AssignSequence is setval. As in PostgreSQL it is committed at once, unless the transaction has altered the sequence.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
-	assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)
+	if t.hasAlteredSequence(target.ID) {
+		assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)
+		if err == nil {
+			t.replaceSequence(target.ID, assigned)
+		}
+		return err
+	}
+	assignment, err := t.manager.commitAssignment(ctx, target, value, isCalled, t.fenceRemovals)
 	if err == nil {
-		t.assignments = append(t.assignments, sequenceAssignment{target.ID, t.schema.GetObject(target.ID).Sequence, assigned})
-		t.replaceSequence(target.ID, assigned)
+		t.assignments = append(t.assignments, assignment)
+		t.adoptAssignment(assignment)
 	}
 	return err
+}
+
+// adoptAssignment moves any pending change of the entry that assignment has replaced onto the entry's new version.
+func (t *Transaction) adoptAssignment(assignment sequenceAssignment) {
+	id, version := assignment.replaced.GetID(), assignment.replaced.GetVersion()
+	if change := t.changes[id]; change != nil && change.committed != nil && change.committed.Version == version {
+		table := change.committed.Clone()
+		table.Version, table.OldestWritableVersion = version+1, cmp.Or(table.OldestWritableVersion, version)
+		for position := range table.Columns {
+			if column := &table.Columns[position]; column.GetSequenceID() == assignment.id {
+				column.Sequence = *assignment.assigned
+			}
+		}
+		table.BuildLayouts()
+		change.committed = table
+	} else if change := t.objectChanges[id]; change.committed != nil && change.committed.Version == version {
+		change.committed = change.committed.Clone()
+		change.committed.Version, change.committed.Sequence = version+1, assignment.assigned
+		t.objectChanges[id] = change
+	} else {
+		return
+	}
+	t.replaceSequence(assignment.id, assignment.assigned)
 }
 
 func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
@@ -63,50 +115,34 @@ func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
 
 // AssignSequence is setval, committed at once.
 func (m *Manager) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
-	return m.commitSequences(ctx, func(schema *catalog.Catalog) (map[uint32]*catalog.Sequence, error) {
-		assigned, err := m.buildAssignment(ctx, schema, target, value, isCalled)
-		return map[uint32]*catalog.Sequence{target.ID: assigned}, err
-	})
+	_, err := m.commitAssignment(ctx, target, value, isCalled, nil)
+	return err
 }
 
-// replayAssignments returns, by ID, the definitions that result from the assignments which still apply to schema.
-func replayAssignments(schema *catalog.Catalog, assignments []sequenceAssignment) map[uint32]*catalog.Sequence {
-	definitions := map[uint32]*catalog.Sequence{}
-	for _, assignment := range assignments {
-		current := definitions[assignment.id]
-		if object := schema.GetObject(assignment.id); current == nil && object != nil {
-			current = object.Sequence
-		}
-		if current != nil && sequence.CompareVersions(current, assignment.previous) == 0 {
-			next := new(*current)
-			next.Origin, next.First, next.SkipsFirst = assignment.assigned.Origin, assignment.assigned.First, assignment.assigned.SkipsFirst
-			definitions[assignment.id] = next
-		}
-	}
-	return definitions
-}
-
-// commitAssignments follows the end of a transaction. It changes nothing if that has committed them.
-func (m *Manager) commitAssignments(ctx context.Context, assignments []sequenceAssignment) error {
-	return m.commitSequences(ctx, func(schema *catalog.Catalog) (map[uint32]*catalog.Sequence, error) {
-		return replayAssignments(schema, assignments), nil
-	})
-}
-
-// commitSequences commits, on their own, the definitions that build derives from the current catalog.
-func (m *Manager) commitSequences(ctx context.Context, build func(*catalog.Catalog) (map[uint32]*catalog.Sequence, error)) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+// commitAssignment commits a setval on its own. The table of target keeps its write fence if that is among ownFences.
+func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, value int64, isCalled bool, ownFences []*metapb.FenceChange) (sequenceAssignment, error) {
+	assignment := sequenceAssignment{id: target.ID}
+	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
 		if err != nil {
 			return nil, err
 		}
-		definitions, err := build(schema)
-		if err != nil || len(definitions) == 0 {
+		assignment.assigned, err = m.buildAssignment(ctx, schema, target, value, isCalled)
+		if err != nil {
 			return nil, err
 		}
-		changes, err := encodeSequenceChanges(schema, definitions, nil)
-		return &metapb.CatalogChange{Tables: changes}, err
+		changes, err := encodeSequenceChanges(schema, map[uint32]*catalog.Sequence{target.ID: assignment.assigned}, nil)
+		if err != nil {
+			return nil, err
+		}
+		assignment.replaced = schema.GetEntry(changes[0].TableId)
+		fence := snapshot.Catalog.GetTable(changes[0].TableId).GetWriteFence()
+		if slices.ContainsFunc(ownFences, func(own *metapb.FenceChange) bool { return own.TransactionId == fence.GetTransactionId() }) {
+			changes[0].Table.WriteFence = fence
+		}
+		return &metapb.CatalogChange{Tables: changes}, nil
 	})
+	return assignment, err
 }
 
 // advanceSequence returns the definition with which current gives only values after last, also from the blocks of gateways.

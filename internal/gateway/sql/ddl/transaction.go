@@ -67,6 +67,8 @@ type Transaction struct {
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
 	assignments     []sequenceAssignment
+	// alteredCounterIDs has the counters of the sequences whose options the transaction has set, even to the same values.
+	alteredCounterIDs []uint32
 	// fenceRemovals undo the write fences that the transaction may have set.
 	fenceRemovals []*metapb.FenceChange
 	// settings is nil unless the transaction has changed those of the database.
@@ -274,9 +276,6 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown
 // outcome: it leaves public indexes alone, and otherwise makes that commit fail.
 func (t *Transaction) Rollback() {
-	if assignments := t.assignments; len(assignments) > 0 {
-		defer t.manager.undoStep(func(ctx context.Context) error { return t.manager.commitAssignments(ctx, assignments) })
-	}
 	if len(t.buildingIndexIDs)+len(t.fenceRemovals) == 0 {
 		return
 	}

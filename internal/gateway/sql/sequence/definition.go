@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -21,7 +22,7 @@ type Reference struct {
 	// Sequence is from the statement's catalog. The Cache replaces it by any newer one that is committed, since two
 	// definitions that are used at once can give the same value.
 	Sequence catalog.Sequence
-	// MayBeUncommitted is set if the transaction has schema changes, which may have created the sequence.
+	// MayBeUncommitted is set if the transaction has changed the sequence or its table, and so may have created it.
 	MayBeUncommitted bool
 	StatementTime    time.Time
 	// HasOwnSnapshot is set if the statement's snapshot is not that of an earlier statement.
@@ -45,6 +46,28 @@ func (c *Cache) RefreshCatalog(ctx context.Context) error {
 		c.refreshTime.Store(&requestTime)
 	}
 	return err
+}
+
+// PublishChange calls change, which may commit a new origin of the sequence with the ID. It returns when no gateway
+// hands out a value of the previous definition any more.
+func (c *Cache) PublishChange(ctx context.Context, id uint32, change func() error) error {
+	previous, err := c.findCommitted(id)
+	if err != nil {
+		return err
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	if err := c.RefreshCatalog(ctx); err != nil || previous == nil {
+		return err
+	}
+	// The change takes one counter value, and a block of one value leaves none reserved.
+	const maxUnreservedCount = 2
+	unused, err := readCounter(ctx, c.client, previous)
+	if err != nil || unused <= previous.Origin+1+maxUnreservedCount {
+		return err
+	}
+	return wait.Sleep(ctx, maxCatalogAge)
 }
 
 // refreshStaleCatalog makes the gateway's catalog no older than the statement of reference, or maxCatalogAge.

@@ -33,7 +33,7 @@ func (v *sequenceValues) record(id uint32, value int64) {
 
 func (h functionHost) newSequenceReference(id uint32, definition *catalog.Sequence) sequence.Reference {
 	return sequence.Reference{
-		ID: id, Sequence: *definition, MayBeUncommitted: h.transaction.HasSchemaChanges(),
+		ID: id, Sequence: *definition, MayBeUncommitted: h.transaction.HasChangedSequence(id),
 		StatementTime: h.backend.GetStartTime(), HasOwnSnapshot: h.transaction.MayChangeSnapshot(),
 	}
 }
@@ -120,13 +120,13 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 }
 
 func (h functionHost) assignSequence(target *catalog.Object, value int64, isCalled bool) error {
-	if err := h.transaction.AssignSequence(h.getContext(), target, value, isCalled); err != nil {
-		return err
-	}
-	if isCalled {
+	err := h.engine.sequences.PublishChange(h.getContext(), target.ID, func() error {
+		return h.transaction.AssignSequence(h.getContext(), target, value, isCalled)
+	})
+	if err == nil && isCalled {
 		h.sequenceValues.record(target.ID, value)
 	}
-	return h.engine.sequences.RefreshCatalog(h.getContext())
+	return err
 }
 
 func (h functionHost) GetLastValue(id uint32) (value int64, isCalled bool, err error) {

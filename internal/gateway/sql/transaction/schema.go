@@ -50,15 +50,17 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	return !t.schemaChanges.RequiresNoWrites(), err
 }
 
-// HasSchemaChanges reports whether the transaction's catalog may differ from every committed one.
-func (t *Transaction) HasSchemaChanges() bool { return t.schemaChanges != nil }
+// HasChangedSequence reports whether the commit stores the sequence with the ID.
+func (t *Transaction) HasChangedSequence(id uint32) bool {
+	return t.schemaChanges != nil && t.schemaChanges.HasChangedSequence(id)
+}
 
-// AssignSequence runs setval. It takes effect at once or, if the transaction has itself changed the sequence or its table, when that ends.
+// AssignSequence runs setval. It takes effect at once or, if the transaction has itself altered the sequence, with the commit.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
-	if t.schemaChanges == nil || !t.schemaChanges.HasChangedSequence(target.ID) {
+	if t.schemaChanges == nil {
 		return t.services.Schemas.AssignSequence(t.GuardCommits(ctx), target, value, isCalled)
 	}
-	err := t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
+	err := t.schemaChanges.AssignSequence(t.GuardCommits(ctx), target, value, isCalled)
 	t.schema = t.schemaChanges.GetCatalog()
 	return err
 }
