@@ -323,8 +323,13 @@ func (e *groupingExpansion) replaceKeys() error {
 			if !outputs.Intersects(pending) || relation.Values == e.sets {
 				continue
 			}
-			if inputs.Intersects(logical.GetInputSlots(e.keys...)) {
-				return sqlerror.NewUnsupported("a subquery that reads a key of grouping sets")
+			keyInputs := logical.GetInputSlots(e.keys...)
+			if relation.Query != nil && inputs.Intersects(keyInputs) {
+				relation.Query = e.copyOfSlot.CopyQuery(relation.Query)
+				inputs, _ = relation.GetSlots()
+			}
+			if inputs.Intersects(keyInputs) {
+				return sqlerror.NewUnsupported("a set-returning function or WITH query that reads a key of grouping sets")
 			}
 			read.AddAll(inputs)
 		}

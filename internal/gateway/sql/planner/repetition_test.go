@@ -86,3 +86,13 @@ func TestUncorrelatedSubqueryAfterOrBoundsAnIndexScan(t *testing.T) {
 		}), term)
 	}
 }
+
+func TestAggregateThatCanFailMayPrecedeItsInnerJoin(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t),
+		"SELECT p.name, sum(l.price_cents * l.quantity) FROM products p JOIN line_items l ON l.product_id = p.id GROUP BY p.id ORDER BY 2 DESC LIMIT 5")
+	require.NoError(t, err)
+	assert.NotNil(t, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+		grouping, isAggregate := step.(*plan.Aggregate)
+		return isAggregate && len(grouping.Calls) == 2
+	}))
+}

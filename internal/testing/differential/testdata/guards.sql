@@ -49,5 +49,16 @@ SELECT p.id, sum(price * quantity), avg(price * quantity), count(price * quantit
 SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 2 DESC, 1 LIMIT 3;
 SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id WHERE name <> 'product 7' GROUP BY p.id ORDER BY p.id;
 SELECT p.id, sum(price / quantity) FILTER (WHERE quantity > 0) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY p.id;
+
+-- So does one that is computed before an inner join, also in a group that the limit drops.
+SELECT p.id, name, sum(price * quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price / quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price / quantity) FILTER (WHERE quantity > 0), count(DISTINCT price * quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+
+-- A subquery reads NULL for a key outside the grouping set.
+SELECT id, (SELECT kind FROM gd_rules r WHERE r.id = u.id) IN (SELECT kind FROM gd_rules), count(*) FROM gd_users u WHERE id < 4 GROUP BY ROLLUP (id) ORDER BY id;
+SELECT kind, id, (SELECT count(*) FROM gd_users u WHERE u.id <= r.id), EXISTS (SELECT FROM gd_rules o WHERE o.kind = r.kind), sum((SELECT r.id)) FROM gd_rules r GROUP BY CUBE (kind, id) ORDER BY 1, 2;
+SELECT id, count(*) FROM gd_users u GROUP BY ROLLUP (id) HAVING (SELECT u.id) IS NULL OR id IN (SELECT r.id FROM gd_rules r, generate_series(1, 2) WHERE r.id = u.id) ORDER BY (SELECT -u.id);
+SELECT id, (SELECT u.id), sum(count(*)) OVER (ORDER BY (SELECT u.id)) FROM gd_users u WHERE id < 0 OR id = 3 GROUP BY ROLLUP (id) ORDER BY id;
 DROP TABLE gd_users, gd_rules, gd_keys, gd_products, gd_items;
 DROP SEQUENCE gd_calls;

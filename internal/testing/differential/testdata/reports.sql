@@ -30,7 +30,7 @@ SELECT t.shop, s.* FROM quotas t, LATERAL (SELECT region, count(*) FROM receipts
 SELECT id, shop FROM receipts GROUP BY ROLLUP (id);
 SELECT grouping(id) FROM receipts GROUP BY shop;
 SELECT 1 FROM receipts WHERE grouping(shop) = 0 GROUP BY shop;
-SELECT (SELECT amount FROM quotas WHERE shop = receipts.shop) FROM receipts GROUP BY ROLLUP (shop); -- unsupported
+SELECT (SELECT amount FROM quotas WHERE shop = receipts.shop) FROM receipts GROUP BY ROLLUP (shop);
 
 -- Statistics
 SELECT shop, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount), percentile_cont(0.33) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.9) WITHIN GROUP (ORDER BY sold), mode() WITHIN GROUP (ORDER BY region DESC) FROM receipts GROUP BY 1;

@@ -47,7 +47,7 @@ func (s *Slots) Clone(query *Query) (*Query, Renaming) {
 	return renaming.CopyQuery(query), renaming
 }
 
-// CopyQuery translates query to the copy.
+// CopyQuery translates query to the copy. It leaves set-returning functions and shared queries as they are.
 func (r Renaming) CopyQuery(query *Query) *Query {
 	copyColumn := func(column plan.Column) plan.Column {
 		return plan.Column{Slot: r.GetSlot(column.Slot), Type: column.Type}
@@ -99,7 +99,7 @@ func (r Renaming) copyRelation(relation *Relation) *Relation {
 	case relation.Values != nil:
 		copyRow := func(row []expr.Expr) []expr.Expr { return mapSlice(row, r.Apply) }
 		result.Values = &plan.Values{Rows: mapSlice(relation.Values.Rows, copyRow), Slots: mapSlice(relation.Values.Slots, r.GetSlot)}
-	default:
+	case relation.Shared != nil:
 		result.Shared = &SharedScan{Source: relation.Shared.Source, Slots: mapSlice(relation.Shared.Slots, r.GetSlot)}
 	}
 	return &result

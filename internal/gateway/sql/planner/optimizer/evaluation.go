@@ -50,11 +50,6 @@ func (g *joinGraph) readsFailingSlot(slots logical.SlotSet) bool {
 	return slots.Intersects(*g.failingSlots)
 }
 
-// canAggregatesFail reports whether an argument or a filter of the query's aggregates can fail.
-func (g *joinGraph) canAggregatesFail() bool {
-	return g.canExpressionsFail(plan.ListExpressions(&plan.Aggregate{Calls: g.query.Aggregates})...)
-}
-
 func (g *joinGraph) canExpressionsFail(expressions ...expr.Expr) bool {
 	return slices.ContainsFunc(expressions, expr.CanFail) || g.readsFailingSlot(logical.GetInputSlots(expressions...))
 }

@@ -36,7 +36,8 @@ func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
 		return nil
 	}
 	// The group keys, the aggregates and HAVING now also see the rows that the join drops.
-	if g.readsFailingSlot(needed) || g.canAggregatesFail() || g.canExpressionsFail(g.query.Having...) {
+	canFilterFail := func(call plan.AggregateCall) bool { return expr.CanFail(call.Filter) }
+	if g.readsFailingSlot(needed) || slices.ContainsFunc(inner.Aggregates, canFilterFail) || g.canExpressionsFail(g.query.Having...) {
 		return nil
 	}
 	removeGrouping(outer)
@@ -44,7 +45,36 @@ func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
 	outer.Relations = slices.DeleteFunc(outer.Relations, func(r *logical.Relation) bool { return slices.Contains(inner.Relations, r) })
 	outer.Relations = append(outer.Relations, groups, node.Relation)
 	outer.Definitions = slices.DeleteFunc(outer.Definitions, func(d logical.Definition) bool { return slices.Contains(inner.Definitions, d) })
+	if !g.deferAggregateErrors(inner, &logical.Query{Relations: []*logical.Relation{node.Relation}, Conditions: lateConditions}) {
+		return nil
+	}
 	return outer
+}
+
+// deferAggregateErrors makes an argument of the aggregates of groups fail only in a group for which join has a row. The test
+// is part of groups, since a limit may keep a group from the join. It reports whether that is possible.
+func (g *joinGraph) deferAggregateErrors(groups, join *logical.Query) bool {
+	calls := groups.Aggregates
+	groups.Aggregates = slices.Clone(calls)
+	for i, call := range calls {
+		argument := call.Function.Argument
+		if !expr.CanFail(argument) {
+			continue
+		}
+		if call.Function.DependsOnOrder() {
+			return false
+		}
+		function := *call.Function
+		function.Argument = &deferredError{operand: argument}
+		groups.Aggregates[i].Function = &function
+		caught := g.addAggregate(groups, "min", &deferredError{operand: argument, returnsError: true}, call.Filter)
+		match, _ := g.slots.Clone(join)
+		match.Conditions = append(match.Conditions, &expr.NullTest{Operand: caught, IsNegated: true})
+		groups.Relations = append(groups.Relations, &logical.Relation{Join: plan.First, Query: match})
+		groups.Having = append(groups.Having, newErrorCheck(g.slots.Define(match, "error", caught)))
+		g.adoptQuery(match)
+	}
+	return true
 }
 
 // takeTableConditions removes the conditions on the table of node from query and returns them, with the column that the
