@@ -6,4 +6,3 @@
 - **Fix:** Neither happens in a statement that calls `set_config`, and a subquery that reads a setting keeps its guard.
 - **Test:** `keys.sql` in `testing/differential`.
 - **Cost:** Not timed.
-- **Remains:** `set_config('timezone', ...)` does not change the output of its own statement.

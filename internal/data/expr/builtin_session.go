@@ -90,6 +90,7 @@ func changeSetting(ctx *Context, values arguments) (types.Datum, error) {
 	if err := ctx.Session.SetSetting(strings.Clone(values[0].Text()), value, values[2].Bool()); err != nil {
 		return types.Null, err
 	}
+	ctx.Environment = ctx.Session.NewEnvironment(ctx.TransactionTime)
 	return getSetting(ctx, arguments{values[0]})
 }
 

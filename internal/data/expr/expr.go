@@ -47,6 +47,8 @@ type Session interface {
 	GetSetting(name string) (string, error)
 	// SetSetting changes a setting as SET [LOCAL] does. A nil value means DEFAULT.
 	SetSetting(name string, value *string, isLocal bool) error
+	// NewEnvironment returns the environment of the current settings.
+	NewEnvironment(transactionTime int64) types.Environment
 	GetUser() string
 	// GetSearchPath returns the schemas of search_path that exist.
 	GetSearchPath() []string

@@ -111,6 +111,8 @@ func (p *portal) startWithRestarts(isLast bool) error {
 	initialSettings := p.settings.GetSavepoint()
 	for {
 		p.result = result{rowCount: NoRowCount}
+		// An earlier attempt may have called set_config.
+		p.context.Environment = p.settings.Current.NewEnvironment(p.context.TransactionTime)
 		err := p.startStatement(p.prepared, isLast)
 		if err == nil && p.columns != nil && p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {
 			return errResultTypeChanged

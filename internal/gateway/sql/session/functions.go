@@ -44,6 +44,10 @@ func (h functionHost) SetSetting(name string, value *string, isLocal bool) error
 	})
 }
 
+func (h functionHost) NewEnvironment(transactionTime int64) types.Environment {
+	return h.settings.Current.NewEnvironment(transactionTime)
+}
+
 func (h functionHost) SignalBackend(processID int32, terminates bool) (bool, error) {
 	if err := h.transaction.ConfirmSnapshot(h.getContext()); err != nil {
 		return false, err

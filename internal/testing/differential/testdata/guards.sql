@@ -60,5 +60,10 @@ SELECT id, (SELECT kind FROM gd_rules r WHERE r.id = u.id) IN (SELECT kind FROM 
 SELECT kind, id, (SELECT count(*) FROM gd_users u WHERE u.id <= r.id), EXISTS (SELECT FROM gd_rules o WHERE o.kind = r.kind), sum((SELECT r.id)) FROM gd_rules r GROUP BY CUBE (kind, id) ORDER BY 1, 2;
 SELECT id, count(*) FROM gd_users u GROUP BY ROLLUP (id) HAVING (SELECT u.id) IS NULL OR id IN (SELECT r.id FROM gd_rules r, generate_series(1, 2) WHERE r.id = u.id) ORDER BY (SELECT -u.id);
 SELECT id, (SELECT u.id), sum(count(*)) OVER (ORDER BY (SELECT u.id)) FROM gd_users u WHERE id < 0 OR id = 3 GROUP BY ROLLUP (id) ORDER BY id;
-DROP TABLE gd_users, gd_rules, gd_keys, gd_products, gd_items;
+
+-- A change of the time zone applies to the rest of its statement.
+CREATE TABLE gd_events (created_at timestamptz);
+INSERT INTO gd_events VALUES ('2024-01-01 20:00+00');
+SELECT set_config('timezone', 'Asia/Tokyo', true), created_at::text, created_at::date FROM gd_events;
+DROP TABLE gd_events, gd_users, gd_rules, gd_keys, gd_products, gd_items;
 DROP SEQUENCE gd_calls;
