@@ -208,7 +208,8 @@ func computeFloatPower(_ *Context, values arguments) (types.Datum, error) {
 			"a negative number raised to a non-integer power yields a complex result")
 	}
 	hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
-	return checkFloat(raiseToPower(base, exponent), hasInfinity, hasInfinity || base == 0)
+	// The error of math.Pow grows with the exponent, but stored indexes have its results as keys.
+	return checkFloat(math.Pow(base, exponent), hasInfinity, hasInfinity || base == 0)
 }
 
 func (r registry) addNumericFunctions() {

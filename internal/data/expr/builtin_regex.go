@@ -5,8 +5,13 @@ import (
 	"fmt"
 	"regexp"
 	regexpsyntax "regexp/syntax"
+	"slices"
 	"strings"
+	"sync"
+	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/rangetable"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgerrcode"
@@ -34,15 +39,18 @@ func (r registry) addRegexOperators(isASCII bool) {
 	compiledPatterns, _ := lru.New[string, *regexp.Regexp](cachedPatternCount) // Only a size below 1 fails.
 	largePatterns, _ := lru.New[string, *regexp.Regexp](cachedLargePatternCount)
 	for _, name := range regexOperators {
-		syntax, isNegated := patternSyntax{isASCII: isASCII, ignoresCase: strings.HasSuffix(name, "*")}, strings.HasPrefix(name, "!")
+		flags, isNegated := "(?s)", strings.HasPrefix(name, "!")
+		if strings.HasSuffix(name, "*") {
+			flags = "(?si)"
+		}
 		r.add(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
-			source := name[len(name)-1:] + values[1].Text()
+			source := flags + values[1].Text()
 			pattern, isCached := compiledPatterns.Get(source)
 			if !isCached {
 				pattern, isCached = largePatterns.Get(source)
 			}
 			if !isCached {
-				compiled, sizeBytes, err := compilePattern(ctx, values[1].Text(), syntax)
+				compiled, sizeBytes, err := compilePattern(ctx, flags, values[1].Text(), isASCII)
 				if err != nil {
 					return types.Null, err
 				}
@@ -58,19 +66,22 @@ func (r registry) addRegexOperators(isASCII bool) {
 	}
 }
 
-func compilePattern(ctx *Context, text string, syntax patternSyntax) (pattern *regexp.Regexp, sizeBytes int, err error) {
+func compilePattern(ctx *Context, flags, text string, isASCII bool) (pattern *regexp.Regexp, sizeBytes int, err error) {
 	if len(text) > maxPatternBytes || !sharedPatternSyntax.MatchString(text) {
 		return nil, 0, sqlerror.NewUnsupported(fmt.Sprintf(
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
 	}
-	if syntax.isASCII && syntax.ignoresCase && utf8.RuneCountInString(text) != len(text) {
+	if isASCII && strings.Contains(flags, "i") && utf8.RuneCountInString(text) != len(text) {
 		return nil, 0, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
 	}
-	text, err = syntax.translatePattern(text)
+	text, err = translatePattern(text)
 	if err != nil {
 		return nil, 0, err
 	}
-	tree, err := regexpsyntax.Parse(text, regexpsyntax.Perl)
+	if !isASCII {
+		text = expandCharacterClasses(text)
+	}
+	tree, err := regexpsyntax.Parse(flags+text, regexpsyntax.Perl)
 	if err != nil {
 		return nil, 0, sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %v", err)
 	}
@@ -78,7 +89,7 @@ func compilePattern(ctx *Context, text string, syntax patternSyntax) (pattern *r
 	if err := cmp.Or(checkSize(int64(sizeBytes), maxCompiledPatternBytes), ctx.Reserve(2*min(sizeBytes, maxCompiledPatternBytes))); err != nil {
 		return nil, 0, err
 	}
-	pattern, err = regexp.Compile(text)
+	pattern, err = regexp.Compile(flags + text)
 	return pattern, sizeBytes, err
 }
 
@@ -93,4 +104,49 @@ func estimatePatternBytes(node *regexpsyntax.Regexp) int {
 		sizeBytes += estimatePatternBytes(child)
 	}
 	return sizeBytes * max(node.Min, node.Max, 1)
+}
+
+// unicodeClasses has the members, as in a bracket expression, of the classes that Go restricts to ASCII.
+var unicodeClasses = sync.OnceValue(func() map[string]string {
+	alphabetic := `\pL\p{Nl}` + formatRanges(unicode.Other_Alphabetic)
+	space, word := formatRanges(unicode.White_Space), alphabetic+`0-9_`
+	graphic := `\pL\pM\pN\pP\pS\p{Cf}\p{Co}`
+	return map[string]string{
+		"[:alpha:]": alphabetic, "[:alnum:]": alphabetic + "0-9", "[:word:]": word, `\w`: word, `\W`: complementClass(word),
+		"[:space:]": space, `\s`: space, `\S`: complementClass(space), "[:graph:]": graphic, "[:print:]": graphic + `\p{Zs}`,
+		"[:upper:]": `\p{Lu}` + formatRanges(unicode.Other_Uppercase), "[:lower:]": `\p{Ll}` + formatRanges(unicode.Other_Lowercase),
+		"[:punct:]": complementClass(complementClass(`\pP\pS`) + alphabetic),
+	}
+})
+
+func formatRanges(table *unicode.RangeTable) string {
+	var members strings.Builder
+	rangetable.Visit(table, func(character rune) { fmt.Fprintf(&members, `\x{%x}`, character) })
+	return members.String()
+}
+
+func complementClass(members string) string {
+	class, _ := regexpsyntax.Parse("[^"+members+"]", regexpsyntax.Perl) // The members are constants.
+	var result strings.Builder
+	for bounds := range slices.Chunk(class.Rune, 2) {
+		fmt.Fprintf(&result, `\x{%x}-\x{%x}`, bounds[0], bounds[1])
+	}
+	return result.String()
+}
+
+var (
+	escapeOrBracketPattern = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:\\.|\[:\w+:\]|[^\]])*\]`)
+	escapeOrClassPattern   = regexp.MustCompile(`(?s)\\.|\[:\w+:\]`)
+)
+
+// expandCharacterClasses makes \w, \s, [[:alpha:]] and the like follow Unicode, as they do in PostgreSQL.
+func expandCharacterClasses(pattern string) string {
+	return escapeOrBracketPattern.ReplaceAllStringFunc(pattern, func(token string) string {
+		if members, isClass := unicodeClasses()[token]; isClass && token[0] == '\\' {
+			return "[" + members + "]"
+		}
+		return token[:1] + escapeOrClassPattern.ReplaceAllStringFunc(token[1:], func(member string) string {
+			return cmp.Or(unicodeClasses()[member], member)
+		})
+	})
 }

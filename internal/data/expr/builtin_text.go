@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -43,8 +44,8 @@ func (r registry) addTextFunctions() {
 		return int64(character) * int64(min(size, 1))
 	}, text)
 
-	addTransform("lower", func(values arguments) string { return strings.Map(convertToLower, values[0].Text()) }, text)
-	addTransform("upper", func(values arguments) string { return strings.Map(convertToUpper, values[0].Text()) }, text)
+	addTransform("lower", func(values arguments) string { return strings.ToLower(values[0].Text()) }, text)
+	addTransform("upper", func(values arguments) string { return strings.ToUpper(values[0].Text()) }, text)
 	addTransform("initcap", capitalizeWords, text)
 	addTransform("reverse", func(values arguments) string {
 		characters := []rune(values[0].Text())
@@ -97,11 +98,11 @@ func findSubstring(values arguments) int64 {
 func capitalizeWords(values arguments) string {
 	isInWord := false
 	return strings.Map(func(character rune) rune {
-		convert := convertToUpper
+		convert := unicode.ToUpper
 		if isInWord {
-			convert = convertToLower
+			convert = unicode.ToLower
 		}
-		isInWord = isAlphanumeric(character)
+		isInWord = unicode.IsLetter(character) || character >= '0' && character <= '9'
 		return convert(character)
 	}, values[0].Text())
 }

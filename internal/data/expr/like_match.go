@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -41,7 +42,7 @@ func appendLowerCase(result []byte, text string) []byte {
 			}
 		}
 		character, size := utf8.DecodeRune(remaining)
-		result = utf8.AppendRune(result, convertToLower(character))
+		result = utf8.AppendRune(result, unicode.ToLower(character))
 		remaining = remaining[size:]
 	}
 	return result

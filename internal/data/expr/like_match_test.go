@@ -48,7 +48,7 @@ func TestLikeAgreesWithRegularExpression(t *testing.T) {
 func TestLowerCaseOfEveryASCIICharacter(t *testing.T) {
 	for character := range rune(utf8.RuneSelf) {
 		text := strings.Repeat(string(character), 9)
-		require.Equal(t, strings.Map(convertToLower, text), string(appendLowerCase(nil, text)))
+		require.Equal(t, strings.ToLower(text), string(appendLowerCase(nil, text)))
 	}
 }
 

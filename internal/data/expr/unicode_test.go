@@ -8,5 +8,5 @@ import (
 )
 
 func TestUnicodeVersionIsUnchanged(t *testing.T) {
-	require.Equal(t, "15.0.0", unicode.Version, "other tables change the keys of stored indexes: update unicode.go, and add an upgrade step")
+	require.Equal(t, "15.0.0", unicode.Version, "other tables change the keys of stored indexes: add an upgrade step")
 }

@@ -26,6 +26,12 @@ var listZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
 		loaders[strings.ToLower(file.Name)] = sync.OnceValue(func() *time.Location { return loadArchivedZone(archive, file.Name) })
 	}
 	loaders["utc"] = func() *time.Location { return time.UTC }
+	loaders["posixrules"] = loaders["america/new_york"]
+	// "localtime" names the host's own zone, so no built-in rules can replace it.
+	loaders["localtime"] = sync.OnceValue(func() *time.Location {
+		location, _ := time.LoadLocation("localtime") // It is nil if the host has no such zone.
+		return location
+	})
 	return loaders
 })
 
@@ -41,9 +47,10 @@ func loadArchivedZone(archive fs.FS, name string) (location *time.Location) {
 }
 
 // findNamedZone ignores the case of name, and returns nil if the database has no such zone.
-// Many operating systems also have each zone under the prefix "posix/".
+// Many operating systems also have each zone under the prefixes "posix/" and "right/". Leap seconds are ignored.
 func findNamedZone(name string) *time.Location {
-	if load := listZoneLoaders()[strings.TrimPrefix(strings.ToLower(name), "posix/")]; load != nil {
+	name = strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(name), "posix/"), "right/")
+	if load := listZoneLoaders()[name]; load != nil {
 		return load()
 	}
 	return nil

@@ -26,12 +26,12 @@ func TestZonesIgnoreHostAndLetterCase(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(hostDirectory, name), tokyoRules, 0o600))
 	}
 
-	location, err := datetime.LoadSettingZone("Iceland")
-	require.NoError(t, err)
-	_, offset := time.Date(2024, time.January, 1, 0, 0, 0, 0, location).Zone()
-	require.Zero(t, offset)
-	_, err = datetime.LoadSettingZone("localtime")
-	require.Error(t, err)
+	for name, expectedHours := range map[string]int{"Iceland": 0, "localtime": 9, "posixrules": -5, "right/Europe/Berlin": 1, "posix/Europe/Berlin": 1} {
+		location, err := datetime.LoadSettingZone(name)
+		require.NoError(t, err)
+		_, offset := time.Date(2024, time.January, 1, 0, 0, 0, 0, location).Zone()
+		require.Equal(t, expectedHours*3600, offset, name)
+	}
 	for _, file := range archive.File {
 		location, err := datetime.LoadSettingZone(strings.ToLower(file.Name))
 		require.NoError(t, err)

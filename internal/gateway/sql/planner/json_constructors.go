@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -51,12 +50,6 @@ func (b *binder) bindJSONConstructor(s *scope, suffix string, values []*pg.JsonV
 		}
 		arguments[i] = value.RawExpr
 	}
-	operands, err := b.bindArguments(s, result.String()+suffix, arguments)
-	if err != nil {
-		return nil, err
-	}
-	if output == nil && slices.ContainsFunc(operands, func(operand expr.Expr) bool { return operand.Type() == types.JSONB }) {
-		result = types.JSONB
-	}
-	return expr.NewFunction(result.String()+suffix, convertIdentifiersToNames(operands))
+	// PostgreSQL defaults to jsonb if a value is jsonb, but stored definitions and dumps may use the result as json.
+	return b.bindFunction(s, result.String()+suffix, arguments)
 }

@@ -170,9 +170,7 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 		if node.SubLink.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
 			return "exists", true
 		}
-		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
-			return "array", true
-		}
+		// PostgreSQL names ARRAY(subquery) "array", but stored views and dumps may refer to it as anonymousColumnName.
 		if name, isScalar := b.subqueryNames[node.SubLink]; isScalar {
 			return name, true
 		}
