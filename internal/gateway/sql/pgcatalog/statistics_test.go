@@ -10,11 +10,12 @@ import (
 
 func TestStatementStatisticsAndSizes(t *testing.T) {
 	t.Parallel()
-	c := sqltest.StartCluster(t)
+	// A hedged read counts its keys twice, as does a tentative one, which only the first statement of a transaction makes.
+	c := sqltest.StartCluster(t, "--hedge-delay=1h")
 	first, second := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
 	first.MustRun(`CREATE EXTENSION IF NOT EXISTS pg_stat_statements; CREATE ROLE guest; CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE);
 		INSERT INTO notes SELECT n, md5(n::text) FROM generate_series(1, 20000) n`)
-	first.MustRun("SELECT body FROM notes WHERE id <= 2")
+	first.MustRun("SELECT 1; SELECT body FROM notes WHERE id <= 2")
 	second.MustRun("SELECT 1; SELECT body FROM notes WHERE id <= 30")
 	const statisticsQuery = "SELECT query, calls, rows, keys_read, max_exec_time BETWEEN mean_exec_time AND total_exec_time FROM pg_stat_statements WHERE query LIKE 'SELECT body%'"
 	first.Expect(statisticsQuery, "SELECT body FROM notes WHERE id <= $1|2|32|32|t")
