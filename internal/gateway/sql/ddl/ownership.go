@@ -127,16 +127,20 @@ func (s *statement) reassignOwned(node *pg.ReassignOwnedStmt) error {
 		return err
 	}
 	for _, entry := range s.schema.ListEntries() {
-		if slices.Contains(formerIDs, entry.GetProperties().OwnerID) {
-			if err := s.transferEntry(entry, owner.ID); err != nil {
-				return err
-			}
+		if !slices.Contains(formerIDs, entry.GetProperties().OwnerID) {
+			continue
+		}
+		// As in PostgreSQL, the new owner of a relation or a type needs no privilege on its schema.
+		if entry.GetKind() != catalog.KindSchema {
+			s.setOwner(entry.GetID(), owner.ID)
+		} else if err := s.transferEntry(entry, owner.ID); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// dropOwned drops what the roles own, and revokes their privileges.
+// dropOwned drops what the roles own, and revokes those of their privileges that the user could REVOKE.
 func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
 	before := s.schema
 	roleIDs, err := s.resolveFormerOwners(node.Roles)
@@ -145,7 +149,7 @@ func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
 	}
 	for _, entry := range s.listGrantableEntries() {
 		for _, grant := range entry.GetProperties().Grants {
-			if slices.Contains(roleIDs, grant.RoleID) {
+			if slices.Contains(roleIDs, grant.RoleID) && s.host.GetPrincipal().CheckOwner(entry) == nil {
 				s.applyGrants(entry.GetID(), []catalog.Grant{grant}, true)
 			}
 		}
@@ -164,13 +168,14 @@ func (s *statement) dropOwned(node *pg.DropOwnedStmt) error {
 	return s.dropDependents(before, node.Behavior)
 }
 
-// revokeRolePrivileges removes the roles' privilege on the database, and the default privileges that they give or get.
+// revokeRolePrivileges removes the default privileges that the roles give or get and, for a superuser, their privilege on the database.
 func (s *statement) revokeRolePrivileges(roleIDs []uint32) {
 	for _, role := range s.schema.ListObjects(catalog.KindRole) {
 		next := role.Clone()
 		next.Role.RemoveDefaultGrants(func(id uint32) bool { return slices.Contains(roleIDs, id) })
 		if slices.Contains(roleIDs, role.ID) {
-			next.Role.CanCreateSchemas, next.Role.DefaultGrants = false, nil
+			next.Role.DefaultGrants = nil
+			next.Role.CanCreateSchemas = role.Role.CanCreateSchemas && !s.host.GetPrincipal().IsSuperuser
 		}
 		if !haveSameDescriptor(role, next) {
 			s.replaceObject(role, next)
