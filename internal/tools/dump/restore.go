@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
@@ -36,6 +37,8 @@ type restorer struct {
 	// connections holds the idle connections.
 	connections chan *pgconn.PgConn
 	rowCount    atomic.Int64
+	// batchMutex is shared by the running batches, and exclusive for one that has exhausted the gateway's memory.
+	batchMutex sync.RWMutex
 	// existing has the objects that precede the restore, and existingStatements the statements that describe them.
 	existing           map[objectName]bool
 	existingStatements map[string]bool
@@ -206,9 +209,15 @@ func (r *restorer) copyRows(ctx context.Context, statement string) error {
 }
 
 func (r *restorer) copyBatch(ctx context.Context, connection *pgconn.PgConn, statement string, batch []byte) error {
+	locker := r.batchMutex.RLocker()
 	for attemptCount := 1; ; attemptCount++ {
+		locker.Lock()
 		tag, err := connection.CopyFrom(ctx, bytes.NewReader(batch), statement)
+		locker.Unlock()
 		code := sqlclient.GetSQLState(err)
+		if code == pgerrcode.InsufficientResources {
+			locker = &r.batchMutex
+		}
 		if code != pgerrcode.SerializationFailure && code != pgerrcode.InsufficientResources || attemptCount == maxBatchAttempts {
 			r.rowCount.Add(tag.RowsAffected())
 			return err

@@ -15,6 +15,9 @@ const readSize = 64 << 10
 // MaxRowBytes bounds the input of one row, which can be several times as long as its encoding.
 const MaxRowBytes = 32 << 20
 
+// RowCopyCount is the ratio of a reader's memory to its buffer. A row also exists without its escapes, and as values.
+const RowCopyCount = 3
+
 // input buffers a source so that a whole row is contiguous.
 type input struct {
 	source      io.Reader
@@ -65,13 +68,11 @@ func (in *input) fill(length int) (bool, error) {
 
 // makeRoom moves unread to the start of a buffer that has readSize free bytes.
 func (in *input) makeRoom() error {
-	// A row also exists without its escapes, and as values.
-	const copyCount = 3
 	if neededBytes := len(in.unread) + readSize; neededBytes > cap(in.buffer) && in.reserveMemory != nil {
-		if err := in.reserveMemory(copyCount * neededBytes); err != nil {
+		if err := in.reserveMemory(RowCopyCount * neededBytes); err != nil {
 			return err
 		}
-		in.reservedBytes = copyCount * neededBytes
+		in.reservedBytes = RowCopyCount * neededBytes
 	}
 	in.buffer = slices.Grow(append(in.buffer[:0], in.unread...), readSize)
 	in.unread = in.buffer

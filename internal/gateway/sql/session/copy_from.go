@@ -152,8 +152,16 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 // newCopyReader returns a reader that adds the memory of long rows to p.held.
 func (p *portal) newCopyReader(source io.Reader, config *copyformat.Config) *copyformat.Reader {
 	reader := copyformat.NewReader(source, config, &p.context.Environment, copyformat.MaxRowBytes)
-	reader.SetMemoryHook(func(totalBytes int) error { return p.held.memory.GrowTo(p.getContext(), p.engine.pool, totalBytes) })
+	reader.SetMemoryHook(func(totalBytes int) error {
+		return p.held.memory.GrowTo(p.getContext(), p.engine.pool, p.getInputReservation(totalBytes))
+	})
 	return reader
+}
+
+// getInputReservation returns the bytes to reserve for a reader of readerBytes. The short-lived copies of a row count only up to
+// a third of the pool, so that its write still fits. At most two readers can hold that much.
+func (p *portal) getInputReservation(readerBytes int) int {
+	return max(copyInputBytes, readerBytes/copyformat.RowCopyCount, min(readerBytes, int(p.engine.pool.GetLimitBytes()/3)))
 }
 
 // insertCopyRows writes and prepares every row of the tracker's reader.
@@ -174,7 +182,7 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 		if err != nil {
 			return reader.AddContext(err)
 		}
-		if err := p.held.memory.GrowTo(ctx, p.engine.pool, max(copyInputBytes, reader.GetReservedBytes())+tracker.getSizeBytes()); err != nil {
+		if err := p.held.memory.GrowTo(ctx, p.engine.pool, p.getInputReservation(reader.GetReservedBytes())+tracker.getSizeBytes()); err != nil {
 			return err
 		}
 		if err := p.transaction.AccountWrites(p.getContext(), writer.TakeWrittenBytes()); err != nil {
