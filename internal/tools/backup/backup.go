@@ -111,7 +111,7 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	if err != nil {
 		return result, err
 	}
-	sqlclient.DisableTimeouts(config)
+	sqlclient.OverrideDefaults(config)
 	var warnings []string
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warnings = append(warnings, notice.Message) }
 	connection, err := pgconn.ConnectConfig(ctx, config)

@@ -31,3 +31,11 @@ func TestBackupRefusesDefinitionsThatNoRestoreCouldCommit(t *testing.T) {
 	_, err := Write(t.Context(), options)
 	require.Equal(t, "54000", sqltest.GetCode(err))
 }
+
+func TestBackupIgnoresDefaultRoleOfSuperuser(t *testing.T) {
+	t.Parallel()
+	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}
+	sqltest.Connect(t, options.DSN).MustRun("CREATE TABLE orders (id int); CREATE ROLE application; ALTER DATABASE ordex SET role = application")
+	_, err := Write(t.Context(), options)
+	require.NoError(t, err)
+}

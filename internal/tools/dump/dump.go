@@ -44,7 +44,7 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if err != nil {
 		return 0, err
 	}
-	sqlclient.DisableTimeouts(&config.Config)
+	sqlclient.OverrideDefaults(&config.Config)
 	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return 0, err

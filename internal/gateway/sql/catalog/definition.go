@@ -26,7 +26,7 @@ func (t *Table) FormatDefinition() string {
 	t = t.QualifyEnums()
 	var elements []string
 	for _, position := range t.ListVisibleColumns() {
-		elements = append(elements, t.Columns[position].formatDefinition())
+		elements = append(elements, t.formatColumn(&t.Columns[position]))
 	}
 	for _, index := range t.ListVisibleIndexes() {
 		if index.IsConstraint {
@@ -54,9 +54,9 @@ func (i *Index) formatOptions() string {
 	return fmt.Sprintf(" WITH (hash_buckets='%d')", i.BucketCount)
 }
 
-func (c *Column) formatDefinition() string {
+func (t *Table) formatColumn(c *Column) string {
 	definition := QuoteName(c.Name) + " " + formatColumnType(c.Type)
-	if c.hasDefaultSerialName() {
+	if t.hasDefaultSerialName(c) {
 		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(c.Sequence.SizeBytes)
 	}
 	if c.Collation != "" {
@@ -78,8 +78,8 @@ func (c *Column) formatDefinition() string {
 	return definition
 }
 
-func (c *Column) hasDefaultSerialName() bool {
-	return c.SequenceObject.IsSerial && c.SequenceObject.Name == ""
+func (t *Table) hasDefaultSerialName(c *Column) bool {
+	return c.SequenceObject.IsSerial && (c.SequenceObject.Name == "" || c.SequenceObject.Name == t.deriveSequenceName(c))
 }
 
 // String returns the words between GENERATED and AS IDENTITY.

@@ -89,9 +89,9 @@ func (s *script) addSequence(sequence *Object) {
 	name, options := FormatName(sequence), sequence.Sequence.FormatOptions()
 	table, position := s.FindOwningColumn(sequence)
 	switch {
-	case sequence.IsInTable && table.Columns[position].hasDefaultSerialName():
+	case sequence.IsInTable && table.hasDefaultSerialName(&table.Columns[position]):
 		// CREATE TABLE has made the sequence, under another name if this one is taken. So only what differs is set.
-		if options != (&Sequence{Start: 1, Increment: 1}).FormatOptions() {
+		if options != (&Sequence{Start: 1, Increment: 1, SizeBytes: 8}).FormatOptions() {
 			s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
 		}
 	case !sequence.IsInTable || table.Columns[position].SequenceObject.IsSerial:
@@ -105,7 +105,7 @@ func (s *script) addSequence(sequence *Object) {
 // addDefaults adds the defaults that need other objects.
 func (s *script) addDefaults(table *Table) {
 	for i := range table.Columns {
-		if column := &table.Columns[i]; len(column.DefaultDependencies) > 0 || column.SequenceObject.IsSerial && !column.hasDefaultSerialName() {
+		if column := &table.Columns[i]; len(column.DefaultDependencies) > 0 || column.SequenceObject.IsSerial && !table.hasDefaultSerialName(column) {
 			s.add(AfterTables, "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s", FormatName(table), QuoteName(column.Name), s.FormatDefault(column))
 		}
 	}

@@ -91,8 +91,10 @@ func (c *Column) HasVisibleSequence() bool { return c.Identity != IdentityNone &
 
 // GetSequenceName returns the name of the sequence of the column at position.
 func (t *Table) GetSequenceName(position int) string {
-	return cmp.Or(t.Columns[position].SequenceObject.Name, t.Name+"_"+t.Columns[position].Name+"_seq")
+	return cmp.Or(t.Columns[position].SequenceObject.Name, t.deriveSequenceName(&t.Columns[position]))
 }
+
+func (t *Table) deriveSequenceName(c *Column) string { return t.Name + "_" + c.Name + "_seq" }
 
 // ListSequenceObjects returns the sequences of the identity and serial columns. They are stored as part of t.
 func (t *Table) ListSequenceObjects() (objects []*Object) {

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // unsupportedTypes are built into PostgreSQL. They get 0A000, where a misspelled name gets 42704.
@@ -40,25 +41,35 @@ func formatColumnType(columnType types.Type) string {
 // QualifyEnums returns t, or a clone for formatting whose expressions name each enum with the schema that it needs.
 // The stored text can omit the schema, since it is bound to the types of the columns.
 func (t *Table) QualifyEnums() *Table {
-	var enums []*types.Enum
-	for i := range t.Columns {
-		if enum := t.Columns[i].Type.GetEnum(); needsSchema(enum) {
-			// A built-in type of Ordex hides the enum in stored text too.
-			if _, err := types.LookupName(enum.Name, nil); err != nil {
-				enums = append(enums, enum)
-			}
-		}
-	}
-	if len(enums) == 0 {
+	columnTypes := t.ListColumnTypes()
+	if !slices.ContainsFunc(columnTypes, func(columnType types.Type) bool { return needsSchema(columnType.GetEnum()) }) {
 		return t
 	}
 	qualified := t.Clone()
 	// The text was formatted from a syntax tree.
-	_ = qualified.EditSyntax(func(node *pg.Node) {
-		name := node.GetTypeCast().GetTypeName()
-		if index := slices.IndexFunc(enums, func(enum *types.Enum) bool { return IsEnumName(name, enum) }); index >= 0 {
-			name.Names = []*pg.Node{pg.MakeStrNode(enums[index].Schema), pg.MakeStrNode(enums[index].Name)}
+	_ = qualified.EditTrees(func(root *pg.Node, defaultOf *Column) error {
+		candidates := columnTypes
+		if defaultOf != nil {
+			candidates = []types.Type{defaultOf.Type}
 		}
+		syntaxtree.Walk(root, func(node *pg.Node) bool {
+			qualifyEnumName(node.GetTypeCast().GetTypeName(), candidates)
+			return true
+		})
+		return nil
 	})
 	return qualified
+}
+
+// qualifyEnumName resolves name, which may be nil, as the binder resolves stored text: a built-in type of Ordex comes first,
+// and then the first match in candidates.
+func qualifyEnumName(name *pg.TypeName, candidates []types.Type) {
+	index := slices.IndexFunc(candidates, func(candidate types.Type) bool { return IsEnumName(name, candidate.GetEnum()) })
+	if index < 0 {
+		return
+	}
+	enum := candidates[index].GetEnum()
+	if _, err := types.LookupName(enum.Name, nil); err != nil && needsSchema(enum) {
+		name.Names = []*pg.Node{pg.MakeStrNode(enum.Schema), pg.MakeStrNode(enum.Name)}
+	}
 }

@@ -70,7 +70,7 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 		return sqlerror.NewUnsupported("a column with COMPRESSION or STORAGE")
 	}
 	typeName := node.TypeName
-	if serialType, isSerial := serialTypes[listNames(typeName.Names)[0]]; isSerial && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
+	if serialType, isSerial := serialTypes[listNames(typeName.Names)[0]]; isSerial && len(typeName.Names) == 1 && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
 		column.Type, column.SequenceObject.IsSerial = serialType, true
 		return s.addIdentity(column, catalog.IdentityByDefault, nil)
 	}

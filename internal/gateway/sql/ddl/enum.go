@@ -107,8 +107,9 @@ func (s *statement) replaceEnum(previous, next *catalog.Object) error {
 }
 
 func renameType(table *catalog.Table, oldEnum *types.Enum, next *catalog.Object) error {
-	parts := []*pg.Node{pg.MakeStrNode(next.Schema), pg.MakeStrNode(next.Name)}
-	if next.Schema == "" {
+	parts := []*pg.Node{pg.MakeStrNode(next.GetSchemaName()), pg.MakeStrNode(next.Name)}
+	// Without its schema, the name of a built-in type would stand for that type.
+	if _, err := types.LookupName(next.Name, nil); next.Schema == "" && err != nil {
 		parts = parts[1:]
 	}
 	return table.EditSyntax(func(node *pg.Node) {
