@@ -159,9 +159,9 @@ func (p *portal) newCopyReader(source io.Reader, config *copyformat.Config) *cop
 }
 
 // getInputReservation returns the bytes to reserve for a reader of readerBytes. The short-lived copies of a row count only up to
-// a third of the pool, so that its write still fits. At most two readers can hold that much.
+// a quarter of the pool, so that its write or an import's batch still fits. At most three readers can hold that much.
 func (p *portal) getInputReservation(readerBytes int) int {
-	return max(copyInputBytes, readerBytes/copyformat.RowCopyCount, min(readerBytes, int(p.engine.pool.GetLimitBytes()/3)))
+	return max(copyInputBytes, readerBytes/copyformat.RowCopyCount, min(readerBytes, int(p.engine.pool.GetLimitBytes()/4)))
 }
 
 // insertCopyRows writes and prepares every row of the tracker's reader.

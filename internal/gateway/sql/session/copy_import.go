@@ -164,6 +164,9 @@ func (s *sampleSource) ReadRow() ([]types.Datum, error) {
 	for range maxConsecutiveErrorCount {
 		if row, err := s.importSource.ReadRow(); err == nil || errors.Is(err, io.EOF) {
 			return row, err
+		} else if sqlerror.HasCode(err, pgerrcode.InsufficientResources) {
+			// Each further attempt would wait for the memory that the sampler holds.
+			break
 		}
 	}
 	_, err := io.Copy(io.Discard, s.input)
