@@ -139,7 +139,7 @@ func convertReadError(err error) error {
 
 func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	if strings.HasSuffix(statement, copySuffix) {
-		return r.copyRows(ctx, statement)
+		return r.copyRows(ctx, qualifyTargets(statement, nil))
 	}
 	tree, err := pg.Parse(statement)
 	if err != nil {
@@ -159,7 +159,7 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 	case changed.kind != "":
 		r.propertyStatements = append(r.propertyStatements, statement)
 	default:
-		return r.executeStatement(ctx, statement, node)
+		return r.executeStatement(ctx, qualifyTargets(statement, node), node)
 	}
 	return nil
 }

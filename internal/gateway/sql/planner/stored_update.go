@@ -47,7 +47,12 @@ func (b *binder) updateExpression(text string, bind func(*pg.Node) (expr.Expr, e
 		return text
 	}
 	b.trackLiterals(root)
-	if _, err := bind(root); err != nil || !b.assignedTypes.castClockLiterals(root) {
+	_, err = bind(root)
+	if err == nil && b.assignedTypes.splitClockComparisons(root) {
+		b.trackLiterals(root)
+		_, err = bind(root)
+	}
+	if err != nil || !b.assignedTypes.castClockLiterals(root) {
 		return text
 	}
 	if updated, err := parser.FormatExpression(root); err == nil {
@@ -92,6 +97,14 @@ func updateView(schema *catalog.Catalog, view *catalog.Object) string {
 	b.trackLiterals(root)
 	if b.inspectView(view, root) != nil {
 		return text
+	}
+	if b.assignedTypes.splitClockComparisons(root) {
+		b.updateRepetitions()
+		b = newBinder(schema, Options{})
+		b.trackLiterals(root)
+		if b.inspectView(view, root) != nil {
+			return text
+		}
 	}
 	b.assignedTypes.castClockLiterals(root)
 	if hasOtherColumns {

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 func TestUnresolvedClockLiteralsKeepAdvancingInDefinitions(t *testing.T) {
@@ -26,4 +28,23 @@ func TestUnresolvedClockLiteralsKeepAdvancingInDefinitions(t *testing.T) {
 	query, err := loadCatalog(t).FormatViewQuery(view)
 	require.NoError(t, err)
 	assert.Equal(t, "SELECT 'today'::text::date::date, 'today'", query)
+}
+
+func TestClockLiteralKeepsTypeOfEachComparison(t *testing.T) {
+	orders, _ := loadCatalog(t).GetTable("orders")
+	table := orders.Clone()
+	table.Columns = append(table.Columns, catalog.Column{Name: "starts_at", Type: types.Timestamp}, catalog.Column{Name: "ends_on", Type: types.Date})
+	table.BuildLayouts()
+	for _, condition := range []string{
+		"'now' BETWEEN starts_at AND ends_on", "'now' NOT BETWEEN SYMMETRIC starts_at AND ends_on", "'now' IN (starts_at, ends_on)",
+		"'now' NOT IN (starts_at, ends_on, '2020-01-01', NULL::date)", "('now', 1) IN ((starts_at, 1), (ends_on, 1))",
+	} {
+		view := &catalog.Object{View: &catalog.View{Query: "SELECT " + condition + " FROM (SELECT NULL::timestamp, NULL::date) t (starts_at, ends_on)"}}
+		query, err := loadCatalog(t).FormatViewQuery(view)
+		require.NoError(t, err)
+		for _, text := range []string{query, planner.UpdateCheck(table, condition)} {
+			assert.Regexp(t, `'now'::text::timestamp[^']*starts_at.*'now'::text::date[^']*ends_on`, text)
+			assert.Equal(t, strings.Contains(condition, "NOT"), strings.Contains(text, "NOT ("), text)
+		}
+	}
 }
