@@ -31,21 +31,25 @@ type Stored struct {
 // maxStoredSize is in the units of MeasureSize. Every gateway holds each stored expression.
 const maxStoredSize = 200_000
 
-// Store returns the durable form of root, whose slots are positions in columnTypes.
-func Store(root Expr, columnTypes []types.Type) (Stored, error) {
-	if MeasureSize(root, maxStoredSize) > maxStoredSize {
-		return Stored{}, sqlerror.Newf(pgerrcode.StatementTooComplex, "the expression of an index expands to more than %d terms", maxStoredSize)
+// StoredTotals sums the sizes of the expressions of one index.
+type StoredTotals struct{ size, enumBytes int }
+
+// Add precedes the Store of root, and fails if that takes the index past a limit.
+func (t *StoredTotals) Add(root Expr) error {
+	if t.size += MeasureSize(root, maxStoredSize); t.size > maxStoredSize {
+		return sqlerror.Newf(pgerrcode.StatementTooComplex, "the expressions of an index expand to more than %d terms", maxStoredSize)
 	}
-	enumBytes := 0
 	Walk(root, func(node Expr) bool {
 		if _, isColumn := node.(*Column); !isColumn {
-			enumBytes += node.Type().GetStoredEnumBytes()
+			t.enumBytes += node.Type().GetStoredEnumBytes()
 		}
 		return true
 	})
-	if err := types.CheckStoredEnumBytes(enumBytes); err != nil {
-		return Stored{}, err
-	}
+	return types.CheckStoredEnumBytes(t.enumBytes)
+}
+
+// Store returns the durable form of root, whose slots are positions in columnTypes.
+func Store(root Expr, columnTypes []types.Type) (Stored, error) {
 	stored := Encode(root)
 	rebuilt, err := stored.Build(columnTypes)
 	if err != nil || !AreEqual(root, rebuilt) {

@@ -15,6 +15,8 @@ func testExpansionsAreBounded(_ *testing.T, client, _ *sqltest.Client) {
 	client.Expect("SELECT "+strings.Repeat("*, ", 1000)+"absent FROM expanded", "ERROR 54011")
 	operand := "('" + strings.Repeat("x", 1<<20) + "' || a)"
 	client.Expect("CREATE INDEX ON expanded (("+operand+" IN (b"+strings.Repeat(", b", 20)+")))", "ERROR 54001")
+	key := "(" + operand + " IN (b, b, b, b, b))"
+	client.Expect("CREATE INDEX ON expanded ("+key+strings.Repeat(", "+key, 2)+")", "ERROR 54001")
 	client.Expect("CREATE VIEW repeated AS SELECT 1 FROM expanded WHERE "+operand+" IN (b"+strings.Repeat(", b", 200)+")", "ERROR 54001")
 	client.Expect("CREATE VIEW repeated AS SELECT 1 FROM expanded WHERE ("+operand+", b) IN ((a, b)"+strings.Repeat(", (a, b)", 200)+")", "ERROR 54001")
 	client.Expect("SELECT FROM expanded WHERE "+strings.Repeat("true BETWEEN SYMMETRIC false AND (", 22)+"a = b"+strings.Repeat(")", 22), "ERROR 54001")

@@ -17,8 +17,9 @@ import (
 // newIndex returns the index that node declares, and the names of its columns for a default name.
 func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *catalog.Index, names []string, err error) {
 	index = &catalog.Index{Name: node.Idxname, Unique: node.Unique}
+	var totals expr.StoredTotals
 	for _, element := range node.IndexParams {
-		key, name, err := s.newKeyColumn(table, element.GetIndexElem())
+		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), &totals)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -39,14 +40,14 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 	}
 	index.IncludeColumns, err = findColumns(table, names[len(node.IndexParams):])
 	if err == nil && node.WhereClause != nil {
-		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true)
+		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true, &totals)
 	}
 	return index, names, err
 }
 
-func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem) (key catalog.KeyColumn, name string, err error) {
+func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem, totals *expr.StoredTotals) (key catalog.KeyColumn, name string, err error) {
 	node := cmp.Or(element.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, -1))
-	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false)
+	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false, totals)
 	if err != nil {
 		return key, "", err
 	}
@@ -66,12 +67,13 @@ func hasIndexExpressionOn(index *catalog.Index, position int) bool {
 
 // redefineIndexExpressions binds the expressions of index, which is in next, again after a change of the columns of table.
 func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *catalog.Index) error {
+	var totals expr.StoredTotals
 	return index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
 		node, err := planner.ParseForTypeChange(s.evaluation, expression.Text, table)
 		if err != nil {
 			return err
 		}
-		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate)
+		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate, &totals)
 		if err == nil {
 			*expression = *redefined
 		}

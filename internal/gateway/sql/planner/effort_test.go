@@ -1,15 +1,20 @@
 package planner_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
 )
 
 var errMemoryLimit = errors.New("the memory limit is exceeded")
@@ -45,4 +50,35 @@ func TestChainOfUnionsRemovesDuplicatesOnce(t *testing.T) {
 	expected, err := buildWithinLimit(t, "SELECT 1"+strings.Repeat(" UNION ALL SELECT 2", 7)+" UNION SELECT 2")
 	require.NoError(t, err)
 	require.Equal(t, expected.SizeBytes, chain.SizeBytes)
+}
+
+func TestCopiesOfIndexExpressionReserveMemory(t *testing.T) {
+	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE notes (a text PRIMARY KEY, b text); CREATE INDEX large ON notes (b)").GetTable("notes")
+	predicate, err := parser.ParseExpression("CASE a " + strings.Repeat("WHEN b THEN true ", 1000) + "END")
+	require.NoError(t, err)
+	table.Indexes[1].Predicate, err = planner.DefineIndexExpression(&expr.Context{}, predicate, table, true, &expr.StoredTotals{})
+	require.NoError(t, err)
+	table.BuildLayouts()
+	schema := catalog.New(1, []*catalog.Table{table})
+	query, err := parser.ParseQuery("TABLE notes" + strings.Repeat(" UNION ALL TABLE notes", 100))
+	require.NoError(t, err)
+	_, err = planner.Build(schema, query, planner.Options{Memory: limitedMemory(32 << 20)})
+	require.ErrorIs(t, err, errMemoryLimit)
+}
+
+// cancelingMemory cancels the statement at the first reservation of the optimizer's normalization.
+type cancelingMemory struct{}
+
+func (cancelingMemory) ReserveTotal(int) error {
+	if strings.Contains(string(debug.Stack()), ".normalize(") {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestNormalizationChecksCancellation(t *testing.T) {
+	query, err := parser.ParseQuery("TABLE orders EXCEPT TABLE orders EXCEPT TABLE orders")
+	require.NoError(t, err)
+	_, err = planner.Build(loadCatalog(t), query, planner.Options{Memory: cancelingMemory{}})
+	require.ErrorIs(t, err, context.Canceled)
 }

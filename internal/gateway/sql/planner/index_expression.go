@@ -39,8 +39,8 @@ func newTableBinder(table *catalog.Table) (*binder, *scope) {
 }
 
 // DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
-// depends on the session gets the value that it has in ctx.
-func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool) (*catalog.IndexExpression, error) {
+// depends on the session gets the value that it has in ctx. All expressions of an index share totals.
+func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
 	node, err := resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
 		return b.bindIndexExpression(s, node, isPredicate)
 	})
@@ -53,6 +53,9 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	}
 	if !expr.IsImmutable(value) || readsEnumLabels(node) {
 		return nil, sqlerror.New(pgerrcode.InvalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+	}
+	if err := totals.Add(value); err != nil {
+		return nil, err
 	}
 	result := &catalog.IndexExpression{}
 	result.Tree, err = expr.Store(value, table.ListColumnTypes())

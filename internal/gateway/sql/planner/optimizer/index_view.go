@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -22,9 +23,19 @@ type indexViewKey struct {
 	index *catalog.Index
 }
 
+// getIndexView returns nil if there is no memory for the copies of the expressions of index.
 func (o *optimizer) getIndexView(table *logical.Table, index *catalog.Index) *indexView {
 	key := indexViewKey{table, index}
 	if o.indexViews[key] == nil {
+		computation := index.Layout.Computation
+		for _, root := range append(slices.Clip(computation.Values), computation.Predicate) {
+			if root != nil && o.reservationError == nil {
+				o.indexViewBytes += termBytes * expr.MeasureSize(root, math.MaxInt)
+			}
+		}
+		if o.reservationError = o.reserveMemory(); o.reservationError != nil {
+			return nil
+		}
 		view := &indexView{predicate: table.ListIndexConditions(index), keys: table.ListIndexKeys(index)}
 		view.table, view.index = table.NewIndexView(index)
 		o.indexViews[key] = view
@@ -54,6 +65,9 @@ func (g *joinGraph) adaptToIndex(facts *tableFacts, index *catalog.Index) (*tabl
 		return facts, index
 	}
 	view, prover := g.getIndexView(facts.table, index), g.newProver()
+	if view == nil {
+		return nil, nil
+	}
 	var known, conditions, implied []expr.Expr
 	for _, predicate := range facts.predicates {
 		if !predicate.IsImplied {

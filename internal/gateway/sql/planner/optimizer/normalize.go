@@ -27,6 +27,9 @@ func (o *optimizer) normalize(query *logical.Query) {
 		}
 		o.normalize(relation.Query)
 	}
+	if o.reservationError = o.reserveMemory(); o.reservationError != nil {
+		return
+	}
 	o.foldValues(query)
 	query.Conditions = o.factorDisjunctions(query.Conditions)
 	for i := 0; i < len(query.Relations); i++ {

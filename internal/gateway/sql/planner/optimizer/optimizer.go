@@ -14,6 +14,7 @@
 package optimizer
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -29,6 +30,8 @@ const (
 	maxEffort      = 100_000
 	// effortBytes is the memory that a unit of effort keeps, with the collector's overhead.
 	effortBytes = 8 << 10
+	// termBytes is the same for each term of a copy of an index's expression.
+	termBytes = 256
 )
 
 // optimizer holds the state for one statement.
@@ -58,6 +61,9 @@ type optimizer struct {
 	// unorderedGroupings has the steps that may emit their groups in any order.
 	unorderedGroupings map[*plan.Aggregate]bool
 	indexViews         map[indexViewKey]*indexView
+	indexViewBytes     int
+	// reservationError is the failure of a step that cannot return it. It ends the search.
+	reservationError error
 	// avoidsBuffers is set while the plan is sought that runs if the cheapest exceeds the memory budget.
 	avoidsBuffers bool
 }
@@ -102,7 +108,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	o.adoptQuery(query)
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)
 	best, err := o.planQuery(query, usage{executionCount: 1})
-	if err != nil {
+	if err := cmp.Or(o.reservationError, err); err != nil {
 		return Result{}, err
 	}
 	emitter := o.newEmitter()
@@ -126,6 +132,14 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		result.Candidates, err = o.listCandidatePlans(query, output)
 	}
 	return result, err
+}
+
+// reserveMemory pays for the search so far. It also fails once the statement is canceled.
+func (o *optimizer) reserveMemory() error {
+	if o.reservationError != nil || o.options.ReserveTotal == nil {
+		return o.reservationError
+	}
+	return o.options.ReserveTotal(effortBytes*max(o.effort-thoroughEffort, 0) + o.indexViewBytes)
 }
 
 // planFallback returns the steps of the plan with the fewest buffers, or steps if the query is too complex to plan again.

@@ -101,12 +101,14 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 	if o.effort > maxEffort {
 		return nil, sqlerror.New(pgerrcode.StatementTooComplex, "statement has too many nested subqueries and joins to plan")
 	}
-	if o.options.ReserveTotal != nil {
-		if err := o.options.ReserveTotal(effortBytes * max(o.effort-thoroughEffort, 0)); err != nil {
-			return nil, err
-		}
+	if err := o.reserveMemory(); err != nil {
+		return nil, err
 	}
 	candidates, err := o.listCandidates(query, usage)
+	if err == nil {
+		// In a chain of subqueries, most of the work follows the return from the innermost.
+		err = o.reserveMemory()
+	}
 	if err != nil {
 		return nil, err
 	}
