@@ -87,6 +87,9 @@ func (s *server) runRepairs(ctx context.Context) {
 		if err := s.db.LocateDamage(func(int) error { return s.pauseScrub(ctx) }); err != nil && ctx.Err() == nil {
 			slog.Warn("scrubbing failed", "error", err)
 		}
+		if err := s.db.RepairPurgeTables(); err != nil {
+			slog.Warn("cannot drop a damaged table that an erasure left", "error", err)
+		}
 		damagedCount, deltaDamage := 0, s.db.ListDamage()
 		for _, replica := range s.host.ListReplicas() {
 			isDamaged := s.repairFiles(ctx, replica) != nil || deltaDamage[replica.GroupID()] != nil

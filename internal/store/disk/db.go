@@ -73,6 +73,8 @@ type DB struct {
 	ingestDirectory string
 	ingestFileCount atomic.Uint64
 
+	purgeRepairs repairCounter
+
 	failOnce sync.Once
 	failed   chan struct{}
 	failure  error

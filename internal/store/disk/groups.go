@@ -36,7 +36,7 @@ func (db *DB) ListGroups() []uint32 {
 	isStored := map[uint32]bool{}
 	for _, stored := range db.listTables() {
 		for groupID := stored.firstGroupID; groupID <= stored.lastGroupID; groupID++ {
-			if !isStored[groupID] && db.hasGroup(groupID) {
+			if !isStored[groupID] && !slices.Contains(purgeGroupIDs, groupID) && db.hasGroup(groupID) {
 				isStored[groupID] = true
 			}
 		}

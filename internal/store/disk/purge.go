@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -13,17 +14,24 @@ import (
 
 const purgePollInterval = 10 * time.Millisecond
 
+// purgeGroupIDs are the groups in which Purge writes tombstones. No replica has one of these IDs.
+var purgeGroupIDs = []uint32{0, math.MaxInt32}
+
+// repairCounter counts the groups that RepairPurgeTables has dropped. mutex is held during a repair.
+type repairCounter struct {
+	mutex sync.Mutex
+	count int
+}
+
+func (c *repairCounter) getCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.count
+}
+
 // Purge returns once no file of the database holds anything that was deleted before the call.
 func (db *DB) Purge(ctx context.Context) error {
-	// Pebble moves a single table to the next level as it is, with the keys of its tombstones. A deletion at each end
-	// of the key space makes it rewrite every table.
-	batch := db.NewBatch()
-	batch.DeleteRecord(Space{}, nil)
-	batch.DeleteRecord(Space{GroupID: math.MaxInt32}, nil)
-	if err := errors.Join(batch.Commit(), db.Flush()); err != nil {
-		return err
-	}
-	if err := db.compact(ctx, getGroupSpan(0).Start, getGroupSpan(math.MaxUint32).End); err != nil {
+	if err := db.rewriteTables(ctx); err != nil {
 		return err
 	}
 	fileNames, err := db.options.FS.List(db.directory)
@@ -39,6 +47,43 @@ func (db *DB) Purge(ctx context.Context) error {
 		}
 	}
 	return db.DeleteGroup(0)
+}
+
+func (db *DB) rewriteTables(ctx context.Context) error {
+	for {
+		repairCount := db.purgeRepairs.getCount()
+		// Pebble moves a single table to the next level as it is, with the keys of its tombstones. A deletion at each end
+		// of the key space makes it rewrite every table.
+		batch := db.NewBatch()
+		for _, groupID := range purgeGroupIDs {
+			batch.DeleteRecord(Space{GroupID: groupID}, nil)
+		}
+		if err := errors.Join(batch.Commit(), db.Flush()); err != nil {
+			return err
+		}
+		err := db.compact(ctx, getGroupSpan(0).Start, getGroupSpan(math.MaxUint32).End)
+		// A repair may have removed those deletions before the compaction.
+		if db.purgeRepairs.getCount() == repairCount {
+			return err
+		}
+	}
+}
+
+// RepairPurgeTables drops the damaged tables that Purge has written. They have no rows, and no replica whose copy would replace them.
+func (db *DB) RepairPurgeTables() error {
+	db.purgeRepairs.mutex.Lock()
+	defer db.purgeRepairs.mutex.Unlock()
+	damage := db.ListDamage()
+	for _, groupID := range purgeGroupIDs {
+		if damage[groupID] == nil {
+			continue
+		}
+		db.purgeRepairs.count++
+		if err := db.pebble.Excise(context.Background(), getGroupSpan(groupID)); err != nil {
+			return db.checkRead(err)
+		}
+	}
+	return nil
 }
 
 // isObsolete reports whether a file exists, and is a manifest or a table that is not live.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +35,33 @@ func TestPurgeRemovesTheKeysOfTombstonesDuringALoad(t *testing.T) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.False(t, bytes.Contains(content, deletedName), path)
+	}
+}
+
+func TestDamagedTablesOfAnInterruptedPurgeAreDropped(t *testing.T) {
+	for _, groupID := range []uint32{0, math.MaxInt32} {
+		f := newDamageFixture(t)
+		db := f.open()
+		batch := db.NewBatch()
+		batch.DeleteRecord(Space{GroupID: groupID}, nil)
+		require.NoError(t, batch.Commit())
+		require.NoError(t, db.Flush())
+		tables := db.listTables()
+		index := slices.IndexFunc(tables, func(live table) bool { return live.firstGroupID == groupID })
+		f.tablePath = filepath.Join(db.directory, tables[index].fileName)
+		require.NoError(t, db.Close())
+		f.flipBit(func([]byte) int { return 10 })
+
+		db = f.open()
+		require.Equal(t, []uint32{testSpace.GroupID, intactSpace.GroupID}, db.ListGroups())
+		require.NoError(t, db.Scrub(func(int) error { return nil }))
+		require.Error(t, db.ListDamage()[groupID])
+		require.NoError(t, db.RepairPurgeTables())
+		require.Empty(t, db.ListDamage())
+		require.NoError(t, db.Purge(t.Context()))
+		count, err := countRecords(db, testSpace)
+		require.NoError(t, err)
+		require.Equal(t, damageRecordCount, count)
+		require.NoError(t, db.Close())
 	}
 }
