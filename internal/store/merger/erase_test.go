@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 func TestEraseLeavesOnlyBoundsThatComeFromLiveKeys(t *testing.T) {
@@ -42,4 +43,29 @@ func TestEraseLeavesOnlyBoundsThatComeFromLiveKeys(t *testing.T) {
 		return true
 	}))
 	require.Equal(t, liveKeys, keys)
+}
+
+func TestMergeThatWasPlannedBeforeAnErasureRestoresNoBound(t *testing.T) {
+	const rowCount = 40_000
+	s := newTestStore(t, 1<<30)
+	s.commit(1, storepb.Put, listIDs(0, rowCount))
+	s.settle()
+	listBounds := func() (bounds [][]byte) {
+		view := s.group.AcquireView()
+		defer view.Release()
+		for _, extent := range view.Extents() {
+			bounds = append(bounds, extent.Start)
+		}
+		return bounds
+	}
+	plannedBounds := listBounds()
+	erasedBound := plannedBounds[len(plannedBounds)/2]
+	s.commit(1, storepb.Delete, listIDs(10, rowCount-20))
+	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp))
+	require.NotContains(t, listBounds(), erasedBound)
+	for _, span := range []*storepb.Span{{Start: erasedBound}, {End: erasedBound}} {
+		_, err := s.group.Merge(t.Context(), span.Start, span.End, s.settings.FileBytes)
+		require.NotContains(t, listBounds(), erasedBound)
+		require.ErrorIs(t, err, mvcc.ErrMergeCancelled)
+	}
 }

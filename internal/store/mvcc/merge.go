@@ -61,6 +61,7 @@ func (v *View) FindUnmergeable(start, end []byte) (first *storepb.Span) {
 
 // Merge settles a first part of [start, end) into one file of about fileBytes, and returns the start of the
 // rest, which is end if there is none. If start cannot be merged, it only gives that part an extent of its own.
+// It returns ErrMergeCancelled if start or end is no longer the bound of an extent.
 func (g *Group) Merge(ctx context.Context, start, end []byte, fileBytes int64) (next []byte, err error) {
 	g.mergeMutex.Lock()
 	defer g.mergeMutex.Unlock()
@@ -103,7 +104,8 @@ func (m *merge) begin(delta *disk.Cursor) (*View, error) {
 	g := m.group
 	g.applyMutex.Lock()
 	defer g.applyMutex.Unlock()
-	if g.IsHalted() {
+	// A former bound may be a deleted key that EraseBounds has replaced, and the merge would store it again.
+	if g.IsHalted() || !g.isExtentBound(m.start) || !g.isExtentBound(m.end) {
 		return nil, ErrMergeCancelled
 	}
 	if span := g.view.Load().FindUnmergeable(m.start, m.end); span != nil && bytes.Compare(m.start, span.Start) < 0 {
@@ -119,6 +121,9 @@ func (m *merge) begin(delta *disk.Cursor) (*View, error) {
 	view, _ := g.openView(delta)
 	return view, nil
 }
+
+// isExtentBound reports whether key starts an extent, or is nil. The caller holds applyMutex.
+func (g *Group) isExtentBound(key []byte) bool { return bytes.Equal(g.list.Find(key).Start, key) }
 
 func (m *merge) unregister() {
 	m.group.applyMutex.Lock()
