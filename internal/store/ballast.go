@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ const (
 	ballastReserveDivisor = 4
 	smallBallastBytes     = 4 << 20
 	ballastCheckInterval  = 400 * time.Millisecond
+	statBlockBytes        = 512
 )
 
 func (s *server) getBallastPath() string {
@@ -42,9 +44,18 @@ func (s *server) removeBallast() error {
 	return nil
 }
 
+// getBallastBytes returns the allocation of the ballast, or 0 if there is none.
+func (s *server) getBallastBytes() uint64 {
+	var status syscall.Stat_t
+	if syscall.Stat(s.getBallastPath(), &status) != nil {
+		return 0
+	}
+	return uint64(status.Blocks) * statBlockBytes
+}
+
 // runBallastUpdates keeps the ballast at its size whenever that leaves the reserve intact.
 func (s *server) runBallastUpdates(ctx context.Context) {
-	var allocatedBytes uint64
+	allocatedBytes := s.getBallastBytes()
 	for range wait.Tick(ctx, ballastCheckInterval) {
 		var err error
 		usage := s.space.Get()
