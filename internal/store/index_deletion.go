@@ -30,14 +30,18 @@ func (s *server) drainIntents(group *mvcc.Group, spans []*storepb.Span) error {
 		return err
 	}
 	for {
+		owners, err := group.FindOwners(spans)
+		if err != nil {
+			return err
+		}
 		var records []*storepb.Transaction
-		for _, owner := range group.FindOwners(spans) {
+		for _, owner := range owners {
 			records = append(records, owner.Record)
 		}
 		if len(records) == 0 {
 			return nil
 		}
-		err := s.resolveDecided(ctx, group.ID(), records[:min(len(records), maxStatusBatch)], true)
+		err = s.resolveDecided(ctx, group.ID(), records[:min(len(records), maxStatusBatch)], true)
 		if err := errors.Join(err, wait.Sleep(ctx, freezePollInterval)); err != nil {
 			return err
 		}

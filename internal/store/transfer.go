@@ -99,7 +99,9 @@ func (t *transfer) run(ctx context.Context) error {
 	}
 	t.group = t.server.engine.GetGroup(move.SourceGroupId)
 	isLongRunning := func(owner *intents.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
-	if !t.request.AbortUndecided && slices.ContainsFunc(t.group.FindOwners(move.Spans), isLongRunning) {
+	// An owner that an error hides still blocks the freeze.
+	owners, _ := t.group.FindOwners(move.Spans)
+	if !t.request.AbortUndecided && slices.ContainsFunc(owners, isLongRunning) {
 		t.reply.Source = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED, Message: "a long transaction has intents in the spans"}
 		return errRefused
 	}

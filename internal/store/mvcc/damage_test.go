@@ -80,3 +80,18 @@ func TestDamagedTableCostsOneReplica(t *testing.T) {
 	require.Empty(t, s.db.ListDamage())
 	require.False(t, s.engine.HasUnloadedGroup())
 }
+
+func TestFindOwnersFailsOnDamagedSpilledIntents(t *testing.T) {
+	limits := intents.DefaultLimits
+	limits.TransactionBytes = 0
+	s := newTestStore(t, limits)
+	spans := []*storepb.Span{{Start: buildKey(1), End: buildKey(2)}}
+	requireCode(t, storepb.Code_CODE_OK, s.prepare(1, 9, 1, newPut(buildKey(1, 1), "spilled")))
+	owners, err := s.getGroup(1).FindOwners(spans)
+	require.NoError(t, err)
+	require.Len(t, owners, 1)
+	require.NoError(t, s.db.Flush())
+	s.damageFiles("data", ".sst")
+	_, err = s.getGroup(1).FindOwners(spans)
+	require.Error(t, err)
+}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sort"
 
@@ -116,11 +117,13 @@ func (c *command) freeze(move *storepb.Move) *storepb.Outcome {
 }
 
 // FindOwners returns the transactions that have intents in spans.
-func (g *Group) FindOwners(spans []*storepb.Span) []*intents.Transaction {
+func (g *Group) FindOwners(spans []*storepb.Span) ([]*intents.Transaction, error) {
 	var cursor disk.Cursor
 	cursor.Open(g.engine.db, disk.ReadView)
 	defer cursor.Close()
-	return g.intents.FindOwners(spans, &cursor, &g.engine.limits)
+	owners := g.intents.FindOwners(spans, &cursor, &g.engine.limits)
+	// A halted group has dropped the intents in its memory.
+	return owners, errors.Join(cursor.Err(), g.checkHalted())
 }
 
 // finishMove follows meta's decision. It also deletes dropped indexes, which are switched moves
