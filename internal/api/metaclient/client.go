@@ -32,7 +32,7 @@ const (
 	// retryDelay separates repeated failures.
 	retryDelay = 10 * time.Millisecond
 	// maxRequestBytes is below the size limit of a log command. Meta's refusal of a larger one is no verdict, and would be repeated.
-	maxRequestBytes = 47 << 20
+	maxRequestBytes = 48<<20 - 1<<10
 )
 
 // ErrClosed is returned by the calls of a closed client.

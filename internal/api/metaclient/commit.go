@@ -15,6 +15,8 @@ const (
 	maxQueuedCommits = 4096
 	// maxCommitBatchBytes is the size at which a batch takes no further commit.
 	maxCommitBatchBytes = 1 << 20
+	// maxCommitBytes leaves room in a request for the rest of a batch.
+	maxCommitBytes = 46 << 20
 	// commitTimeout ends the attempts of a batch, so that callers without a deadline get an answer.
 	commitTimeout = 30 * time.Second
 )
@@ -44,7 +46,7 @@ func (c *Client) CommitPaced(ctx context.Context, commit *metapb.Commit, schedul
 		return nil, err
 	}
 	// It must not fail the batch that it would join.
-	if err := checkRequestSize(encoded, maxRequestBytes-maxCommitBatchBytes); err != nil {
+	if err := checkRequestSize(encoded, maxCommitBytes); err != nil {
 		return nil, err
 	}
 	if err := c.getStopCause(ctx); err != nil {
