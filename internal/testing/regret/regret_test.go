@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -51,6 +52,9 @@ const (
 
 // regressionSeeds give pages that need a child table's ordered scan, a plan without a Cartesian product, or exact spans.
 var regressionSeeds = []uint64{32030, 34169, 34322, 37043, 37904, 39668, 708776}
+
+// expectedFailureSeeds give pages that read more keys than maxRegret allows, which is an open bug.
+var expectedFailureSeeds = []uint64{802429, 803477}
 
 // fixture plans and runs queries in the test's own process, which can choose their statistics and plans.
 type fixture struct {
@@ -218,7 +222,13 @@ func (f *fixture) checkQuery(seed uint64) *exec.ExecutionSummary {
 			best, minKeyCount = &other, other.KeyCount
 		}
 	}
-	if best != nil {
+	switch {
+	case slices.Contains(expectedFailureSeeds, seed) && best == nil:
+		// The key count depends on the timing of read-ahead, so one pass does not fail the test.
+		f.Logf("seed %d is within the bound; remove it from expectedFailureSeeds if it always is", seed)
+	case slices.Contains(expectedFailureSeeds, seed):
+		f.Logf("expected failure: seed %d reads %d keys, and a candidate %d", seed, actual.KeyCount, best.KeyCount)
+	case best != nil:
 		f.Errorf("%s\nreads %d keys, and a candidate %d:\n%s\nCandidate:\n%s",
 			title, actual.KeyCount, best.KeyCount, strings.Join(actual.FormatLines(), "\n"), strings.Join(best.FormatLines(), "\n"))
 	}
@@ -227,7 +237,7 @@ func (f *fixture) checkQuery(seed uint64) *exec.ExecutionSummary {
 
 func TestPagesReadFewKeysWhateverTheStatistics(t *testing.T) {
 	f := newFixture(t)
-	for _, seed := range regressionSeeds {
+	for _, seed := range slices.Concat(regressionSeeds, expectedFailureSeeds) {
 		f.checkQuery(seed)
 	}
 	keyCount, changeCount, roundTripCount := 0, 0, 0
