@@ -12,26 +12,41 @@ import (
 // guardPublicSchema keeps a transaction that drops or renames the schema "public" and one that adds a member to it from
 // both committing. A new member gives any other schema a new version, but that makes all creators conflict with each other.
 func (t *Transaction) guardPublicSchema(change *metapb.CatalogChange) error {
-	var added []catalog.Entry
-	for _, pending := range t.changes {
-		if pending.working != nil && (pending.committed == nil || !isInPublicSchema(pending.committed)) {
-			added = append(added, pending.working)
-		}
-	}
 	isChanged := false
 	for _, pending := range t.objectChanges {
 		if isPublicSchema(pending.committed) && !isPublicSchema(pending.working) {
 			return t.requireNoNewMembers(change, pending.committed)
 		}
 		isChanged = isChanged || isPublicSchema(pending.working)
+	}
+	if isChanged || !t.addsPublicMember() {
+		return nil
+	}
+	return t.requirePublicSchema(change)
+}
+
+func (t *Transaction) addsPublicMember() bool {
+	var added []catalog.Entry
+	for _, pending := range t.changes {
 		if pending.working != nil && (pending.committed == nil || !isInPublicSchema(pending.committed)) {
 			added = append(added, pending.working)
 		}
 	}
-	if isChanged || !slices.ContainsFunc(added, isInPublicSchema) {
-		return nil
+	for _, pending := range t.objectChanges {
+		if pending.working != nil && (pending.committed == nil || !isInPublicSchema(pending.committed)) {
+			added = append(added, pending.working)
+		}
 	}
-	return t.requirePublicSchema(change)
+	return slices.ContainsFunc(added, isInPublicSchema)
+}
+
+// checkSamePublicSchema fails unless later has the schema "public" whose privileges let the transaction add its members.
+func (t *Transaction) checkSamePublicSchema(later *catalog.Catalog) error {
+	expected, actual := t.schema.FindObject(catalog.KindSchema, catalog.PublicSchemaName), later.FindObject(catalog.KindSchema, catalog.PublicSchemaName)
+	if expected == nil || actual == nil || actual.ID != expected.ID {
+		return newConcurrentChangeError(&catalog.Object{Kind: catalog.KindSchema, Name: catalog.PublicSchemaName})
+	}
+	return nil
 }
 
 func isPublicSchema(object *catalog.Object) bool {
@@ -87,13 +102,13 @@ func (t *Transaction) requirePublicSchema(change *metapb.CatalogChange) error {
 		if err != nil {
 			return err
 		}
-		switch schema := latest.FindObject(catalog.KindSchema, catalog.PublicSchemaName); {
-		case schema == nil:
-			return newConcurrentChangeError(&catalog.Object{Kind: catalog.KindSchema, Name: catalog.PublicSchemaName})
-		case schema.Version == 0:
+		if err := t.checkSamePublicSchema(latest); err != nil {
+			return err
+		}
+		if schema := latest.FindObject(catalog.KindSchema, catalog.PublicSchemaName); schema.Version == 0 {
 			// Meta holds a built-in object only once it has changed. Dropping an absent entry only checks that it is absent.
 			change.Tables = append(change.Tables, &metapb.TableChange{TableId: schema.ID})
-		default:
+		} else {
 			t.host.GetWrites().UseTable(schema.ID, schema.Version)
 		}
 		return nil

@@ -74,3 +74,19 @@ func TestDropOfPublicSchemaIgnoresOtherSchemas(t *testing.T) {
 		remover.Expect("COMMIT", "COMMIT")
 	}
 }
+
+func TestNewMemberDoesNotCommitIntoRecreatedPublicSchema(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	creator, remover := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	remover.MustRun("CREATE ROLE app")
+	// The first schema is the built-in one.
+	for _, rest := range []string{"COMMIT", "COMMIT", "TABLE public.late"} {
+		remover.MustRun("GRANT ALL ON SCHEMA public TO app")
+		creator.MustRun("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE app; CREATE TABLE public.late (id int)")
+		remover.MustRun("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+		creator.Expect(rest, "ERROR 40001")
+	}
+	creator.MustRun("ROLLBACK")
+	creator.MustRun("CREATE TABLE public.late (id int)")
+}
