@@ -144,6 +144,12 @@ func (b *binder) bindSimpleSelect(s *scope, node *pg.SelectStmt) ([]target, erro
 	if err := b.bindFrom(s, node.FromClause); err != nil {
 		return nil, err
 	}
+	if s.hasGroupingSets {
+		// Any column may turn out to be a key, which is NULL outside its sets.
+		for _, item := range s.sources {
+			b.notNull.RemoveAll(logical.GetInputSlots(listValues(item.columns)...))
+		}
+	}
 	listScope := getKeyScope(s, node)
 	listScope.allowsSetFunctions = true
 	targets, err := b.bindTargets(listScope, node.TargetList)

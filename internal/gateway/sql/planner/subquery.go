@@ -89,10 +89,19 @@ func checkColumnCount(node *pg.SubLink, actual, expected int) error {
 
 // addScalarSubquery returns the values of the single row of result, which are NULL if it has none.
 func (b *binder) addScalarSubquery(s *scope, result *boundSelect) []expr.Expr {
+	preventPushdownBelowLocks(result.query)
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Join: plan.Single, Query: result.query})
 	values := listValues(result.targets)
 	b.notNull.RemoveAll(logical.GetInputSlots(values...))
 	return values
+}
+
+// preventPushdownBelowLocks gives OFFSET 0 to an expression subquery that locks rows. A condition on its
+// result must not run before the lock, which may have to wait for a new version of the row.
+func preventPushdownBelowLocks(query *logical.Query) {
+	if query.Limit == nil && query.Offset == nil && query.ContainsQuery(func(q *logical.Query) bool { return q.Locker != nil }) {
+		query.Offset = expr.NewConstant(types.NewInt(0), types.Int8)
+	}
 }
 
 func listValues(targets []target) []expr.Expr {
@@ -109,6 +118,7 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 	// Only a correlated query can fail for some rows and not for others.
 	isOrderSignificant := !s.isShortCircuit || isCorrelated(query) && query.CanFail()
 	if condition != nil {
+		preventPushdownBelowLocks(query)
 		query = &logical.Query{Relations: []*logical.Relation{{Query: query}}, Conditions: expr.SplitConjunction(condition)}
 	}
 	if s.buildGuard != nil && (query.IsVolatile() || isOrderSignificant && (query.CanFail() || dependsOnEvaluationOrder(query))) {

@@ -21,6 +21,10 @@ func TestSubqueryLocksTheRowsThatItSelects(t *testing.T) {
 		"SELECT id FROM queues WHERE id = 0 OR EXISTS (SELECT FROM jobs FOR UPDATE)":                                        "{2,3}",
 		"SELECT * FROM (SELECT id, (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) FROM queues q) v WHERE id = 2":    "{1,3}",
 		"SELECT * FROM (SELECT id FROM jobs FOR UPDATE) locked WHERE id = 3":                                                "{1,2}",
+		"SELECT FROM queues q WHERE (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) > 25":                            "{3}",
+		"SELECT FROM queues q WHERE 30 IN (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE)":                           "{3}",
+		"SELECT FROM queues q WHERE 30 IN (SELECT * FROM (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) locked)":    "{3}",
+		"SELECT FROM (SELECT (SELECT priority FROM jobs WHERE id = q.id FOR UPDATE) FROM queues q) v WHERE priority > 25":   "{3}",
 		"WITH locked AS (SELECT id FROM jobs FOR UPDATE) SELECT * FROM locked WHERE id > 1":                                 "NULL",
 	} {
 		holder.MustRun("BEGIN; " + query)

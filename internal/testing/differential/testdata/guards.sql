@@ -61,6 +61,15 @@ SELECT kind, id, (SELECT count(*) FROM gd_users u WHERE u.id <= r.id), EXISTS (S
 SELECT id, count(*) FROM gd_users u GROUP BY ROLLUP (id) HAVING (SELECT u.id) IS NULL OR id IN (SELECT r.id FROM gd_rules r, generate_series(1, 2) WHERE r.id = u.id) ORDER BY (SELECT -u.id);
 SELECT id, (SELECT u.id), sum(count(*)) OVER (ORDER BY (SELECT u.id)) FROM gd_users u WHERE id < 0 OR id = 3 GROUP BY ROLLUP (id) ORDER BY id;
 
+-- That also holds for a NOT NULL key on either side of IN or ALL.
+SELECT id, count(*) FROM gd_users u WHERE id < 4 GROUP BY ROLLUP (id) HAVING id NOT IN (SELECT id FROM gd_rules WHERE id = 2) ORDER BY id;
+SELECT id, id IN (SELECT id FROM gd_rules), id > ALL (SELECT id FROM gd_rules), (id, 1) NOT IN (SELECT id, 1 FROM gd_rules), id + 1 IN (SELECT id FROM gd_rules) FROM gd_users u WHERE id < 4 GROUP BY CUBE (id) ORDER BY id;
+SELECT id, (SELECT u.id NOT IN (SELECT id FROM gd_rules)), 1 NOT IN (SELECT u.id), 1 IN (SELECT x FROM (SELECT u.id AS x) v), 1 IN (VALUES (u.id)), 1 IN (WITH w AS (SELECT u.id) SELECT * FROM w) FROM gd_users u WHERE id < 4 GROUP BY ROLLUP (id) ORDER BY id;
+SELECT x FROM (SELECT id AS x FROM gd_users WHERE id < 4) v GROUP BY GROUPING SETS ((x), ()) ORDER BY x NOT IN (SELECT id FROM gd_rules WHERE id = 2), x DESC;
+SELECT id, id NOT IN (SELECT id FROM gd_rules) FROM (gd_users u JOIN gd_rules r USING (id)) j GROUP BY ROLLUP (id) ORDER BY id;
+SELECT r.id, count(r.id NOT IN (SELECT id FROM gd_rules)) OVER () FROM gd_users u JOIN gd_rules r USING (id) GROUP BY ROLLUP (r.id) ORDER BY 1;
+SELECT 0 NOT IN (SELECT id FROM gd_rules GROUP BY ROLLUP (id));
+
 -- A change of the time zone applies to the rest of its statement.
 CREATE TABLE gd_events (created_at timestamptz);
 INSERT INTO gd_events VALUES ('2024-01-01 20:00+00');
