@@ -28,9 +28,11 @@ func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) erro
 // lockChangedTables follows a statement that is not alone in its transaction. Other statements may copy the rows
 // and drop the originals, and so would lose a write that came between the copy and the commit.
 func (t *Transaction) lockChangedTables(ctx context.Context) error {
+	// A later statement could not move the snapshot past its lock, so the parent of a new foreign key is locked now too.
+	fixesSnapshot := t.host.MayChangeSnapshot() && !t.host.IsReadCommitted()
 	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
 		change := t.changes[tableID]
-		if change.committed == nil || change.keepsWriters || change.isOnlyReferenced {
+		if change.committed == nil || change.keepsWriters || change.isOnlyReferenced && !fixesSnapshot {
 			continue
 		}
 		if change.isUnprotected() {

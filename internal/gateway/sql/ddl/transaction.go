@@ -38,6 +38,7 @@ type Host interface {
 	GetLoginPrincipal() *catalog.Principal
 	// MayChangeSnapshot reports whether the isolation level lets the current statement move to a later snapshot.
 	MayChangeSnapshot() bool
+	IsReadCommitted() bool
 	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
 	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.

@@ -1,6 +1,7 @@
 package foreignkey
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -39,6 +40,25 @@ func (q *Queue) FollowRenames(schema *catalog.Catalog) {
 			modes = append(modes, mode)
 		} else if current := schema.FindReference(mode.reference); current != nil {
 			modes = append(modes, constraintMode{current, mode.isDeferred})
+		}
+	}
+	q.modes = modes
+}
+
+// FollowSchemaChange follows the transaction's own schema statement, which FollowRenames must precede. It matches by name,
+// so that no mode passes to another key with the same definition. newName is "" unless the statement is a rename.
+func (q *Queue) FollowSchemaChange(schema *catalog.Catalog, newName string) {
+	var modes []constraintMode
+	for _, mode := range q.modes {
+		if mode.reference == nil {
+			modes = append(modes, mode)
+		} else if child, isTable := schema.GetEntry(mode.reference.Child.ID).(*catalog.Table); isTable {
+			key := cmp.Or(child.FindForeignKey(mode.reference.Name), child.FindForeignKey(newName))
+			for _, reference := range schema.ListReferences(child.GetKey()) {
+				if reference.ForeignKey == key {
+					modes = append(modes, constraintMode{reference, mode.isDeferred})
+				}
+			}
 		}
 	}
 	q.modes = modes

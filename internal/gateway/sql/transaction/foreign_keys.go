@@ -75,8 +75,6 @@ func (t *Transaction) ValidateImportedTable(ctx context.Context, imported *catal
 // foreignKeyHost implements foreignkey.Host.
 type foreignKeyHost struct{ *Transaction }
 
-func (h foreignKeyHost) IsReadCommitted() bool { return h.hasSnapshotPerStatement() }
-
 func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]types.Datum, changes *foreignkey.Recorder, err error) {
 	if !statement.KeepsSnapshot {
 		h.dropStatementSnapshot()

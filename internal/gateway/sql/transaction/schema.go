@@ -44,8 +44,12 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 
 // ChangeSchema runs a schema statement. isAlone reports that it is the only statement of the transaction.
 func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) (isRetryable bool, err error) {
+	t.foreignKeys.FollowRenames(t.schemaChanges.GetCatalog())
 	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isAlone)
 	t.schema = t.schemaChanges.GetCatalog()
+	if err == nil {
+		t.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname())
+	}
 	// A retry would scan the table again, only to meet the same writers.
 	return !t.schemaChanges.RequiresNoWrites(), err
 }

@@ -54,6 +54,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 		"a migration fails if its copy missed a write":   testCopyMissesWrite,
 		"a migration without a copy ignores writes":      testMigrationWithoutCopy,
 		"a new child locks its parent only for a read":   testNewChildLocksParent,
+		"the first statement locks a new child's parent": testFirstStatementLocksParent,
 		"a key check leaves the transaction's catalog":   testKeyCheckKeepsCatalog,
 		"a key check does not use outdated names":        testKeyCheckAfterRename,
 		"a deferred check survives a rename":             testDeferredCheckAfterRename,
@@ -128,6 +129,17 @@ func testNewChildLocksParent(c clientPair) {
 	c.second.MustRun("INSERT INTO parents VALUES (3)")
 	c.first.Expect("INSERT INTO notes SELECT id FROM parents", "INSERT 0 3")
 	c.expectAfterWait(c.second, "INSERT INTO parents VALUES (4)", "INSERT 0 1", func() { c.first.MustRun("COMMIT") })
+}
+
+func testFirstStatementLocksParent(c clientPair) {
+	for _, parts := range [][2]string{
+		{"CREATE TABLE old_children (parent_id int REFERENCES parents)", "INSERT INTO old_children SELECT id FROM parents"},
+		{"ALTER TABLE children ADD CONSTRAINT new_key FOREIGN KEY (parent_id) REFERENCES parents NOT VALID", "ALTER TABLE children VALIDATE CONSTRAINT new_key"},
+	} {
+		c.first.MustRun(createFamily)
+		c.first.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; " + parts[0])
+		c.expectAfterWait(c.second, "INSERT INTO parents VALUES (3)", "INSERT 0 1", func() { c.first.MustRun(parts[1] + "; COMMIT") })
+	}
 }
 
 func testKeyCheckKeepsCatalog(c clientPair) {

@@ -48,6 +48,9 @@ func (t *Transaction) dropStatementSnapshot() {
 
 func (t *Transaction) hasSnapshotPerStatement() bool { return t.settings.Current.IsReadCommitted() }
 
+// IsReadCommitted implements ddl.Host and foreignkey.Host.
+func (t *Transaction) IsReadCommitted() bool { return t.hasSnapshotPerStatement() }
+
 // MayChangeSnapshot reports whether the current statement can run again at a later snapshot.
 func (t *Transaction) MayChangeSnapshot() bool {
 	return t.statement.isFirst || t.hasSnapshotPerStatement()

@@ -25,12 +25,21 @@ func TestUpdatePause(t *testing.T) {
 		"a bulk update ends although new rows keep changing": testBulkUpdateEnds,
 		"NOWAIT and SKIP LOCKED pass":                        testPauseAdmitsNoWait,
 		"a long lock wait suspends it":                       testLockWaitSuspendsPause,
+		"it is renewed after a suspension and for its lease": testPauseIsRenewed,
 		"it ends before the result is sent":                  testPauseEndsBeforeResult,
 	})
 }
 
-// testBulkUpdateEnds makes each attempt wait for a row that was inserted during the previous one, and then changed.
 func testBulkUpdateEnds(c clientPair) {
+	// A slow run suspends the pause, and so lets the other update go first.
+	for deadline := time.Now().Add(sqltest.Timeout); !c.runStarvedUpdate(); {
+		require.True(c.t, time.Now().Before(deadline), "the paused update never followed the bulk update")
+	}
+}
+
+// runStarvedUpdate makes each attempt wait for a row that was inserted during the previous one, and then changed. It
+// reports whether an update that began during the pause was applied after the bulk update.
+func (c clientPair) runStarvedUpdate() (hasWaited bool) {
 	c.first.MustRun(createManyItems)
 	holder, next := c.second, c.connect()
 	holder.MustRun("SET lock_timeout = '100ms'; BEGIN; UPDATE items SET amount = 1 WHERE id = 1")
@@ -42,17 +51,30 @@ func testBulkUpdateEnds(c clientPair) {
 	for ; id < 12; id++ {
 		c.waitUntilBlocked(c.first, holder)
 		next.MustRun(fmt.Sprintf("INSERT INTO items VALUES (%d, 0)", id))
-		if next.Run(fmt.Sprintf("BEGIN; UPDATE items SET amount = 1 WHERE id = %d", id)) == "BEGIN\nERROR 55P03" {
+		if output := next.Run(fmt.Sprintf("BEGIN; UPDATE items SET amount = 1 WHERE id = %d", id)); output != "BEGIN\nUPDATE 1" {
+			require.Equal(c.t, "BEGIN\nERROR 55P03", output)
 			break
 		}
 		holder.MustRun("COMMIT")
 		holder, next = next, holder
 	}
-	next.MustRun("ROLLBACK")
+	next.MustRun("ROLLBACK; SET lock_timeout = 0")
+	var output string
+	running.Go(func() {
+		output = next.Run(fmt.Sprintf("UPDATE items SET amount = amount + 1 WHERE id = %d RETURNING amount", id))
+	})
+	// pg_locks does not show the waiters of a pause.
+	time.Sleep(100 * time.Millisecond)
 	holder.MustRun(fmt.Sprintf("UPDATE items SET amount = 2 WHERE id = %d; COMMIT", id-1))
 	running.Wait()
 	require.Less(c.t, id, 12)
-	c.first.Expect("SELECT count(*) FROM items WHERE amount <> 7", "0")
+	if output == "1\nUPDATE 1" {
+		c.first.Expect("SELECT count(*) FROM items WHERE amount <> 7", "0")
+		return false
+	}
+	require.Equal(c.t, "8\nUPDATE 1", output)
+	c.first.Expect("SELECT id, amount FROM items WHERE amount <> 7", fmt.Sprintf("%d|8", id))
+	return true
 }
 
 // pauseUpdates calls start, which must run bulkUpdate, and returns once its third attempt waits for advisory lock 3 of c.second.
@@ -70,9 +92,14 @@ func (c clientPair) pauseUpdates(start func()) {
 
 // waitUntilPaused lets the third attempt go on, and leaves c.second with a short lock_timeout.
 func (c clientPair) waitUntilPaused() {
-	c.second.MustRun("SELECT pg_advisory_unlock(3); SET lock_timeout = '100ms'")
+	c.second.MustRun("SELECT pg_advisory_unlock(3)")
+	c.waitUntilUpdateTimesOut("100ms")
+}
+
+func (c clientPair) waitUntilUpdateTimesOut(lockTimeout string) {
+	c.second.MustRun(fmt.Sprintf("SET lock_timeout = '%s'", lockTimeout))
 	for deadline := time.Now().Add(sqltest.Timeout); c.second.Run(updateFreeItem) != "ERROR 55P03"; {
-		require.True(c.t, time.Now().Before(deadline), "the updates were never paused")
+		require.True(c.t, time.Now().Before(deadline), "the updates were never paused for %s", lockTimeout)
 	}
 }
 
@@ -91,6 +118,18 @@ func testLockWaitSuspendsPause(c clientPair) {
 	c.pauseUpdates(func() { running.Go(func() { c.first.Expect(fmt.Sprintf(bulkUpdate, 0), "UPDATE 5003") }) })
 	c.second.Expect(updateFreeItem, "UPDATE 1")
 	c.second.MustRun("SELECT pg_advisory_unlock(3)")
+	running.Wait()
+}
+
+func testPauseIsRenewed(c clientPair) {
+	var running sync.WaitGroup
+	c.pauseUpdates(func() { running.Go(func() { c.first.Expect(fmt.Sprintf(bulkUpdate, 600), "ERROR 57014") }) })
+	// This returns once the pause is suspended.
+	c.second.Expect(updateFreeItem, "UPDATE 1")
+	c.waitUntilPaused()
+	// The lease lasts 3 s. If a slow renewal lets it expire, the next one restores the pause.
+	c.waitUntilUpdateTimesOut("5s")
+	c.second.MustRun(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()))
 	running.Wait()
 }
 

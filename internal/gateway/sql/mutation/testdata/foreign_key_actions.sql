@@ -54,3 +54,25 @@ ALTER TABLE mode_children RENAME CONSTRAINT mode_key TO renamed_mode_key
 INSERT INTO mode_children VALUES (1)
 INSERT INTO mode_parents VALUES (1)
 COMMIT
+
+-- It does not pass to another key with the same definition, after a drop or a rename.
+BEGIN
+SET CONSTRAINTS renamed_mode_key IMMEDIATE
+ALTER TABLE mode_children DROP CONSTRAINT renamed_mode_key
+ALTER TABLE mode_children ADD CONSTRAINT first_key FOREIGN KEY (parent_id) REFERENCES mode_parents DEFERRABLE INITIALLY DEFERRED
+INSERT INTO mode_children VALUES (2)
+INSERT INTO mode_parents VALUES (2)
+COMMIT
+ALTER TABLE mode_children ADD CONSTRAINT second_key FOREIGN KEY (parent_id) REFERENCES mode_parents DEFERRABLE
+BEGIN
+SET CONSTRAINTS second_key DEFERRED
+ALTER TABLE mode_children RENAME CONSTRAINT second_key TO third_key
+ALTER TABLE mode_children RENAME parent_id TO owner_id
+INSERT INTO mode_children VALUES (3)
+INSERT INTO mode_parents VALUES (3)
+COMMIT
+BEGIN
+SET CONSTRAINTS first_key DEFERRED
+ALTER TABLE mode_children DROP CONSTRAINT first_key
+INSERT INTO mode_children VALUES (4)
+ROLLBACK
