@@ -123,6 +123,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err := b.checkGrouping(result); err != nil {
 		return nil, err
 	}
+	sequenceSettingChanges(result)
 	if err := b.expandGroupingSets(result); err != nil {
 		return nil, err
 	}
@@ -130,6 +131,22 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		return nil, err
 	}
 	return result, b.checkUnusedCommonTables(s)
+}
+
+// sequenceSettingChanges makes each set_config of the select list follow the earlier targets, which must see the previous
+// setting. It skips a query with group keys, since those are computed before any target that reads an aggregate.
+func sequenceSettingChanges(result *boundSelect) {
+	if len(result.query.GroupKeys) > 0 {
+		return
+	}
+	targetSlots := logical.GetInputSlots(listValues(result.targets)...)
+	precedesChange := false
+	for i, definition := range slices.Backward(result.query.Definitions) {
+		if targetSlots.Has(definition.Slot) && !result.ownSlots.Has(definition.Slot) {
+			precedesChange = precedesChange || expr.ChangesSetting(definition.Value)
+			result.query.Definitions[i].IsSequenced = precedesChange
+		}
+	}
 }
 
 // getKeyScope returns the scope for the clauses after WHERE. GROUP BY and DISTINCT compare their
