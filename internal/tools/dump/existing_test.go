@@ -225,3 +225,17 @@ func TestRowWithLongTextIsRestored(t *testing.T) {
 	_, err = Write(t.Context(), dsn, io.Discard)
 	require.ErrorContains(t, err, "a restore accepts at most")
 }
+
+func TestSerialWhoseBoundsExcludeOneIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	for options, expected := range map[string]string{"MINVALUE 1000 START 1000 RESTART": "1000", "INCREMENT -1 MINVALUE -9 MAXVALUE -1 START -1 RESTART": "-1"} {
+		client.MustRun("CREATE TABLE orders (id serial); ALTER SEQUENCE orders_id_seq " + options)
+		dump := writeDump(t, dsn)
+		client.MustRun("DROP TABLE orders")
+		_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 1)
+		require.NoError(t, err)
+		client.Expect("INSERT INTO orders DEFAULT VALUES RETURNING id; DROP TABLE orders", expected+"\nINSERT 0 1\nDROP TABLE")
+	}
+}

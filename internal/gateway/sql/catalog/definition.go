@@ -78,8 +78,13 @@ func (t *Table) formatColumn(c *Column) string {
 	return definition
 }
 
+// hasDefaultSerialName reports whether a serial type recreates the sequence of c. That starts at 1, so its bounds must allow 1.
 func (t *Table) hasDefaultSerialName(c *Column) bool {
-	return c.SequenceObject.IsSerial && (c.SequenceObject.Name == "" || c.SequenceObject.Name == t.deriveSequenceName(c))
+	if !c.SequenceObject.IsSerial {
+		return false
+	}
+	low, high := c.Sequence.GetBounds()
+	return low <= 1 && high >= 1 && (c.SequenceObject.Name == "" || c.SequenceObject.Name == t.deriveSequenceName(c))
 }
 
 // String returns the words between GENERATED and AS IDENTITY.
