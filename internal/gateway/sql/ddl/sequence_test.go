@@ -89,6 +89,19 @@ func TestSetvalAfterTableChangeAppliesAtOnce(t *testing.T) {
 	}
 }
 
+func TestTableChangeFollowsOwnSetvalAtFixedSnapshot(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TABLE items (id serial PRIMARY KEY);
+		CREATE TABLE events (id serial PRIMARY KEY)`)
+	client.MustRun(`BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT a; ALTER TABLE items ADD note text;
+		SELECT setval('items_id_seq', 4000); SELECT setval('items_id_seq', 5000); ROLLBACK TO a; ALTER TABLE items ADD note text; COMMIT`)
+	client.Expect("INSERT INTO items (note) VALUES ('a') RETURNING id, note", "5001|a\nINSERT 0 1")
+	client.MustRun(`BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT a; ALTER TABLE events ADD note text; SELECT setval('events_id_seq', 5000);
+		ROLLBACK TO a; ALTER TABLE events ADD note text; SAVEPOINT b; DROP TABLE events; ROLLBACK TO b; INSERT INTO events (note) VALUES ('a'); COMMIT`)
+	client.Expect("SELECT id, note FROM events", "5001|a")
+}
+
 func TestRollbackUndoesSetvalOfAlteredSequence(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])

@@ -83,6 +83,21 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 	return err
 }
 
+// InheritAssignments takes over the setval calls of discarded, which outlast its rollback to a savepoint.
+func (t *Transaction) InheritAssignments(discarded *Transaction) {
+	t.assignments = slices.Clone(discarded.assignments)
+}
+
+// adoptEarlierAssignments follows a statement, which at a fixed snapshot may have changed an entry's version from before a
+// setval. If it has altered or dropped the sequence itself, the conflict remains.
+func (t *Transaction) adoptEarlierAssignments() {
+	for _, assignment := range t.assignments {
+		if t.schema.GetObject(assignment.id) != nil && !t.hasAlteredSequence(assignment.id) {
+			t.adoptAssignment(assignment)
+		}
+	}
+}
+
 // adoptAssignment moves any pending change of the entry that assignment has replaced onto the entry's new version.
 func (t *Transaction) adoptAssignment(assignment sequenceAssignment) {
 	id, version := assignment.replaced.GetID(), assignment.replaced.GetVersion()

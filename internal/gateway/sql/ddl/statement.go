@@ -95,6 +95,7 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	if err := s.executeNode(node); err != nil || isAlone {
 		return err
 	}
+	t.adoptEarlierAssignments()
 	return t.lockChangedTables(ctx)
 }
 

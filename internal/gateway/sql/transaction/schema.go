@@ -38,6 +38,9 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 	t.GetWrites()
 	if t.schemaChanges == nil {
 		t.schemaChanges = t.services.Schemas.Begin(t, schema)
+		if t.discardedSchemaChanges != nil {
+			t.schemaChanges.InheritAssignments(t.discardedSchemaChanges)
+		}
 	}
 	return nil
 }

@@ -85,6 +85,8 @@ type Transaction struct {
 	writes        *kv.Transaction
 	writtenTables []*catalog.Table
 	schemaChanges *ddl.Transaction
+	// discardedSchemaChanges is the last schemaChanges that ROLLBACK TO has removed, or nil.
+	discardedSchemaChanges *ddl.Transaction
 	// writeMemory covers the buffers of writes.
 	writeMemory                   exec.Reservation
 	writtenBytes, writtenRowCount int
