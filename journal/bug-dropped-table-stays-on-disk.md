@@ -6,3 +6,5 @@
 - **Fix.** The leader resolves the intents in the spans before it logs the deletion. No log command changed. Rows that had leaked before stay.
 - **Test.** `TestDeletionOfAnIndexIncludesItsCommittedIntents` in `store`.
 - **Cost.** One more log entry for each deletion, and the space returns only after the resolution.
+- **Failed attempt.** The first version skipped the resolution while `IsLeader` was false, but a leader accepts proposals before that. The test failed once, under
+  the race detector on a busy machine, and not in 150 repeats. The cause was found by reading, and no test holds a leader in that state.

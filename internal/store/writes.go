@@ -79,7 +79,8 @@ func (s *server) handleWrite(w *write, request []byte) {
 		return
 	}
 	w.command = w.buildCommand(request)
-	if conditions == (writeConditions{}) || !w.replica.IsLeader() {
+	// A leader that has just been elected accepts proposals before IsLeader is true.
+	if conditions == (writeConditions{}) || !w.replica.IsLeader() && conditions.deletion == nil {
 		w.propose()
 	} else {
 		s.proposeAfterConditions(w, conditions)
