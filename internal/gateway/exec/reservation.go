@@ -33,6 +33,9 @@ func (r *Reservation) GrowWith(ctx context.Context, pool *MemoryPool, priority P
 	return err
 }
 
+// GetReservedBytes returns the bytes that r holds.
+func (r *Reservation) GetReservedBytes() int { return r.reservedBytes }
+
 // ShrinkTo returns what exceeds sizeBytes to pool.
 func (r *Reservation) ShrinkTo(pool *MemoryPool, sizeBytes int) {
 	if r.reservedBytes > sizeBytes {

@@ -172,6 +172,9 @@ func (t *Transaction) FlushIfFull(ctx context.Context) error {
 	return t.err
 }
 
+// WaitForFlushes returns once no flush is running, so that GetSizeBytes counts only the buffered writes.
+func (t *Transaction) WaitForFlushes(ctx context.Context) error { return t.waitForTasks(ctx, 0) }
+
 // NeedsLargerBuffer reports that the buffer is full, but that the cluster has so many groups that a flush of
 // scattered keys would send each only a few. A caller with memory to spare then postpones FlushIfFull.
 func (t *Transaction) NeedsLargerBuffer() bool {

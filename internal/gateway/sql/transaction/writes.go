@@ -68,13 +68,26 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", t.settings.Current.MaxTransactionBytes).
 			WithHint("Use several transactions, or raise the setting.")
 	}
-	if err := t.writeMemory.GrowTo(ctx, t.services.Pool, t.writes.GetSizeBytes()+t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()); err != nil {
+	if err := t.reserveWriteMemory(ctx); err != nil {
 		return err
 	}
 	if t.writes.NeedsLargerBuffer() && t.services.Pool.GetReservedBytes() < t.services.Pool.GetLimitBytes()/4 {
 		return nil
 	}
 	return t.writes.FlushIfFull(ctx)
+}
+
+// reserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
+// the running flushes and reuses their memory, which waiting for the pool would never free.
+func (t *Transaction) reserveWriteMemory(ctx context.Context) error {
+	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()
+	missingBytes := t.writes.GetSizeBytes() + keyBytes - t.writeMemory.GetReservedBytes()
+	if missingBytes > 0 && pool.GetReservedBytes()+int64(missingBytes) > pool.GetLimitBytes()/2 {
+		if err := t.writes.WaitForFlushes(ctx); err != nil {
+			return err
+		}
+	}
+	return t.writeMemory.GrowTo(ctx, pool, t.writes.GetSizeBytes()+keyBytes)
 }
 
 // ConvertWriteError turns an error about a key into one about its table or index.
