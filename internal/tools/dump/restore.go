@@ -60,6 +60,8 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	if header, _ := r.input.Peek(len(headerLine)); string(header) != headerLine {
 		return 0, fmt.Errorf("the input does not start with %q", strings.TrimSpace(headerLine))
 	}
+	start, _ := r.input.Peek(len(headerLine + sessionStatements))
+	isLegacyDump := !bytes.HasPrefix(start, []byte(headerLine+"SET client_encoding "))
 	for range connectionCount {
 		connection, err := sqlclient.Connect(ctx, dsn)
 		if err != nil {
@@ -68,6 +70,11 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		defer connection.Close(ctx)
 		if err := connection.Exec(ctx, setSearchPath).Close(); err != nil {
 			return 0, err
+		}
+		if isLegacyDump {
+			if err := keepClockLiterals(ctx, connection); err != nil {
+				return 0, err
+			}
 		}
 		r.connections <- connection
 	}
@@ -78,6 +85,16 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		return 0, errors.Join(err, r.dropCreatedObjects(ctx, dsn))
 	}
 	return r.rowCount.Load(), nil
+}
+
+// keepClockLiterals makes a literal such as 'now' advance in the definitions of connection, as it did in the releases whose
+// dumps lack sessionStatements. Their gateways do so without the setting, and PostgreSQL accepts it without an effect.
+func keepClockLiterals(ctx context.Context, connection *pgconn.PgConn) error {
+	err := connection.Exec(ctx, "SET "+catalog.KeepClockLiteralsSetting+" = on").Close()
+	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedObject {
+		return nil
+	}
+	return err
 }
 
 func (r *restorer) runStatements(ctx context.Context) error {

@@ -72,3 +72,27 @@ func TestDumpIgnoresDefaultRoleOfSuperuser(t *testing.T) {
 	sqltest.Connect(t, dsn).MustRun("CREATE USER application PASSWORD 'secret'; ALTER DATABASE ordex SET role = application")
 	require.Contains(t, writeDump(t, dsn), "CREATE ROLE application LOGIN PASSWORD")
 }
+
+func TestClockLiteralsOfLegacyDumpKeepAdvancing(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	definitions := `CREATE TABLE events (created_at timestamptz DEFAULT ('now'), label text DEFAULT ('now'), seen_at timestamptz CHECK (seen_at <= 'now'));
+ALTER TABLE events ADD CONSTRAINT is_past CHECK (created_at <= 'now') NOT VALID;
+CREATE VIEW clock AS SELECT 'now'::timestamptz AS read_at, 'today' AS label;
+` + fmt.Sprintf(trailerFormat, 0)
+	restoreAndCheck := func(dump, expectedInsert, expectedView string) {
+		_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 3)
+		require.NoError(t, err)
+		client.Expect("INSERT INTO events (seen_at) VALUES (now())", expectedInsert)
+		client.Expect("SELECT read_at = now() AND label = 'today' FROM clock", expectedView)
+		client.Expect("SELECT count(*) FROM events WHERE created_at <> seen_at OR label <> 'now'", "0")
+	}
+	const dropStatements = "DROP TABLE events; DROP VIEW clock"
+	restoreAndCheck(headerLine+definitions, "INSERT 0 1", "t")
+	secondDump := writeDump(t, dsn)
+	client.MustRun(dropStatements)
+	restoreAndCheck(secondDump, "INSERT 0 1", "t")
+	client.MustRun(dropStatements)
+	restoreAndCheck(headerLine+sessionStatements+definitions, "ERROR 23514", "f")
+}

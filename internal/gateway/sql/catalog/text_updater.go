@@ -1,5 +1,8 @@
 package catalog
 
+// KeepClockLiteralsSetting names the setting under which a new default, CHECK or view stores a literal such as 'now' unresolved.
+const KeepClockLiteralsSetting = "ordex.keep_clock_literals"
+
 // TextUpdater rewrites the stored SQL that would mean something else in a new definition. That takes the binder, which
 // imports this package. Each function returns the stored text if it needs no change.
 type TextUpdater struct {

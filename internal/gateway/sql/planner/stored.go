@@ -69,7 +69,7 @@ func (b *binder) finishDefinition(ctx *expr.Context) error {
 	for _, qualify := range b.stored.qualifications {
 		qualify()
 	}
-	err := b.assignedTypes.resolveTimes(ctx, expr.DependsOnSession)
+	err := b.assignedTypes.resolveTimes(ctx, newLiteralSelector(ctx))
 	b.updateRepetitions()
 	return err
 }

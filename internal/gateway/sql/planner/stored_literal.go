@@ -30,6 +30,17 @@ func (b *binder) trackLiterals(root *pg.Node) {
 	})
 }
 
+// newLiteralSelector returns the predicate for the literals that a default, a CHECK or a view resolves if it is defined in ctx.
+func newLiteralSelector(ctx *expr.Context) func(literal types.Datum, target types.Type) bool {
+	var setting string
+	if ctx.Session != nil {
+		setting, _ = ctx.Session.GetSetting(catalog.KeepClockLiteralsSetting) // The setting is built in.
+	}
+	return func(literal types.Datum, target types.Type) bool {
+		return expr.DependsOnSession(literal, target) && (setting != "on" || !clockWordPattern.MatchString(literal.Text()))
+	}
+}
+
 // resolveTimes replaces each selected date or time literal by a text that has, in every session, the value that the
 // literal has in ctx. Stored SQL is parsed again for each use, so a literal must not depend on the zone or the clock.
 func (a assignedTypes) resolveTimes(ctx *expr.Context, isSelected func(literal types.Datum, target types.Type) bool) error {
@@ -93,7 +104,7 @@ func resolveTableLiterals(ctx *expr.Context, node *pg.Node, table *catalog.Table
 
 // DefineCheck binds a new CHECK expression of table, and returns its stored form.
 func DefineCheck(ctx *expr.Context, node *pg.Node, table *catalog.Table) (string, error) {
-	node, err := resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
+	node, err := resolveTableLiterals(ctx, node, table, newLiteralSelector(ctx), func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
 		return b.bindCondition(s.withClause(checkClause), node, "CHECK")
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 const (
@@ -57,6 +58,7 @@ var definitions = []definition{
 		return text, err
 	}},
 	{name: "max_identifier_length", defaultValue: "63"},
+	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)
 		return text, err
