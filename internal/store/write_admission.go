@@ -18,6 +18,7 @@ const (
 	// bulkWriteBytes is the size from which a write request waits for compactions and for the log.
 	bulkWriteBytes     = 64 << 10
 	bulkWriteTimeout   = 5 * time.Second
+	spaceTimeout       = 2 * time.Second
 	overloadRetryDelay = 5 * time.Millisecond
 	// A prepare of yieldingWriteBytes waits up to yieldTimeout for a group that is resolving.
 	yieldingWriteBytes = 2 << 10
@@ -49,7 +50,10 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	writes := findWrites(request)
 	use := getSpaceUse(writes)
 	if use == addsData && w.replica.LacksSpace() {
-		return conditions, errLacksSpace
+		if !s.waitsForSpace(len(request)) {
+			return conditions, errLacksSpace
+		}
+		conditions.needsCapacity = true
 	}
 	if w.replica.AwaitsDiskReports() {
 		return conditions, replication.ErrOverloaded
@@ -64,6 +68,12 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 		return conditions, errLacksSpace
 	}
 	return conditions, nil
+}
+
+// waitsForSpace reports whether a prepare of sizeBytes waits before it is refused. Unresolved intents count with more space
+// than they will take, so a fast load can make a group look full for a moment.
+func (s *server) waitsForSpace(sizeBytes int) bool {
+	return sizeBytes >= yieldingWriteBytes && !s.space.Get().IsNearReserve()
 }
 
 // addSpillDecision keeps the intents of all groups within their share of each replica's memory limit.
@@ -132,11 +142,12 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, use spaceUse) (replication.Position, []byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
-	for s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil {
+	for start := time.Now(); s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil; {
 		if use == addsData && replica.LacksSpace() {
-			return replication.Position{}, nil, errLacksSpace
-		}
-		if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {
+			if !s.waitsForSpace(len(command)) || time.Since(start) > spaceTimeout {
+				return replication.Position{}, nil, errLacksSpace
+			}
+		} else if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {
 			if use == deletesOrLocks && !replica.AdmitDeletion(len(command)) {
 				return replication.Position{}, nil, errLacksSpace
 			}

@@ -105,3 +105,16 @@ func TestSeparateVolumeKeepsItsReserve(t *testing.T) {
 	c.insertUntilFull("large")
 	c.Expect("SELECT count(*) FROM first", "300")
 }
+
+func TestWriteWaitsForSpaceThatOnlyIntentsTake(t *testing.T) {
+	c := startCluster(t, 3, "--max-disk-size=64MiB", "--memory-limit=2GiB")
+	c.MustRun("BEGIN")
+	for row := range 300 {
+		start := time.Now()
+		if output := c.Run(fmt.Sprintf("UPDATE first SET body = repeat('x', 200000) WHERE id = %d", row*53%300+1)); output == "ERROR 53100" {
+			require.Greater(t, time.Since(start), 2*time.Second, "the intents could have been resolved meanwhile")
+			return
+		}
+	}
+	t.Fatal("no write was refused")
+}
