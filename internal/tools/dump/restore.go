@@ -60,8 +60,6 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	if header, _ := r.input.Peek(len(headerLine)); string(header) != headerLine {
 		return 0, fmt.Errorf("the input does not start with %q", strings.TrimSpace(headerLine))
 	}
-	start, _ := r.input.Peek(len(headerLine + sessionStatements))
-	isLegacyDump := !bytes.HasPrefix(start, []byte(headerLine+"SET client_encoding "))
 	for range connectionCount {
 		connection, err := sqlclient.Connect(ctx, dsn)
 		if err != nil {
@@ -71,10 +69,8 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		if err := connection.Exec(ctx, setSearchPath).Close(); err != nil {
 			return 0, err
 		}
-		if isLegacyDump {
-			if err := keepClockLiterals(ctx, connection); err != nil {
-				return 0, err
-			}
+		if err := keepClockLiterals(ctx, connection); err != nil {
+			return 0, err
 		}
 		r.connections <- connection
 	}
@@ -87,8 +83,8 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	return r.rowCount.Load(), nil
 }
 
-// keepClockLiterals makes a literal such as 'now' advance in the definitions of connection, as it did in the releases whose
-// dumps lack sessionStatements. Their gateways do so without the setting, and PostgreSQL accepts it without an effect.
+// keepClockLiterals makes a literal such as 'now' advance in the definitions of connection, since only a release in which
+// it did so dumps one. Its gateways do so without the setting, and PostgreSQL accepts it without an effect.
 func keepClockLiterals(ctx context.Context, connection *pgconn.PgConn) error {
 	err := connection.Exec(ctx, "SET "+catalog.KeepClockLiteralsSetting+" = on").Close()
 	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedObject {

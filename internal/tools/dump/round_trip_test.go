@@ -81,18 +81,19 @@ func TestClockLiteralsOfLegacyDumpKeepAdvancing(t *testing.T) {
 ALTER TABLE events ADD CONSTRAINT is_past CHECK (created_at <= 'now') NOT VALID;
 CREATE VIEW clock AS SELECT 'now'::timestamptz AS read_at, 'today' AS label;
 ` + fmt.Sprintf(trailerFormat, 0)
-	restoreAndCheck := func(dump, expectedInsert, expectedView string) {
+	restoreAndCheck := func(dump string) {
 		_, err := Restore(t.Context(), dsn, strings.NewReader(dump), 3)
 		require.NoError(t, err)
-		client.Expect("INSERT INTO events (seen_at) VALUES (now())", expectedInsert)
-		client.Expect("SELECT read_at = now() AND label = 'today' FROM clock", expectedView)
+		client.Expect("INSERT INTO events (seen_at) VALUES (now())", "INSERT 0 1")
+		client.Expect("SELECT read_at = now() AND label = 'today' FROM clock", "t")
 		client.Expect("SELECT count(*) FROM events WHERE created_at <> seen_at OR label <> 'now'", "0")
 	}
 	const dropStatements = "DROP TABLE events; DROP VIEW clock"
-	restoreAndCheck(headerLine+definitions, "INSERT 0 1", "t")
+	restoreAndCheck(headerLine + definitions)
 	secondDump := writeDump(t, dsn)
 	client.MustRun(dropStatements)
-	restoreAndCheck(secondDump, "INSERT 0 1", "t")
+	restoreAndCheck(secondDump)
 	client.MustRun(dropStatements)
-	restoreAndCheck(headerLine+sessionStatements+definitions, "ERROR 23514", "f")
+	// This build's dump of an older cluster has the same definitions.
+	restoreAndCheck(headerLine + sessionStatements + definitions)
 }
