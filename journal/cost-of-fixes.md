@@ -15,6 +15,15 @@ Each `bug-*.md` has the cost of its own fix. This file has their sum.
 The differences are within the noise. 432d8b9 has the fixes to moves, repair, transactions and the catalog, and the first ones to the planner.
 It lacks those to sequences, sessions, symbol tables and the deletion of intents.
 
+A second series, on another such machine, has all fixes up to fcedc48:
+
+| Commit | Goodput per core | The same for PostgreSQL in that run | Goodput, reads/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| d01c3c0 | 3,930; 3,750; 4,120 | 2,640; 2,250; 2,530 | 32,200; 30,100; 34,200 | 23; 15; 15 |
+| fcedc48 | 3,520; 4,260; 3,250 | 1,650; 2,730; 2,170 | 27,900; 36,100; 25,800 | 13; 14.8; 16 |
+
+The median per core is 10% lower, but the ranges overlap, and PostgreSQL's median in those runs is 14% lower. These runs neither show nor exclude a cost of that size.
+
 ## From disk
 
 Not measured.

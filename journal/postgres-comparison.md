@@ -47,3 +47,8 @@ of span derivation, 88% of the executor), and bugs were planted. The default run
 None was misread, except that spaces around text are kept, as CSV requires. Reading the rejections showed one hole: had all
 columns been text, a title line would have been skipped as the header and the real header loaded as a row. That is now refused.
 UTF-16 is refused rather than converted, because psql cuts lines at zero bytes before the server sees them.
+
+## After the fixes to the planner
+
+At 75871b6, `-run /PlanShapes -shape-schemas 10 -shape-queries 2600 -multi-pass-interval 400 -shape-timeout 2s` with the new seeds 810000, 810100, 810200 and 810300
+compared 103,669 queries and found no difference. On the busy machine, 611 more timed out and 317 exceeded their budget.
