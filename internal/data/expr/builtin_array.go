@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -121,13 +122,11 @@ func (r registry) addArrayBuilders(element types.Type) {
 // addArraySearches registers the functions that look for an element, which may be NULL.
 func (r registry) addArraySearches(element types.Type) {
 	array, compare := element.Array(), types.GetComparator(element)
-	isMatch := func(left, right types.Datum) bool {
-		return types.CompareInOrder(compare, left, right, false, false) == 0
-	}
-	r.addNullAccepting("array_position", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
+	r.addNullAccepting("array_position", types.Int4, func(ctx *Context, values arguments) (types.Datum, error) {
+		order := interruptibleComparator{ctx: ctx, comparator: compare}
 		for position, value := range enumerateElements(values[0]) {
-			if isMatch(value, values[1]) {
-				return types.NewInt(position), nil
+			if order.compare(value, values[1]) == 0 {
+				return types.NewInt(position), order.err
 			}
 		}
 		return types.Null, nil
@@ -138,24 +137,24 @@ func (r registry) addArraySearches(element types.Type) {
 			if values[0].IsNull() {
 				return types.Null, nil
 			}
-			sizeBytes := len(values[0].Bytes())
+			sizeBytes, order := len(values[0].Bytes()), interruptibleComparator{ctx: ctx, comparator: compare}
 			for value := range values[0].Elements() {
-				if isMatch(value, values[1]) {
+				if order.compare(value, values[1]) == 0 {
 					sizeBytes += len(values[2].Bytes())
 				}
 			}
 			// Growing by append would leave several times the result as garbage.
-			if err := ctx.reserveValue(int64(sizeBytes)); err != nil {
+			if err := cmp.Or(order.err, ctx.reserveValue(int64(sizeBytes))); err != nil {
 				return types.Null, err
 			}
 			packed := make([]byte, 0, sizeBytes)
 			for position, value := range enumerateElements(values[0]) {
-				if isMatch(value, values[1]) {
+				if order.compare(value, values[1]) == 0 {
 					packed = appendMatch(packed, position, values[2])
 				} else if keepsOthers {
 					packed = value.AppendPacked(packed)
 				}
-				if err := ctx.reserveValue(int64(len(packed))); err != nil {
+				if err := cmp.Or(order.err, ctx.reserveValue(int64(len(packed)))); err != nil {
 					return types.Null, err
 				}
 			}
@@ -180,19 +179,20 @@ func (r registry) addArraySetOperators(element types.Type) {
 			if err != nil {
 				return types.Null, err
 			}
-			// Sorting keeps two long arrays from taking quadratic time, which nothing could cancel.
+			// Sorting keeps two long arrays from taking quadratic time.
 			searched = slices.DeleteFunc(searched, types.Datum.IsNull)
-			slices.SortFunc(searched, compare)
+			order := interruptibleComparator{ctx: ctx, comparator: compare}
+			slices.SortFunc(searched, order.compare)
 			for value := range values[1-searchedIndex].Elements() {
 				isFound := false
 				if !value.IsNull() {
-					_, isFound = slices.BinarySearchFunc(searched, value, compare)
+					_, isFound = slices.BinarySearchFunc(searched, value, order.compare)
 				}
 				if isFound != needsAll {
-					return types.NewBool(isFound), nil
+					return types.NewBool(isFound), order.err
 				}
 			}
-			return types.NewBool(needsAll), nil
+			return types.NewBool(needsAll), order.err
 		}, array, array)
 	}
 	addOperator("@>", 0, true)

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -140,11 +141,12 @@ func (r registry) addJSONBOperators() {
 	r.add("-", t, func(_ *Context, values arguments) (types.Datum, error) {
 		return types.NewJSONResult(values[0].JSON().DeleteElement(int(values[1].Int())))
 	}, t, types.Int4)
-	r.addKeyListOperator("-", t, func(_ *Context, values arguments) (_ types.Datum, err error) {
+	r.addKeyListOperator("-", t, func(ctx *Context, values arguments) (_ types.Datum, err error) {
 		result := values[0].JSON()
 		for key := range values[1].Elements() {
 			if !key.IsNull() && err == nil {
 				result, err = result.DeleteKey(key.Bytes())
+				err = cmp.Or(err, ctx.countWork(len(result)))
 			}
 		}
 		return types.NewJSONResult(result, err)
@@ -160,7 +162,8 @@ func (r registry) addJSONBOperators() {
 // addKeyListOperator registers an operator that reads its jsonb once for each key of an array.
 func (r registry) addKeyListOperator(name string, result types.Type, evaluate evaluator) {
 	r.add(name, result, func(ctx *Context, values arguments) (types.Datum, error) {
-		if err := jsonvalue.CheckReadBytes(len(values[0].Bytes()) * int(CountElements(values[1]))); err != nil {
+		readBytes := len(values[0].Bytes()) * int(CountElements(values[1]))
+		if err := cmp.Or(jsonvalue.CheckReadBytes(readBytes), ctx.countWork(readBytes)); err != nil {
 			return types.Null, err
 		}
 		return evaluate(ctx, values)

@@ -218,8 +218,9 @@ func (r registry) addNumericFunctions() {
 		"+": decimal.Add, "-": decimal.Subtract, "*": decimal.Multiply, "/": decimal.Divide,
 		"% mod": decimal.Modulo, "div": decimal.DivideToInteger, "^ power pow": decimal.Power,
 	} {
-		r.add(names, t, func(_ *Context, values arguments) (types.Datum, error) {
-			return types.NewNumericResult(compute(values[0].Numeric(), values[1].Numeric()))
+		r.add(names, t, func(ctx *Context, values arguments) (types.Datum, error) {
+			result, err := types.NewNumericResult(compute(values[0].Numeric(), values[1].Numeric()))
+			return result, cmp.Or(err, ctx.countNumericWork(values[0]), ctx.countNumericWork(values[1]), ctx.countNumericWork(result))
 		}, t, t)
 	}
 	for name, compute := range map[string]func(decimal.Number) decimal.Number{
@@ -233,8 +234,9 @@ func (r registry) addNumericFunctions() {
 		"round": decimal.HalfAwayFromZero, "trunc": decimal.TowardZero, "floor": decimal.Floor, "ceil ceiling": decimal.Ceiling,
 	} {
 		// Without a second argument, values[1] reads as the scale zero.
-		round := func(_ *Context, values arguments) (types.Datum, error) {
-			return types.NewNumericResult(values[0].Numeric().Round(int(values[1].Int()), mode))
+		round := func(ctx *Context, values arguments) (types.Datum, error) {
+			result, err := types.NewNumericResult(values[0].Numeric().Round(int(values[1].Int()), mode))
+			return result, cmp.Or(err, ctx.countNumericWork(values[0]), ctx.countNumericWork(result))
 		}
 		r.add(names, t, round, t)
 		if mode == decimal.HalfAwayFromZero || mode == decimal.TowardZero {
@@ -242,8 +244,9 @@ func (r registry) addNumericFunctions() {
 		}
 	}
 	r.add("+", t, returnArgument, t)
-	r.add("sqrt", t, func(_ *Context, values arguments) (types.Datum, error) {
-		return types.NewNumericResult(values[0].Numeric().Sqrt())
+	r.add("sqrt", t, func(ctx *Context, values arguments) (types.Datum, error) {
+		result, err := types.NewNumericResult(values[0].Numeric().Sqrt())
+		return result, cmp.Or(err, ctx.countNumericWork(values[0]))
 	}, t)
 	// Without these entries the double precision overloads would silently give another result type.
 	r.add("exp ln log log10", t, nil, t)

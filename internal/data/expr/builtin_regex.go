@@ -26,6 +26,7 @@ const (
 	largePatternBytes                           = 64 << 10
 	maxCompiledPatternBytes                     = 8 << 20
 	maxPatternBytes                             = 4 << 10
+	instructionBytes                            = 128
 )
 
 // sharedPatternSyntax matches the patterns that mean the same to PostgreSQL and to Go. It excludes
@@ -36,8 +37,8 @@ var regexOperators = []string{"~", "!~", "~*", "!~*"}
 
 // addRegexOperators adds the operators of the default collation, or with isASCII those of the collation "C".
 func (r registry) addRegexOperators(isASCII bool) {
-	compiledPatterns, _ := lru.New[string, *regexp.Regexp](cachedPatternCount) // Only a size below 1 fails.
-	largePatterns, _ := lru.New[string, *regexp.Regexp](cachedLargePatternCount)
+	compiledPatterns, _ := lru.New[string, compiledPattern](cachedPatternCount) // Only a size below 1 fails.
+	largePatterns, _ := lru.New[string, compiledPattern](cachedLargePatternCount)
 	for _, name := range regexOperators {
 		flags, isNegated := "(?s)", strings.HasPrefix(name, "!")
 		if strings.HasSuffix(name, "*") {
@@ -50,52 +51,61 @@ func (r registry) addRegexOperators(isASCII bool) {
 				pattern, isCached = largePatterns.Get(source)
 			}
 			if !isCached {
-				compiled, sizeBytes, err := compilePattern(ctx, flags, values[1].Text(), isASCII)
-				if err != nil {
+				var err error
+				pattern, err = compilePattern(ctx, flags, values[1].Text(), isASCII)
+				switch {
+				case err != nil:
 					return types.Null, err
-				}
-				pattern = compiled
-				if sizeBytes > largePatternBytes {
+				case pattern.sizeBytes > largePatternBytes:
 					largePatterns.Add(source, pattern)
-				} else {
+				default:
 					compiledPatterns.Add(source, pattern)
 				}
 			}
-			return types.NewBool(pattern.Match(values[0].Bytes()) != isNegated), nil
+			isMatch, err := pattern.match(ctx, values[0].Text())
+			return types.NewBool(isMatch != isNegated), err
 		}, types.Text, types.Text)
 	}
 }
 
-func compilePattern(ctx *Context, flags, text string, isASCII bool) (pattern *regexp.Regexp, sizeBytes int, err error) {
+// compilePattern returns an error that depends on ctx or is quick to find, and leaves any other in the result.
+func compilePattern(ctx *Context, flags, text string, isASCII bool) (_ compiledPattern, err error) {
 	if len(text) > maxPatternBytes || !sharedPatternSyntax.MatchString(text) {
-		return nil, 0, sqlerror.NewUnsupported(fmt.Sprintf(
+		return compiledPattern{}, sqlerror.NewUnsupported(fmt.Sprintf(
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
 	}
 	if isASCII && strings.Contains(flags, "i") && utf8.RuneCountInString(text) != len(text) {
-		return nil, 0, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
+		return compiledPattern{}, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
 	}
 	text, err = translatePattern(text)
 	if err != nil {
-		return nil, 0, err
+		return compiledPattern{}, err
 	}
 	if !isASCII {
 		text = expandCharacterClasses(text)
 	}
+	if err := cmp.Or(ctx.Reserve(len(text)), ctx.countWork(len(text))); err != nil {
+		return compiledPattern{}, err
+	}
 	tree, err := regexpsyntax.Parse(flags+text, regexpsyntax.Perl)
 	if err != nil {
-		return nil, 0, sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %v", err)
+		// The message quotes the expanded pattern, which can have megabytes.
+		return compiledPattern{err: sqlerror.Newf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %.200s", err)}, nil
 	}
-	sizeBytes = estimatePatternBytes(tree)
-	if err := cmp.Or(checkSize(int64(sizeBytes), maxCompiledPatternBytes), ctx.Reserve(2*min(sizeBytes, maxCompiledPatternBytes))); err != nil {
-		return nil, 0, err
+	sizeBytes := estimatePatternBytes(tree)
+	if err := checkSize(int64(sizeBytes), maxCompiledPatternBytes); err != nil {
+		return compiledPattern{err: err}, nil
 	}
-	pattern, err = regexp.Compile(flags + text)
-	return pattern, sizeBytes, err
+	if err := cmp.Or(ctx.Reserve(2*sizeBytes), ctx.countWork(sizeBytes)); err != nil {
+		return compiledPattern{}, err
+	}
+	compiled, err := regexp.Compile(flags + text)
+	return compiledPattern{Regexp: compiled, sizeBytes: sizeBytes}, err
 }
 
 // estimatePatternBytes returns the size of the compiled form, in which counted repetitions are unrolled.
 func estimatePatternBytes(node *regexpsyntax.Regexp) int {
-	const instructionBytes, runeBytes = 128, 8
+	const runeBytes = 8
 	sizeBytes := instructionBytes + runeBytes*len(node.Rune)
 	if node.Op == regexpsyntax.OpLiteral {
 		sizeBytes = instructionBytes * len(node.Rune)

@@ -59,8 +59,10 @@ func (r registry) addTextFunctions() {
 		}
 		return values[0].Text()[findSplit(values[0].Text(), -values[1].Int()):]
 	}, text, integer)
-	for name, trim := range map[string]func(text, cutset string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
-		compute := func(values arguments) string { return trim(values[0].Text(), getTextOrSpace(values[1])) }
+	for name, trim := range map[string]trimmer{
+		"btrim": {strings.Trim, strings.TrimFunc}, "ltrim": {strings.TrimLeft, strings.TrimLeftFunc}, "rtrim": {strings.TrimRight, strings.TrimRightFunc},
+	} {
+		compute := func(values arguments) string { return trim.apply(values[0].Text(), getTextOrSpace(values[1])) }
 		addTransform(name, compute, text)
 		addTransform(name, compute, text, text)
 	}
@@ -83,6 +85,25 @@ func (r registry) addTextFunctions() {
 	r.add("starts_with", types.Bool, func(_ *Context, values arguments) (types.Datum, error) {
 		return types.NewBool(strings.HasPrefix(values[0].Text(), values[1].Text())), nil
 	}, text, text)
+}
+
+// trimmer has the two forms of one trimming function of package strings.
+type trimmer struct {
+	trimCutset func(text, cutset string) string
+	trimFunc   func(text string, isTrimmed func(rune) bool) string
+}
+
+// apply takes linear time. trimCutset alone searches a cutset that is not ASCII once for each character.
+func (t trimmer) apply(text, cutset string) string {
+	const maxSearchedBytes = 256
+	if len(cutset) <= maxSearchedBytes {
+		return t.trimCutset(text, cutset)
+	}
+	members := map[rune]bool{}
+	for _, character := range cutset {
+		members[character] = true
+	}
+	return t.trimFunc(text, func(character rune) bool { return members[character] })
 }
 
 func countBytes(values arguments) int64 { return int64(len(values[0].Bytes())) }

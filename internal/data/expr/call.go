@@ -92,6 +92,11 @@ func (c *Call) evalArguments(ctx *Context, row, values []types.Datum) (isNull bo
 		isNull = isNull || values[index].IsNull()
 		heldBytes += len(values[index].Bytes())
 	}
+	if heldBytes > 0 {
+		if err := ctx.countWork(heldBytes); err != nil {
+			return true, err
+		}
+	}
 	// A function whose result can be much larger than its arguments reserves that itself.
 	if heldBytes >= MinCountedBytes && c.function.result.Size() < 0 && c.function.syntax != relabelSyntax {
 		err = ctx.Reserve(2 * heldBytes)

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -79,7 +80,12 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	if source.Base() != target.Base() {
 		operand = found.newCall(operand, target.Base())
 	}
-	applyModifier := func(_ *Context, value types.Datum) (types.Datum, error) {
+	applyModifier := func(ctx *Context, value types.Datum) (types.Datum, error) {
+		if target.Kind == types.KindNumeric {
+			if err := ctx.countNumericWork(value); err != nil {
+				return types.Null, err
+			}
+		}
 		return target.Element().ApplyModifier(value, castContext == Explicit)
 	}
 	if target.IsArray {
@@ -262,10 +268,7 @@ func newArrayConversion(convertElement conversion) conversion {
 			if !element.IsNull() {
 				elements[index], err = convertElement(ctx, element)
 				sizeBytes += len(elements[index].Bytes())
-				if err == nil {
-					err = ctx.Reserve(2 * sizeBytes)
-				}
-				if err != nil {
+				if err := cmp.Or(err, ctx.Reserve(2*sizeBytes), ctx.countWork(len(elements[index].Bytes()))); err != nil {
 					return types.Null, err
 				}
 			}
@@ -327,6 +330,12 @@ func newNumberConversion(source, target types.Type) conversion {
 		}
 	default:
 		convert = func(value types.Datum) (types.Datum, error) { return types.NewFloat(float64(value.Int())), nil }
+	}
+	if source == types.Numeric {
+		return func(ctx *Context, value types.Datum) (types.Datum, error) {
+			result, err := convert(value)
+			return result, cmp.Or(err, ctx.countNumericWork(value))
+		}
 	}
 	return func(_ *Context, value types.Datum) (types.Datum, error) { return convert(value) }
 }

@@ -38,6 +38,9 @@ type Context struct {
 	Session Session
 	// Memory pays for large computed values. It may be nil.
 	Memory Memory
+	// Interrupter is asked every few milliseconds of work on values, also within one call. It may be nil.
+	Interrupter Interrupter
+	workCount   int
 	executionCache
 }
 
@@ -161,6 +164,9 @@ func evalPair(ctx *Context, row []types.Datum, left, right Expr) (leftValue, rig
 		rightValue, err = right.Eval(ctx, row)
 	} else {
 		rightValue, err = ctx.evalHolding(heldBytes, right, row)
+	}
+	if byteCount := len(leftValue.Bytes()) + len(rightValue.Bytes()); byteCount > 0 && err == nil {
+		err = ctx.countWork(byteCount)
 	}
 	return leftValue, rightValue, err != nil || leftValue.IsNull() || rightValue.IsNull(), err
 }

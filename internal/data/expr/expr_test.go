@@ -32,7 +32,8 @@ func TestLikeMatchesRegularExpression(t *testing.T) {
 		pattern := rapid.StringMatching(`([aé%_]|\\%){0,6}`).Draw(t, "pattern")
 		reference := regexp.MustCompile("^" + translator.Replace(pattern) + "$")
 		for _, text := range rapid.SliceOfN(rapid.StringMatching(`[aé%]{0,6}`), 20, 20).Draw(t, "texts") {
-			isMatch := matchPattern(text, pattern)
+			isMatch, err := new(Context).matchPattern(text, pattern)
+			require.NoError(t, err)
 			require.Equal(t, reference.MatchString(text), isMatch, text)
 			require.True(t, !isMatch || strings.HasPrefix(text, string(AppendLikePrefix(nil, []byte(pattern)))))
 		}

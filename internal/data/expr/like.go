@@ -69,7 +69,13 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 				if err := CheckLikePattern(pattern.Text()); err != nil {
 					return types.Null, err
 				}
-				isMatch := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase)
+				if err := ctx.countWork(len(values[0].Bytes())); err != nil {
+					return types.Null, err
+				}
+				isMatch, err := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase)
+				if err != nil {
+					return types.Null, err
+				}
 				if state.add(values[0].IsNull() || pattern.IsNull(), isMatch != operator.isNegated) {
 					break
 				}
@@ -84,7 +90,11 @@ func (l *Like) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 	if isNull {
 		return types.Null, err
 	}
-	return types.NewBool(ctx.matchLike(text.Text(), pattern.Text(), l.IgnoreCase)), CheckLikePattern(pattern.Text())
+	isMatch, err := ctx.matchLike(text.Text(), pattern.Text(), l.IgnoreCase)
+	if err != nil {
+		return types.Null, err
+	}
+	return types.NewBool(isMatch), CheckLikePattern(pattern.Text())
 }
 
 func (l *Like) String() string {

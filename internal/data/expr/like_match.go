@@ -14,9 +14,9 @@ import (
 const maxFoldedScratchBytes = 64 << 10
 
 // matchLike folds the case of both operands if ignoreCase is set, as PostgreSQL does.
-func (c *Context) matchLike(text, pattern string, ignoreCase bool) bool {
+func (c *Context) matchLike(text, pattern string, ignoreCase bool) (bool, error) {
 	if !ignoreCase {
-		return matchPattern(text, pattern)
+		return c.matchPattern(text, pattern)
 	}
 	folded := appendLowerCase(c.folded[:0], pattern)
 	patternLength := len(folded)
@@ -25,7 +25,7 @@ func (c *Context) matchLike(text, pattern string, ignoreCase bool) bool {
 		c.folded = folded
 	}
 	both := types.NewBytes(folded).Text()
-	return matchPattern(both[patternLength:], both[:patternLength])
+	return c.matchPattern(both[patternLength:], both[:patternLength])
 }
 
 // appendLowerCase converts eight ASCII characters at a time.
@@ -50,7 +50,7 @@ func appendLowerCase(result []byte, text string) []byte {
 
 // matchPattern takes the leftmost match of each part between two % signs, so its time is at most
 // len(text) * len(pattern). A substring search finds the candidates.
-func matchPattern(text, pattern string) bool {
+func (c *Context) matchPattern(text, pattern string) (_ bool, err error) {
 	text, pattern, isMatch := matchPart(text, pattern)
 	for isMatch && pattern != "" {
 		pattern = strings.TrimLeft(pattern, "%")
@@ -62,15 +62,15 @@ func matchPattern(text, pattern string) bool {
 			}
 		}
 		if len(literal) == len(pattern) {
-			return strings.HasSuffix(text, literal)
+			return strings.HasSuffix(text, literal), nil
 		}
-		text, pattern, isMatch = findPart(text, pattern, literal)
+		text, pattern, isMatch, err = c.findPart(text, pattern, literal)
 	}
-	return isMatch && text == ""
+	return isMatch && text == "", err
 }
 
 // findPart is matchPart at the first possible offset in text. pattern starts with literal.
-func findPart(text, pattern, literal string) (remainingText, remainingPattern string, isMatch bool) {
+func (c *Context) findPart(text, pattern, literal string) (remainingText, remainingPattern string, isMatch bool, err error) {
 	for text != "" {
 		offset := strings.Index(text, literal)
 		if offset < 0 {
@@ -78,12 +78,15 @@ func findPart(text, pattern, literal string) (remainingText, remainingPattern st
 		}
 		remainingText, remainingPattern, isMatch = matchPart(text[offset+len(literal):], pattern[len(literal):])
 		if isMatch && (remainingPattern != "" || remainingText == "") {
-			return remainingText, remainingPattern, true
+			return remainingText, remainingPattern, true, nil
+		}
+		if err := c.countWork(len(pattern)); err != nil {
+			return "", "", false, err
 		}
 		_, size := utf8.DecodeRuneInString(text[offset:])
 		text = text[offset+size:]
 	}
-	return "", "", false
+	return "", "", false, nil
 }
 
 // matchPart matches the start of text with pattern up to its first %, and returns the rest of both.

@@ -38,7 +38,9 @@ func TestLikeAgreesWithRegularExpression(t *testing.T) {
 		}
 		for flags, ignoreCase := range map[string]bool{"": false, "(?i)": true} {
 			expected := regexp.MustCompile(flags + "^" + expression + "$").MatchString(text)
-			require.Equal(t, expected, ctx.matchLike(text, pattern, ignoreCase), "%q LIKE %s%q", text, flags, pattern)
+			isMatch, err := ctx.matchLike(text, pattern, ignoreCase)
+			require.NoError(t, err)
+			require.Equal(t, expected, isMatch, "%q LIKE %s%q", text, flags, pattern)
 			matchCount += int(types.NewBool(expected).Int())
 		}
 	}
@@ -57,6 +59,6 @@ func BenchmarkILike(b *testing.B) {
 	ctx.StartCaching()
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		ctx.matchLike(text, "%refund%", true)
+		_, _ = ctx.matchLike(text, "%refund%", true)
 	}
 }

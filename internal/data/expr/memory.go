@@ -31,7 +31,9 @@ func (m fixedMemory) ReserveTotal(totalBytes int) error {
 }
 
 // NewPlanningContext returns a context without parameters or session. It leaves large values to the execution, which pays for them.
-func NewPlanningContext() *Context { return &Context{Memory: fixedMemory(maxPlanningBytes)} }
+func NewPlanningContext() *Context {
+	return &Context{Memory: fixedMemory(maxPlanningBytes), Interrupter: planningInterrupter{}}
+}
 
 // NewIndexContext returns the context of an index's expressions. Its limit is the same everywhere, so that
 // an expression that succeeded when a row was written does so again when the row is deleted.

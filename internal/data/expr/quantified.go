@@ -127,11 +127,16 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 	if list := q.findSortedList(ctx); list != nil {
 		return list.test(ctx, left)
 	}
-	state := newQuantifier(q.IsAll)
+	// One comparison can read all of left.
+	const minCountedLeftBytes = 64
+	state, leftBytes := newQuantifier(q.IsAll), len(left.Bytes())
 	testElement := func(element types.Datum) (isDone bool) {
 		order, isNull := 0, left.IsNull() || element.IsNull()
 		if !isNull && err == nil {
 			order, err = q.ordering.compare(ctx, left, element)
+		}
+		if leftBytes >= minCountedLeftBytes && err == nil {
+			err = ctx.countWork(leftBytes)
 		}
 		return err != nil || state.add(isNull, q.Operator.accepts(order))
 	}
@@ -148,6 +153,9 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 	}
 	value, err = q.Array.Eval(ctx, row)
 	if err != nil || value.IsNull() {
+		return types.Null, err
+	}
+	if err := ctx.countWork(len(value.Bytes())); err != nil {
 		return types.Null, err
 	}
 	for element := range value.Elements() {

@@ -144,6 +144,14 @@ func (n Number) AppendText(buffer []byte) []byte {
 	return buffer[:end]
 }
 
+// GetMaxTextBytes returns a bound on the length of the text format.
+func (n Number) GetMaxTextBytes() int {
+	if !n.IsFinite() {
+		return len("-Infinity")
+	}
+	return len("-.") + max(n.getWeight()+1, 1)*digitWidth + n.Scale()
+}
+
 func (n Number) String() string { return string(n.AppendText(nil)) }
 
 // FromInt returns value / 10^scale, for a small non-negative scale.

@@ -18,6 +18,7 @@ func (h functionHost) GetUser() string                        { return h.GetPrin
 func (functionHost) GetDatabase() string                      { return catalog.DatabaseName }
 func (h functionHost) GetBackendPID() int32                   { return h.backend.ProcessID }
 func (h functionHost) GetStatementContext() context.Context   { return h.getContext() }
+func (h functionHost) CheckInterrupt() error                  { return h.backend.GetCancellation() }
 func (h functionHost) GetSetting(name string) (string, error) { return h.settings.Current.Get(name) }
 
 func (h functionHost) GetSearchPath() []string {

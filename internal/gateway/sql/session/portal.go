@@ -92,6 +92,7 @@ func (p *portal) initialize(owner *components) {
 	p.components = owner
 	p.planMemory, p.valueMemory = owner.newPlanMemory(), owner.newValueMemory()
 	p.context.Session, p.context.Memory = functionHost{owner}, &p.valueMemory
+	p.context.Interrupter = functionHost{owner}
 }
 
 // fail keeps a portal that outlives its error, through a savepoint, from resuming with rows missing.
