@@ -18,10 +18,15 @@ const erasePollInterval = 100 * time.Millisecond
 
 // handleErase removes the rows that were deleted or replaced at or before a timestamp from all of the store's files.
 func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest) (*storepb.EraseReply, error) {
+	reply := &storepb.EraseReply{HasIndexIds: true}
 	for _, reference := range request.Groups {
 		err := s.waitApplied(ctx, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex})
 		if err == nil {
-			err = merger.Erase(ctx, s.engine, s.engine.GetGroup(reference.GroupId), s.config.Merger, reference.Timestamp)
+			group := s.engine.GetGroup(reference.GroupId)
+			err = merger.Erase(ctx, s.engine, group, s.config.Merger, reference.Timestamp, request)
+			if err == nil {
+				reply.IndexIds, err = merger.AppendIndexIDs(reply.IndexIds, group)
+			}
 		}
 		if err != nil && !errors.Is(err, replication.ErrStopped) {
 			return nil, fmt.Errorf("erase in group %d: %w", reference.GroupId, err)
@@ -36,7 +41,7 @@ func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest)
 		unlisted = s.omitListed(unlisted)
 	}
 	// This call waits for a removal that another goroutine has begun.
-	return &storepb.EraseReply{}, errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
+	return reply, errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
 }
 
 func (s *server) omitListed(checksums []segment.Checksum) []segment.Checksum {

@@ -26,10 +26,12 @@ type DigestRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *Source                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// Unless indexes is empty, source lies in the primary index, and the entries that its rows give are digested too.
-	Primary       *Layout   `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	Indexes       []*Layout `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Primary *Layout   `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	Indexes []*Layout `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// The value fields at dropped_positions count as NULL, since each replica erases them in its own time.
+	DroppedPositions []uint32 `protobuf:"varint,4,rep,packed,name=dropped_positions,json=droppedPositions,proto3" json:"dropped_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DigestRequest) Reset() {
@@ -79,6 +81,13 @@ func (x *DigestRequest) GetPrimary() *Layout {
 func (x *DigestRequest) GetIndexes() []*Layout {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *DigestRequest) GetDroppedPositions() []uint32 {
+	if x != nil {
+		return x.DroppedPositions
 	}
 	return nil
 }
@@ -194,11 +203,12 @@ var File_internal_api_bulkpb_digest_proto protoreflect.FileDescriptor
 const file_internal_api_bulkpb_digest_proto_rawDesc = "" +
 	"\n" +
 	" internal/api/bulkpb/digest.proto\x12\n" +
-	"ordex.bulk\x1a\x1einternal/api/bulkpb/scan.proto\"\x97\x01\n" +
+	"ordex.bulk\x1a\x1einternal/api/bulkpb/scan.proto\"\xc4\x01\n" +
 	"\rDigestRequest\x12*\n" +
 	"\x06source\x18\x01 \x01(\v2\x12.ordex.bulk.SourceR\x06source\x12,\n" +
 	"\aprimary\x18\x02 \x01(\v2\x12.ordex.bulk.LayoutR\aprimary\x12,\n" +
-	"\aindexes\x18\x03 \x03(\v2\x12.ordex.bulk.LayoutR\aindexes\"g\n" +
+	"\aindexes\x18\x03 \x03(\v2\x12.ordex.bulk.LayoutR\aindexes\x12+\n" +
+	"\x11dropped_positions\x18\x04 \x03(\rR\x10droppedPositions\"g\n" +
 	"\vDigestReply\x12*\n" +
 	"\x06stored\x18\x01 \x01(\v2\x12.ordex.bulk.DigestR\x06stored\x12,\n" +
 	"\aderived\x18\x02 \x03(\v2\x12.ordex.bulk.DigestR\aderived\"D\n" +

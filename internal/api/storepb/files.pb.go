@@ -498,9 +498,12 @@ func (x *ScrubReply) GetProblems() []string {
 type EraseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// groups has all groups of the cluster, with one timestamp.
-	Groups        []*SnapshotRef `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups []*SnapshotRef `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The remaining fields name data that no snapshot at or after the timestamp reads.
+	DroppedFields   []*DroppedFields `protobuf:"bytes,2,rep,name=dropped_fields,json=droppedFields,proto3" json:"dropped_fields,omitempty"`
+	DroppedIndexIds []uint32         `protobuf:"varint,3,rep,packed,name=dropped_index_ids,json=droppedIndexIds,proto3" json:"dropped_index_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EraseRequest) Reset() {
@@ -540,15 +543,86 @@ func (x *EraseRequest) GetGroups() []*SnapshotRef {
 	return nil
 }
 
+func (x *EraseRequest) GetDroppedFields() []*DroppedFields {
+	if x != nil {
+		return x.DroppedFields
+	}
+	return nil
+}
+
+func (x *EraseRequest) GetDroppedIndexIds() []uint32 {
+	if x != nil {
+		return x.DroppedIndexIds
+	}
+	return nil
+}
+
+// DroppedFields names the dropped columns in the values of a primary index.
+type DroppedFields struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IndexId uint32                 `protobuf:"varint,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	// positions are ascending positions among the fields of a value.
+	Positions     []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedFields) Reset() {
+	*x = DroppedFields{}
+	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedFields) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedFields) ProtoMessage() {}
+
+func (x *DroppedFields) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedFields.ProtoReflect.Descriptor instead.
+func (*DroppedFields) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DroppedFields) GetIndexId() uint32 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *DroppedFields) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type EraseReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// index_ids has the indexes with entries in the store's segment files. An earlier release does not set has_index_ids.
+	IndexIds      []uint32 `protobuf:"varint,1,rep,packed,name=index_ids,json=indexIds,proto3" json:"index_ids,omitempty"`
+	HasIndexIds   bool     `protobuf:"varint,2,opt,name=has_index_ids,json=hasIndexIds,proto3" json:"has_index_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraseReply) Reset() {
 	*x = EraseReply{}
-	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +634,7 @@ func (x *EraseReply) String() string {
 func (*EraseReply) ProtoMessage() {}
 
 func (x *EraseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_files_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +647,21 @@ func (x *EraseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReply.ProtoReflect.Descriptor instead.
 func (*EraseReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_storepb_files_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EraseReply) GetIndexIds() []uint32 {
+	if x != nil {
+		return x.IndexIds
+	}
+	return nil
+}
+
+func (x *EraseReply) GetHasIndexIds() bool {
+	if x != nil {
+		return x.HasIndexIds
+	}
+	return false
 }
 
 var File_internal_api_storepb_files_proto protoreflect.FileDescriptor
@@ -610,11 +698,18 @@ const file_internal_api_storepb_files_proto_rawDesc = "" +
 	"\fScrubRequest\"(\n" +
 	"\n" +
 	"ScrubReply\x12\x1a\n" +
-	"\bproblems\x18\x01 \x03(\tR\bproblems\"@\n" +
+	"\bproblems\x18\x01 \x03(\tR\bproblems\"\xaf\x01\n" +
 	"\fEraseRequest\x120\n" +
-	"\x06groups\x18\x01 \x03(\v2\x18.ordex.store.SnapshotRefR\x06groups\"\f\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.ordex.store.SnapshotRefR\x06groups\x12A\n" +
+	"\x0edropped_fields\x18\x02 \x03(\v2\x1a.ordex.store.DroppedFieldsR\rdroppedFields\x12*\n" +
+	"\x11dropped_index_ids\x18\x03 \x03(\rR\x0fdroppedIndexIds\"H\n" +
+	"\rDroppedFields\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\rR\aindexId\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\"M\n" +
 	"\n" +
-	"EraseReplyB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"EraseReply\x12\x1b\n" +
+	"\tindex_ids\x18\x01 \x03(\rR\bindexIds\x12\"\n" +
+	"\rhas_index_ids\x18\x02 \x01(\bR\vhasIndexIdsB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_files_proto_rawDescOnce sync.Once
@@ -628,7 +723,7 @@ func file_internal_api_storepb_files_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_files_proto_rawDescData
 }
 
-var file_internal_api_storepb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_api_storepb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_api_storepb_files_proto_goTypes = []any{
 	(*Extent)(nil),            // 0: ordex.store.Extent
 	(*AttachRequest)(nil),     // 1: ordex.store.AttachRequest
@@ -639,16 +734,18 @@ var file_internal_api_storepb_files_proto_goTypes = []any{
 	(*ScrubRequest)(nil),      // 6: ordex.store.ScrubRequest
 	(*ScrubReply)(nil),        // 7: ordex.store.ScrubReply
 	(*EraseRequest)(nil),      // 8: ordex.store.EraseRequest
-	(*EraseReply)(nil),        // 9: ordex.store.EraseReply
+	(*DroppedFields)(nil),     // 9: ordex.store.DroppedFields
+	(*EraseReply)(nil),        // 10: ordex.store.EraseReply
 }
 var file_internal_api_storepb_files_proto_depIdxs = []int32{
 	0, // 0: ordex.store.AttachRequest.extents:type_name -> ordex.store.Extent
 	5, // 1: ordex.store.EraseRequest.groups:type_name -> ordex.store.SnapshotRef
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 2: ordex.store.EraseRequest.dropped_fields:type_name -> ordex.store.DroppedFields
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_files_proto_init() }
@@ -662,7 +759,7 @@ func file_internal_api_storepb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_files_proto_rawDesc), len(file_internal_api_storepb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,8 @@ type StoredColumn struct {
 	Type   types.Type
 	// Missing is the value in entries that were written before the column was added.
 	Missing types.Datum
+	// IsDropped makes new entries store NULL, so that an update does not copy the value.
+	IsDropped bool
 }
 
 // IndexLayout describes the entries of one index.
@@ -109,11 +111,43 @@ func (l *IndexLayout) AppendValue(value []byte, row []types.Datum) []byte {
 		value = row[column].AppendPacked(value)
 	}
 	for index := range l.StoredColumns {
-		if field := &row[l.StoredColumns[index].Column]; field.IsScalar() {
+		column := &l.StoredColumns[index]
+		switch field := &row[column.Column]; {
+		case column.IsDropped:
+			value = types.Null.AppendPacked(value)
+		case field.IsScalar():
 			value = types.AppendPackedScalar(value, field.Int())
-		} else {
+		default:
 			value = field.AppendPacked(value)
 		}
 	}
 	return value
+}
+
+// ListDroppedFields returns the ascending positions of the dropped columns among the fields of a value.
+func (l *IndexLayout) ListDroppedFields() (positions []uint32) {
+	repeatedCount := len(l.appendRepeatedColumns(nil))
+	for index := range l.StoredColumns {
+		if l.StoredColumns[index].IsDropped {
+			positions = append(positions, uint32(repeatedCount+index))
+		}
+	}
+	return positions
+}
+
+// AppendWithNullFields appends value with NULL in the fields at the ascending positions. It copies what it cannot parse.
+func AppendWithNullFields(buffer, value []byte, positions []uint32) []byte {
+	copiedBytes := 0
+	for position, offset := uint32(0), 1; len(positions) > 0 && offset < len(value); position++ {
+		_, end := types.ReadPacked(value, offset)
+		if end < 0 {
+			break
+		}
+		if position == positions[0] {
+			buffer = types.Null.AppendPacked(append(buffer, value[copiedBytes:offset]...))
+			copiedBytes, positions = end, positions[1:]
+		}
+		offset = end
+	}
+	return append(buffer, value[copiedBytes:]...)
 }

@@ -22,7 +22,12 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 		reply.Derived = append(reply.Derived, &bulkpb.Digest{})
 	}
 	var derived encoding.Entry
+	var erased []byte
 	addEntry := func(key, value []byte) error {
+		if len(request.DroppedPositions) > 0 {
+			erased = encoding.AppendWithNullFields(erased[:0], value, request.DroppedPositions)
+			value = erased
+		}
 		reply.Stored.AddEntry(key, value)
 		if len(rows.layouts) == 0 {
 			return nil

@@ -20,6 +20,8 @@ const (
 
 // FileBuilder writes one segment file into a directory.
 type FileBuilder struct {
+	// Filter, unless it is nil, replaces each live entry that AddMerged reads.
+	Filter    func(Entry) Entry
 	directory *files.Directory
 	yield     func()
 	// output and writer are nil before the first entry.
@@ -54,6 +56,9 @@ func (b *FileBuilder) AddMerged(cursor *Cursor, interval Extent, timestamp uint6
 	end = interval.End
 	cursor.Scan(interval.Start, interval.End, timestamp, false, func(entry Entry) bool {
 		err = pace(entry.Size())
+		if b.Filter != nil && entry.IsLive {
+			entry = b.Filter(entry)
+		}
 		if err != nil || !entry.IsLive {
 			return err == nil
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
@@ -13,11 +14,25 @@ import (
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
+// erasure is the state of one Erase.
+type erasure struct {
+	group     *mvcc.Group
+	timestamp uint64
+	fileBytes int64
+	dropped   *droppedData
+	// initialFiles are the only ones that can have foreign symbols.
+	initialFiles map[*files.File]bool
+}
+
 // Erase returns once no file in the list of group holds a row that was deleted or replaced at or before timestamp,
 // or that has left the group, and the delta has no version that old. Symbol tables and the bounds of extents
-// then have nothing of such rows either. It waits for the watermark, and for open moves and jobs.
-func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings Settings, timestamp uint64) error {
-	p := newPlanner(engine, settings).buildPlan(time.Now())
+// then have nothing of such rows either, and no file has the dropped fields and indexes of request, which may be nil.
+// It waits for the watermark, and for open moves and jobs.
+func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings Settings, timestamp uint64, request *storepb.EraseRequest) error {
+	e := &erasure{
+		group: group, timestamp: timestamp, fileBytes: newPlanner(engine, settings).buildPlan(time.Now()).FileBytes,
+		dropped: newDroppedData(request), initialFiles: map[*files.File]bool{},
+	}
 	for {
 		_, transactions := group.ListTransactions()
 		if !slices.ContainsFunc(transactions, func(owner *intents.Transaction) bool { return owner.Record.Snapshot < timestamp }) {
@@ -27,14 +42,12 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 			return err
 		}
 	}
-	// Only the present files can have foreign symbols.
-	uncheckedFiles := map[*files.File]bool{}
 	view := group.AcquireView()
 	for _, file := range view.ListFiles() {
-		uncheckedFiles[file] = true
+		e.initialFiles[file] = true
 	}
 	view.Release()
-	err := visitKeys(group, func(key []byte) ([]byte, error) { return p.eraseExtent(ctx, group, key, timestamp, uncheckedFiles) })
+	err := visitKeys(group, func(key []byte) ([]byte, error) { return e.eraseExtent(ctx, key) })
 	if err != nil {
 		return err
 	}
@@ -63,7 +76,8 @@ func visitKeys(group *mvcc.Group, step func(key []byte) (next []byte, err error)
 }
 
 // eraseExtent returns the end of the extent that contains key if it needs no erasure. Otherwise it does one step of that, and returns key.
-func (p *plan) eraseExtent(ctx context.Context, group *mvcc.Group, key []byte, timestamp uint64, uncheckedFiles map[*files.File]bool) (next []byte, err error) {
+func (e *erasure) eraseExtent(ctx context.Context, key []byte) (next []byte, err error) {
+	group, timestamp := e.group, e.timestamp
 	view := group.AcquireView()
 	defer view.Release()
 	extent := view.Find(key)
@@ -74,17 +88,28 @@ func (p *plan) eraseExtent(ctx context.Context, group *mvcc.Group, key []byte, t
 	case !hasOldVersions && !isComplete:
 		return key, group.Survey(ctx, key)
 	case !hasOldVersions && !extent.IsClipped():
-		if !uncheckedFiles[extent.File] {
-			return extent.End, nil
-		}
-		hasForeignSymbols, err := segment.HasForeignSymbols(extent.File.Device, extent.File.Index, func(int) error { return ctx.Err() })
-		if err != nil || !hasForeignSymbols {
+		if needsRewrite, err := e.needsRewrite(ctx, extent.File); err != nil || !needsRewrite {
 			return extent.End, err
 		}
 	}
 	if hasOldVersions && group.GetMergeHorizon() < min(timestamp, delta.NewestTimestamp) || isInside(*extent, view.FindUnmergeable(extent.Start, extent.End)) {
 		return key, wait.Sleep(ctx, minPlanInterval)
 	}
-	_, err = group.Merge(ctx, extent.Start, extent.End, p.FileBytes)
+	_, err = group.MergeWithFilter(ctx, extent.Start, extent.End, e.fileBytes, e.dropped.filterEntry)
 	return key, err
+}
+
+// needsRewrite reports whether file, which may be nil, has dropped data or foreign symbols.
+func (e *erasure) needsRewrite(ctx context.Context, file *files.File) (bool, error) {
+	if file == nil {
+		return false, nil
+	}
+	if err := file.Err(); err != nil {
+		return false, err
+	}
+	// A concurrent merge copies dropped data into a new file.
+	if hasDroppedData, err := e.dropped.isInFile(ctx, file); err != nil || hasDroppedData || !e.initialFiles[file] {
+		return hasDroppedData, err
+	}
+	return segment.HasForeignSymbols(file.Device, file.Index, func(int) error { return ctx.Err() })
 }

@@ -25,7 +25,7 @@ func TestEraseLeavesOnlyBoundsThatComeFromLiveKeys(t *testing.T) {
 		}
 	}
 	s.commit(1, storepb.Delete, slices.DeleteFunc(listIDs(0, rowCount), isLive))
-	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp))
+	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp, nil))
 
 	view := s.group.AcquireView()
 	defer view.Release()
@@ -61,7 +61,7 @@ func TestMergeThatWasPlannedBeforeAnErasureRestoresNoBound(t *testing.T) {
 	plannedBounds := listBounds()
 	erasedBound := plannedBounds[len(plannedBounds)/2]
 	s.commit(1, storepb.Delete, listIDs(10, rowCount-20))
-	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp))
+	require.NoError(t, Erase(t.Context(), s.engine, s.group, s.settings, s.timestamp, nil))
 	require.NotContains(t, listBounds(), erasedBound)
 	for _, span := range []*storepb.Span{{Start: erasedBound}, {End: erasedBound}} {
 		_, err := s.group.Merge(t.Context(), span.Start, span.End, s.settings.FileBytes)

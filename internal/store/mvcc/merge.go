@@ -63,6 +63,11 @@ func (v *View) FindUnmergeable(start, end []byte) (first *storepb.Span) {
 // rest, which is end if there is none. If start cannot be merged, it only gives that part an extent of its own.
 // It returns ErrMergeCancelled if start or end is no longer the bound of an extent.
 func (g *Group) Merge(ctx context.Context, start, end []byte, fileBytes int64) (next []byte, err error) {
+	return g.MergeWithFilter(ctx, start, end, fileBytes, nil)
+}
+
+// MergeWithFilter is Merge with a layout.FileBuilder.Filter, which may remove only data that no read can reach (I19).
+func (g *Group) MergeWithFilter(ctx context.Context, start, end []byte, fileBytes int64, filter func(layout.Entry) layout.Entry) (next []byte, err error) {
 	g.mergeMutex.Lock()
 	defer g.mergeMutex.Unlock()
 	var delta disk.Cursor
@@ -76,6 +81,7 @@ func (g *Group) Merge(ctx context.Context, start, end []byte, fileBytes int64) (
 	var cursor layout.Cursor
 	cursor.Reset(view.List, &delta, g.getSpace(spaceVersions))
 	file, next, err := g.engine.writeFile(&m.pacer, func(builder *layout.FileBuilder) ([]byte, error) {
+		builder.Filter = filter
 		return builder.AddMerged(&cursor, layout.Extent{Start: start, End: m.end}, m.horizon, fileBytes, m.pace)
 	})
 	delta.Close()

@@ -52,23 +52,28 @@ func (c *Client) Check(ctx context.Context, tableName string, progress Progress)
 		checker.scrubStores(ctx, view)
 		checker.hasIntactFiles = len(checker.report.Problems) == 0
 	}
+	err = c.runWithReader(ctx, func(reader *kv.Reader) error { return checker.checkTables(ctx, reader, tableName) })
+	return checker.report, err
+}
+
+// runWithReader calls run with a pinned snapshot that includes every commit before the call.
+func (c *Client) runWithReader(ctx context.Context, run func(*kv.Reader) error) error {
 	node, err := transport.NewNode(c.node.Config()) // A node serves one kv.Client.
 	if err != nil {
-		return CheckReport{}, err
+		return err
 	}
 	defer node.Close()
 	client, err := kv.Open(ctx, node, kv.Config{DisableHotCache: true})
 	if err != nil {
-		return CheckReport{}, err
+		return err
 	}
 	defer client.Close()
 	reader := client.NewReader()
 	if err := reader.Begin(ctx); err != nil {
-		return CheckReport{}, err
+		return err
 	}
 	defer reader.End()
-	err = checker.checkTables(ctx, reader, tableName)
-	return checker.report, err
+	return run(reader)
 }
 
 // checker holds the state of one Check.

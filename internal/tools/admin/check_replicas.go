@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -135,7 +136,11 @@ func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID 
 	replies := make([]bulkpb.DigestReply, len(storeIDs))
 	err = c.callReplicas(ctx, view, storeIDs, bulkpb.MethodDigest, func(i int) (proto.Message, proto.Message) {
 		request := &bulkpb.DigestRequest{Source: source}
-		if table := c.tables[indexID]; table != nil && i == 0 {
+		table := c.tables[indexID]
+		if table != nil && c.client.node.GetClusterVersion() >= version.Integrity {
+			request.DroppedPositions = table.GetPrimaryIndex().Layout.ListDroppedFields()
+		}
+		if table != nil && i == 0 {
 			request.Primary = bulkpb.EncodeLayout(table.GetPrimaryIndex().Layout)
 			for _, index := range table.Indexes[1:] {
 				request.Indexes = append(request.Indexes, bulkpb.EncodeLayout(index.Layout))

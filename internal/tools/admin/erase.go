@@ -1,14 +1,20 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
 // Erase returns once no file of a store holds a row, a value or a table that was deleted, replaced
@@ -17,6 +23,19 @@ func (c *Client) Erase(ctx context.Context, progress Progress) error {
 	view, err := c.getView(ctx)
 	if err != nil {
 		return err
+	}
+	droppedFields, tableNames, err := listDroppedFields(view)
+	if err != nil {
+		return err
+	}
+	request := &storepb.EraseRequest{}
+	var incomplete error
+	if c.node.GetClusterVersion() >= version.Integrity {
+		request.DroppedFields = droppedFields
+	} else if len(tableNames) > 0 {
+		// Gateways of version 2 copy such values in updates, and its stores compare them in checks.
+		incomplete = fmt.Errorf("the values of dropped columns remain in the tables %q, since cluster version %d cannot erase them: "+
+			"run 'ordex admin upgrade', then erase again", tableNames, c.node.GetClusterVersion())
 	}
 	// A move or a new replica can take rows from a store that has not finished to one that has.
 	for erased := ""; ; {
@@ -30,16 +49,33 @@ func (c *Client) Erase(ctx context.Context, progress Progress) error {
 			placement += fmt.Sprint(group.StoreIDs)
 		}
 		if err != nil || placement == erased {
-			return err
+			return cmp.Or(err, incomplete)
 		}
-		if err := c.eraseOnStores(ctx, view.Timestamp, progress); err != nil {
+		if err := c.eraseOnce(ctx, view.Timestamp, request, progress); err != nil {
 			return err
 		}
 		erased = placement
 	}
 }
 
-func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress Progress) error {
+// listDroppedFields returns the dropped columns of the tables in view, and the names of those tables.
+func listDroppedFields(view *feed.View) (fields []*storepb.DroppedFields, tableNames []string, err error) {
+	for _, stored := range view.Catalog.ListTables() {
+		table, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
+		if err != nil {
+			return nil, nil, fmt.Errorf("find the dropped columns of table %q: %w", stored.Name, err)
+		}
+		primary := table.GetPrimaryIndex()
+		if positions := primary.Layout.ListDroppedFields(); len(positions) > 0 {
+			fields = append(fields, &storepb.DroppedFields{IndexId: primary.ID, Positions: positions})
+			tableNames = append(tableNames, stored.Name)
+		}
+	}
+	return fields, tableNames, nil
+}
+
+// eraseOnce sets the groups and the dropped indexes of request, and sends it to every store.
+func (c *Client) eraseOnce(ctx context.Context, timestamp uint64, request *storepb.EraseRequest, progress Progress) error {
 	const stage = "waiting for older snapshots and moves"
 	progress.report(stage, 0, 1)
 	view, err := c.waitUntilUnreadable(ctx, timestamp)
@@ -47,12 +83,46 @@ func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress P
 		return err
 	}
 	progress.report(stage, 1, 1)
-	request := &storepb.EraseRequest{}
+	request.Groups, request.DroppedIndexIds = nil, nil
 	for _, group := range view.Topology.Groups {
 		if group != nil {
 			request.Groups = append(request.Groups, buildSnapshotRef(view, group.Id, timestamp))
 		}
 	}
+	indexIDs, err := c.eraseOnStores(ctx, view, request, progress)
+	if err == nil {
+		request.DroppedIndexIds, err = c.selectLeakedIndexes(ctx, view, indexIDs)
+	}
+	if err == nil && len(request.DroppedIndexIds) > 0 {
+		_, err = c.eraseOnStores(ctx, view, request, progress)
+	}
+	return err
+}
+
+// selectLeakedIndexes returns those of storedIDs that have no range any more. An earlier release left rows of such indexes.
+// An index has ranges from before its first entry until no snapshot can read it, so the view that decides must be
+// confirmed to be newer than storedIDs. olderView only spares that call.
+func (c *Client) selectLeakedIndexes(ctx context.Context, olderView *feed.View, storedIDs []uint32) ([]uint32, error) {
+	view := olderView
+	hasRanges := func(indexID uint32) bool { return view.Ranges.GetIndex(indexID) != nil }
+	leakedIDs := slices.DeleteFunc(storedIDs, hasRanges)
+	if len(leakedIDs) == 0 {
+		return nil, nil
+	}
+	err := c.runWithReader(ctx, func(reader *kv.Reader) (err error) {
+		for err == nil && view.Timestamp < reader.Snapshot().Timestamp {
+			view, err = c.getView(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(leakedIDs, hasRanges), nil
+}
+
+// eraseOnStores returns the indexes that then have entries in the files of any store.
+func (c *Client) eraseOnStores(ctx context.Context, view *feed.View, request *storepb.EraseRequest, progress Progress) (indexIDs []uint32, err error) {
 	// A store without a replica has the rows of its former ones, and may get replicas again.
 	stores := findReplicaStores(view)
 	for _, store := range view.Topology.Stores {
@@ -60,12 +130,22 @@ func (c *Client) eraseOnStores(ctx context.Context, timestamp uint64, progress P
 			stores[store] = true
 		}
 	}
-	return errors.Join(callStores(stores, "rewriting the files of stores", progress, func(store *metapb.Store) error {
-		if err := c.callStore(ctx, view, store, storepb.MethodErase, request, &storepb.EraseReply{}); err != nil {
+	var mutex sync.Mutex
+	errs := callStores(stores, "rewriting the files of stores", progress, func(store *metapb.Store) error {
+		reply := &storepb.EraseReply{}
+		if err := c.callStore(ctx, view, store, storepb.MethodErase, request, reply); err != nil {
 			return fmt.Errorf("store %d may still hold deleted rows: %w", store.Id, err)
 		}
+		if !reply.HasIndexIds {
+			return fmt.Errorf("store %d may still hold deleted rows, since it runs an earlier release: upgrade it, then erase again", store.Id)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		indexIDs = append(indexIDs, reply.IndexIds...)
 		return nil
-	})...)
+	})
+	slices.Sort(indexIDs)
+	return slices.Compact(indexIDs), errors.Join(errs...)
 }
 
 // waitUntilUnreadable returns a view after the GC watermark has reached timestamp, and after the moves that were

@@ -127,7 +127,7 @@ func (t *Table) BuildLayouts() {
 			isStored := index == primary || slices.Contains(index.IncludeColumns, position)
 			if isStored && !slices.Contains(keyPositions, position) {
 				layout.StoredColumns = append(layout.StoredColumns,
-					encoding.StoredColumn{Column: position, Type: column.Type, Missing: column.Missing})
+					encoding.StoredColumn{Column: position, Type: column.Type, Missing: column.Missing, IsDropped: column.IsDropped})
 			}
 		}
 		index.Layout = layout

@@ -1,0 +1,103 @@
+package admin_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func TestEraseRemovesTheValuesOfDroppedColumns(t *testing.T) {
+	const settled, updated, recent, kept = "zq7Xk2@w9.example", "Hb4mP0@j3.example", "u8RtY5@c1.example", "aD2sK9@o5.example"
+	f := newSettledFixture(t)
+	// A numeric key is repeated in the value, before the other fields.
+	f.execute(fmt.Sprintf(`CREATE TABLE customers (id numeric PRIMARY KEY, visits int, email text, name text);
+		INSERT INTO customers VALUES (1, 1, '%s', '%s'), (2, 2, '%s', 'b')`, settled, kept, updated))
+	require.NoError(t, f.Erase(t.Context(), nil))
+	require.Len(t, f.findText(settled), len(f.cluster.Stores))
+	f.execute(fmt.Sprintf("INSERT INTO customers VALUES (3, 3, '%s', 'c')", recent))
+	f.execute("ALTER TABLE customers DROP COLUMN email")
+	// The update copies its row after the timestamp of the erasure.
+	var update sync.Once
+	require.NoError(t, f.Erase(t.Context(), func(string, int, int) {
+		update.Do(func() { f.execute("UPDATE customers SET visits = 20 WHERE id = 2") })
+	}))
+	for _, text := range []string{settled, updated, recent} {
+		require.Empty(t, f.findText(text), text)
+	}
+	var rows string
+	require.NoError(t, f.connection.QueryRow(t.Context(), "SELECT string_agg(concat_ws(' ', id, visits, name), ',' ORDER BY id) FROM customers").Scan(&rows))
+	require.Equal(t, "1 1 "+kept+",2 20 b,3 3 c", rows)
+}
+
+func (f *fixture) newNode() *transport.Node {
+	node, err := transport.NewNode(f.cluster.ClientConfig)
+	require.NoError(f.t, err)
+	f.t.Cleanup(node.Close)
+	return node
+}
+
+func (f *fixture) fetchView() *feed.View {
+	client, follower := metaclient.New(f.newNode()), feed.NewFollower(nil)
+	defer client.Close()
+	require.NoError(f.t, client.UpdateFollower(f.t.Context(), follower))
+	return follower.GetView()
+}
+
+func (f *fixture) callStore(store *cluster.Process, method transport.Method, request, reply proto.Message) {
+	require.NoError(f.t, f.newNode().GetPeer(store.Address, transport.ClassBulk).CallProto(f.t.Context(), method, request, reply))
+}
+
+func TestCheckAcceptsADroppedColumnThatOnlyOneStoreHasErased(t *testing.T) {
+	f := newSettledFixture(t)
+	require.NoError(t, f.Erase(t.Context(), nil))
+	f.execute("ALTER TABLE items DROP COLUMN note")
+	view := f.fetchView()
+	request := &storepb.EraseRequest{DroppedFields: []*storepb.DroppedFields{{IndexId: view.Catalog.ListTables()[0].Indexes[0].Id, Positions: []uint32{1}}}}
+	for _, group := range view.Topology.ListGroups() {
+		request.Groups = append(request.Groups, &storepb.SnapshotRef{GroupId: group.Id})
+	}
+	f.callStore(f.cluster.Stores[0], storepb.MethodErase, request, &storepb.EraseReply{})
+	f.requireIntact()
+}
+
+func TestEraseRemovesRowsOfIndexesWithoutRanges(t *testing.T) {
+	const leaked, leakedIndexID = "Lf6nV3@g8.example", 1 << 20
+	f := newSettledFixture(t)
+	groupID := f.fetchView().Topology.ListGroups()[0].Id
+	key := encoding.KeyColumn{Type: types.Int8}.Append(encoding.AppendIndexID(nil, leakedIndexID), types.NewInt(1))
+	callLeader := func(method transport.Method, request proto.Message) bool {
+		return slices.ContainsFunc(f.cluster.Stores, func(store *cluster.Process) bool {
+			outcome := &storepb.Outcome{}
+			f.callStore(store, method, request, outcome)
+			return outcome.Code == storepb.Code_CODE_OK
+		})
+	}
+	var transactionID uint64
+	require.Eventually(t, func() bool {
+		transactionID++
+		timestamp := f.fetchView().Timestamp
+		return callLeader(storepb.MethodPrepare, &storepb.PrepareRequest{
+			GroupId: groupID, RouteVersion: timestamp, Transaction: &storepb.Transaction{Id: transactionID, Snapshot: timestamp},
+			Sequence: 1, Writes: storepb.AppendWrite(nil, storepb.Put, key, []byte(leaked)),
+		}) && callLeader(storepb.MethodResolve, &storepb.ResolveRequest{
+			GroupId: groupID, Resolutions: []*storepb.Resolution{{TransactionId: transactionID, CommitTimestamp: timestamp + 1}},
+		})
+	}, testTimeout, 100*time.Millisecond)
+	f.execute("UPDATE items SET owner = 1 WHERE id = 0")
+	require.NoError(t, f.Erase(t.Context(), nil))
+	require.Empty(t, f.findText(leaked))
+	f.requireIntact()
+}
