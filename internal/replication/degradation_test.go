@@ -60,6 +60,23 @@ func TestGroupLacksSpaceOnlyWithoutAQuorumOfFreeDisks(t *testing.T) {
 	})
 }
 
+func TestDisksThatHoverAtTheirReserveKeepTheirLeaders(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(30 * time.Second)
+		terms, stores := c.listTerms(), c.listStores()
+		for round := range 30 {
+			for index, store := range stores {
+				store.disk.usedPercent.Store(96)
+				if index == round%len(stores) {
+					store.disk.usedPercent.Store(90)
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		assert.Equal(t, terms, c.listTerms())
+	})
+}
+
 func TestNewLeaderOfFullDisksNeverAssumesSpace(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		stores := c.listStores()

@@ -36,6 +36,9 @@ func (h *Host) updateDiskLevel() {
 	} else if usage.IsAtReserve() {
 		level = diskAtReserve
 	}
+	if h.reserveTickCount.Add(1); level == diskHasSpace {
+		h.reserveTickCount.Store(0)
+	}
 	h.wasExhausted.Store(level == diskExhausted || level == diskAtReserve && h.wasExhausted.Load())
 	if previous := h.diskLevel.Swap(level); level > previous {
 		h.diskWarnings.Do(func() {
@@ -197,8 +200,14 @@ func (m *member) cannotAdmitJoiners() bool {
 	return !m.configuration.hasQuorum(raft.None, func(other *peer) bool { return m.host.isResponsive(other) && !m.needsRefusedSnapshot(other) })
 }
 
+// minReserveTickCount is how long a leader is at its reserve before it resigns. Equal disks cross their reserves in turn
+// with every flush, and each change of leader restarts the writes that wait.
+const minReserveTickCount = 25
+
 func (m *member) hasMoreSpace(follower *peer) bool {
-	return follower.diskLevel.Load() < m.host.getDiskLevel() && m.canServe(follower)
+	level := m.host.getDiskLevel()
+	isLasting := level == diskExhausted || m.host.reserveTickCount.Load() >= minReserveTickCount
+	return isLasting && follower.diskLevel.Load() < level && m.canServe(follower)
 }
 
 // spaceCheckingReader fails a snapshot stream that does not fit (I24).

@@ -101,6 +101,8 @@ type Host struct {
 	diskSpeed    diskSpeed
 	getDiskUsage func() diskspace.Usage
 	diskLevel    atomic.Uint32
+	// reserveTickCount is the number of ticks since the disk last had its whole reserve.
+	reserveTickCount atomic.Int64
 	// wasExhausted is set from diskExhausted until the whole reserve is free.
 	wasExhausted     atomic.Bool
 	headroomBytes    atomic.Uint64

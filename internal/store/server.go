@@ -52,6 +52,8 @@ type server struct {
 	limiter  diskspace.Limiter
 	// waitingWriteBytes is the size of the write requests that wait before they are logged.
 	waitingWriteBytes atomic.Int64
+	// spaceTimedOutAt is when a write last waited for disk space in vain.
+	spaceTimedOutAt atomic.Pointer[time.Time]
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
 }
@@ -73,7 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	// Opening the database also locks the directory against a second process.
 	s.db, err = disk.Open(disk.Config{
 		Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes,
-		GetDiskUsage: s.space.Get,
+		Space: s.space,
 	})
 	if err != nil {
 		return err
@@ -111,6 +113,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.files.Close()) }()
+	s.files.CountWritesIn(s.space)
 	s.engine, err = mvcc.OpenEngine(s.db, s.files)
 	if err != nil {
 		return err

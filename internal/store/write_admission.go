@@ -71,9 +71,12 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 }
 
 // waitsForSpace reports whether a prepare of sizeBytes waits before it is refused. Unresolved intents count with more space
-// than they will take, so a fast load can make a group look full for a moment.
+// than they will take, so a fast load can make a group look full for a moment. After one such wait has failed,
+// the others are skipped: writes that find no room to wait are repeated, so their waits would add up.
 func (s *server) waitsForSpace(sizeBytes int) bool {
-	return sizeBytes >= yieldingWriteBytes && !s.space.Get().IsNearReserve()
+	timedOutAt := s.spaceTimedOutAt.Load()
+	hasTimedOut := timedOutAt != nil && time.Since(*timedOutAt) < bulkWriteTimeout
+	return sizeBytes >= yieldingWriteBytes && !hasTimedOut && !s.space.Get().IsNearReserve()
 }
 
 // addSpillDecision keeps the intents of all groups within their share of each replica's memory limit.
@@ -144,7 +147,10 @@ func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, 
 	defer cancel()
 	for start := time.Now(); s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil; {
 		if use == addsData && replica.LacksSpace() {
-			if !s.waitsForSpace(len(command)) || time.Since(start) > spaceTimeout {
+			if time.Since(start) > spaceTimeout {
+				s.spaceTimedOutAt.Store(new(time.Now()))
+			}
+			if !s.waitsForSpace(len(command)) {
 				return replication.Position{}, nil, errLacksSpace
 			}
 		} else if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {

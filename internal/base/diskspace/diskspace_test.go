@@ -1,10 +1,12 @@
 package diskspace
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -39,4 +41,20 @@ func TestSmallVolumeCountsOnlyNearItsReserve(t *testing.T) {
 	monitor.volumes["log"] = NewMonitor(logDirectory, logLimitBytes)
 	assert.True(t, monitor.Get().IsAtReserve())
 	assert.False(t, monitor.Get().IsExhausted())
+}
+
+func TestWritesAndRemovalsCountBeforeTheNextWalk(t *testing.T) {
+	directory := t.TempDir()
+	monitor := NewMonitor(directory, 8000)
+	fs, path := monitor.WrapFS(vfs.Default), filepath.Join(directory, "table")
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 5000))
+	require.NoError(t, errors.Join(err, file.Close()))
+	assert.Equal(t, Usage{CapacityBytes: 8000, AvailableBytes: 3000}, monitor.Get())
+
+	require.NoError(t, errors.Join(fs.Link(path, path+".link"), fs.Remove(path)))
+	assert.EqualValues(t, 3000, monitor.Get().AvailableBytes, "the link keeps the space")
+	require.NoError(t, fs.Remove(path+".link"))
+	assert.EqualValues(t, 8000, monitor.Get().AvailableBytes)
 }

@@ -30,24 +30,28 @@ const (
 type Monitor struct {
 	directory  string
 	limitBytes uint64
-	// ownBytes is the size of the directory's files at the last walk.
-	ownBytes atomic.Uint64
-	latest   atomic.Pointer[reading]
+	// ownBytes is the size of the directory's files at the last walk, plus the changes that WrapFS has counted since.
+	ownBytes atomic.Int64
+	// writtenBytes counts all writes through WrapFS.
+	writtenBytes atomic.Int64
+	latest       atomic.Pointer[reading]
 	// measuredPath is on the file system whose free space the directory has.
 	measuredPath string
 	// volumes monitor the subdirectories that are on other file systems, by their names.
 	volumes map[string]*Monitor
 }
 
+// reading is the free space of the file system when the Monitor had counted writtenBytes.
 type reading struct {
-	usage   Usage
-	takenAt time.Time
+	availableBytes int64
+	writtenBytes   int64
+	takenAt        time.Time
 }
 
 // NewMonitor returns a monitor of directory, whose capacity is at most limitBytes unless that is 0.
 func NewMonitor(directory string, limitBytes uint64) *Monitor {
 	m := &Monitor{directory: directory, measuredPath: directory, limitBytes: cmp.Or(limitBytes, math.MaxUint64)}
-	m.ownBytes.Store(SumFileBytes(directory))
+	m.ownBytes.Store(int64(SumFileBytes(directory)))
 	m.latest.Store(&reading{})
 	return m
 }
@@ -84,12 +88,19 @@ func (m *Monitor) Run(ctx context.Context, yield func()) {
 		hasChanged := math.Abs(float64(m.getOwnUsage().CapacityBytes)-capacityBytes) > capacityBytes/100
 		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
 			walkedAt = time.Now()
-			m.ownBytes.Store(walkDirectory(m.directory, yield))
+			m.updateOwnBytes(yield)
 			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), time.Second)
 			m.latest.Store(&reading{})
 			capacityBytes = float64(m.getOwnUsage().CapacityBytes)
 		}
 	}
+}
+
+// updateOwnBytes errs on the large side: the walk may miss a write that it overlaps, and may see a file that is then removed.
+func (m *Monitor) updateOwnBytes(yield func()) {
+	writtenBefore := m.writtenBytes.Load()
+	walkedBytes := int64(walkDirectory(m.directory, yield))
+	m.ownBytes.Store(walkedBytes + m.writtenBytes.Load() - writtenBefore)
 }
 
 // Get returns the current usage. While another volume is near its reserve, the free space is at most the same multiple of
@@ -113,17 +124,20 @@ func (m *Monitor) GetVolume(name string) (Usage, bool) {
 }
 
 func (m *Monitor) getOwnUsage() Usage {
-	if latest := m.latest.Load(); time.Since(latest.takenAt) < maxUsageAge {
-		return latest.usage
+	latest := m.latest.Load()
+	if time.Since(latest.takenAt) >= maxUsageAge {
+		writtenBytes := m.writtenBytes.Load()
+		disk, err := vfs.Default.GetDiskUsage(m.measuredPath)
+		if err != nil {
+			return Usage{}
+		}
+		latest = &reading{int64(disk.AvailBytes), writtenBytes, time.Now()}
+		m.latest.Store(latest)
 	}
-	var usage Usage
-	if disk, err := vfs.Default.GetDiskUsage(m.measuredPath); err == nil {
-		ownBytes := min(m.ownBytes.Load(), m.limitBytes)
-		usage.AvailableBytes = min(disk.AvailBytes, m.limitBytes-ownBytes)
-		usage.CapacityBytes = ownBytes + usage.AvailableBytes
-	}
-	m.latest.Store(&reading{usage, time.Now()})
-	return usage
+	ownBytes := min(uint64(max(m.ownBytes.Load(), 0)), m.limitBytes)
+	freeBytes := max(latest.availableBytes-(m.writtenBytes.Load()-latest.writtenBytes), 0)
+	availableBytes := min(uint64(freeBytes), m.limitBytes-ownBytes)
+	return Usage{CapacityBytes: ownBytes + availableBytes, AvailableBytes: availableBytes}
 }
 
 // SumFileBytes returns the size of the files under directory. It skips those that disappear meanwhile.

@@ -49,9 +49,9 @@ const (
 
 // Config configures a DB.
 type Config struct {
-	// GetDiskUsage, unless nil, keeps flushes and compactions from filling the disk.
-	GetDiskUsage func() diskspace.Usage
-	Directory    string
+	// Space, unless nil, keeps flushes and compactions from filling the disk.
+	Space     *diskspace.Monitor
+	Directory string
 	// CacheBytes is the size of the block cache. Each memtable has half of it, within 1 to 64 MiB.
 	CacheBytes int64
 	// FS replaces the operating system's file system in tests.
@@ -137,8 +137,12 @@ func GetMemtableReserve(cacheBytes int64) int64 {
 
 func (db *DB) buildOptions(config Config) *pebble.Options {
 	memtableBytes := GetMemtableReserve(config.CacheBytes) / 2
+	fs := cmp.Or(config.FS, vfs.Default)
+	if config.Space != nil {
+		fs = config.Space.WrapFS(fs)
+	}
 	options := &pebble.Options{
-		FS:                 pacedFS{cmp.Or(config.FS, vfs.Default), db},
+		FS:                 pacedFS{fs, db},
 		Comparer:           comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -183,9 +187,9 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	db.scheduler.pacer, options.Experimental.CompactionScheduler = &db.pacer, &db.scheduler
 	options.EnsureDefaults()
-	if config.GetDiskUsage != nil {
-		db.getDiskUsage = config.GetDiskUsage
-		db.scaleToDisk(options, config.GetDiskUsage())
+	if config.Space != nil {
+		db.getDiskUsage = config.Space.Get
+		db.scaleToDisk(options, config.Space.Get())
 	}
 	return options
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -20,6 +21,11 @@ type Writer struct {
 	file vfs.File
 	// buffer is aligned, as is the size of every segment file.
 	buffer *device.Buffer
+}
+
+// CountWritesIn reports later writes and removals to space. It must precede any other use of the directory.
+func (d *Directory) CountWritesIn(space *diskspace.Monitor) {
+	d.fileSystem = space.WrapFS(d.fileSystem)
 }
 
 // Create starts a file. The caller must call Abort, also after Commit.
