@@ -6,4 +6,3 @@
 - **Fix:** It is committed at once unless the transaction has altered the sequence itself. The pending change of the table moves onto the resulting version, and the table keeps its write fence.
 - **Test:** `TestSetvalAfterTableChangeAppliesAtOnce`.
 - **Cost:** None.
-- **Remains:** `RESTART`, and `setval` after `ALTER SEQUENCE`, block no other session until the commit.

@@ -6,4 +6,3 @@
 - **Fix:** `setval` waits that long if more than one value was reserved under the previous definition.
 - **Test:** `TestSetvalWaitsUntilReservedValuesExpire`.
 - **Cost:** 100 ms for each such `setval`. A restore, whose sequences are unused, does not wait.
-- **Remains:** The commit of `RESTART` does not wait.

@@ -6,5 +6,4 @@
 - **Fix:** After each schema statement, a pending change moves onto the versions that the transaction's `setval` calls have committed.
 - **Test:** `TestTableChangeFollowsOwnSetvalAtFixedSnapshot`.
 - **Cost:** None.
-- **Remains:** 40001 if the later statement alters or drops the sequence, or if `setval` runs while the transaction has no schema change.
 - **Failed attempt:** That alone did not help, since `ROLLBACK TO` also discarded the record of those calls. The record now outlasts it.

@@ -158,5 +158,8 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			err = cmp.Or(err, s.restartOwnedSequences(table))
 		}
 	}
-	return err
+	if err != nil || !node.RestartSeqs || s.isAlone {
+		return err
+	}
+	return s.lockRestartedSequences(tables)
 }

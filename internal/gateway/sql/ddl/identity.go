@@ -89,6 +89,11 @@ func (s *statement) changeIdentity(column *catalog.Column, options []*pg.Node) e
 		}
 	}
 	column.SequenceObject.ID = column.GetSequenceID()
+	if hasValueOption(sequenceOptions) {
+		if _, err := s.stopSequence(s.ctx, column.GetSequenceID()); err != nil {
+			return err
+		}
+	}
 	return s.changeSequence(&column.Sequence, sequenceOptions)
 }
 

@@ -62,7 +62,7 @@ func (m *Manager) RunCleanup(ctx context.Context) {
 		jobs, err := m.jobs.ListJobs(ctx)
 		if err == nil {
 			tracker.FailAbandonedJobs(ctx, m.jobs, jobs, cleanupInterval)
-			err = errors.Join(m.removeAbandonedFences(ctx), m.removeAbandonedIndexes(ctx, jobs), m.failImportsWithoutTable(ctx, jobs))
+			err = errors.Join(m.removeAbandonedFences(ctx), m.removeUnusedFenceEntries(ctx), m.removeAbandonedIndexes(ctx, jobs), m.failImportsWithoutTable(ctx, jobs))
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot remove abandoned jobs and indexes", "error", err)

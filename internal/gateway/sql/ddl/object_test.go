@@ -45,8 +45,9 @@ func TestObjectsAcrossGateways(t *testing.T) {
 		for option, nextValue := range map[string]string{"INCREMENT 3": "4", "MAXVALUE 1000000": "2"} {
 			first.MustRun("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered")
 			first.MustRun("BEGIN; ALTER SEQUENCE altered " + option)
+			second.Expect("SET LOCAL lock_timeout = '50ms'; SELECT nextval('altered')", "SET\nERROR 55P03")
+			first.MustRun("ROLLBACK")
 			second.Expect("SELECT nextval('altered')", "1")
-			first.Expect("COMMIT", "ERROR 40001")
 			second.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 			first.MustRun("ALTER SEQUENCE altered " + option)
 			second.Expect("SELECT last_value FROM altered", "1")

@@ -17,6 +17,7 @@ type Savepoint struct {
 	retiredCounters     map[string]uint64
 	droppedCounterCount int
 	alteredCounterCount int
+	lockedSequenceCount int
 	settings            *metapb.DatabaseSettings
 }
 
@@ -28,7 +29,7 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
-		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs),
+		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.lockedSequenceIDs),
 	}, nil
 }
 
@@ -42,9 +43,8 @@ func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)
 	t.alteredCounterIDs = t.alteredCounterIDs[:savepoint.alteredCounterCount]
-	for _, assignment := range t.assignments {
-		t.adoptAssignment(assignment)
-	}
+	t.lockedSequenceIDs = t.lockedSequenceIDs[:savepoint.lockedSequenceCount]
+	t.adoptEarlierAssignments()
 }
 
 func cloneChanges(changes map[uint32]*pendingChange) map[uint32]*pendingChange {

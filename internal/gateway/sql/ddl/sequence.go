@@ -40,12 +40,27 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)
 	}
+	if hasValueOption(node.Options) {
+		if isNewLock, err := s.stopSequence(s.ctx, entry.GetID()); err != nil {
+			return err
+		} else if isNewLock {
+			// The previous holder of the lock may have changed the sequence.
+			if err := s.host.RenewSnapshot(s.ctx); err != nil {
+				return err
+			}
+			return s.alterSequence(node)
+		}
+	}
 	next := entry.(*catalog.Object).Clone()
 	if err := s.changeSequence(next.Sequence, node.Options); err != nil {
 		return err
 	}
 	s.replaceEntry(entry, next)
 	return s.applyOwnedBy(next.ID, node.Options)
+}
+
+func hasValueOption(options []*pg.Node) bool {
+	return slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().Defname != ownedByOption })
 }
 
 func findOption(options []*pg.Node, name string) *pg.DefElem {
@@ -100,11 +115,14 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 		err = sequence.Rebase(s.ctx, s.manager.client, changed)
 	} else if validated.FormatOptions() != changed.FormatOptions() {
 		err = s.replaceCounter(changed)
+	} else if hasValueOption(options) && !s.isAlone {
+		// The transaction's values then follow those of all other sessions, so a setval that is based on one sets nothing back.
+		err = sequence.DiscardReserved(s.ctx, s.manager.client, changed)
 	}
 	if err := cmp.Or(err, applySequenceOptions(changed, options)); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().Defname != ownedByOption }) {
+	if hasValueOption(options) {
 		s.alteredCounterIDs = append(s.alteredCounterIDs, changed.CounterID)
 	}
 	if restart != nil {

@@ -3,6 +3,7 @@ package ddl_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -143,4 +144,52 @@ func TestImportAdvancesDescendingAndSharedSequences(t *testing.T) {
 			c int DEFAULT nextval('orders_id_seq'), d int DEFAULT nextval('converted')::int)`)
 	importText(t, c, "numbers", "-8\t-7\t20\t30\n-2\t-1\t1\t1\n")
 	client.Expect("INSERT INTO numbers DEFAULT VALUES RETURNING *", "-9|-8|21|31\nINSERT 0 1")
+}
+
+func TestUncommittedSequenceChangeBlocksOtherSessions(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2})
+	migration, application, observer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	const assign, next = "; SELECT setval('items_id_seq', 5000)", "SELECT nextval('items_id_seq')"
+	for _, test := range []struct{ change, ending, waiting, expected string }{
+		{"ALTER SEQUENCE items_id_seq RESTART WITH 5000; " + next, "COMMIT", next, "5001"},
+		{"ALTER TABLE items ALTER id RESTART WITH 5000; " + next, "COMMIT", next, "5001"},
+		{"TRUNCATE items RESTART IDENTITY; " + next, "COMMIT", next, "2"},
+		{"ALTER SEQUENCE items_id_seq CACHE 1" + assign, "COMMIT", "INSERT INTO items DEFAULT VALUES RETURNING id", "5001\nINSERT 0 1"},
+		{"ALTER SEQUENCE items_id_seq AS bigint" + assign, "COMMIT", next, "5001"},
+		{"ALTER SEQUENCE items_id_seq OWNED BY NONE" + assign, "COMMIT", next, "5001"},
+		{"ALTER SEQUENCE items_id_seq INCREMENT 2", "COMMIT", "SELECT setval('items_id_seq', 7000); " + next, "7000\n7002"},
+		{"ALTER SEQUENCE items_id_seq INCREMENT 2", "COMMIT", "BEGIN; ALTER SEQUENCE items_id_seq RESTART WITH 9; COMMIT", "BEGIN\nALTER SEQUENCE\nCOMMIT"},
+		{"ALTER SEQUENCE items_id_seq RESTART WITH 5000", "ROLLBACK", next + " BETWEEN 101 AND 1000", "t"},
+		{"COMMENT ON TABLE items IS 'a'; SAVEPOINT a; ALTER SEQUENCE items_id_seq RESTART; ROLLBACK TO a; ALTER SEQUENCE items_id_seq RESTART", "ROLLBACK TO a", next + " > 100", "t"},
+	} {
+		migration.MustRun("DROP TABLE IF EXISTS items; DROP SEQUENCE IF EXISTS items_id_seq; CREATE TABLE items (id serial, amount int)")
+		// This leaves reserved values on the gateway.
+		application.MustRun(next + " FROM generate_series(1, 100)")
+		migration.MustRun("BEGIN; " + test.change)
+		if strings.HasPrefix(test.change, "ALTER SEQUENCE") {
+			application.MustRun("INSERT INTO items VALUES (-1, 0)")
+		}
+		var running sync.WaitGroup
+		running.Go(func() { application.Expect(test.waiting, test.expected) })
+		observer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+		migration.MustRun(test.ending)
+		running.Wait()
+		migration.MustRun("ROLLBACK")
+	}
+}
+
+func TestSequenceChangeFollowsOwnSetvalAtFixedSnapshot(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	for _, creation := range []string{"CREATE TABLE items (id serial)", "CREATE TABLE items (id int); CREATE SEQUENCE items_id_seq OWNED BY items.id"} {
+		const assign = "SELECT setval('items_id_seq', 100); "
+		for _, statements := range []string{assign, "SAVEPOINT a; ALTER TABLE items ADD note text; " + assign + "ROLLBACK TO a; "} {
+			const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; "
+			client.MustRun(creation)
+			client.MustRun(begin + statements + "ALTER SEQUENCE items_id_seq INCREMENT 2; COMMIT")
+			client.Expect("SELECT nextval('items_id_seq')", "102")
+			client.MustRun(begin + statements + "DROP TABLE items; COMMIT")
+		}
+	}
 }

@@ -15,12 +15,13 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
-// sequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
-type sequenceAssignment struct {
+// SequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
+type SequenceAssignment struct {
 	id       uint32
 	assigned *catalog.Sequence
-	// replaced is the table or object that stored the sequence before.
-	replaced catalog.Entry
+	// entryID is that of the table or object that stores the sequence.
+	entryID         uint32
+	replacedVersion uint64
 }
 
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
@@ -69,6 +70,9 @@ func (t *Transaction) hasAlteredSequence(id uint32) bool {
 // AssignSequence is setval. As in PostgreSQL it is committed at once, unless the transaction has altered the sequence.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if t.hasAlteredSequence(target.ID) {
+		if _, err := t.stopSequence(ctx, target.ID); err != nil {
+			return err
+		}
 		assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)
 		if err == nil {
 			t.replaceSequence(target.ID, assigned)
@@ -77,48 +81,65 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 	}
 	assignment, err := t.manager.commitAssignment(ctx, target, value, isCalled, t.fenceRemovals)
 	if err == nil {
-		t.assignments = append(t.assignments, assignment)
+		t.host.RecordAssignment(assignment)
 		t.adoptAssignment(assignment)
 	}
 	return err
 }
 
-// InheritAssignments takes over the setval calls of discarded, which outlast its rollback to a savepoint.
-func (t *Transaction) InheritAssignments(discarded *Transaction) {
-	t.assignments = slices.Clone(discarded.assignments)
-}
-
-// adoptEarlierAssignments follows a statement, which at a fixed snapshot may have changed an entry's version from before a
-// setval. If it has altered or dropped the sequence itself, the conflict remains.
+// adoptEarlierAssignments lets a change at a fixed snapshot start from the versions that the transaction's setval calls have committed.
 func (t *Transaction) adoptEarlierAssignments() {
-	for _, assignment := range t.assignments {
-		if t.schema.GetObject(assignment.id) != nil && !t.hasAlteredSequence(assignment.id) {
-			t.adoptAssignment(assignment)
-		}
+	for _, assignment := range t.host.ListAssignments() {
+		t.adoptAssignment(assignment)
 	}
 }
 
-// adoptAssignment moves any pending change of the entry that assignment has replaced onto the entry's new version.
-func (t *Transaction) adoptAssignment(assignment sequenceAssignment) {
-	id, version := assignment.replaced.GetID(), assignment.replaced.GetVersion()
-	if change := t.changes[id]; change != nil && change.committed != nil && change.committed.Version == version {
-		table := change.committed.Clone()
-		table.Version, table.OldestWritableVersion = version+1, cmp.Or(table.OldestWritableVersion, version)
-		for position := range table.Columns {
-			if column := &table.Columns[position]; column.GetSequenceID() == assignment.id {
-				column.Sequence = *assignment.assigned
-			}
+// adoptAssignment moves the entry that assignment has replaced, with any pending change, onto the entry's new version.
+func (t *Transaction) adoptAssignment(assignment SequenceAssignment) {
+	id := assignment.entryID
+	tableChange := t.changes[id]
+	objectChange, hasObjectChange := t.objectChanges[id]
+	switch {
+	case tableChange != nil:
+		if tableChange.committed == nil || tableChange.committed.Version != assignment.replacedVersion {
+			return
 		}
-		table.BuildLayouts()
-		change.committed = table
-	} else if change := t.objectChanges[id]; change.committed != nil && change.committed.Version == version {
-		change.committed = change.committed.Clone()
-		change.committed.Version, change.committed.Sequence = version+1, assignment.assigned
-		t.objectChanges[id] = change
-	} else {
+		tableChange.committed = assignment.applyToTable(tableChange.committed)
+	case hasObjectChange:
+		if objectChange.committed == nil || objectChange.committed.Version != assignment.replacedVersion {
+			return
+		}
+		objectChange.committed = assignment.applyToObject(objectChange.committed)
+		t.objectChanges[id] = objectChange
+	default:
+		if entry := t.schema.GetEntry(id); entry == nil || entry.GetVersion() != assignment.replacedVersion {
+			return
+		} else if table, isTable := entry.(*catalog.Table); isTable {
+			t.setEntry(id, assignment.applyToTable(table))
+		} else {
+			t.setEntry(id, assignment.applyToObject(entry.(*catalog.Object)))
+		}
 		return
 	}
 	t.replaceSequence(assignment.id, assignment.assigned)
+}
+
+func (a SequenceAssignment) applyToTable(replaced *catalog.Table) *catalog.Table {
+	table := replaced.Clone()
+	table.Version, table.OldestWritableVersion = a.replacedVersion+1, cmp.Or(table.OldestWritableVersion, a.replacedVersion)
+	for position := range table.Columns {
+		if column := &table.Columns[position]; column.GetSequenceID() == a.id {
+			column.Sequence, column.SequenceObject.ID = *a.assigned, a.id
+		}
+	}
+	table.BuildLayouts()
+	return table
+}
+
+func (a SequenceAssignment) applyToObject(replaced *catalog.Object) *catalog.Object {
+	object := replaced.Clone()
+	object.Version, object.Sequence = a.replacedVersion+1, a.assigned
+	return object
 }
 
 func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
@@ -129,14 +150,13 @@ func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
 }
 
 // AssignSequence is setval, committed at once.
-func (m *Manager) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
-	_, err := m.commitAssignment(ctx, target, value, isCalled, nil)
-	return err
+func (m *Manager) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (SequenceAssignment, error) {
+	return m.commitAssignment(ctx, target, value, isCalled, nil)
 }
 
 // commitAssignment commits a setval on its own. The table of target keeps its write fence if that is among ownFences.
-func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, value int64, isCalled bool, ownFences []*metapb.FenceChange) (sequenceAssignment, error) {
-	assignment := sequenceAssignment{id: target.ID}
+func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, value int64, isCalled bool, ownFences []*metapb.FenceChange) (SequenceAssignment, error) {
+	assignment := SequenceAssignment{id: target.ID}
 	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
 		if err != nil {
@@ -150,7 +170,7 @@ func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, 
 		if err != nil {
 			return nil, err
 		}
-		assignment.replaced = schema.GetEntry(changes[0].TableId)
+		assignment.entryID, assignment.replacedVersion = changes[0].TableId, changes[0].ExpectedVersion
 		fence := snapshot.Catalog.GetTable(changes[0].TableId).GetWriteFence()
 		if slices.ContainsFunc(ownFences, func(own *metapb.FenceChange) bool { return own.TransactionId == fence.GetTransactionId() }) {
 			changes[0].Table.WriteFence = fence

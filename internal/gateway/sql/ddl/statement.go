@@ -91,11 +91,11 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 		return sqlerror.New(pgerrcode.InsufficientPrivilege, "the current role has been dropped or revoked")
 	}
 	t.schema = t.host.ApplySearchPath(t.schema)
+	t.adoptEarlierAssignments()
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
 	if err := s.executeNode(node); err != nil || isAlone {
 		return err
 	}
-	t.adoptEarlierAssignments()
 	return t.lockChangedTables(ctx)
 }
 

@@ -40,6 +40,7 @@ func (t *Transaction) lockChangedTables(ctx context.Context) error {
 				return err
 			}
 		}
+		change.protectStaleRead()
 		isDiscarded := change.working == nil || change.isTruncated
 		if timestamp := t.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
 			change.requireNoWritesAfter(timestamp)
@@ -62,7 +63,15 @@ func (t *Transaction) LockReferencedTable(ctx context.Context, tableID uint32) (
 func (t *Transaction) RecordRead(tableID uint32) {
 	timestamp := t.host.GetReader().Snapshot().Timestamp
 	if change := t.changes[tableID]; change != nil && change.lockTimestamp > timestamp && change.keepsPrimaryIndex() {
-		change.requireNoWritesAfter(timestamp)
+		change.staleReadTimestamp = timestamp
+		change.protectStaleRead()
+	}
+}
+
+// protectStaleRead makes the commit fail if a query has missed a write that the change may discard. A new reference discards none.
+func (c *pendingChange) protectStaleRead() {
+	if c.staleReadTimestamp != 0 && !c.isOnlyReferenced {
+		c.requireNoWritesAfter(c.staleReadTimestamp)
 	}
 }
 

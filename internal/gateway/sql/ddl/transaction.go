@@ -41,6 +41,13 @@ type Host interface {
 	IsReadCommitted() bool
 	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
 	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
+	// RenewSnapshot moves to a later snapshot if it may.
+	RenewSnapshot(ctx context.Context) error
+	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.
+	LockSequence(ctx context.Context, id uint32) error
+	// RecordAssignment adds to the result of ListAssignments, which has the transaction's committed setval calls in order.
+	RecordAssignment(assignment SequenceAssignment)
+	ListAssignments() []SequenceAssignment
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
 	GetCopyTimestamp(tableID uint32) uint64
 	SendNotice(notice *sqlerror.Error)
@@ -67,7 +74,8 @@ type Transaction struct {
 	droppedCounters  []string
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
-	assignments     []sequenceAssignment
+	// lockedSequenceIDs has the sequences whose other users wait for the transaction.
+	lockedSequenceIDs []uint32
 	// alteredCounterIDs has the counters of the sequences whose options the transaction has set, even to the same values.
 	alteredCounterIDs []uint32
 	// fenceRemovals undo the write fences that the transaction may have set.
@@ -90,6 +98,8 @@ type pendingChange struct {
 	// scanTimestamp is the oldest snapshot on whose rows the change relies, or 0. lockTimestamp follows the table's write
 	// fence, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
 	scanTimestamp, lockTimestamp uint64
+	// staleReadTimestamp is a snapshot before lockTimestamp at which a query has read the table, or 0.
+	staleReadTimestamp uint64
 }
 
 // keepsPrimaryIndex reports whether the transaction reads the same stored rows as other transactions do.

@@ -100,13 +100,16 @@ var ErrExhausted = errors.New("the sequence has no next value")
 
 // GetNextValue hands out a value.
 func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, error) {
-	if err := c.refreshStaleCatalog(ctx, reference); err != nil {
-		return 0, err
-	}
 	var counterValue uint64
 	for counterValue == 0 {
+		if err := c.WaitUntilUnlocked(ctx, reference); err != nil {
+			return 0, err
+		}
 		sequence := reference.Sequence
 		err := c.withBlock(ctx, &sequence, func(block *sequenceBlock) error {
+			if c.findBlockingFence(reference) != 0 {
+				return nil
+			}
 			// The previous holder of the lock may have reserved the block for a newer definition.
 			if exists, err := c.updateDefinition(ctx, reference, false); !exists {
 				return cmp.Or(err, newChangedError())
@@ -115,7 +118,8 @@ func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, 
 				return nil
 			}
 			if block.next == block.end || block.next <= sequence.Origin {
-				if err := c.refill(ctx, block, reference); err != nil || CompareVersions(&reference.Sequence, &sequence) != 0 {
+				err := c.refill(ctx, block, reference)
+				if err != nil || CompareVersions(&reference.Sequence, &sequence) != 0 || c.findBlockingFence(reference) != 0 {
 					return err
 				}
 			}

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -27,6 +28,7 @@ type Reference struct {
 	StatementTime    time.Time
 	// HasOwnSnapshot is set if the statement's snapshot is not that of an earlier statement.
 	HasOwnSnapshot bool
+	Waiter         LockWaiter
 }
 
 func newChangedError() error {
@@ -61,9 +63,15 @@ func (c *Cache) PublishChange(ctx context.Context, id uint32, change func() erro
 	if err := c.RefreshCatalog(ctx); err != nil || previous == nil {
 		return err
 	}
-	// The change takes one counter value, and a block of one value leaves none reserved.
+	return WaitUntilReservationsExpire(ctx, c.client, previous)
+}
+
+// WaitUntilReservationsExpire follows a change of the catalog. It returns when every gateway that may have reserved values under
+// previous knows the change.
+func WaitUntilReservationsExpire(ctx context.Context, client *kv.Client, previous *catalog.Sequence) error {
+	// A change takes one counter value, and a block of one value leaves none reserved.
 	const maxUnreservedCount = 2
-	unused, err := readCounter(ctx, c.client, previous)
+	unused, err := readCounter(ctx, client, previous)
 	if err != nil || unused <= previous.Origin+1+maxUnreservedCount {
 		return err
 	}

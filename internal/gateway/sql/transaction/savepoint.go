@@ -143,7 +143,7 @@ func (t *Transaction) restoreSchema(target *ddl.Savepoint) error {
 		t.schemaChanges.RollBackTo(target)
 	case t.schemaChanges != nil:
 		t.schemaChanges.Rollback()
-		t.schemaChanges, t.discardedSchemaChanges = nil, t.schemaChanges
+		t.schemaChanges = nil
 	}
 	if !t.HasSnapshot() {
 		return nil

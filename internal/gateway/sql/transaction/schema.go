@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 )
 
 // SendNotice implements ddl.Host.
@@ -38,9 +39,6 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 	t.GetWrites()
 	if t.schemaChanges == nil {
 		t.schemaChanges = t.services.Schemas.Begin(t, schema)
-		if t.discardedSchemaChanges != nil {
-			t.schemaChanges.InheritAssignments(t.discardedSchemaChanges)
-		}
 	}
 	return nil
 }
@@ -64,10 +62,23 @@ func (t *Transaction) HasChangedSequence(id uint32) bool {
 
 // AssignSequence runs setval. It takes effect at once or, if the transaction has itself altered the sequence, with the commit.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
-	if t.schemaChanges == nil {
-		return t.services.Schemas.AssignSequence(t.GuardCommits(ctx), target, value, isCalled)
+	ctx = t.GuardCommits(ctx)
+	if t.schemaChanges != nil {
+		err := t.schemaChanges.AssignSequence(ctx, target, value, isCalled)
+		t.schema = t.schemaChanges.GetCatalog()
+		return err
 	}
-	err := t.schemaChanges.AssignSequence(t.GuardCommits(ctx), target, value, isCalled)
-	t.schema = t.schemaChanges.GetCatalog()
+	assignment, err := t.services.Schemas.AssignSequence(ctx, target, value, isCalled)
+	if err == nil && !t.hasSnapshotPerStatement() {
+		t.RecordAssignment(assignment)
+	}
 	return err
 }
+
+// RecordAssignment implements ddl.Host.
+func (t *Transaction) RecordAssignment(assignment ddl.SequenceAssignment) {
+	t.assignments = append(t.assignments, assignment)
+}
+
+// ListAssignments implements ddl.Host.
+func (t *Transaction) ListAssignments() []ddl.SequenceAssignment { return t.assignments }

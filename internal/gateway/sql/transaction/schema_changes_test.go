@@ -50,15 +50,16 @@ func runPairTests(t *testing.T, tests map[string]func(clientPair)) {
 func TestConcurrentSchemaChanges(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
-		"a writer waits for a migration":                 testWriterWaitsForMigration,
-		"a migration fails if its copy missed a write":   testCopyMissesWrite,
-		"a migration without a copy ignores writes":      testMigrationWithoutCopy,
-		"a new child locks its parent only for a read":   testNewChildLocksParent,
-		"the first statement locks a new child's parent": testFirstStatementLocksParent,
-		"a key check leaves the transaction's catalog":   testKeyCheckKeepsCatalog,
-		"a key check does not use outdated names":        testKeyCheckAfterRename,
-		"a deferred check survives a rename":             testDeferredCheckAfterRename,
-		"a transaction does not miss its earlier writes": testOwnWritesAfterSchemaChange,
+		"a writer waits for a migration":                  testWriterWaitsForMigration,
+		"a migration fails if its copy missed a write":    testCopyMissesWrite,
+		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
+		"a new child locks its parent only for a read":    testNewChildLocksParent,
+		"the first statement locks a new child's parent":  testFirstStatementLocksParent,
+		"a later reference tolerates the parent's writes": testLaterReferenceToleratesWrites,
+		"a key check leaves the transaction's catalog":    testKeyCheckKeepsCatalog,
+		"a key check does not use outdated names":         testKeyCheckAfterRename,
+		"a deferred check survives a rename":              testDeferredCheckAfterRename,
+		"a transaction does not miss its earlier writes":  testOwnWritesAfterSchemaChange,
 	})
 }
 
@@ -139,6 +140,16 @@ func testFirstStatementLocksParent(c clientPair) {
 		c.first.MustRun(createFamily)
 		c.first.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; " + parts[0])
 		c.expectAfterWait(c.second, "INSERT INTO parents VALUES (3)", "INSERT 0 1", func() { c.first.MustRun(parts[1] + "; COMMIT") })
+	}
+}
+
+func testLaterReferenceToleratesWrites(c clientPair) {
+	for ending, expected := range map[string]string{"SELECT 1": "COMMIT", "ALTER TABLE parents DROP note": "ERROR 40001"} {
+		c.first.MustRun(createFamily + "; ALTER TABLE parents ADD note text")
+		c.first.MustRun(beginFixedSnapshot + "CREATE TABLE old_children (parent_id int REFERENCES parents, note text)")
+		c.second.MustRun("INSERT INTO children VALUES (2); INSERT INTO parents VALUES (3, 'a')")
+		c.first.MustRun("INSERT INTO old_children SELECT id, note FROM parents; " + ending)
+		c.first.Expect("COMMIT", expected)
 	}
 }
 

@@ -113,7 +113,7 @@ func (t *Transaction) ReleaseSnapshot() {
 		t.schemaChanges = nil
 	}
 	t.dropSnapshot()
-	t.isSnapshotUsed, t.keyChanges, t.copiedTables, t.discardedSchemaChanges = false, nil, nil, nil
+	t.isSnapshotUsed, t.keyChanges, t.copiedTables, t.assignments = false, nil, nil, nil
 	t.foreignKeys.DiscardChecks()
 }
 

@@ -31,8 +31,16 @@ func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence fu
 	if err := t.acquireTableLock(ctx, tableID, storepb.LockMode_LOCK_MODE_UPDATE); err != nil {
 		return err
 	}
-	if err := setFence(); err != nil || !t.MayChangeSnapshot() {
+	if err := setFence(); err != nil {
 		return err
+	}
+	return t.RenewSnapshot(ctx)
+}
+
+// RenewSnapshot implements ddl.Host.
+func (t *Transaction) RenewSnapshot(ctx context.Context) error {
+	if !t.MayChangeSnapshot() {
+		return nil
 	}
 	t.dropSnapshot()
 	_, err := t.GetCatalog(ctx)

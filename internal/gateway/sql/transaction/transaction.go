@@ -85,8 +85,8 @@ type Transaction struct {
 	writes        *kv.Transaction
 	writtenTables []*catalog.Table
 	schemaChanges *ddl.Transaction
-	// discardedSchemaChanges is the last schemaChanges that ROLLBACK TO has removed, or nil.
-	discardedSchemaChanges *ddl.Transaction
+	// assignments has the setval calls that a later schema change may have to follow. They outlast ROLLBACK TO.
+	assignments []ddl.SequenceAssignment
 	// writeMemory covers the buffers of writes.
 	writeMemory                   exec.Reservation
 	writtenBytes, writtenRowCount int
@@ -101,6 +101,8 @@ type Transaction struct {
 	lastCommittedPortalNumber uint64
 	// awaitedFences has the timestamps of the write fences for whose locks the transaction has waited.
 	awaitedFences []uint64
+	// awaitedSequenceFences has the last such timestamp of each sequence, by ID.
+	awaitedSequenceFences map[uint32]uint64
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause
@@ -174,6 +176,6 @@ func (t *Transaction) end(isCommitted bool) {
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
-	t.foreignKeys, t.awaitedFences = foreignkey.Queue{}, nil
+	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
 	t.setStatus(StatusIdle)
 }

@@ -1,0 +1,77 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+)
+
+// lockSequence makes nextval and setval of other sessions wait until the transaction ends. It returns the definition that they
+// were using, or nil if the sequence with the ID is locked already or is not committed.
+func (t *Transaction) lockSequence(ctx context.Context, id uint32) (*catalog.Sequence, error) {
+	committed, err := t.manager.LoadCatalog(t.host.GetReader().Snapshot())
+	if err != nil || committed.GetObject(id) == nil || slices.Contains(t.lockedSequenceIDs, id) {
+		return nil, err
+	}
+	if err := t.host.LockSequence(ctx, id); err != nil {
+		return nil, err
+	}
+	entryID, transactionID := sequence.GetFenceEntryID(id), t.host.GetWrites().GetID()
+	t.lockedSequenceIDs = append(t.lockedSequenceIDs, id)
+	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: entryID, TransactionId: transactionID, IsRemoval: true})
+	return committed.GetObject(id).Sequence, t.manager.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		// A timestamp as the version does not repeat after the entry's removal.
+		timestamp := snapshot.Timestamp + 1
+		return &metapb.CatalogChange{Tables: []*metapb.TableChange{{
+			TableId: entryID, ExpectedVersion: snapshot.Catalog.GetTable(entryID).GetVersion(),
+			Table: &metapb.Table{
+				Id: entryID, Name: stagingTableName, Version: timestamp, WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp},
+			},
+		}}}, nil
+	})
+}
+
+// stopSequence is lockSequence that also waits until running statements no longer use reserved values. It reports whether the lock is new.
+func (t *Transaction) stopSequence(ctx context.Context, id uint32) (isNewLock bool, err error) {
+	previous, err := t.lockSequence(ctx, id)
+	if err != nil || previous == nil {
+		return false, err
+	}
+	return true, sequence.WaitUntilReservationsExpire(ctx, t.manager.client, previous)
+}
+
+// removeUnusedFenceEntries removes the entries that have announced the lock of a sequence, and no longer have a fence.
+func (m *Manager) removeUnusedFenceEntries(ctx context.Context) error {
+	isUnused := func(entry *metapb.Table) bool { return sequence.IsFenceEntryID(entry.Id) && entry.WriteFence == nil }
+	if !slices.ContainsFunc(m.client.Mirror.GetLatestView().Catalog.Tables, isUnused) {
+		return nil
+	}
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		change := &metapb.CatalogChange{}
+		for _, entry := range snapshot.Catalog.Tables {
+			if isUnused(entry) {
+				change.Tables = append(change.Tables, &metapb.TableChange{TableId: entry.Id, ExpectedVersion: entry.Version})
+			}
+		}
+		return change, nil
+	})
+}
+
+// lockRestartedSequences follows TRUNCATE ... RESTART IDENTITY. It locks the tables first, as their writers do.
+func (s *statement) lockRestartedSequences(tables []*catalog.Table) error {
+	if err := s.lockChangedTables(s.ctx); err != nil {
+		return err
+	}
+	for _, table := range tables {
+		for _, restarted := range append(s.listOwnedSequences(table), table.ListSequenceObjects()...) {
+			if _, err := s.lockSequence(s.ctx, restarted.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

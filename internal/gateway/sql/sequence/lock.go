@@ -1,0 +1,51 @@
+package sequence
+
+import (
+	"context"
+)
+
+// fenceEntryFlag is above every ID that the catalog's counter gives.
+const fenceEntryFlag = 1 << 30
+
+// GetFenceEntryID returns the ID of the nameless catalog entry whose write fence announces a lock of the sequence with the ID.
+// The fence of the sequence's table cannot do that, since it also stops the writers that take no value.
+func GetFenceEntryID(id uint32) uint32 { return id | fenceEntryFlag }
+
+// IsFenceEntryID reports whether id is a result of GetFenceEntryID.
+func IsFenceEntryID(id uint32) bool { return id/fenceEntryFlag == 1 }
+
+// LockWaiter is the transaction that uses a sequence.
+type LockWaiter interface {
+	// IsPastSequenceFence reports whether the transaction holds the lock that the fence at timestamp announces, or has waited for it.
+	IsPastSequenceFence(id uint32, timestamp uint64) bool
+	// WaitForSequenceFence waits for that lock.
+	WaitForSequenceFence(ctx context.Context, id uint32, timestamp uint64) error
+}
+
+// findBlockingFence returns the timestamp of the fence for which the user of reference must wait, or 0.
+func (c *Cache) findBlockingFence(reference *Reference) uint64 {
+	fence := c.client.Mirror.GetLatestView().Catalog.GetTable(GetFenceEntryID(reference.ID)).GetWriteFence()
+	if fence == nil || reference.Waiter.IsPastSequenceFence(reference.ID, fence.Timestamp) {
+		return 0
+	}
+	return fence.Timestamp
+}
+
+// WaitUntilUnlocked waits while another transaction has an uncommitted change of the sequence.
+func (c *Cache) WaitUntilUnlocked(ctx context.Context, reference *Reference) error {
+	if err := c.refreshStaleCatalog(ctx, reference); err != nil {
+		return err
+	}
+	for {
+		timestamp := c.findBlockingFence(reference)
+		if timestamp == 0 {
+			return nil
+		}
+		if err := reference.Waiter.WaitForSequenceFence(ctx, reference.ID, timestamp); err != nil {
+			return err
+		}
+		if err := c.RefreshCatalog(ctx); err != nil {
+			return err
+		}
+	}
+}
