@@ -22,6 +22,10 @@ func (r *Reader) readLine() (line []byte, err error) {
 	}
 	line = r.input.consume(length + endingLength)[:length]
 	if string(line) == endMarker && !r.config.isCSV() {
+		// An archive of pg_dump has empty lines after the marker.
+		if err := r.input.skipEmptyLines(); err != nil {
+			return nil, err
+		}
 		return nil, r.input.checkEnd()
 	}
 	// With one column, an empty line is a row.
@@ -33,14 +37,21 @@ func (r *Reader) readLine() (line []byte, err error) {
 
 // skipTrailingEmptyLines follows an empty line. It returns io.EOF if no row comes after it.
 func (r *Reader) skipTrailingEmptyLines() error {
+	if err := r.input.skipEmptyLines(); err != nil {
+		return err
+	}
+	return newFormatError(fmt.Sprintf("missing data for column %q", r.config.columns[1].Name)).WithHint(r.getLineHint(nil))
+}
+
+// skipEmptyLines returns io.EOF if nothing else follows them.
+func (in *input) skipEmptyLines() error {
 	for {
-		hasMore, err := r.input.require(1)
+		hasMore, err := in.require(1)
 		if !hasMore {
 			return cmp.Or(err, io.EOF)
 		}
-		r.input.unread = bytes.TrimLeft(r.input.unread, "\r\n")
-		if len(r.input.unread) > 0 {
-			return newFormatError(fmt.Sprintf("missing data for column %q", r.config.columns[1].Name)).WithHint(r.getLineHint(nil))
+		if in.unread = bytes.TrimLeft(in.unread, "\r\n"); len(in.unread) > 0 {
+			return nil
 		}
 	}
 }

@@ -14,8 +14,10 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	pgparser "github.com/pganalyze/pg_query_go/v6/parser"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 const (
@@ -50,6 +52,9 @@ func Parse(text string) ([]Statement, error) {
 	if err != nil {
 		return nil, err
 	}
+	if strings.Contains(text, "uuid_generate_v4") || strings.Contains(text, "gen_random_uuid") {
+		syntaxtree.WalkMessages(tree, removeExtensionSchema)
+	}
 	statements := make([]Statement, len(tree.Stmts))
 	for i, raw := range tree.Stmts {
 		statementText := text[raw.StmtLocation:]
@@ -61,6 +66,15 @@ func Parse(text string) ([]Statement, error) {
 		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimRight(trimmed, spaces), Offset: offset}
 	}
 	return statements, nil
+}
+
+// removeExtensionSchema drops the schema by which pg_dump qualifies a function of an extension, since Ordex has it built in.
+func removeExtensionSchema(message proto.Message) {
+	if call, isCall := message.(*pg.FuncCall); isCall && len(call.Funcname) == 2 && call.Funcname[0].GetString_().GetSval() != "pg_catalog" {
+		if name := call.Funcname[1].GetString_().GetSval(); name == "uuid_generate_v4" || name == "gen_random_uuid" {
+			call.Funcname = call.Funcname[1:]
+		}
+	}
 }
 
 // ParseExpression parses the text of one expression, such as a stored DEFAULT or CHECK.
