@@ -14,12 +14,12 @@ const (
 )
 
 // CheckEntrySize returns the error for an entry that exceeds a size limit.
-func CheckEntrySize(indexName string, key, value []byte) error {
+func CheckEntrySize(indexName string, key, value []byte, maxValueBytes int) error {
 	switch {
 	case len(key) > MaxKeyBytes:
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, `index row size %d exceeds maximum %d for index "%s"`, len(key), MaxKeyBytes, indexName)
-	case len(value) > MaxValueBytes:
-		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(value), MaxValueBytes)
+	case len(value) > maxValueBytes:
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(value), maxValueBytes)
 	}
 	return nil
 }
@@ -40,7 +40,7 @@ func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum)
 	}
 	e.Key, e.IsUnique = layout.AppendKey(e.Key[:0], row)
 	e.Value = layout.AppendValue(e.Value[:0], row)
-	err = CheckEntrySize(indexName, e.Key, e.Value)
+	err = CheckEntrySize(indexName, e.Key, e.Value, MaxValueBytes)
 	return err == nil, err
 }
 

@@ -30,7 +30,10 @@ const (
 	endOfDataLine = "\\.\n"
 	bufferBytes   = 1 << 20
 	// sessionStatements make the names and strings of a dump mean the same whatever the defaults of the loading session are.
-	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n"
+	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n" + setDumpMode + ";\n"
+	// setDumpMode does nothing on PostgreSQL and on a gateway that lacks the settings.
+	setDumpMode = "SELECT set_config(name, 'on', false) FROM pg_catalog.pg_settings WHERE name IN ('" +
+		catalog.DumpModeSetting + "', '" + catalog.AllowReservedNamesSetting + "')"
 
 	// These psql commands skip the settings and privileges of the database in a PostgreSQL database with another name.
 	settingsCondition = "SELECT current_database() = 'ordex' AS is_ordex"
@@ -50,12 +53,15 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		return 0, err
 	}
 	defer connection.Close(ctx)
-	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; "+setSearchPath); err != nil {
+	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; "+setSearchPath+"; "+setDumpMode); err != nil {
 		return 0, err
 	}
 	tables, err := queryPairs(ctx, connection, "SELECT oid::regclass::text, definition FROM pg_catalog.ordex_tables ORDER BY name")
 	if err != nil {
 		return 0, fmt.Errorf("list tables: %w", err)
+	}
+	if err := checkViews(ctx, connection); err != nil {
+		return 0, err
 	}
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)

@@ -66,7 +66,7 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 			return 0, err
 		}
 		defer connection.Close(ctx)
-		if err := connection.Exec(ctx, setSearchPath).Close(); err != nil {
+		if err := connection.Exec(ctx, setSearchPath+"; "+setDumpMode).Close(); err != nil {
 			return 0, err
 		}
 		if err := keepClockLiterals(ctx, connection); err != nil {

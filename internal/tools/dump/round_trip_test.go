@@ -2,11 +2,13 @@ package dump
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -96,4 +98,110 @@ CREATE VIEW clock AS SELECT 'now'::timestamptz AS read_at, 'today' AS label;
 	client.MustRun(dropStatements)
 	// This build's dump of an older cluster has the same definitions.
 	restoreAndCheck(headerLine + sessionStatements + definitions)
+
+	client.MustRun(`CREATE TABLE launches (id int, launched_at timestamptz DEFAULT 'now' CHECK (launched_at <= 'now'));
+		CREATE VIEW launch AS SELECT 'now'::timestamptz AS launched_at`)
+	const fixedTimesQuery = "INSERT INTO launches (id) VALUES (1) RETURNING launched_at; TABLE launch"
+	fixedTimes := client.MustRun(fixedTimesQuery)
+	dumpAndRestore(t, dsn, dropStatements+"; DROP TABLE launches; DROP VIEW launch")
+	client.Expect(fixedTimesQuery, fixedTimes)
+	client.Expect("INSERT INTO launches VALUES (2, now())", "ERROR 23514")
+}
+
+func TestSerialColumnsWithOtherSequenceNamesStaySerial(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE orders (id serial); ALTER TABLE orders RENAME TO old_orders;
+		CREATE TABLE orders (id serial);
+		CREATE TABLE invoices (id int); CREATE SEQUENCE numbers OWNED BY invoices.id; ALTER TABLE invoices ALTER id SET DEFAULT nextval('numbers');
+		CREATE ROLE application; GRANT INSERT ON orders, old_orders, invoices TO application`)
+	const dropStatement = "DROP TABLE orders, old_orders, invoices"
+	dump := dumpAndRestore(t, dsn, dropStatement)
+	checkInserts := func() {
+		client.MustRun("SET ROLE application")
+		client.MustRun("INSERT INTO old_orders DEFAULT VALUES; INSERT INTO orders DEFAULT VALUES")
+		client.Expect("INSERT INTO invoices DEFAULT VALUES", "ERROR 42501")
+		client.Expect("RESET ROLE; SELECT currval('orders_id_seq'), currval('orders_id_seq1')", "RESET\n1|1")
+	}
+	checkInserts()
+	client.MustRun(dropStatement + "; DROP ROLE application")
+	runPsql(t, dsn, dump)
+	checkInserts()
+}
+
+func TestRestoreIgnoresDefaultPrivilegesOfTarget(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("CREATE TABLE salaries (amount int); CREATE ROLE dashboard; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dashboard")
+	dumpAndRestore(t, dsn, "DROP TABLE salaries")
+	client.MustRun("SET ROLE dashboard")
+	client.Expect("TABLE salaries", "ERROR 42501")
+}
+
+func TestRowThatAddedColumnEnlargedIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("SET ordex.query_memory_budget = '128MB'; CREATE TABLE documents (id int PRIMARY KEY, body text)")
+	client.MustRun("INSERT INTO documents VALUES (1, repeat('a', 4194200))")
+	client.MustRun("ALTER TABLE documents ADD footer text DEFAULT repeat('b', 200)")
+	dumpAndRestore(t, dsn, "DROP TABLE documents")
+	client.Expect("SELECT length(body), length(footer) FROM documents", "4194200|200")
+	client.Expect("COPY documents FROM STDIN\n2\t"+strings.Repeat("a", 4<<20)+"\tb\n", "\nERROR 54000")
+
+	for i := range 5 {
+		client.MustRun(fmt.Sprintf("ALTER TABLE documents ADD appendix_%d text DEFAULT repeat('c', 900000)", i))
+	}
+	_, err := Write(t.Context(), dsn, io.Discard)
+	require.ErrorContains(t, err, "a restore accepts at most")
+}
+
+func TestNamesThatPostgresRefusesNeedSetting(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	reference := sqltest.Connect(t, clustertest.StartPostgres(t).DSN)
+	for _, statement := range []string{
+		"CREATE TABLE boxes (id int); CREATE TYPE status AS ENUM (); CREATE SCHEMA other; CREATE TABLE other.status (id int)",
+		"CREATE TABLE corners (xmin int)", "ALTER TABLE boxes ADD ctid int", "ALTER TABLE boxes RENAME id TO xmax", "CREATE VIEW corners AS SELECT 1 AS xmin",
+		"CREATE TABLE status (id int)", "CREATE VIEW status AS SELECT 1", "CREATE SEQUENCE status", "ALTER TABLE boxes RENAME TO status",
+		"ALTER TABLE other.status SET SCHEMA public", "ALTER TYPE status SET SCHEMA other", "CREATE TYPE boxes AS ENUM ()",
+		"ALTER TYPE status RENAME TO corners", "CREATE INDEX status ON boxes (id)",
+	} {
+		client.Expect(statement, reference.Run(statement))
+	}
+	client.MustRun("SET ordex.allow_reserved_names = on; ALTER TABLE boxes ADD xmin int; CREATE TYPE boxes AS ENUM ()")
+	const dropStatements = "DROP TABLE boxes; DROP TYPE boxes, status; DROP VIEW corners; DROP SCHEMA other CASCADE"
+	dump := writeDump(t, dsn)
+	client.MustRun(dropStatements)
+	runPsql(t, dsn, dump)
+	client.MustRun(dropStatements)
+	_, err := Restore(t.Context(), dsn, strings.NewReader(strings.Replace(dump, sessionStatements, "", 1)), 2)
+	require.NoError(t, err, "the dump of an earlier release has no session statements")
+	require.Equal(t, dump, writeDump(t, dsn))
+}
+
+func TestDumpNamesViewThatCannotBeLoaded(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY, details json); CREATE VIEW failing AS SELECT 1 / 0 AS quotient;
+		CREATE VIEW counts AS SELECT a, b, count(*) FROM (orders CROSS JOIN generate_series(1, 2)) AS j (a, b) GROUP BY a`)
+	writeDump(t, dsn)
+	client.MustRun("ALTER TABLE orders ADD currency text")
+	_, err := Write(t.Context(), dsn, io.Discard)
+	require.ErrorContains(t, err, "view public.counts")
+}
+
+func TestObsoleteDumpClientIsRefused(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	const firstQuery = "SELECT name, definition FROM ordex_tables ORDER BY name"
+	_, err := client.Prepare(t.Context(), "", firstQuery, nil)
+	require.NoError(t, err)
+	client.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+	_, err = client.Prepare(t.Context(), "", firstQuery, nil)
+	require.Equal(t, "0A000", sqltest.GetCode(err))
 }

@@ -10,6 +10,13 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
+const (
+	// DumpModeSetting names the setting of the sessions that write and load a dump. docs/settings.md lists its effects.
+	DumpModeSetting = "ordex.dump_mode"
+	// AllowReservedNamesSetting names the setting that permits names which PostgreSQL refuses, and earlier releases accepted.
+	AllowReservedNamesSetting = "ordex.allow_reserved_names"
+)
+
 // Phase orders the statements that recreate a catalog.
 type Phase int
 
@@ -94,12 +101,18 @@ func (s *script) addSequence(sequence *Object) {
 		if options != (&Sequence{Start: 1, Increment: 1, SizeBytes: 8}).FormatOptions() {
 			s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
 		}
-	case !sequence.IsInTable || table.Columns[position].SequenceObject.IsSerial:
-		if table != nil {
-			options += " OWNED BY " + FormatName(table) + "." + QuoteName(table.Columns[position].Name)
-		}
+	case table == nil:
 		s.add(AfterTables, "CREATE SEQUENCE %s AS %s %s", name, sequence.Sequence.GetType(), options)
+	case !sequence.IsInTable:
+		s.add(AfterTables, "CREATE SEQUENCE %s AS %s %s %s", name, sequence.Sequence.GetType(), options, formatOwnedBy(table, position))
+	case table.Columns[position].SequenceObject.IsSerial:
+		// Under DumpModeSetting, a leading OWNED BY makes the column serial.
+		s.add(AfterTables, "CREATE SEQUENCE %s %s AS %s %s", name, formatOwnedBy(table, position), sequence.Sequence.GetType(), options)
 	}
+}
+
+func formatOwnedBy(table *Table, position int) string {
+	return "OWNED BY " + FormatName(table) + "." + QuoteName(table.Columns[position].Name)
 }
 
 // addDefaults adds the defaults that need other objects.

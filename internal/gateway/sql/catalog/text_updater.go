@@ -8,13 +8,14 @@ const KeepClockLiteralsSetting = "ordex.keep_clock_literals"
 type TextUpdater struct {
 	UpdateDefault func(column *Column) string
 	UpdateCheck   func(table *Table, expression string) string
-	UpdateView    func(schema *Catalog, view *Object) string
+	// groupsDependentColumns adds to each GROUP BY the columns that only a primary key in it determines.
+	UpdateView func(schema *Catalog, view *Object, groupsDependentColumns bool) string
 }
 
 var textUpdater = TextUpdater{
 	UpdateDefault: func(column *Column) string { return column.Default },
 	UpdateCheck:   func(_ *Table, expression string) string { return expression },
-	UpdateView:    func(_ *Catalog, view *Object) string { return view.View.Query },
+	UpdateView:    func(_ *Catalog, view *Object, _ bool) string { return view.View.Query },
 }
 
 // RegisterTextUpdater makes all formatted definitions use updater. It may be called only during initialization.

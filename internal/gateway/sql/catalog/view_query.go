@@ -15,10 +15,22 @@ import (
 
 // FormatViewQuery returns SQL that means in c what the query of view does.
 func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
-	text := textUpdater.UpdateView(c, view)
-	query, err := parser.ParseQuery(text)
+	query, hasWrappedRelation, err := c.updateViewQuery(view, false)
+	if hasWrappedRelation {
+		// A subquery has no primary key that could determine its other columns.
+		query, _, err = c.updateViewQuery(view, true)
+	}
 	if err != nil {
 		return "", err
+	}
+	return parser.FormatQuery(query)
+}
+
+func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (query *pg.Node, hasWrappedRelation bool, err error) {
+	text := textUpdater.UpdateView(c, view, groupsDependentColumns)
+	query, err = parser.ParseQuery(text)
+	if err != nil {
+		return nil, false, err
 	}
 	syntaxtree.Walk(query, func(node *pg.Node) bool {
 		c.updateTypeName(node.GetTypeCast().GetTypeName().GetNames(), view.Dependencies)
@@ -32,7 +44,7 @@ func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
 			updater.updateRelation(query, item)
 		}
 	}
-	return parser.FormatQuery(query)
+	return query, updater.hasWrappedRelation, nil
 }
 
 func listMessages[T proto.Message](root proto.Message) (matches []T) {
@@ -85,6 +97,8 @@ type viewUpdater struct {
 	view          *Object
 	text          string
 	lastNameIndex int
+	// hasWrappedRelation reports that a subquery has replaced a relation.
+	hasWrappedRelation bool
 }
 
 func (u *viewUpdater) isInQuery(name string) bool {
@@ -157,7 +171,7 @@ func (u *viewUpdater) updateRelation(query *pg.SelectStmt, item fromItem) {
 	hasOtherColumns := slices.ContainsFunc(columns, func(column columnMapping) bool { return column.recorded == "" || column.current == "" })
 	if hasOtherColumns && !expandStars(query, item, columns) {
 		// A subquery is the last resort, since it has neither the table's primary key nor its whole row.
-		relation.Alias = nil
+		relation.Alias, u.hasWrappedRelation = nil, true
 		projection := &pg.SelectStmt{FromClause: []*pg.Node{{Node: item.Node.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
 		projection.TargetList = listRecordedTargets(columns, func(column columnMapping) *pg.Node {
 			return pg.MakeResTargetNodeWithNameAndVal(column.recorded, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(column.current)}, 0), 0)

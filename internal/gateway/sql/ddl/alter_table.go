@@ -161,6 +161,9 @@ func (s *statement) changeDefault(table *catalog.Table, name string, node *pg.No
 	if err != nil {
 		return err
 	}
+	if s.isSerialDefault(table.Columns[positions[0]], node) {
+		return nil
+	}
 	if column := &table.Columns[positions[0]]; column.Identity != catalog.IdentityNone {
 		if err := s.detachSequence(s.schema.GetObject(column.GetSequenceID()), pgerrcode.SyntaxError); err != nil {
 			return err

@@ -31,6 +31,9 @@ func (s *statement) createSequence(node *pg.CreateSeqStmt) error {
 		return err
 	}
 	created.Sequence = &definition
+	if isCreated, err := s.createSerialSequence(created, node.Options); isCreated || err != nil {
+		return err
+	}
 	s.replaceObject(nil, created)
 	return s.applyOwnedBy(created.ID, node.Options)
 }

@@ -32,6 +32,10 @@ func testViewDefinitions(t *testing.T, client, _ *sqltest.Client) {
 		"SELECT *, count(*) FROM shop.customers c, (SELECT total FROM shop.orders) GROUP BY c.id, total",
 		"SELECT count(*) FROM (SELECT *, count(*) AS n FROM shop.customers c JOIN archive.customers a USING (id) GROUP BY c.id, a.id) AS pairs",
 		"SELECT j.*, count(*) FROM (shop.customers JOIN (SELECT id FROM shop.orders) AS o USING (id)) AS j GROUP BY j.id",
+		"SELECT x, y, count(*) FROM (shop.customers CROSS JOIN shop.orders) AS j (x, y) GROUP BY x",
+		"SELECT upper(y), (SELECT j.total + 1) AS next FROM (shop.customers CROSS JOIN shop.orders) AS j (x, y, dropped, z) GROUP BY x, z HAVING customer_id > 0",
+		"SELECT x, y, z FROM (shop.customers CROSS JOIN shop.orders) AS j (x, y, dropped, z) GROUP BY x, ROLLUP (z) ORDER BY z",
+		"SELECT to_jsonb(j) AS document, j.name FROM (shop.customers JOIN (SELECT id FROM shop.orders) AS o USING (id)) AS j GROUP BY j.id",
 		"TABLE shop.customers UNION ALL SELECT * FROM archive.customers",
 		`SELECT currval('shop.counter') AS "'shop.counter'::regclass"`,
 	}

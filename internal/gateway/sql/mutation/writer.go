@@ -14,6 +14,8 @@ import (
 const (
 	MaxKeyBytes = encoding.MaxKeyBytes
 	MaxRowBytes = encoding.MaxValueBytes
+	// MaxDumpedRowBytes is the limit of a row in a dump. ADD COLUMN reads no row, so it can take one above MaxRowBytes.
+	MaxDumpedRowBytes = 2 * MaxRowBytes
 )
 
 // Sink receives writes and copies their bytes. *kv.Transaction implements it.
@@ -40,6 +42,8 @@ type Writer struct {
 	Sink Sink
 	// Observer may be nil.
 	Observer RowObserver
+	// LoadsDump replaces MaxRowBytes by MaxDumpedRowBytes.
+	LoadsDump bool
 	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
 	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
@@ -172,7 +176,11 @@ func (w *Writer) encodeEntry(index *catalog.Index, row []types.Datum) (isUnique 
 	w.key, isUnique = index.Layout.AppendKey(w.key[:0], row)
 	w.value = index.Layout.AppendValue(w.value[:0], row)
 	w.writtenBytes += len(w.key) + len(w.value)
-	return isUnique, encoding.CheckEntrySize(index.Name, w.key, w.value)
+	maxValueBytes := MaxRowBytes
+	if w.LoadsDump {
+		maxValueBytes = MaxDumpedRowBytes
+	}
+	return isUnique, encoding.CheckEntrySize(index.Name, w.key, w.value, maxValueBytes)
 }
 
 func (w *Writer) writeNewEntry(isUnique bool) {

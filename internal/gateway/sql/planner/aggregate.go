@@ -143,14 +143,16 @@ type groupChecker struct {
 	*binder
 	level *level
 	keys  []expr.Expr
+	// dependentSlots collects the columns that only a primary key determines.
+	dependentSlots *logical.SlotSet
 }
 
-func (b *binder) checkGrouping(result *boundSelect) error {
+func (b *binder) checkGrouping(result *boundSelect, node *pg.SelectStmt) error {
 	query := result.query
 	if !query.IsGrouped {
 		return nil
 	}
-	checker := groupChecker{binder: b, level: result.level}
+	checker := groupChecker{binder: b, level: result.level, dependentSlots: new(logical.SlotSet)}
 	for _, key := range query.GroupKeys {
 		checker.keys = append(checker.keys, result.expandSlot(expr.NewColumn(key.Slot, "", key.Type)))
 	}
@@ -164,7 +166,9 @@ func (b *binder) checkGrouping(result *boundSelect) error {
 	for _, call := range result.windowCalls {
 		values = append(values, call.listInputs()...)
 	}
-	return checker.checkExpressions(append(values, query.Having...))
+	err := checker.checkExpressions(append(values, query.Having...))
+	b.stored.recordDependentKeys(result, node, *checker.dependentSlots)
+	return err
 }
 
 func (c groupChecker) checkExpressions(values []expr.Expr) error {
@@ -190,6 +194,7 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 	}
 	if c.level.ownSlots.Has(slot) {
 		if c.isFunctionallyDependent(slot) {
+			c.dependentSlots.Add(slot)
 			return nil
 		}
 		location, ok := c.locations[column]

@@ -120,7 +120,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		}
 		b.addSelectListFunctions(s.query, s.setFunctions.NewRelation())
 	}
-	if err := b.checkGrouping(result); err != nil {
+	if err := b.checkGrouping(result, node); err != nil {
 		return nil, err
 	}
 	sequenceSettingChanges(result)

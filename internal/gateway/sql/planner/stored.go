@@ -34,6 +34,8 @@ type storedText struct {
 	isInspected bool
 	// starTargets has the select list of each * that recordStar has expanded. It is nil except in the outermost inspected view.
 	starTargets map[*pg.ColumnRef][]*pg.Node
+	// dependentKeys has the results of recordDependentKeys, and is nil like starTargets.
+	dependentKeys map[*pg.SelectStmt][]*pg.Node
 }
 
 // resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
@@ -138,6 +140,7 @@ func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
+	b.stored.dependentKeys = map[*pg.SelectStmt][]*pg.Node{}
 	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	return err
 }

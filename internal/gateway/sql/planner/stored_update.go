@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
@@ -80,7 +81,7 @@ func UpdateCheck(table *catalog.Table, expression string) string {
 }
 
 // updateView also expands each * over a join, a subquery or a function, if a relation has gained or lost a column.
-func updateView(schema *catalog.Catalog, view *catalog.Object) string {
+func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentColumns bool) string {
 	text := view.View.Query
 	hasOtherColumns := slices.ContainsFunc(view.Dependencies, func(dependency catalog.Dependency) bool {
 		entry := schema.GetEntry(dependency.ID)
@@ -110,6 +111,11 @@ func updateView(schema *catalog.Catalog, view *catalog.Object) string {
 	if hasOtherColumns {
 		b.stored.replaceStars(root)
 	}
+	if groupsDependentColumns {
+		for query, keys := range b.stored.dependentKeys {
+			query.GroupClause = append(query.GroupClause, keys...)
+		}
+	}
 	b.updateRepetitions()
 	if updated, err := parser.FormatQuery(root); err == nil {
 		return updated
@@ -134,6 +140,33 @@ func (t *storedText) recordStar(s *scope, star *pg.ColumnRef, sources []*source)
 		}
 	}
 	t.starTargets[star] = targets
+}
+
+// recordDependentKeys records, as items of GROUP BY, the columns with the slots, which a primary key of query determines.
+func (t *storedText) recordDependentKeys(result *boundSelect, query *pg.SelectStmt, slots logical.SlotSet) {
+	if t == nil || t.dependentKeys == nil {
+		return
+	}
+	var keys []*pg.Node
+	for slot := range slots.All() {
+		hasSlot := func(item target) bool {
+			column, isColumn := item.value.(*expr.Column)
+			return isColumn && column.Slot == slot
+		}
+		var key *pg.Node
+		if index := slices.IndexFunc(result.targets, hasSlot); index >= 0 {
+			key = pg.MakeAConstIntNode(int64(index+1), 0)
+		}
+		for _, item := range result.sources {
+			if index := slices.IndexFunc(item.columns, hasSlot); index >= 0 && key == nil {
+				key = result.findReference(item.columns[index])
+			}
+		}
+		if key != nil {
+			keys = append(keys, key)
+		}
+	}
+	t.dependentKeys[query] = keys
 }
 
 // findReference returns syntax that resolves to column in s, or nil. It has a qualifier only if it needs one.

@@ -112,6 +112,7 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 		}
 		return nil
 	}
+	isDump := p.isInDumpMode()
 	buffer, err := writer.AppendHeader(nil)
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := send(buffer, err); err != nil {
@@ -127,6 +128,9 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 			return err
 		}
 		buffer, err = writer.AppendRow(buffer[:0], row[:len(p.columns)])
+		if isDump && err == nil {
+			err = checkDumpedRowSize(row[:len(p.columns)])
+		}
 	}
 }
 

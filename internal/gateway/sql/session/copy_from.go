@@ -166,7 +166,7 @@ func (p *portal) getInputReservation(readerBytes int) int {
 
 // insertCopyRows writes and prepares every row of the tracker's reader.
 func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error {
-	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker}
+	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker, LoadsDump: p.isInDumpMode()}
 	writer.Observer = p.transaction.ObserveRows(target.table.Table)
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"weak"
 
@@ -103,7 +104,7 @@ func (s *statementSet) remove(name string) {
 func (s *statementSet) removeAll() { s.byName, s.sizeBytes = map[string]*preparedStatement{}, 0 }
 
 func (s *statementSet) add(name string, prepared *preparedStatement) error {
-	if err := s.checkNotFailed(prepared); err != nil {
+	if err := cmp.Or(s.checkNotFailed(prepared), s.checkDumpClient(prepared.text)); err != nil {
 		return err
 	}
 	if err := s.describe(prepared); err != nil {

@@ -58,6 +58,8 @@ var definitions = []definition{
 		return text, err
 	}},
 	{name: "max_identifier_length", defaultValue: "63"},
+	{name: catalog.AllowReservedNamesSetting, defaultValue: "off", apply: applyBoolean},
+	{name: catalog.DumpModeSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)

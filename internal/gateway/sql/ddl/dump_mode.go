@@ -1,0 +1,43 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// isSettingOn takes the name of a built-in boolean setting.
+func (s *statement) isSettingOn(name string) bool {
+	value, _ := s.evaluation.Session.GetSetting(name)
+	return value == "on"
+}
+
+// createSerialSequence makes a column serial if the options of a dump's CREATE SEQUENCE start with OWNED BY that column.
+// A serial type cannot name its sequence, and PostgreSQL must accept the same statement.
+func (s *statement) createSerialSequence(sequence *catalog.Object, options []*pg.Node) (isCreated bool, err error) {
+	if len(options) == 0 || options[0].GetDefElem().Defname != ownedByOption || !s.isSettingOn(catalog.DumpModeSetting) {
+		return false, nil
+	}
+	owner, err := s.resolveSequenceOwner(sequence, listNames(options[0].GetDefElem().Arg.GetList().Items))
+	if err != nil || owner == nil {
+		return false, err
+	}
+	table := s.schema.GetEntry(owner[0].ID).(*catalog.Table)
+	next := table.Clone()
+	column := &next.Columns[owner[0].Columns[0]]
+	if column.Default != "" || column.Identity != catalog.IdentityNone || !column.Type.IsInteger() {
+		return false, nil
+	}
+	column.Identity, column.Sequence = catalog.IdentityByDefault, *sequence.Sequence
+	column.SequenceObject = catalog.ColumnSequence{Name: sequence.Name, IsSerial: true}
+	s.replaceTable(table, next, false)
+	return true, nil
+}
+
+// isSerialDefault reports whether node is the default with which a dump follows createSerialSequence for column.
+func (s *statement) isSerialDefault(column catalog.Column, node *pg.Node) bool {
+	if node == nil || !column.SequenceObject.IsSerial || !s.isSettingOn(catalog.DumpModeSetting) {
+		return false
+	}
+	return s.setDefault(&column, node) == nil && column.Default == catalog.FormatNextValueCall(catalog.FormatName(s.schema.GetObject(column.GetSequenceID())))
+}

@@ -1,0 +1,38 @@
+package session
+
+import (
+	"encoding/binary"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// obsoleteDumpQuery is the first query of `ordex dump` of cdcf252, which sends no version, and knows only tables and indexes.
+const obsoleteDumpQuery = "SELECT name, definition FROM ordex_tables ORDER BY name"
+
+// checkDumpClient refuses the statement with the text if it starts a dump that would omit objects.
+func (c *components) checkDumpClient(text string) error {
+	if text != obsoleteDumpQuery || !c.settings.Current.IsReadOnly {
+		return nil
+	}
+	return sqlerror.New(pgerrcode.FeatureNotSupported, "this version of ordex dump would omit objects of the database: use the binary of the cluster")
+}
+
+func (p *portal) isInDumpMode() bool {
+	value, _ := p.context.Session.GetSetting(catalog.DumpModeSetting) // The setting is built in.
+	return value == "on"
+}
+
+// checkDumpedRowSize refuses a row whose encoding could exceed mutation.MaxDumpedRowBytes.
+func checkDumpedRowSize(row []types.Datum) error {
+	const maxFieldOverheadBytes = 2 * binary.MaxVarintLen64
+	if byteCount := countValueBytes(row) + maxFieldOverheadBytes*len(row); byteCount > mutation.MaxDumpedRowBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
+			"a row has about %d bytes with its added columns, but a restore accepts at most %d; use ordex backup", byteCount, mutation.MaxDumpedRowBytes)
+	}
+	return nil
+}
