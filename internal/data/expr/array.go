@@ -43,7 +43,7 @@ func NewArray(elements []Expr, elementType types.Type) (_ Expr, err error) {
 func (a *ArrayConstructor) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 	packed := make([]byte, 0, 8*len(a.Elements))
 	for _, element := range a.Elements {
-		value, err := element.Eval(ctx, row)
+		value, err := ctx.evalBeside(len(packed), element, row)
 		if err != nil {
 			return types.Null, err
 		}

@@ -132,17 +132,23 @@ func (r registry) addJSONBOperators() {
 			return types.NewBool(needsAll), nil
 		})
 	}
-	r.add("||", t, func(_ *Context, values arguments) (types.Datum, error) {
+	r.add("||", t, func(ctx *Context, values arguments) (types.Datum, error) {
+		if err := ctx.reserveNormalization(values[:2]...); err != nil {
+			return types.Null, err
+		}
 		return types.NewJSONResult(jsonvalue.Concatenate(values[0].JSON(), values[1].JSON()))
 	}, t, t)
-	r.add("-", t, func(_ *Context, values arguments) (types.Datum, error) {
+	r.add("-", t, func(ctx *Context, values arguments) (types.Datum, error) {
+		if err := ctx.reserveNormalization(values[0]); err != nil {
+			return types.Null, err
+		}
 		return types.NewJSONResult(values[0].JSON().DeleteKey(values[1].Bytes()))
 	}, t, types.Text)
 	r.add("-", t, func(_ *Context, values arguments) (types.Datum, error) {
 		return types.NewJSONResult(values[0].JSON().DeleteElement(int(values[1].Int())))
 	}, t, types.Int4)
 	r.addKeyListOperator("-", t, func(ctx *Context, values arguments) (_ types.Datum, err error) {
-		result := values[0].JSON()
+		result, err := values[0].JSON(), ctx.reserveNormalization(values[0])
 		for key := range values[1].Elements() {
 			if !key.IsNull() && err == nil {
 				result, err = result.DeleteKey(key.Bytes())
@@ -187,6 +193,9 @@ func setJSONPath(ctx *Context, values []types.Datum) (types.Datum, error) {
 		return types.Null, sqlerror.New(pgerrcode.InvalidParameterValue, "cannot set path in scalar")
 	case slices.ContainsFunc(steps, types.Datum.IsNull):
 		return types.Null, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "path element is null")
+	}
+	if err := ctx.reserveNormalization(values[0], values[2]); err != nil {
+		return types.Null, err
 	}
 	path := make([][]byte, len(steps))
 	for i, step := range steps {

@@ -84,7 +84,7 @@ func compilePattern(ctx *Context, flags, text string, isASCII bool) (_ compiledP
 	if !isASCII {
 		text = expandCharacterClasses(text)
 	}
-	if err := cmp.Or(ctx.Reserve(len(text)), ctx.countWork(len(text))); err != nil {
+	if err := cmp.Or(ctx.reserveWorkspace(len(text)), ctx.countWork(len(text))); err != nil {
 		return compiledPattern{}, err
 	}
 	tree, err := regexpsyntax.Parse(flags+text, regexpsyntax.Perl)

@@ -48,9 +48,14 @@ func (r registry) addTextFunctions() {
 	addTransform("upper", func(values arguments) string { return strings.ToUpper(values[0].Text()) }, text)
 	addTransform("initcap", capitalizeWords, text)
 	addTransform("reverse", func(values arguments) string {
-		characters := []rune(values[0].Text())
-		slices.Reverse(characters)
-		return string(characters)
+		var reversed strings.Builder
+		reversed.Grow(len(values[0].Text()))
+		for remaining := values[0].Text(); remaining != ""; {
+			character, size := utf8.DecodeLastRuneInString(remaining)
+			reversed.WriteRune(character)
+			remaining = remaining[:len(remaining)-size]
+		}
+		return reversed.String()
 	}, text)
 	addTransform("left", func(values arguments) string { return values[0].Text()[:findSplit(values[0].Text(), values[1].Int())] }, text, integer)
 	addTransform("right", func(values arguments) string {
@@ -303,7 +308,11 @@ func decodeBytes(_ *Context, values arguments) (types.Datum, error) {
 	case "hex":
 		return types.DecodeHex(values[0].Bytes())
 	case "base64":
-		result, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(values[0].Text()), ""))
+		var encoded strings.Builder
+		for field := range strings.FieldsSeq(values[0].Text()) {
+			encoded.WriteString(field)
+		}
+		result, err := base64.StdEncoding.DecodeString(encoded.String())
 		if err != nil {
 			return types.Null, sqlerror.New(pgerrcode.InvalidParameterValue, err.Error())
 		}

@@ -65,21 +65,46 @@ func (f *function) newCall(operands ...Expr) Expr {
 func (c *Call) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 	if c.function.evaluate == nil {
 		values := make([]types.Datum, len(c.Arguments))
-		if isNull, err := c.evalArguments(ctx, row, values); isNull {
+		heldBytes, isNull, err := c.evalArguments(ctx, row, values)
+		if isNull {
 			return types.Null, err
 		}
-		return c.function.evaluateList(ctx, values)
+		result, err := c.function.evaluateList(ctx, values)
+		if heldBytes >= MinCountedBytes {
+			result = c.detachResult(result, values)
+		}
+		return result, err
 	}
 	var values arguments
-	if isNull, err := c.evalArguments(ctx, row, values[:]); isNull {
+	heldBytes, isNull, err := c.evalArguments(ctx, row, values[:])
+	if isNull {
 		return types.Null, err
 	}
-	return c.function.evaluate(ctx, values)
+	if heldBytes < MinCountedBytes {
+		return c.function.evaluate(ctx, values)
+	}
+	result, err := c.function.evaluate(ctx, values)
+	return c.detachResult(result, values[:]), err
+}
+
+// detachResult copies a result that may be a small part of a large computed argument. It would keep all of that
+// in memory, but count only with its own length.
+func (c *Call) detachResult(result types.Datum, values []types.Datum) types.Datum {
+	for index, argument := range c.Arguments {
+		if byteCount := len(values[index].Bytes()); byteCount < MinCountedBytes || len(result.Bytes()) >= byteCount-byteCount/8 {
+			continue
+		}
+		switch StripRelabel(argument).(type) {
+		case *Column, *Constant, *Parameter:
+		default:
+			return result.Clone()
+		}
+	}
+	return result
 }
 
 // evalArguments fills values. isNull reports that the call fails or is NULL without being made.
-func (c *Call) evalArguments(ctx *Context, row, values []types.Datum) (isNull bool, err error) {
-	heldBytes := 0
+func (c *Call) evalArguments(ctx *Context, row, values []types.Datum) (heldBytes int, isNull bool, err error) {
 	for index, argument := range c.Arguments {
 		if heldBytes < MinCountedBytes {
 			values[index], err = argument.Eval(ctx, row)
@@ -87,21 +112,21 @@ func (c *Call) evalArguments(ctx *Context, row, values []types.Datum) (isNull bo
 			values[index], err = ctx.evalHolding(heldBytes, argument, row)
 		}
 		if err != nil {
-			return true, err
+			return 0, true, err
 		}
 		isNull = isNull || values[index].IsNull()
 		heldBytes += len(values[index].Bytes())
 	}
 	if heldBytes > 0 {
 		if err := ctx.countWork(heldBytes); err != nil {
-			return true, err
+			return 0, true, err
 		}
 	}
 	// A function whose result can be much larger than its arguments reserves that itself.
 	if heldBytes >= MinCountedBytes && c.function.result.Size() < 0 && c.function.syntax != relabelSyntax {
 		err = ctx.Reserve(2 * heldBytes)
 	}
-	return err != nil || isNull && !c.function.acceptsNull, err
+	return heldBytes, err != nil || isNull && !c.function.acceptsNull, err
 }
 
 func (c *Call) String() string {

@@ -239,6 +239,11 @@ func getFormatVolatility(t types.Type) volatility {
 func newInputCast(target types.Type) cast {
 	parse := types.GetInputFunc(target, types.TextFormat)
 	return cast{Explicit, func(ctx *Context, value types.Datum) (types.Datum, error) {
+		if target.Kind == types.KindJSONB {
+			if err := ctx.reserveNormalization(value); err != nil {
+				return types.Null, err
+			}
+		}
 		return parse(value.Bytes(), &ctx.Environment)
 	}, getFormatVolatility(target)}
 }
@@ -252,6 +257,9 @@ func newOutputCast(source, target types.Type) cast {
 	return cast{Assignment, func(ctx *Context, value types.Datum) (types.Datum, error) {
 		if source == types.Bool {
 			return types.NewText(strconv.FormatBool(value.Bool())), nil
+		}
+		if err := ctx.reserveOutput(0, source, value); err != nil {
+			return types.Null, err
 		}
 		return parse(format(nil, value, &ctx.Environment), &ctx.Environment)
 	}, volatility}

@@ -58,7 +58,7 @@ func (c *Case) Eval(ctx *Context, row []types.Datum) (_ types.Datum, err error) 
 		}
 	}
 	for index, condition := range c.Conditions {
-		value, err := condition.Eval(ctx, row)
+		value, err := ctx.evalBeside(len(operand.Bytes()), condition, row)
 		isMatch := c.Operand == nil && value.Bool()
 		if err == nil && !operand.IsNull() && !value.IsNull() {
 			var order int

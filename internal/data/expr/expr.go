@@ -41,6 +41,8 @@ type Context struct {
 	// Interrupter is asked every few milliseconds of work on values, also within one call. It may be nil.
 	Interrupter Interrupter
 	workCount   int
+	// isForIndex marks a context from NewIndexContext.
+	isForIndex bool
 	executionCache
 }
 

@@ -55,14 +55,20 @@ func (b *jsonBuilder) build(ctx *Context, values []types.Datum) (_ types.Datum, 
 	for _, i := range b.appendOutputOrder(make([]int, 0, typicalValueCount), values) {
 		text = append(text, separator...)
 		separator = b.separator
-		switch {
+		switch err = ctx.reserveJSON(len(text), b.operandTypes[i], values[i]); {
+		case err != nil:
 		case b.colon != "" && i%2 == 0 && b.isJSONB && values[i].IsNull():
 			err = sqlerror.Newf(pgerrcode.InvalidParameterValue, "argument %d: key must not be null", i+1)
 		case b.colon != "" && i%2 == 0:
 			text, err = appendJSONKey(text, b.operandTypes[i], values[i], &ctx.Environment)
 			separator = b.colon
 		case b.isJSONB:
-			text, err = types.AppendJSONB(text, b.operandTypes[i], values[i], &ctx.Environment)
+			if b.operandTypes[i] == types.JSON {
+				err = ctx.reserveNormalization(values[i])
+			}
+			if err == nil {
+				text, err = types.AppendJSONB(text, b.operandTypes[i], values[i], &ctx.Environment)
+			}
 		default:
 			text = types.AppendJSON(text, b.operandTypes[i], values[i], &ctx.Environment)
 		}

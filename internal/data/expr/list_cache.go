@@ -36,8 +36,10 @@ func (c *Context) StopCaching() { c.executionCache = executionCache{} }
 type executionCache struct {
 	// heldBytes is the size of the large values that operands and earlier steps hold.
 	heldBytes int
-	isCaching bool
-	lists     []*sortedList
+	// retainedBytes is the part of heldBytes that Retain has added since the last TakeRetainedBytes.
+	retainedBytes int
+	isCaching     bool
+	lists         []*sortedList
 	// folded is scratch space for ILIKE.
 	folded []byte
 }

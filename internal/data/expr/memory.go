@@ -1,10 +1,13 @@
 package expr
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/jsonvalue"
 )
 
 const (
@@ -37,7 +40,9 @@ func NewPlanningContext() *Context {
 
 // NewIndexContext returns the context of an index's expressions. Its limit is the same everywhere, so that
 // an expression that succeeded when a row was written does so again when the row is deleted.
-func NewIndexContext() *Context { return &Context{Memory: fixedMemory(maxValueBytes)} }
+func NewIndexContext() *Context {
+	return &Context{Memory: fixedMemory(maxValueBytes), isForIndex: true}
+}
 
 func checkSize(byteCount, limitBytes int64) error {
 	if byteCount > limitBytes {
@@ -57,6 +62,72 @@ func (c *Context) Reserve(byteCount int) error {
 
 // Hold counts byteCount more bytes, or fewer if it is negative, as held until the next StopCaching.
 func (c *Context) Hold(byteCount int) { c.heldBytes += byteCount }
+
+// Retain reserves and holds memory that a generator keeps between its rows.
+func (c *Context) Retain(byteCount int) error {
+	c.Hold(byteCount)
+	c.retainedBytes += byteCount
+	return c.Reserve(0)
+}
+
+// TakeRetainedBytes returns what Retain has held since the last call. The caller releases it with Hold.
+func (c *Context) TakeRetainedBytes() (byteCount int) {
+	byteCount, c.retainedBytes = c.retainedBytes, 0
+	return byteCount
+}
+
+// reserveWorkspace is Reserve for memory that does not count against the limit of NewIndexContext, under which stored
+// entries were computed.
+func (c *Context) reserveWorkspace(byteCount int) error {
+	if c.isForIndex {
+		return checkSize(int64(byteCount), maxHeldBytes)
+	}
+	return c.Reserve(byteCount)
+}
+
+// evalBeside is evalHolding for values that count as in reserveWorkspace.
+func (c *Context) evalBeside(heldBytes int, operand Expr, row []types.Datum) (types.Datum, error) {
+	if heldBytes < MinCountedBytes || c.isForIndex {
+		return operand.Eval(c, row)
+	}
+	return c.evalHolding(heldBytes, operand, row)
+}
+
+// reserveOutput precedes appending the text or JSON form of value to a buffer of usedBytes.
+func (c *Context) reserveOutput(usedBytes int, t types.Type, value types.Datum) error {
+	if !t.HasLongOutput() {
+		return nil
+	}
+	outputBytes := types.EstimateOutputBytes(t, value)
+	// Growing the buffer needs the old and the new one at once.
+	return cmp.Or(c.reserveWorkspace(2*(usedBytes+outputBytes)), c.countWork(outputBytes))
+}
+
+// reserveJSON is reserveOutput for JSON, in which a control character takes up to 6 bytes.
+func (c *Context) reserveJSON(usedBytes int, t types.Type, value types.Datum) error {
+	if len(value.Bytes()) >= MinCountedBytes && t.Element().IsText() {
+		for _, character := range value.Bytes() {
+			if character < ' ' && character != '\n' {
+				usedBytes += len(`\u0000`) - 1
+			}
+		}
+		if err := c.reserveWorkspace(2 * (usedBytes + len(value.Bytes()))); err != nil {
+			return err
+		}
+	}
+	return c.reserveOutput(usedBytes, t, value)
+}
+
+// reserveNormalization precedes the building of one jsonb value from texts.
+func (c *Context) reserveNormalization(texts ...types.Datum) error {
+	byteCount := 0
+	for _, text := range texts {
+		if len(text.Bytes()) >= MinCountedBytes {
+			byteCount += len(text.Bytes()) + jsonvalue.EstimateNormalizationBytes(text.Bytes())
+		}
+	}
+	return c.reserveWorkspace(byteCount)
+}
 
 // reserveValue precedes or accompanies the building of a value.
 func (c *Context) reserveValue(byteCount int64) error {

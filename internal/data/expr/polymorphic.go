@@ -48,6 +48,11 @@ func newConcat(name string, operands []Expr) (_ Expr, err error) {
 			if values[0].IsNull() {
 				return types.Null, nil
 			}
+			for index, value := range values {
+				if err := ctx.reserveOutput(0, operands[index].Type(), value); err != nil {
+					return types.Null, err
+				}
+			}
 			return joinValues(ctx, values[1:], values[0].Bytes(), func(index int) types.OutputFunc { return formats[index+1] })
 		}}
 	return implementation.newCall(operands...), nil

@@ -144,14 +144,14 @@ func (q *Quantified) Eval(ctx *Context, row []types.Datum) (types.Datum, error) 
 	if constructor, ok := q.Array.(*ArrayConstructor); ok {
 		// Building the array would allocate for every row.
 		for _, element := range constructor.Elements {
-			value, err = element.Eval(ctx, row)
+			value, err = ctx.evalBeside(leftBytes, element, row)
 			if testElement(value) {
 				break
 			}
 		}
 		return state.result, err
 	}
-	value, err = q.Array.Eval(ctx, row)
+	value, err = ctx.evalBeside(leftBytes, q.Array, row)
 	if err != nil || value.IsNull() {
 		return types.Null, err
 	}

@@ -60,6 +60,9 @@ func (o operand) evaluate(ctx *expr.Context) (types.Datum, error) {
 	default:
 		return o.convertValue(ctx, value)
 	}
+	if err := ctx.Reserve(2*types.DatumSize*int(expr.CountElements(value)) + len(value.Bytes())); err != nil {
+		return types.Null, err
+	}
 	// A store sorts a long list for each request, which takes linear time if it is sorted already.
 	elements, compare := types.AppendElements(nil, value), types.GetComparator(o.expression.Type().Element())
 	slices.SortFunc(elements, func(left, right types.Datum) int { return types.CompareInOrder(compare, left, right, false, false) })
@@ -146,6 +149,14 @@ func (t *Template) AppendProgram(program []byte, ctx *expr.Context) ([]byte, err
 		value, err := operand.evaluate(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if len(value.Bytes()) >= expr.MinCountedBytes {
+			// Each request in flight has a copy of the program.
+			const copyCount = 4
+			ctx.Hold(copyCount * len(value.Bytes()))
+			if err := ctx.Reserve(0); err != nil {
+				return nil, err
+			}
 		}
 		program = value.AppendPacked(program)
 	}

@@ -89,15 +89,25 @@ func (a *aggregator) add() error {
 			return err
 		}
 		byteCount += addedBytes
+		if growthBytes := byteCount + a.states.GetSize(); growthBytes > capacityStepBytes {
+			if err := a.reserveGrowth(growthBytes); err != nil {
+				return err
+			}
+			byteCount -= growthBytes
+		}
 	}
 	byteCount += a.states.GetSize()
 	if byteCount == 0 {
 		return nil
 	}
+	return a.reserveGrowth(byteCount)
+}
+
+func (a *aggregator) reserveGrowth(byteCount int) error {
 	if a.account.isNearBudget(byteCount) && a.passes.tryNarrow(a.account.usedBytes, a.firstRows.rowCount) {
 		return errPassAbandoned
 	}
-	return a.account.reserve(q.ctx, byteCount)
+	return a.account.reserve(a.query.ctx, byteCount)
 }
 
 func (a *aggregator) readParts(partial []byte) (err error) {

@@ -103,8 +103,8 @@ func (b *budget) close() {
 // allowsRow bounds the one row that is being computed or sent, which the pool pays for outside the budget. The minimum admits
 // the old, new and returned values of any stored row.
 func (b *budget) allowsRow(rowBytes int) bool {
-	const minRowLimitBytes = 32 << 20
-	return rowBytes <= max(b.limitBytes, minRowLimitBytes)
+	const minRowLimitBytes, usualRowLimitBytes, rowBytesPerBudgetByte = 16 << 20, 32 << 20, 4
+	return rowBytes <= max(b.limitBytes, minRowLimitBytes) || rowBytes <= min(rowBytesPerBudgetByte*b.limitBytes, usualRowLimitBytes)
 }
 
 // releaseUnusedCapacity returns to the pool what the stages hold beyond their usage and their shares.

@@ -109,11 +109,19 @@ type generatorExpansion struct {
 	query    *Query
 	step     *plan.Generate
 	iterator func(row []types.Datum) (bool, error)
+	// retainedBytes is the memory that iterator holds.
+	retainedBytes int
 }
 
 func (g *generatorExpansion) start() (err error) {
 	g.iterator, err = g.step.Generator.Start(g.query.context, g.query.row)
+	g.retainedBytes = g.query.context.TakeRetainedBytes()
 	return err
+}
+
+func (g *generatorExpansion) stop() {
+	g.query.context.Hold(-g.retainedBytes)
+	g.iterator, g.retainedBytes = nil, 0
 }
 
 func (g *generatorExpansion) next(bool) (event, error) {

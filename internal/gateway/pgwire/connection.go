@@ -15,6 +15,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -69,6 +70,8 @@ type connection struct {
 	binding session.Binding
 	// The remaining fields describe the rows that are being sent.
 	encoders         []types.OutputFunc
+	columns          []planner.ResultColumn
+	hasArrayColumn   bool
 	environment      *types.Environment
 	outputLimitBytes int
 }

@@ -148,6 +148,7 @@ func TestProtocol(t *testing.T) {
 		"an idle transaction times out":                    testIdleTimeout,
 		"a half-close ends the session":                    testHalfClose,
 		"a Sync may be late or follow a Close":             testLateSync,
+		"warnings are sent while the statement runs":       testWarningsAreSent,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)) })
 	}
@@ -296,4 +297,12 @@ func testLateSync(t *testing.T, _ *cluster.Cluster, client, observer *sqltest.Cl
 	send(t, client, execute("INSERT INTO big VALUES (1)")...)
 	require.Contains(t, receiveUntil(t, client, "ErrorResponse"), "ErrorResponse 23505", "a statement runs without Sync or Flush")
 	observer.Expect("SELECT count(*) FROM big", "1000")
+}
+
+func testWarningsAreSent(t *testing.T, _ *cluster.Cluster, client, observer *sqltest.Client) {
+	send(t, client, &pgproto3.Query{String: "SELECT count(CASE WHEN n < 5000 THEN pg_advisory_unlock(n)::text ELSE pg_sleep(600)::text END) FROM generate_series(1, 5000) n"})
+	receiveUntil(t, client, "NoticeResponse")
+	observer.Expect(getState(client), "active")
+	require.NoError(t, client.CancelRequest(t.Context()))
+	require.Contains(t, receiveUntil(t, client, "ReadyForQuery"), "ErrorResponse 57014")
 }

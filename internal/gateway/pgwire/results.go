@@ -2,8 +2,10 @@ package pgwire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -13,6 +15,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
+// maxOutputBufferBytes keeps the length of a message within its 31 bits.
+const maxOutputBufferBytes = math.MaxInt32
+
 // This file and copy.go implement session.Client, which documents the methods.
 
 func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment) {
@@ -20,10 +25,12 @@ func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.F
 		c.output.writeRowDescription(columns, formats)
 	}
 	c.encoders = c.encoders[:0]
-	c.environment = environment
+	c.columns, c.environment = columns, environment
+	c.hasArrayColumn = false
 	c.outputLimitBytes = c.session.GetOutputLimitBytes()
 	for i := range columns {
 		c.encoders = append(c.encoders, types.GetOutputFunc(columns[i].Type, session.GetFormat(formats, i)))
+		c.hasArrayColumn = c.hasArrayColumn || columns[i].Type.IsArray
 	}
 }
 
@@ -38,8 +45,12 @@ func (c *connection) SendRow(row []types.Datum, isReserved bool) (isFull bool, e
 		if value.IsNull() {
 			continue
 		}
+		valueBytes := session.OutputBytesPerValueByte * len(value.Bytes())
+		if c.hasArrayColumn && c.columns[i].Type.IsArray {
+			valueBytes = session.EstimateOutputBytes(c.columns[i].Type, value)
+		}
 		// Growing the buffer needs the old and the new one at once.
-		if neededBytes := 2*cap(buffer) + session.OutputBytesPerValueByte*len(value.Bytes()); neededBytes > o.reservedBytes && !isReserved {
+		if neededBytes := 2*cap(buffer) + valueBytes; neededBytes > o.reservedBytes && !isReserved {
 			if err := c.ReserveOutput(neededBytes); err != nil {
 				return false, err
 			}
@@ -55,6 +66,9 @@ func (c *connection) SendRow(row []types.Datum, isReserved bool) (isFull bool, e
 func (c *connection) ReserveOutput(byteCount int) error {
 	if byteCount <= c.output.reservedBytes {
 		return nil
+	}
+	if byteCount > maxOutputBufferBytes {
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the output of a row needs %d bytes, which exceeds the limit of %d bytes", byteCount, maxOutputBufferBytes)
 	}
 	pool, priority := c.input.pool, exec.PriorityOrdinary
 	if byteCount <= pool.GetBriefBytes() {
@@ -106,6 +120,7 @@ func (c *connection) SendSuspension() { c.output.writeMessage(messagePortalSuspe
 
 func (c *connection) SendNotice(severity string, notice *sqlerror.Error) {
 	c.output.writeEncoded((*pgproto3.NoticeResponse)(newErrorResponse(severity, notice)))
+	_ = c.output.flushIfFull() // The next flush returns the error, and the monitor cancels the statement.
 }
 
 func (c *connection) SendSetting(name, value string) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/jackc/pgerrcode"
 
@@ -70,13 +71,48 @@ func CompareKeys(left, right []byte) int {
 	return cmp.Or(len(left)-len(right), bytes.Compare(left, right))
 }
 
-func (v Value) appendNormalizedObject(buffer []byte, maxBytes int) (_ []byte, err error) {
-	type field struct {
-		name  []byte
-		value Value
+// field is a member of an object that is being normalized.
+type field struct {
+	name  []byte
+	value Value
+}
+
+// EstimateNormalizationBytes returns about the greatest memory that Normalize takes for text.
+func EstimateNormalizationBytes(text []byte) int {
+	return len(text) + int(unsafe.Sizeof(field{}))*countMaxFields(text)
+}
+
+// countMaxFields returns the greatest number of members that the objects around one position of text have before it.
+func countMaxFields(text []byte) (maxCount int) {
+	var outerCounts []int
+	count, isInString := 0, false
+	for index := 0; index < len(text) && len(outerCounts) <= maxDepth; index++ {
+		switch character := text[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case isInString:
+		case character == ':':
+			count++
+			maxCount = max(maxCount, count)
+		case character == '{':
+			outerCounts = append(outerCounts, count)
+		case character == '}' && len(outerCounts) > 0:
+			count, outerCounts = outerCounts[len(outerCounts)-1], outerCounts[:len(outerCounts)-1]
+		}
 	}
+	return maxCount
+}
+
+func (v Value) appendNormalizedObject(buffer []byte, maxBytes int) (_ []byte, err error) {
+	// Growing a long list by append would take several times its size.
+	const maxAppendedCount = 1024
 	var fields []field
 	for key, value := range v.Members() {
+		if len(fields) == maxAppendedCount {
+			fields = slices.Grow(fields, v.CountMembers()-len(fields))
+		}
 		name, err := key.GetText()
 		if err != nil {
 			return nil, err

@@ -99,7 +99,7 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if err != nil {
 		return nil, err
 	}
-	return applyIndexOptions(table, index, options, &s.evaluation.Environment)
+	return s.applyIndexOptions(table, index, options)
 }
 
 func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {

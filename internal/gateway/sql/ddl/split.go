@@ -53,7 +53,7 @@ type splitOptions struct {
 }
 
 // applyIndexOptions sets the bucket count of index, and returns its split keys in key order.
-func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node, environment *types.Environment) ([][]byte, error) {
+func (s *statement) applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node) ([][]byte, error) {
 	keyType := table.GetKeyType(index.KeyColumns[0])
 	var split splitOptions
 	integers := map[string]int64{}
@@ -63,7 +63,7 @@ func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg
 		case "split_count", "split_min", "split_max":
 			integers[option.Defname], err = parseIntegerOption(option)
 		case "split_points":
-			split.points, err = appendSplitPoints(split.points, FormatOptionValue(option.Arg), keyType, environment)
+			split.points, err = appendSplitPoints(split.points, FormatOptionValue(option.Arg), keyType, &s.evaluation.Environment)
 		case "hash_buckets":
 			index.BucketCount, err = parseBucketCount(option)
 		case "fillfactor":
@@ -85,7 +85,28 @@ func applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg
 	if len(split.points)*max(index.BucketCount, 1)+int(split.rangeCount) > maxSplitCount {
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "an index can have at most %d split points", maxSplitCount)
 	}
+	if err := s.reserveSplitKeys(split, max(index.BucketCount, 1)); err != nil {
+		return nil, err
+	}
 	return listSplitKeys(table, index, split), nil
+}
+
+// reserveSplitKeys pays for the keys of split, and for those of the other indexes that have no ranges yet.
+func (s *statement) reserveSplitKeys(split splitOptions, bucketCount int) error {
+	const keyOverheadBytes, integerKeyBytes = 32, 16
+	byteCount := int(split.rangeCount) * (keyOverheadBytes + integerKeyBytes + types.DatumSize)
+	for _, point := range split.points {
+		byteCount += bucketCount * (keyOverheadBytes + integerKeyBytes + len(point.Bytes()))
+	}
+	if byteCount == 0 {
+		return nil
+	}
+	for _, keys := range s.unstagedSplitKeys {
+		for _, key := range keys {
+			byteCount += keyOverheadBytes + len(key)
+		}
+	}
+	return s.evaluation.Reserve(byteCount)
 }
 
 // parseBucketCount returns 0 for a single bucket, which needs no header.

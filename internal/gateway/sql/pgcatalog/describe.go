@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -147,14 +146,4 @@ func describeSession(s *metapb.Session) row {
 		"application_name": types.NewText(s.ApplicationName), "client_addr": newOptionalText(host), "client_port": portNumber,
 		"backend_start": newTime(s.OpenTime), "query_start": newTime(s.QueryTime), "state": newOptionalText(s.State), "query": types.NewText(s.Query),
 	}
-}
-
-func listSessions(ctx *expr.Context) ([]*metapb.Session, error) {
-	// The texts of this gateway's sessions are shared with them, and another gateway sends a bounded number.
-	const sessionBytes = 256
-	sessions, err := ctx.Session.(Source).ListSessions()
-	if err != nil {
-		return nil, err
-	}
-	return sessions, ctx.Reserve(sessionBytes * len(sessions))
 }

@@ -12,7 +12,7 @@ func listLocks(ctx *expr.Context) ([]*metapb.LockStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	return locks, ctx.Reserve(lockBytes * len(locks))
+	return locks, ctx.Retain(lockBytes * len(locks))
 }
 
 // describeLock shows a wait for a row as one for the transaction that holds it, as PostgreSQL does.

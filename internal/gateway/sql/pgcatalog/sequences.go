@@ -50,7 +50,7 @@ func describeStandardSequence(o object) row {
 func listSequenceStates(objects *Objects, ctx *expr.Context) (rows []row, err error) {
 	const rowBytes = 2048
 	source, sequences := ctx.Session.(Source), objects.catalog.ListSequences()
-	if err := ctx.Reserve(rowBytes * len(sequences)); err != nil {
+	if err := ctx.Retain(rowBytes * len(sequences)); err != nil {
 		return nil, err
 	}
 	for _, sequence := range sequences {

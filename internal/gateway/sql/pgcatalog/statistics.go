@@ -14,7 +14,7 @@ var statementsRelation = newSessionRelation(`dbid oid 1, toplevel bool t, queryi
 
 func listStatements(ctx *expr.Context) ([]*metapb.StatementStatistics, error) {
 	const maxStatementBytes = 1280
-	if err := ctx.Reserve(maxStatementBytes * metapb.MaxStatementCount); err != nil {
+	if err := ctx.Retain(maxStatementBytes * metapb.MaxStatementCount); err != nil {
 		return nil, err
 	}
 	return ctx.Session.(Source).ListStatements(false)

@@ -36,7 +36,7 @@ func listEnumLabels(objects *Objects, ctx *expr.Context) (labels []enumLabel, er
 			labels = append(labels, enumLabel{enum, uint32(index), firstUserOID + uint32(len(labels))})
 		}
 	}
-	return labels, ctx.Reserve(labelBytes * len(labels))
+	return labels, ctx.Retain(labelBytes * len(labels))
 }
 
 func describeEnumLabel(_ *Objects, label enumLabel) row {

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
 )
 
@@ -81,4 +83,12 @@ func TestNormalizationChecksCancellation(t *testing.T) {
 	require.NoError(t, err)
 	_, err = planner.Build(loadCatalog(t), query, planner.Options{Memory: cancelingMemory{}})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestSlotsShareLongNameOfIndexExpression(t *testing.T) {
+	name := strings.Repeat("x", 100_000)
+	table := &catalog.Table{ComputedColumns: []catalog.Column{{Name: name}}}
+	var slots logical.Slots
+	slots.AddTable(table, "notes")
+	require.Same(t, unsafe.StringData(name), unsafe.StringData(slots.Names[0]))
 }

@@ -36,7 +36,7 @@ func (p *portal) holdRow(row []types.Datum) error {
 		return err
 	}
 	// The row is sent after the commit, when the statement can no longer be refused.
-	if err := p.client.ReserveOutput(OutputBytesPerValueByte * byteCount); err != nil {
+	if err := p.client.ReserveOutput(p.estimateOutputBytes(row)); err != nil {
 		return err
 	}
 	copied, arena := make([]types.Datum, len(row)), make([]byte, 0, byteCount)

@@ -3,6 +3,9 @@ package session
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 )
@@ -19,6 +22,8 @@ const (
 	maxBriefOutputBytes = 1 << 20
 	// OutputBytesPerValueByte covers the hexadecimal form of a value, and a copy of it for an interrupted write.
 	OutputBytesPerValueByte = 3
+	// Computed values may take valueBytesPerBudgetByte times the budget, and always enough to process a stored row.
+	valueBytesPerBudgetByte, minValueLimitBytes = 8, 32 << 20
 )
 
 // statementMemory is the reservation of a running statement for one purpose. It implements expr.Memory.
@@ -30,6 +35,8 @@ type statementMemory struct {
 	smallPriority, largePriority exec.Priority
 	// checksCancellation is set for planning, which has no other access to the statement's context.
 	checksCancellation bool
+	// followsBudget is set for computed values.
+	followsBudget bool
 }
 
 func (c *components) newTextMemory() statementMemory {
@@ -43,7 +50,10 @@ func (c *components) newPlanMemory() statementMemory {
 }
 
 func (c *components) newValueMemory() statementMemory {
-	return statementMemory{owner: c, maxSmallBytes: c.engine.pool.GetBriefBytes(), smallPriority: exec.PriorityBrief, largePriority: exec.PriorityOrdinary}
+	return statementMemory{
+		owner: c, maxSmallBytes: c.engine.pool.GetBriefBytes(), smallPriority: exec.PriorityBrief, largePriority: exec.PriorityOrdinary,
+		followsBudget: true,
+	}
 }
 
 func (m *statementMemory) ReserveTotal(totalBytes int) error {
@@ -52,6 +62,11 @@ func (m *statementMemory) ReserveTotal(totalBytes int) error {
 	}
 	if ctx := m.owner.getContext(); m.checksCancellation && ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if budgetBytes := m.owner.settings.Current.MemoryBudgetBytes; m.followsBudget && totalBytes > minValueLimitBytes && totalBytes/valueBytesPerBudgetByte > budgetBytes {
+		return sqlerror.Newf(pgerrcode.OutOfMemory,
+			"computed values of %d bytes exceed %d times ordex.query_memory_budget (%d bytes)", totalBytes, valueBytesPerBudgetByte, budgetBytes).
+			WithHint("Raise ordex.query_memory_budget.")
 	}
 	priority := m.smallPriority
 	if totalBytes > m.maxSmallBytes {
@@ -97,6 +112,26 @@ func (p *portal) flushRows() error {
 		return err
 	}
 	return p.client.Flush()
+}
+
+// estimateOutputBytes returns the size of the output buffer for a result row.
+func (p *portal) estimateOutputBytes(row []types.Datum) (byteCount int) {
+	for i, value := range row {
+		var columnType types.Type
+		if i < len(p.columns) {
+			columnType = p.columns[i].Type
+		}
+		byteCount += EstimateOutputBytes(columnType, value)
+	}
+	return byteCount
+}
+
+// EstimateOutputBytes returns the size of the output buffer for a value of t.
+func EstimateOutputBytes(t types.Type, value types.Datum) int {
+	if t.HasLongOutput() {
+		return 2 * types.EstimateOutputBytes(t, value)
+	}
+	return OutputBytesPerValueByte * len(value.Bytes())
 }
 
 func countValueBytes(row []types.Datum) (byteCount int) {

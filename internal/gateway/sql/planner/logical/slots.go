@@ -29,8 +29,14 @@ func (s *Slots) Add(name string, dataType types.Type) *expr.Column {
 func (s *Slots) AddTable(descriptor *catalog.Table, alias string) *Table {
 	table := &Table{Table: descriptor, Alias: alias, FirstSlot: len(s.Names)}
 	for position := range table.GetSlotCount() {
+		// The name of a computed column is its SQL, which is too long to copy for each reference to the table.
+		const maxQualifiedNameBytes = 128
 		column := descriptor.GetIndexedColumn(position)
-		s.Names = append(s.Names, alias+"."+column.Name)
+		name := column.Name
+		if len(name) <= maxQualifiedNameBytes {
+			name = alias + "." + name
+		}
+		s.Names = append(s.Names, name)
 		s.Types = append(s.Types, column.Type)
 	}
 	return table

@@ -2,6 +2,7 @@
 package setfunction
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -134,6 +135,9 @@ func (f scalarFunction) describe() (string, []expr.Expr, types.Type) {
 
 func (f scalarFunction) start(ctx *expr.Context, row []types.Datum) (valueIterator, error) {
 	value, err := f.value.Eval(ctx, row)
+	if err == nil {
+		err = ctx.Retain(len(value.Bytes()))
+	}
 	return iterateValues([]types.Datum{value.Clone()}), err
 }
 
@@ -152,7 +156,7 @@ func (f unnestFunction) start(ctx *expr.Context, row []types.Datum) (valueIterat
 		return iterateValues(nil), err
 	}
 	// The input row may be reused while the iterator is alive.
-	if err := ctx.Reserve(2 * len(array.Bytes())); err != nil {
+	if err := cmp.Or(ctx.Reserve(2*len(array.Bytes())), ctx.Retain(len(array.Bytes()))); err != nil {
 		return nil, err
 	}
 	packed, offset := array.Clone().Bytes(), 0

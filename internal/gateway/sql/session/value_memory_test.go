@@ -1,0 +1,57 @@
+package session_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func repeatList(item, separator string, count int) string {
+	return item + strings.Repeat(separator+item, count-1)
+}
+
+func TestLargeValuesAreReserved(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t, "--memory-limit=256MiB").DSNs[0])
+	client.MustRun("CREATE TABLE sizes (size int PRIMARY KEY, note text); INSERT INTO sizes VALUES (15000000, 'x')")
+	const longArray = "array_agg(1e131071)"
+	for _, query := range []string{
+		"SELECT " + longArray + " FROM generate_series(1, 1000)",
+		"SELECT length(" + longArray + "::text) FROM generate_series(1, 1000)",
+		"SELECT 1 FROM sizes, ROWS FROM (" + repeatList("unnest(ARRAY[repeat(note, 4000000)])", ", ", 40) + ")",
+		"SELECT 1 FROM sizes WHERE note = repeat('x', 15000001) OR note = repeat('x', 15000002) OR note = repeat('x', 15000003)",
+		`SELECT jsonb_typeof(('{' || repeat('"":0,', size / 5) || '"":0}')::jsonb) FROM sizes`,
+		"SELECT cardinality(" + strings.Repeat("ARRAY[repeat(note, 4000000), cardinality(", 40) + "ARRAY[1]" + strings.Repeat(")::text]", 40) + ") FROM sizes",
+		"CREATE TABLE split (id int PRIMARY KEY WITH (split_count = 1048576, split_min = 1, split_max = 2000000000))",
+	} {
+		require.Regexp(t, "^ERROR (53000|54000)", client.Run(query), "%.100s", query)
+	}
+	// The memory of a set is released after its last row.
+	client.Expect("SELECT count(*) FROM generate_series(1, 200) n, unnest(ARRAY[repeat('x', 1000000 + n)])", "200")
+
+	const arguments, row = "SELECT length(greatest(repeat('a', size), repeat('b', size), repeat('c', size))) FROM sizes", "SELECT repeat('a', size), repeat('b', size) FROM sizes"
+	client.MustRun("SET ordex.query_memory_budget = '1MB'")
+	client.Expect(arguments, "ERROR 53200")
+	client.Expect(row, "ERROR 53200")
+	client.Expect("SELECT length(upper(repeat(note, 4000000) || note)) FROM sizes", "4000001")
+}
+
+func TestScansOfSessionsAreReserved(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t, "--memory-limit=128MiB").DSNs
+	for range 100 {
+		sqltest.Connect(t, dsns[1]).MustRun("SELECT 1 -- " + strings.Repeat("x", 1000))
+	}
+	// The lists have 125 KB each, of which 100 KB are text.
+	client := sqltest.Connect(t, dsns[0])
+	client.MustRun("BEGIN")
+	outcome := ""
+	for index := 0; index < 200 && !strings.Contains(outcome, "ERROR"); index++ {
+		outcome = client.Run(fmt.Sprintf("DECLARE c%d CURSOR FOR TABLE pg_stat_activity; MOVE 1 IN c%d", index, index))
+	}
+	require.Contains(t, outcome, "ERROR 53000")
+}
