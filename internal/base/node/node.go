@@ -64,7 +64,8 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	}
 	slog.SetDefault(logger)
 	// Service managers send SIGHUP to ask for a reload. Certificates and passwords reload without it.
-	signal.Ignore(syscall.SIGHUP)
+	// SIGPIPE would end the process at the first log line after the reader of standard error has exited.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	if config.MaxProcs > 0 {
 		runtime.GOMAXPROCS(config.MaxProcs)
 	}

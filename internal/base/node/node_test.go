@@ -6,12 +6,15 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/base/certs"
@@ -112,4 +115,21 @@ func TestVolatileFileReachesTheKernelOnlyOnSync(t *testing.T) {
 	requireContent("")
 	require.NoError(t, file.SyncData())
 	requireContent("aXc")
+}
+
+func TestServerOutlivesTheReaderOfItsLog(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	address, httpAddress := clustertest.ReserveAddress(t), clustertest.ReserveAddress(t)
+	server := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "meta", "--listen", address, "--meta", address, "--http", httpAddress, "--data-dir", t.TempDir())
+	server.Stderr = writer
+	require.NoError(t, server.Start())
+	assert.Eventually(t, func() bool {
+		code, _ := getStatusCode(http.DefaultClient, "http://"+httpAddress+"/ready")
+		return code == http.StatusOK
+	}, time.Minute, 20*time.Millisecond)
+	require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, server.Wait())
 }
