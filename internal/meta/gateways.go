@@ -89,9 +89,9 @@ func (t *gatewayTracker) getConns() map[uint64]*transport.Conn {
 }
 
 func (s *server) handlePin(encoded []byte, responder transport.Responder) {
-	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.ClusterVersion, error) {
+	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.PinReply, error) {
 		l.gateways.record(request, responder.Conn(), time.Now())
-		return &metapb.ClusterVersion{Version: uint32(l.node.GetClusterVersion())}, nil
+		return &metapb.PinReply{ClusterVersion: uint32(l.node.GetClusterVersion()), Hints: l.buildHints()}, nil
 	})
 	responder.Reply(handle(context.Background(), encoded))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -18,7 +19,7 @@ const leadershipPollTimeout = 500 * time.Millisecond
 func (s *server) registerHandlers() {
 	for _, method := range []transport.Method{
 		metapb.MethodCommit, metapb.MethodReserveCounter,
-		metapb.MethodSetMembership, metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
+		metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
@@ -30,6 +31,7 @@ func (s *server) registerHandlers() {
 	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
 	s.handleBlocking(metapb.MethodRegisterStore, newLeaderHandler(s, (*leader).registerStore))
+	s.handleBlocking(metapb.MethodSetMembership, newLeaderHandler(s, (*leader).setMembership))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.registerLockHandlers()
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
@@ -54,6 +56,19 @@ func (s *server) handleInline(method transport.Method, handle handler) {
 
 func (s *server) handleBlocking(method transport.Method, handle handler) {
 	s.node.HandleCall(method, func(ctx context.Context, request []byte) ([]byte, error) { return handle(ctx, request), nil })
+}
+
+// limitConcurrency queues the calls of a method that any query can cause, and whose reply can be large.
+func limitConcurrency(handle handler) handler {
+	const maxCallCount = 2
+	calls := semaphore.NewWeighted(maxCallCount)
+	return func(ctx context.Context, request []byte) []byte {
+		if calls.Acquire(ctx, 1) != nil {
+			return metapb.EncodeReply(nil, metapb.ErrRetry)
+		}
+		defer calls.Release(1)
+		return handle(ctx, request)
+	}
 }
 
 // message is a pointer to the Protocol Buffers message T.

@@ -77,6 +77,15 @@ func (s *server) lead(ctx context.Context) error {
 	return nil
 }
 
+func (l *leader) buildHints() *metapb.LeaderHints {
+	hints := &metapb.LeaderHints{IsStalled: l.host.IsStalled()}
+	_, members := l.replica.AppendMembers(nil)
+	for _, member := range members {
+		hints.MemberAddresses = append(hints.MemberAddresses, member.Node.Address)
+	}
+	return hints
+}
+
 // repeatTask calls task at every interval until ctx ends.
 func repeatTask(ctx context.Context, name string, interval time.Duration, task func(context.Context, time.Time) error) {
 	for range wait.Tick(ctx, interval) {

@@ -14,7 +14,7 @@ import (
 func (s *server) registerLockHandlers() {
 	s.handleBlocking(metapb.MethodWaitForLock, newLeaderHandler(s, (*leader).waitForLock))
 	s.handleInline(metapb.MethodReleaseLocks, newLeaderHandler(s, (*leader).releaseLocks))
-	s.handleBlocking(metapb.MethodListLocks, newLeaderHandler(s, (*leader).listLocks))
+	s.handleBlocking(metapb.MethodListLocks, limitConcurrency(newLeaderHandler(s, (*leader).listLocks)))
 	s.handleBlocking(metapb.MethodAddAdvisoryOwner, newLeaderHandler(s, (*leader).addAdvisoryOwner))
 	s.handleBlocking(metapb.MethodChangeAdvisoryLocks, newLeaderHandler(s, (*leader).changeAdvisoryLocks))
 	s.handleBlocking(metapb.MethodRemoveAdvisoryOwners, newLeaderHandler(s, (*leader).removeAdvisoryOwners))

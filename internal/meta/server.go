@@ -37,10 +37,13 @@ type server struct {
 	config     Config
 	node       *transport.Node
 	machine    *state.Machine
+	host       *replication.Host
 	replica    *replication.Replica
 	supervisor *placement.Supervisor
 	// leader is nil unless this member leads.
 	leader atomic.Pointer[leader]
+	// membershipMutex is held from the check of a store's change of membership until its outcome.
+	membershipMutex sync.Mutex
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -58,8 +61,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := s.node.Listen(); err != nil {
 		return err
 	}
-	host, err := s.openReplica()
-	if err != nil {
+	if err := s.openReplica(); err != nil {
 		return err
 	}
 	s.supervisor = placement.NewSupervisor(placement.Config{
@@ -75,35 +77,35 @@ func Run(ctx context.Context, config Config) (err error) {
 	select {
 	case <-ctx.Done():
 		drain, cancelDrain := context.WithTimeout(background, drainTimeout)
-		host.Drain(drain)
+		s.host.Drain(drain)
 		cancelDrain()
-	case <-host.Done():
+	case <-s.host.Done():
 	}
 	cancel()
 	workers.Wait()
-	return host.Close()
+	return s.host.Close()
 }
 
-func (s *server) openReplica() (host *replication.Host, err error) {
+func (s *server) openReplica() (err error) {
 	address := s.node.Address()
 	index := slices.Index(s.config.MetaAddresses, address)
 	if index < 0 {
-		return nil, fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
+		return fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
 	}
 	s.machine, err = state.Open(vfs.Default, s.config.DataDirectory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.adoptClusterVersion(); err != nil {
-		return nil, err
+		return err
 	}
-	host, s.replica, err = replication.OpenMetaHost(replication.Config{
+	s.host, s.replica, err = replication.OpenMetaHost(replication.Config{
 		Directory: filepath.Join(s.config.DataDirectory, "log"),
 		Transport: s.node,
 		Settings:  s.config.Replication,
 		Self:      replication.Node{ID: uint32(index + 1), Address: address},
 	}, s.config.MetaAddresses, s.machine)
-	return host, err
+	return err
 }
 
 // announceReadiness reports readiness once the member has applied the bootstrap and knows a leader.

@@ -7,8 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -183,4 +185,68 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 	} {
 		require.ErrorContains(t, Run(t.Context(), config), expected)
 	}
+}
+
+func TestClientsLearnAllMembersFromTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, Config{})
+	leaderIndex := c.waitForLeader(c.newClient())
+	c.configs[0].MetaAddresses = []string{c.configs[leaderIndex].ListenAddress}
+	g, store := c.newGateway(), c.newClient()
+	heartbeat := c.newHeartbeat(store, 1)
+	_, err := store.SendHeartbeat(c.newContext(), heartbeat)
+	require.NoError(t, err)
+	c.stops[leaderIndex]()
+	_, err = store.SendHeartbeat(c.newContext(), heartbeat)
+	require.NoError(t, err)
+	_, _, err = g.commitEmpty(c.newContext())
+	require.NoError(t, err)
+}
+
+func TestConcurrentDecommissionsLeaveEnoughStores(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	client := c.newClient()
+	_, err := client.RegisterStore(c.newContext(), &metapb.RegisterStoreRequest{DiskId: 4, Address: reserveAddresses(t, 1)[0]})
+	require.NoError(t, err)
+	// On a busy machine the stores can count as silent, and then both requests are refused.
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		for storeID := range uint32(4) {
+			_, err := client.SendHeartbeat(c.newContext(), c.newHeartbeat(client, storeID+1))
+			require.NoError(collector, err)
+		}
+		var calls errgroup.Group
+		var acceptedCount atomic.Int32
+		for _, storeID := range []uint32{1, 2} {
+			calls.Go(func() error {
+				err := client.SetMembership(c.newContext(), []uint32{storeID}, metapb.Membership_MEMBERSHIP_DECOMMISSIONING)
+				if err == nil {
+					acceptedCount.Add(1)
+				}
+				return err
+			})
+		}
+		assert.ErrorContains(t, calls.Wait(), "live stores would remain")
+		require.Positive(collector, acceptedCount.Load())
+	}, testTimeout, 100*time.Millisecond)
+}
+
+func TestLargeRepliesAreBuiltAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int32
+		release := make(chan struct{})
+		handle := limitConcurrency(func(context.Context, []byte) []byte {
+			startedCount.Add(1)
+			<-release
+			return nil
+		})
+		for range 100 {
+			go handle(t.Context(), nil)
+		}
+		synctest.Wait()
+		assert.EqualValues(t, 2, startedCount.Load())
+		close(release)
+		synctest.Wait()
+		assert.EqualValues(t, 100, startedCount.Load())
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -30,6 +31,7 @@ type heartbeat struct {
 	disk                 diskspace.Usage
 	latency              time.Duration
 	hasSlowDisk          bool
+	isStalled            bool
 	replicaCount         int
 	unreachableAddresses []string
 }
@@ -43,7 +45,7 @@ func (t *storeTracker) record(request *metapb.HeartbeatRequest, now time.Time) {
 	defer t.mutex.Unlock()
 	t.heartbeats[request.StoreId] = heartbeat{
 		receivedAt: now, disk: diskspace.Usage{CapacityBytes: request.DiskCapacityBytes, AvailableBytes: request.DiskAvailableBytes},
-		latency: time.Duration(request.LatencyNanoseconds), hasSlowDisk: request.HasSlowDisk,
+		latency: time.Duration(request.LatencyNanoseconds), hasSlowDisk: request.HasSlowDisk, isStalled: request.IsStalled,
 		replicaCount: len(request.Replicas.GetReplicas()), unreachableAddresses: request.UnreachableAddresses,
 	}
 	for _, report := range request.Groups {
@@ -59,6 +61,19 @@ func (t *storeTracker) getHeartbeat(storeID uint32) heartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.heartbeats[storeID]
+}
+
+func (t *storeTracker) isHeard(storeID uint32, now time.Time) bool {
+	return now.Sub(t.getHeartbeat(storeID).receivedAt) <= storeSilenceTimeout
+}
+
+// isLive counts a stalled store only if a group has no better replica. When all disks block, reads continue,
+// and so the gateways must stay ready.
+func (t *storeTracker) isLive(topology *feed.Topology, storeID uint32, now time.Time) bool {
+	isReplicating := func(id uint32) bool { return t.isHeard(id, now) && !t.getHeartbeat(id).isStalled }
+	return isReplicating(storeID) || t.isHeard(storeID, now) && slices.ContainsFunc(topology.ListGroups(), func(group *feed.Group) bool {
+		return slices.Contains(group.StoreIds, storeID) && !slices.ContainsFunc(group.StoreIds, isReplicating)
+	})
 }
 
 func (t *storeTracker) getDiskUsage(storeID uint32) diskspace.Usage {
@@ -88,6 +103,22 @@ func (l *leader) registerStore(ctx context.Context, request *metapb.RegisterStor
 	return reply, err
 }
 
+// setMembership checks before it proposes, since a refusal in the state machine would change the replay of older logs.
+func (l *leader) setMembership(ctx context.Context, request *metapb.SetMembershipCommand) (*metapb.Empty, error) {
+	l.membershipMutex.Lock()
+	defer l.membershipMutex.Unlock()
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if request.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING {
+		if err := placement.CheckDecommission(l.machine.GetView().Topology.ListStores(), request.StoreIds); err != nil {
+			return nil, err
+		}
+	}
+	// The entry can be applied after its caller has disconnected.
+	return &metapb.Empty{}, l.propose(context.WithoutCancel(ctx), metapb.MethodSetMembership, request, nil)
+}
+
 func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatRequest) (*metapb.HeartbeatReply, error) {
 	view := l.machine.GetView()
 	store := view.Topology.GetStore(request.StoreId)
@@ -103,13 +134,18 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 	l.stores.record(request, time.Now())
 	l.balancer.AddSamples(request.Load.GetSamples())
 	gcWatermark, unpublishedIndexIDs := l.machine.GetUnpublishedIndexes()
-	return &metapb.HeartbeatReply{
+	reply := &metapb.HeartbeatReply{
 		Timestamp:           view.Timestamp,
 		GcWatermark:         gcWatermark,
 		UnpublishedIndexIds: unpublishedIndexIDs,
 		Membership:          store.Membership,
-		Instructions:        l.supervisor.HandleReport(store.Id, request.Replicas),
-	}, nil
+		Hints:               l.buildHints(),
+	}
+	// For placement a stalled store is silent, so its replicas are replaced after the repair delay.
+	if !request.IsStalled {
+		reply.Instructions = l.supervisor.HandleReport(store.Id, request.Replicas)
+	}
+	return reply, nil
 }
 
 // updateStores publishes changes of liveness, and removes decommissioned stores that hold no replica.
@@ -120,14 +156,14 @@ func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 	removal := &metapb.SetMembershipCommand{Membership: metapb.Membership_MEMBERSHIP_REMOVED}
 	for _, store := range topology.ListStores() {
 		last := l.stores.getHeartbeat(store.Id)
-		isHeard := now.Sub(last.receivedAt) <= storeSilenceTimeout
-		if isHeard && !store.Live && !store.Replaced {
+		isLive := l.stores.isLive(topology, store.Id, now)
+		if isLive && !store.Live && !store.Replaced {
 			liveness.LiveStoreIds = append(liveness.LiveStoreIds, store.Id)
-		} else if !isHeard && store.Live && now.Sub(l.stores.startedAt) > storeSilenceTimeout {
+		} else if !isLive && store.Live && now.Sub(l.stores.startedAt) > storeSilenceTimeout {
 			liveness.SilentStoreIds = append(liveness.SilentStoreIds, store.Id)
 		}
 		// A store that answers first deletes its replicas, which placement allows only for healthy groups.
-		isDeleting := store.Live && (!isHeard || last.replicaCount > 0)
+		isDeleting := store.Live && (!isLive || last.replicaCount > 0)
 		if store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING && !isDeleting && topology.CountReplicas(store.Id) == 0 {
 			removal.StoreIds = append(removal.StoreIds, store.Id)
 		}

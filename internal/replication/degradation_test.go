@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 func (c *cluster) waitUntilLeads(store *machine, isLeading bool) time.Duration {
@@ -253,4 +255,29 @@ func TestExhaustedFollowerGetsEntriesWhileTheOtherRefusesItsSnapshot(t *testing.
 		followers[0].disk.usedPercent.Store(0)
 		followers[1].disk.usedPercent.Store(0)
 	})
+}
+
+func TestReplicaWithBlockedDiskNamesNoLeader(t *testing.T) {
+	const blockDuration = 30 * time.Second
+	for name, chooseStore := range map[string]func(*cluster) *machine{
+		"leader":   func(c *cluster) *machine { return c.findLeaderMachine(1) },
+		"follower": func(c *cluster) *machine { return c.listFollowers(1)[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				blocked := chooseStore(c)
+				replica := getReplica(blocked, 1)
+				blocked.disk.syncDelay.Store(int64(blockDuration))
+				getReplica(c.findLeaderMachine(1), 1).ProposeAsync([]byte("command"), func(replication.Position, []byte, error) {})
+				time.Sleep(blockDuration / 2)
+				blocked.disk.syncDelay.Store(0)
+				assert.False(t, replica.IsLeader())
+				_, _, err := replica.Propose(t.Context(), []byte("refused"))
+				assert.Equal(t, &replication.NotLeaderError{GroupID: 1}, err)
+				c.writeValues(1, 1)
+				time.Sleep(blockDuration)
+				assert.NotZero(t, replica.GetLeader())
+			})
+		})
+	}
 }

@@ -103,7 +103,7 @@ func (m *member) screenVoteRequest(request *raftpb.Message) bool {
 // handleLeaderDisconnect skips the election timeout, since a closed connection
 // usually means that the process has died. If it is alive, the pre-vote fails.
 func (m *member) handleLeaderDisconnect(nodeID uint32) {
-	if m.leading == nil && m.GetLeader().ID == nodeID {
+	if m.leading == nil && m.getStatus().leader.ID == nodeID {
 		m.leaderContactTick.Store(m.host.tick.Load() - electionTimeoutTicks - m.host.latencySlackTicks.Load())
 		m.forgetLeader()
 	}

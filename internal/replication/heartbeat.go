@@ -52,7 +52,9 @@ func (b heartbeat) getSlackTicks() int64 {
 	return 0
 }
 
-func (h *Host) isStalled() bool {
+// IsStalled reports whether the loop has blocked for stallTicks. The replicas then miss all elections, so what
+// they know of leaders is out of date. A pause of the whole process does not count.
+func (h *Host) IsStalled() bool {
 	return h.tick.Load()-h.loopTick.Load() > stallTicks || h.ctx.Err() != nil
 }
 
@@ -60,7 +62,7 @@ func (h *Host) runTicker() {
 	batches := map[link][]byte{}
 	for range wait.Tick(h.ctx, h.tickInterval) {
 		h.tick.Add(1)
-		if !h.isStalled() {
+		if !h.IsStalled() {
 			h.sendHeartbeats(batches)
 		}
 		h.inbox.wakeLoop()

@@ -128,6 +128,9 @@ func (r *Replica) submit(p proposal) {
 		err = fmt.Errorf("a command has %d bytes, but must have 1 to %d", len(data), MaxProposalBytes)
 	case !r.getStatus().isRaftLeader():
 		err = r.newNotLeaderError()
+	case r.groupID != metaGroupID && r.host.IsStalled() && r.host.ctx.Err() == nil:
+		// A refusal by meta would make its clients drop the only member that can still serve snapshots.
+		err = r.newNotLeaderError()
 	case unappliedBytes > maxUnappliedBytes:
 		err = ErrOverloaded
 	case !r.host.inbox.addProposal(p):

@@ -61,7 +61,7 @@ func (r *receiver) offerToMember(groupID uint32, task func(*member)) {
 }
 
 func (r *receiver) handleHeartbeats(payload []byte) error {
-	if r.host.isStalled() {
+	if r.host.IsStalled() {
 		return nil
 	}
 	reader := varint.NewReader(payload)

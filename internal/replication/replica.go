@@ -93,11 +93,16 @@ func (r *Replica) stop() {
 func (r *Replica) GroupID() uint32 { return r.groupID }
 
 // GetLeader returns the node believed to be the leader, or the zero Node.
-func (r *Replica) GetLeader() Node { return r.getStatus().leader }
+func (r *Replica) GetLeader() Node {
+	if r.host.IsStalled() {
+		return Node{}
+	}
+	return r.getStatus().leader
+}
 
 // IsLeader reports whether the replica is the leader and has applied all
-// entries of earlier terms.
-func (r *Replica) IsLeader() bool { return r.getStatus().leadership != nil }
+// entries of earlier terms. It is false while the Host is stalled.
+func (r *Replica) IsLeader() bool { return r.getStatus().leadership != nil && !r.host.IsStalled() }
 
 // WaitForLeadership blocks until IsLeader is true, and returns a child of ctx
 // that is canceled when that leadership ends.

@@ -71,6 +71,7 @@ func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) 
 		DiskAvailableBytes: usage.AvailableBytes,
 		LatencyNanoseconds: int64(s.host.GetLatency()),
 		HasSlowDisk:        s.host.HasSlowDisk(),
+		IsStalled:          s.host.IsStalled(),
 	}
 	pacer := s.db.NewTaskPacer()
 	for _, group := range s.listLedGroups() {

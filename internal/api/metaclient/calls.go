@@ -3,16 +3,10 @@ package metaclient
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/version"
 )
 
@@ -23,52 +17,6 @@ func (c *Client) Abort(ctx context.Context, transactions []*metapb.TransactionRe
 	reply := &metapb.StatusReply{}
 	request := &metapb.AbortRequest{Transactions: transactions, OnlyAbandoned: onlyAbandoned}
 	return reply, c.callProto(ctx, metapb.MethodAbort, queryProbeDelay, request, reply)
-}
-
-// GetStatuses asks any member that has applied timestamp (I4), so it needs no leader. The caller
-// batches. See StatusReply for the readers that may use a pending status; the others fail with
-// SQLSTATE 72000.
-func (c *Client) GetStatuses(ctx context.Context, transactions []*metapb.TransactionRef, timestamp uint64) (*metapb.StatusReply, error) {
-	request, err := proto.Marshal(&metapb.StatusRequest{Transactions: transactions, Timestamp: timestamp})
-	if err != nil {
-		return nil, err
-	}
-	// The leader is the most likely to have applied a recent timestamp, unless it has failed.
-	addresses := []string{c.leaders.get().address}
-	if last := c.statusAddress.Load(); last != nil && *last != addresses[0] {
-		addresses = []string{*last, addresses[0]}
-	}
-	for timeout := queryProbeDelay; ; timeout = min(timeout*3/2, 10*backgroundProbeDelay) {
-		for _, address := range addresses {
-			if reply := c.askForStatuses(ctx, address, request, timeout); reply != nil {
-				c.statusAddress.Store(&address)
-				return reply, nil
-			}
-			if cause := c.getStopCause(ctx); cause != nil {
-				return nil, fmt.Errorf("no meta member reports statuses at timestamp %d: %w", timestamp, cause)
-			}
-		}
-		if timeout > queryProbeDelay {
-			time.Sleep(retryDelay)
-		}
-		addresses = c.leaders.listMembers()
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	}
-}
-
-// askForStatuses returns one member's reply, or nil.
-func (c *Client) askForStatuses(ctx context.Context, address string, request []byte, timeout time.Duration) *metapb.StatusReply {
-	if address == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	payload, err := c.node.GetPeer(address, transport.ClassControl).Call(ctx, metapb.MethodGetStatuses, request)
-	reply := &metapb.StatusReply{}
-	if err != nil || metapb.DecodeReply(payload, reply) != nil {
-		return nil
-	}
-	return reply
 }
 
 // ReserveCounter reserves count consecutive values of the named counter, the first at least minimum
@@ -93,7 +41,9 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *metapb.HeartbeatReq
 	request.Address = cmp.Or(request.Address, c.node.Address())
 	request.UnreachableAddresses = c.node.ListUnreachable()
 	reply := &metapb.HeartbeatReply{}
-	return reply, c.callProto(ctx, metapb.MethodHeartbeat, backgroundProbeDelay, request, reply)
+	err := c.callProto(ctx, metapb.MethodHeartbeat, backgroundProbeDelay, request, reply)
+	c.leaders.followHints(reply.Hints)
+	return reply, err
 }
 
 // GetTopology returns the current records of groups and their stores, or of all without groupIDs.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
@@ -25,6 +26,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type mockMember struct {
 	address                    string
 	replicaID, term, timestamp uint64
+	gcWatermark                uint64
 	isLeader                   bool
 	// hasLargeView makes a gateway read the view as a stream.
 	hasLargeView bool
@@ -42,7 +44,9 @@ type mockGroup struct {
 	// readIndexCount counts the snapshots that a leader had to confirm itself.
 	readIndexCount int
 	batchLengths   []int
-	client         *Client
+	// statusResponders holds the status lookups, which no member answers by itself.
+	statusResponders []transport.Responder
+	client           *Client
 }
 
 func newMockGroup(t *testing.T) *mockGroup {
@@ -63,6 +67,9 @@ func newMockGroup(t *testing.T) *mockGroup {
 				})
 			})
 		}
+		node.HandleAsyncCall(metapb.MethodGetStatuses, func(_ []byte, responder transport.Responder) {
+			g.change(func() { g.statusResponders = append(g.statusResponders, responder) })
+		})
 		node.HandleStream(metapb.MethodStreamView, func(_ context.Context, stream *transport.Stream) error {
 			var reply []byte
 			g.change(func() { reply = g.answerSnapshot(member, feed.Request{}.AppendTo(nil)) })
@@ -132,7 +139,7 @@ func (g *mockGroup) answerSnapshot(member *mockMember, encoded []byte) []byte {
 	}
 	claim := feed.Claim{Term: member.term, ReplicaIDs: slices.DeleteFunc([]uint64{1, 2, 3, 4, 5}, func(id uint64) bool { return id == member.replicaID })}
 	view := feed.NewView()
-	view.Timestamp = member.timestamp
+	view.Timestamp, view.GCWatermark = member.timestamp, member.gcWatermark
 	require.NoError(g.t, view.Apply(&metapb.Update{Groups: []*replicationpb.GroupRecord{{Id: 1}}}))
 	reply, err := feed.AppendCompleteReply(claim.AppendTo([]byte{metapb.ReplyOK}), &view, 0)
 	require.NoError(g.t, err)
@@ -278,4 +285,32 @@ func TestLaggingMirrorReadsLargeViewAsStream(t *testing.T) {
 	view, err := snapshot.Wait(g.newContext(testTimeout))
 	require.NoError(t, err)
 	require.EqualValues(t, 5, view.Timestamp)
+}
+
+func TestOldestPinOmitsExpiredSnapshots(t *testing.T) {
+	g := newMockGroup(t)
+	mirror := g.openMirror()
+	for _, timestamp := range []uint64{2, 5, 7} {
+		g.change(func() { g.members[0].timestamp = timestamp })
+		<-mirror.RequestSnapshot().Done()
+	}
+	g.change(func() { g.members[0].timestamp, g.members[0].gcWatermark = 9, 5 })
+	g.takeSnapshot(mirror)
+	require.EqualValues(t, 5, mirror.snapshots.getOldestPin())
+}
+
+func TestStatusLookupAcceptsAnOverdueReply(t *testing.T) {
+	g := newMockGroup(t)
+	ctx := g.newContext(testTimeout)
+	var lookup errgroup.Group
+	lookup.Go(func() error {
+		_, err := g.client.GetStatuses(ctx, nil, 1)
+		return err
+	})
+	require.Eventually(t, func() (hasAskedAll bool) {
+		g.change(func() { hasAskedAll = len(g.statusResponders) >= len(g.members) })
+		return hasAskedAll
+	}, testTimeout, time.Millisecond)
+	g.change(func() { g.statusResponders[0].Reply(metapb.EncodeReply(&metapb.StatusReply{}, nil)) })
+	require.NoError(t, lookup.Wait())
 }

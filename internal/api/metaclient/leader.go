@@ -109,8 +109,26 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	if reply.Term == 0 && reply.LeaderAddress != "" && !reply.IsLeaderSlow {
 		t.node.SuggestRelay(reply.LeaderAddress, address)
 	}
-	// The configured list may be partial, or may predate the replacement of a member.
-	if _, known := t.isProbing[reply.LeaderAddress]; !known && reply.Term == 0 && reply.LeaderAddress != "" {
-		t.isProbing[reply.LeaderAddress] = false
+	if reply.Term == 0 && reply.LeaderAddress != "" {
+		t.addMemberLocked(reply.LeaderAddress)
+	}
+}
+
+// addMemberLocked extends the configured list, which may be partial, or may predate the replacement of a member.
+func (t *leaderTracker) addMemberLocked(address string) {
+	if _, known := t.isProbing[address]; !known {
+		t.isProbing[address] = false
+	}
+}
+
+// followHints accepts nil. A stalled leader stays in use until another member claims a higher term.
+func (t *leaderTracker) followHints(hints *metapb.LeaderHints) {
+	t.mutex.Lock()
+	for _, address := range hints.GetMemberAddresses() {
+		t.addMemberLocked(address)
+	}
+	t.mutex.Unlock()
+	if hints.GetIsStalled() {
+		t.probe()
 	}
 }

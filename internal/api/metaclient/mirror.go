@@ -118,10 +118,11 @@ func (m *Mirror) SendDeferred(minAge time.Duration) {
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}
-	active := &metapb.ClusterVersion{}
-	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, active)
+	reply := &metapb.PinReply{}
+	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, reply)
+	m.client.leaders.followHints(reply.Hints)
 	// The connection to meta may be older than the cluster, so its handshake is not enough.
-	m.client.node.RaiseClusterVersion(version.Cluster(active.Version))
+	m.client.node.RaiseClusterVersion(version.Cluster(reply.ClusterVersion))
 	return err
 }
 

@@ -240,15 +240,19 @@ func (b *snapshotBatcher) prunePins() {
 	b.pruneLength = 2*len(b.pinned) + minPruneLength
 }
 
-// getOldestPin returns a lower bound of every snapshot that is in use or will be.
+// getOldestPin returns a lower bound of every snapshot that is in use or will be. It omits expired ones, which
+// would hide the pins behind them and keep the GC watermark at the maximum snapshot age.
 func (b *snapshotBatcher) getOldestPin() uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.prunePins()
-	if len(b.pinned) > 0 {
-		return b.pinned[0].view.Timestamp
+	latest := b.latest.Load()
+	for _, snapshot := range b.pinned {
+		if snapshot.view.Timestamp >= latest.GCWatermark {
+			return snapshot.view.Timestamp
+		}
 	}
-	return b.latest.Load().Timestamp
+	return latest.Timestamp
 }
 
 // failAll fails the waiting batches, except one whose reply is being applied.

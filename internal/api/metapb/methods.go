@@ -29,7 +29,7 @@ const (
 	MethodAwaitLeadership  transport.Method = 60 // Empty; LeaderReply
 	MethodGetStatuses      transport.Method = 61 // StatusRequest; StatusReply
 	MethodSnapshot         transport.Method = 62 // see package feed
-	MethodPin              transport.Method = 63 // PinRequest; ClusterVersion
+	MethodPin              transport.Method = 63 // PinRequest; PinReply
 	MethodHeartbeat        transport.Method = 64 // HeartbeatRequest; HeartbeatReply
 	MethodGetTopology      transport.Method = 65 // TopologyRequest; TopologyReply
 	MethodListMoves        transport.Method = 66 // Empty; MovesReply

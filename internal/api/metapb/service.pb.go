@@ -447,6 +447,112 @@ func (x *PinRequest) GetUnreachableAddresses() []string {
 	return nil
 }
 
+type PinReply struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Hints          *LeaderHints           `protobuf:"bytes,2,opt,name=hints,proto3" json:"hints,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PinReply) Reset() {
+	*x = PinReply{}
+	mi := &file_internal_api_metapb_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinReply) ProtoMessage() {}
+
+func (x *PinReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinReply.ProtoReflect.Descriptor instead.
+func (*PinReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PinReply) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *PinReply) GetHints() *LeaderHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+// LeaderHints helps a client whose calls succeed to find the next leader.
+type LeaderHints struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MemberAddresses []string               `protobuf:"bytes,1,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
+	// is_stalled means that the sender's disk blocks, so it would not notice a successor.
+	IsStalled     bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderHints) Reset() {
+	*x = LeaderHints{}
+	mi := &file_internal_api_metapb_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderHints) ProtoMessage() {}
+
+func (x *LeaderHints) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderHints.ProtoReflect.Descriptor instead.
+func (*LeaderHints) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LeaderHints) GetMemberAddresses() []string {
+	if x != nil {
+		return x.MemberAddresses
+	}
+	return nil
+}
+
+func (x *LeaderHints) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -455,7 +561,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +573,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +586,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{10}
 }
 
 // RegisterStoreRequest is sent at every start. It is idempotent by disk_id.
@@ -496,7 +602,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +614,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +627,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegisterStoreRequest) GetDiskId() uint64 {
@@ -557,7 +663,7 @@ type RegisterStoreReply struct {
 
 func (x *RegisterStoreReply) Reset() {
 	*x = RegisterStoreReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +675,7 @@ func (x *RegisterStoreReply) String() string {
 func (*RegisterStoreReply) ProtoMessage() {}
 
 func (x *RegisterStoreReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +688,7 @@ func (x *RegisterStoreReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreReply.ProtoReflect.Descriptor instead.
 func (*RegisterStoreReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegisterStoreReply) GetStoreId() uint32 {
@@ -624,7 +730,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +742,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +755,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupReport) GetApplied() *Position {
@@ -695,13 +801,15 @@ type HeartbeatRequest struct {
 	// The round trip time to the nearest store that shares a group, or 0.
 	LatencyNanoseconds int64 `protobuf:"varint,12,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
 	HasSlowDisk        bool  `protobuf:"varint,13,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// is_stalled means that the store replicates nothing, although it may serve reads.
+	IsStalled     bool `protobuf:"varint,14,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +821,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +834,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint32 {
@@ -806,6 +914,13 @@ func (x *HeartbeatRequest) GetHasSlowDisk() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 type HeartbeatReply struct {
 	state        protoimpl.MessageState           `protogen:"open.v1"`
 	Timestamp    uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -815,14 +930,15 @@ type HeartbeatReply struct {
 	// The store's ID is registered at another address, or its address for another ID. The rest of the reply is empty.
 	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// unpublished_index_ids lists the indexes whose bulk job had not ended at gc_watermark.
-	UnpublishedIndexIds []uint32 `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	UnpublishedIndexIds []uint32     `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
+	Hints               *LeaderHints `protobuf:"bytes,16,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +950,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +963,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatReply) GetTimestamp() uint64 {
@@ -892,6 +1008,13 @@ func (x *HeartbeatReply) GetUnpublishedIndexIds() []uint32 {
 	return nil
 }
 
+func (x *HeartbeatReply) GetHints() *LeaderHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
 // TopologyRequest selects groups, with the stores of their replicas. No IDs selects everything.
 type TopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -902,7 +1025,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1037,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1050,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopologyRequest) GetGroupIds() []uint32 {
@@ -949,7 +1072,7 @@ type TopologyReply struct {
 
 func (x *TopologyReply) Reset() {
 	*x = TopologyReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1084,7 @@ func (x *TopologyReply) String() string {
 func (*TopologyReply) ProtoMessage() {}
 
 func (x *TopologyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1097,7 @@ func (x *TopologyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyReply.ProtoReflect.Descriptor instead.
 func (*TopologyReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopologyReply) GetGroups() []*replicationpb.GroupRecord {
@@ -1013,7 +1136,7 @@ type LeaderReply struct {
 
 func (x *LeaderReply) Reset() {
 	*x = LeaderReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1148,7 @@ func (x *LeaderReply) String() string {
 func (*LeaderReply) ProtoMessage() {}
 
 func (x *LeaderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1161,7 @@ func (x *LeaderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReply.ProtoReflect.Descriptor instead.
 func (*LeaderReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaderReply) GetTerm() uint64 {
@@ -1072,7 +1195,7 @@ type MovesReply struct {
 
 func (x *MovesReply) Reset() {
 	*x = MovesReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1207,7 @@ func (x *MovesReply) String() string {
 func (*MovesReply) ProtoMessage() {}
 
 func (x *MovesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1220,7 @@ func (x *MovesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesReply.ProtoReflect.Descriptor instead.
 func (*MovesReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MovesReply) GetMoveIds() []uint64 {
@@ -1132,7 +1255,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1267,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1280,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1276,7 +1399,7 @@ type BrokenLink struct {
 
 func (x *BrokenLink) Reset() {
 	*x = BrokenLink{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1411,7 @@ func (x *BrokenLink) String() string {
 func (*BrokenLink) ProtoMessage() {}
 
 func (x *BrokenLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1424,7 @@ func (x *BrokenLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenLink.ProtoReflect.Descriptor instead.
 func (*BrokenLink) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BrokenLink) GetFrom() string {
@@ -1328,7 +1451,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1463,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1476,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -1383,7 +1506,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1518,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1531,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreStatus) GetStore() *Store {
@@ -1460,7 +1583,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1595,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1608,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupStatus) GetRecord() *replicationpb.GroupRecord {
@@ -1548,7 +1671,7 @@ type TableStatus struct {
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1683,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1696,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TableStatus) GetName() string {
@@ -1664,7 +1787,14 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12'\n" +
 	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\x123\n" +
 	"\x15unreachable_addresses\x18\n" +
-	" \x03(\tR\x14unreachableAddresses\"\a\n" +
+	" \x03(\tR\x14unreachableAddresses\"b\n" +
+	"\bPinReply\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12-\n" +
+	"\x05hints\x18\x02 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\"W\n" +
+	"\vLeaderHints\x12)\n" +
+	"\x10member_addresses\x18\x01 \x03(\tR\x0fmemberAddresses\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x02 \x01(\bR\tisStalled\"\a\n" +
 	"\x05Empty\"]\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x18\n" +
@@ -1680,7 +1810,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x16oldest_intent_snapshot\x18\x02 \x01(\x04R\x14oldestIntentSnapshot\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\xe6\x03\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\x85\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12/\n" +
@@ -1693,7 +1823,9 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	" \x01(\tR\aaddress\x123\n" +
 	"\x15unreachable_addresses\x18\v \x03(\tR\x14unreachableAddresses\x12/\n" +
 	"\x13latency_nanoseconds\x18\f \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
-	"\rhas_slow_disk\x18\r \x01(\bR\vhasSlowDisk\"\xac\x02\n" +
+	"\rhas_slow_disk\x18\r \x01(\bR\vhasSlowDisk\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x0e \x01(\bR\tisStalled\"\xdb\x02\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -1703,7 +1835,8 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\finstructions\x18\x04 \x01(\v2$.ordex.replication.StoreInstructionsR\finstructions\x12#\n" +
 	"\ris_superseded\x18\n" +
 	" \x01(\bR\fisSuperseded\x122\n" +
-	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\".\n" +
+	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\x12-\n" +
+	"\x05hints\x18\x10 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +
@@ -1787,7 +1920,7 @@ func file_internal_api_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_service_proto_rawDescData
 }
 
-var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1797,63 +1930,67 @@ var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*CounterRequest)(nil),                  // 5: ordex.meta.CounterRequest
 	(*CounterReply)(nil),                    // 6: ordex.meta.CounterReply
 	(*PinRequest)(nil),                      // 7: ordex.meta.PinRequest
-	(*Empty)(nil),                           // 8: ordex.meta.Empty
-	(*RegisterStoreRequest)(nil),            // 9: ordex.meta.RegisterStoreRequest
-	(*RegisterStoreReply)(nil),              // 10: ordex.meta.RegisterStoreReply
-	(*GroupReport)(nil),                     // 11: ordex.meta.GroupReport
-	(*HeartbeatRequest)(nil),                // 12: ordex.meta.HeartbeatRequest
-	(*HeartbeatReply)(nil),                  // 13: ordex.meta.HeartbeatReply
-	(*TopologyRequest)(nil),                 // 14: ordex.meta.TopologyRequest
-	(*TopologyReply)(nil),                   // 15: ordex.meta.TopologyReply
-	(*LeaderReply)(nil),                     // 16: ordex.meta.LeaderReply
-	(*MovesReply)(nil),                      // 17: ordex.meta.MovesReply
-	(*ClusterStatus)(nil),                   // 18: ordex.meta.ClusterStatus
-	(*BrokenLink)(nil),                      // 19: ordex.meta.BrokenLink
-	(*MemberStatus)(nil),                    // 20: ordex.meta.MemberStatus
-	(*StoreStatus)(nil),                     // 21: ordex.meta.StoreStatus
-	(*GroupStatus)(nil),                     // 22: ordex.meta.GroupStatus
-	(*TableStatus)(nil),                     // 23: ordex.meta.TableStatus
-	nil,                                     // 24: ordex.meta.TableStatus.IndexBytesEntry
-	(*Commit)(nil),                          // 25: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 26: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 27: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 28: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 29: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 30: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 31: ordex.replication.StoreReport
-	(Membership)(0),                         // 32: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 33: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 34: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 35: ordex.meta.Store
+	(*PinReply)(nil),                        // 8: ordex.meta.PinReply
+	(*LeaderHints)(nil),                     // 9: ordex.meta.LeaderHints
+	(*Empty)(nil),                           // 10: ordex.meta.Empty
+	(*RegisterStoreRequest)(nil),            // 11: ordex.meta.RegisterStoreRequest
+	(*RegisterStoreReply)(nil),              // 12: ordex.meta.RegisterStoreReply
+	(*GroupReport)(nil),                     // 13: ordex.meta.GroupReport
+	(*HeartbeatRequest)(nil),                // 14: ordex.meta.HeartbeatRequest
+	(*HeartbeatReply)(nil),                  // 15: ordex.meta.HeartbeatReply
+	(*TopologyRequest)(nil),                 // 16: ordex.meta.TopologyRequest
+	(*TopologyReply)(nil),                   // 17: ordex.meta.TopologyReply
+	(*LeaderReply)(nil),                     // 18: ordex.meta.LeaderReply
+	(*MovesReply)(nil),                      // 19: ordex.meta.MovesReply
+	(*ClusterStatus)(nil),                   // 20: ordex.meta.ClusterStatus
+	(*BrokenLink)(nil),                      // 21: ordex.meta.BrokenLink
+	(*MemberStatus)(nil),                    // 22: ordex.meta.MemberStatus
+	(*StoreStatus)(nil),                     // 23: ordex.meta.StoreStatus
+	(*GroupStatus)(nil),                     // 24: ordex.meta.GroupStatus
+	(*TableStatus)(nil),                     // 25: ordex.meta.TableStatus
+	nil,                                     // 26: ordex.meta.TableStatus.IndexBytesEntry
+	(*Commit)(nil),                          // 27: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 28: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 29: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 30: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 31: ordex.meta.Position
+	(*storepb.LoadReport)(nil),              // 32: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 33: ordex.replication.StoreReport
+	(Membership)(0),                         // 34: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 35: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 36: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 37: ordex.meta.Store
 }
 var file_internal_api_metapb_service_proto_depIdxs = []int32{
-	25, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	26, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	27, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	27, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	28, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	29, // 5: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
-	11, // 6: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	30, // 7: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	31, // 8: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	32, // 9: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	33, // 10: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	34, // 11: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	29, // 12: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	35, // 13: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	21, // 14: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
-	22, // 15: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
-	23, // 16: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
-	20, // 17: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
-	19, // 18: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
-	35, // 19: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	34, // 20: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	24, // 21: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	28, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	29, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	29, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	30, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	9,  // 5: ordex.meta.PinReply.hints:type_name -> ordex.meta.LeaderHints
+	31, // 6: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	13, // 7: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
+	32, // 8: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	33, // 9: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	34, // 10: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	35, // 11: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	9,  // 12: ordex.meta.HeartbeatReply.hints:type_name -> ordex.meta.LeaderHints
+	36, // 13: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	31, // 14: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	37, // 15: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	23, // 16: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	24, // 17: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	25, // 18: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	22, // 19: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
+	21, // 20: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
+	37, // 21: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	36, // 22: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	26, // 23: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_service_proto_init() }
@@ -1868,7 +2005,7 @@ func file_internal_api_metapb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_service_proto_rawDesc), len(file_internal_api_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

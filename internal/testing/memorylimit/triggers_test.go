@@ -38,6 +38,10 @@ var triggers = []struct {
 		require.Equal(f, 30, f.runText(30, "SELECT * FROM information_schema.columns"))
 		f.runText(30, `SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid ORDER BY 1, attnum`)
 	}},
+	{"lock listings", func(f fixture) {
+		require.Equal(f, 100, f.runText(100, "SELECT count(pg_advisory_lock(#, n)) FROM generate_series(1, 200) n"))
+		require.Positive(f, f.runText(200, "SELECT count(*) FROM pg_locks"))
+	}},
 	{"distinct inserts", func(f fixture) {
 		require.Positive(f, f.runText(1000, "INSERT INTO sink AS s# (a) VALUES (0)"+strings.Repeat(",(1)", 3500)))
 	}},

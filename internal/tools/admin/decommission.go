@@ -38,11 +38,9 @@ func (c *Client) StartDecommission(ctx context.Context, storeIDs []uint32) error
 	if err != nil {
 		return err
 	}
-	remaining := slices.DeleteFunc(view.Topology.ListStores(), func(store *metapb.Store) bool {
-		return !store.Live || store.Membership != metapb.Membership_MEMBERSHIP_ACTIVE || slices.Contains(storeIDs, store.Id)
-	})
-	if len(remaining) < placement.ReplicaCount {
-		return fmt.Errorf("%d live stores would remain, but each group needs %d; add a store first", len(remaining), placement.ReplicaCount)
+	// Meta checks this too, except in a build of cluster version 2.
+	if err := placement.CheckDecommission(view.Topology.ListStores(), storeIDs); err != nil {
+		return err
 	}
 	return c.setMembership(ctx, storeIDs, metapb.Membership_MEMBERSHIP_DECOMMISSIONING)
 }

@@ -11,6 +11,12 @@ import (
 // transaction that writes has one, which stands for its row locks.
 func (r *Registry) ListLocks(ctx context.Context, request *metapb.LockListRequest) ([]*metapb.LockStatus, error) {
 	sessions, _ := r.fetchSessions(ctx)
+	if request.IncludesGranted {
+		if r.lockListings.Acquire(ctx, 1) != nil {
+			return nil, context.Cause(ctx)
+		}
+		defer r.lockListings.Release(1)
+	}
 	return r.listLocksOf(ctx, request, sessions)
 }
 

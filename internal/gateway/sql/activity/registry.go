@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -33,6 +34,8 @@ var errTerminated = sqlerror.New(pgerrcode.AdminShutdown, "terminating connectio
 type Registry struct {
 	client     *kv.Client
 	statements statementTable
+	// lockListings admits one listing of granted locks, whose memory is reserved only after it has arrived.
+	lockListings *semaphore.Weighted
 
 	mutex             sync.Mutex
 	sessions          map[int32]*Backend
@@ -41,7 +44,7 @@ type Registry struct {
 
 // NewRegistry returns an empty registry that answers the other gateways through client.
 func NewRegistry(client *kv.Client) *Registry {
-	r := &Registry{client: client, sessions: map[int32]*Backend{}}
+	r := &Registry{client: client, lockListings: semaphore.NewWeighted(1), sessions: map[int32]*Backend{}}
 	client.ServeSessions(r.serveSessions)
 	return r
 }
