@@ -42,11 +42,24 @@ func (t *Transaction) lockChangedTables(ctx context.Context) error {
 		}
 		change.protectStaleRead()
 		isDiscarded := change.working == nil || change.isTruncated
+		if isDiscarded && t.host.IsCopyOutdated(change.committed) {
+			return newConcurrentChangeError(change.committed)
+		}
 		if timestamp := t.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
 			change.requireNoWritesAfter(timestamp)
 		}
 	}
 	return nil
+}
+
+// declareWrites names the changed tables whose rows the transaction has written, so that a migration that copied one
+// before this commit does not discard it.
+func (t *Transaction) declareWrites() {
+	for tableID, change := range t.changes {
+		if change.committed != nil && t.host.HasWritten(tableID) {
+			t.host.GetWrites().UseTable(tableID, change.committed.Version)
+		}
+	}
 }
 
 // LockReferencedTable precedes a query of a table, and reports whether it has taken the lock. The parent of a new

@@ -50,6 +50,9 @@ type Host interface {
 	ListAssignments() []SequenceAssignment
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
 	GetCopyTimestamp(tableID uint32) uint64
+	// IsCopyOutdated reports whether another transaction has redefined or replaced the table since such a read.
+	IsCopyOutdated(committed *catalog.Table) bool
+	HasWritten(tableID uint32) bool
 	SendNotice(notice *sqlerror.Error)
 	// HasPendingKeyChecks reports whether checks of foreign keys will run before the commit.
 	HasPendingKeyChecks() bool
@@ -249,6 +252,7 @@ func (t *Transaction) PrepareCommit() error {
 	}
 	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
+		t.declareWrites()
 	}
 	return err
 }

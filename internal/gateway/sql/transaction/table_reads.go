@@ -1,15 +1,17 @@
 package transaction
 
 import (
+	"slices"
+	"cmp"
 	"context"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
-// copiedTable is a table with the first snapshot at which a write of another table read it.
+// copiedTable is a table as of the first snapshot at which a write of another table read it.
 type copiedTable struct {
-	id        uint32
+	*catalog.Table
 	timestamp uint64
 }
 
@@ -24,7 +26,7 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 			t.schemaChanges.RecordRead(tableID)
 		}
 		if mutation := statement.Mutation; mutation != nil && mutation.Table.ID != tableID && t.GetCopyTimestamp(tableID) == 0 {
-			t.copiedTables = append(t.copiedTables, copiedTable{tableID, t.reader.Snapshot().Timestamp})
+			t.copiedTables = append(t.copiedTables, copiedTable{t.schema.GetEntry(tableID).(*catalog.Table), t.reader.Snapshot().Timestamp})
 		}
 	})
 }
@@ -68,9 +70,24 @@ func visitTables(schema *catalog.Catalog, entry catalog.Entry, visit func(tableI
 // GetCopyTimestamp implements ddl.Host.
 func (t *Transaction) GetCopyTimestamp(tableID uint32) uint64 {
 	for _, copied := range t.copiedTables {
-		if copied.id == tableID {
+		if copied.ID == tableID {
 			return copied.timestamp
 		}
 	}
 	return 0
+}
+
+// IsCopyOutdated implements ddl.Host.
+func (t *Transaction) IsCopyOutdated(committed *catalog.Table) bool {
+	return slices.ContainsFunc(t.copiedTables, func(copied copiedTable) bool {
+		if copied.ID == committed.ID {
+			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version)
+		}
+		return copied.GetKey() == committed.GetKey() && !t.schemaChanges.HasChanged(copied.Table)
+	})
+}
+
+// HasWritten implements ddl.Host.
+func (t *Transaction) HasWritten(tableID uint32) bool {
+	return slices.ContainsFunc(t.writtenTables, func(table *catalog.Table) bool { return table.ID == tableID })
 }

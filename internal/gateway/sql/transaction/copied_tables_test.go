@@ -1,0 +1,55 @@
+package transaction_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopiedTables(t *testing.T) {
+	t.Parallel()
+	runPairTests(t, map[string]func(clientPair){
+		"a writer that also changes the table keeps its row": testWriterChangesCopiedTable,
+		"a replacement of the copied rows stays":             testCopiedTableIsReplaced,
+		"a change that leaves the rows is tolerated":         testCopiedTableKeepsRows,
+	})
+}
+
+func testWriterChangesCopiedTable(c clientPair) {
+	for _, change := range []string{
+		"ANALYZE items", "COMMENT ON TABLE items IS 'loaded'", "GRANT SELECT ON items TO PUBLIC", "CREATE INDEX ON items (amount)",
+		"ALTER TABLE items ADD note text",
+	} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginReadCommitted + copyItems)
+		c.second.MustRun("BEGIN; " + change + "; " + insertItem + "; COMMIT")
+		require.Contains(c.t, c.first.Run(swapItems+"; COMMIT"), "ERROR 40001", change)
+		c.first.MustRun("ROLLBACK")
+		c.first.Expect("SELECT id, amount FROM items ORDER BY id", "1|100\n2|200")
+	}
+}
+
+func testCopiedTableIsReplaced(c clientPair) {
+	for _, replacement := range []string{
+		"ALTER TABLE items ALTER amount TYPE bigint USING amount * 2",
+		"BEGIN; TRUNCATE items; INSERT INTO items VALUES (1, 200); COMMIT",
+		"DROP TABLE items; CREATE TABLE items (id int, amount int); INSERT INTO items VALUES (1, 200)",
+	} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginReadCommitted + copyItems)
+		c.second.MustRun(replacement)
+		c.first.Expect(swapItems+"; COMMIT", "ERROR 40001")
+		c.first.MustRun("ROLLBACK")
+		c.first.Expect("SELECT id, amount FROM items", "1|200")
+	}
+}
+
+func testCopiedTableKeepsRows(c clientPair) {
+	for _, ownChange := range []string{"", "CREATE INDEX ON items (amount); ", "ALTER TABLE items ADD note text; "} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginReadCommitted + copyItems)
+		c.second.MustRun("ANALYZE items; COMMENT ON TABLE items IS 'old'")
+		c.first.MustRun(ownChange + swapItems + "; COMMIT")
+		c.first.Expect("SELECT id, amount FROM items", "1|100")
+	}
+}
