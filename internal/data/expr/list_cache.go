@@ -32,6 +32,14 @@ func (c *Context) StartCaching() {
 // StopCaching releases what expressions have kept.
 func (c *Context) StopCaching() { c.executionCache = executionCache{} }
 
+// CountListSetupSteps returns the number of linear searches and sorts that preceded binary searches since StartCaching.
+func (c *Context) CountListSetupSteps() (count int) {
+	for _, list := range c.lists {
+		count += 1 + min(list.evaluationCount, linearSearchCount)
+	}
+	return count
+}
+
 // executionCache is the part of a Context that expressions write.
 type executionCache struct {
 	// heldBytes is the size of the large values that operands and earlier steps hold.
@@ -109,8 +117,17 @@ func (l *sortedList) sortElements(ctx *Context) bool {
 		}
 		l.elements = append(l.elements, element)
 	}
-	slices.SortFunc(l.elements, order.compareConverted)
-	return true
+	const unitsPerComparison = 16
+	slices.SortFunc(l.elements, func(left, right types.Datum) int {
+		if err == nil {
+			err = ctx.countWork(unitsPerComparison)
+		}
+		if err != nil {
+			return 0
+		}
+		return order.compareConverted(left, right)
+	})
+	return err == nil
 }
 
 func (l *sortedList) test(ctx *Context, value types.Datum) (_ types.Datum, err error) {

@@ -34,6 +34,9 @@ type compiledTemplate struct {
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
 // passes every entry unchanged. It is not safe for concurrent use.
 type Evaluator struct {
+	// Interrupter, unless it is nil, is called during a long evaluation. Its error is that of every Match until the next Load.
+	Interrupter  expr.Interrupter
+	interruption error
 	// current is nil for the empty program.
 	current     *compiledTemplate
 	cache       map[string]*compiledTemplate
@@ -45,7 +48,7 @@ type Evaluator struct {
 // Load selects program, which must stay unchanged until the next Load. An empty program passes
 // every entry unchanged.
 func (e *Evaluator) Load(program []byte) error {
-	e.current = nil
+	e.Unload()
 	if len(program) == 0 {
 		return nil
 	}
@@ -65,6 +68,7 @@ func (e *Evaluator) Load(program []byte) error {
 		e.cache[string(template.source)] = template
 	}
 	e.context.Parameters = types.AppendElements(e.context.Parameters[:0], types.NewBytes(program[offset:]))
+	e.context.Interrupter = e
 	if len(e.context.Parameters) != len(template.operandTypes) {
 		return newProgramError("its operand count differs from that of its template")
 	}
@@ -77,6 +81,26 @@ func (e *Evaluator) Load(program []byte) error {
 	e.current = template
 	return nil
 }
+
+// Unload selects the empty program, and releases the operands and their sorted lists.
+func (e *Evaluator) Unload() {
+	if e.context.Interrupter != nil {
+		clear(e.context.Parameters)
+		e.context = expr.Context{Parameters: e.context.Parameters[:0]}
+	}
+	e.current, e.interruption = nil, nil
+}
+
+// CheckInterrupt implements expr.Interrupter.
+func (e *Evaluator) CheckInterrupt() error {
+	if e.interruption == nil && e.Interrupter != nil {
+		e.interruption = e.Interrupter.CheckInterrupt()
+	}
+	return e.interruption
+}
+
+// CountSetupSteps returns a count that grows while the evaluator does work that only the next Load makes it repeat.
+func (e *Evaluator) CountSetupSteps() int { return e.context.CountListSetupSteps() }
 
 // GetSkippedFields returns the fields of a value on which no result depends, as the complement of an
 // encoding.Decoder's field mask.
@@ -113,6 +137,10 @@ func (e *Evaluator) Match(key, value []byte) (bool, error) {
 		return false, err
 	}
 	result, err := template.filter.Eval(&e.context, template.row)
+	// A Prefilter hides the error.
+	if e.interruption != nil {
+		return false, e.interruption
+	}
 	return err == nil && result.Bool(), err
 }
 

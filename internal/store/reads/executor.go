@@ -33,6 +33,11 @@ const (
 	errCancelled   interruption = "the request is cancelled"
 )
 
+func isInterruption(err error) bool {
+	_, isInterrupted := errors.AsType[interruption](err)
+	return isInterrupted
+}
+
 // These errors end one attempt at an item.
 var (
 	errViewReplaced = errors.New("the view has been replaced")
@@ -76,6 +81,7 @@ func newExecutor(storage *Storage) *executor {
 	e := &executor{Storage: storage, sampleCountdown: rand.IntN(loadSampleInterval)}
 	e.pages.executor = e
 	e.span.executor = e
+	e.evaluator.Interrupter = &e.scheduling
 	return e
 }
 
@@ -87,6 +93,10 @@ func (e *executor) advance(r *request) error {
 	e.cached.hashes = nil
 	r.pages.verifyPages(e.PageCache)
 	defer e.pages.unloadPage()
+	// The sorted lists of a program take several times its size.
+	if err := e.scheduling.admitSize(len(r.header.Program)); err != nil {
+		return err
+	}
 	programError := e.evaluator.Load(r.header.Program)
 	for {
 		items, budget := r.items, r.budget

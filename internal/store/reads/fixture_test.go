@@ -65,7 +65,12 @@ func buildProgram(t testing.TB, patterns ...string) []byte {
 	}
 	filter, err := expr.NewOr(terms...)
 	require.NoError(t, err)
-	template, err := pushdown.NewTemplate(testLayout, []encoding.ColumnSlot{{Column: 3}}, filter, []int{2}, nil)
+	return buildFilterProgram(t, 3, filter)
+}
+
+// buildFilterProgram keeps the integer field of the rows that pass filter, whose slot 0 has column.
+func buildFilterProgram(t testing.TB, column int, filter expr.Expr) []byte {
+	template, err := pushdown.NewTemplate(testLayout, []encoding.ColumnSlot{{Column: column}}, filter, []int{2}, nil)
 	require.NoError(t, err)
 	program, err := template.AppendProgram(nil, &expr.Context{})
 	require.NoError(t, err)

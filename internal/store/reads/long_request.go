@@ -28,9 +28,14 @@ type longRequest struct {
 	// sliceStartedAt is zero while the request has no core.
 	sliceStartedAt time.Time
 	runTime        time.Duration
+	// checked is the request's time at the last isExpired, and setup the part of that which was setup.
+	checked, setup requestTime
 	// reservedBytes of longScheduler.largeEntryMemory are less than neededBytes after errNeedsMemory.
 	reservedBytes, neededBytes int64
 }
+
+// requestTime is the time that a request has had a core, and that it has been admitted.
+type requestTime struct{ running, admitted time.Duration }
 
 // tryStartLongRequest continues r on a goroutine of its own, unless too many requests wait.
 func (s *Service) tryStartLongRequest(r *request) bool {
@@ -111,7 +116,7 @@ func (l *longRequest) waitForAdmission() error {
 	for l.class.admissions.Acquire(l.ctx, 1) == nil {
 		if l.request.conn.GetUnsentBytes() < maxUnsentBytes {
 			l.admittedAt = time.Now()
-			l.runTime = 0
+			l.runTime, l.checked, l.setup = 0, requestTime{}, requestTime{}
 			return nil
 		}
 		l.class.admissions.Release(1)
@@ -152,12 +157,24 @@ func (l *longRequest) releaseCore() {
 	}
 }
 
-func (l *longRequest) yieldIfDue() (isExpired bool, err error) {
-	if time.Since(l.sliceStartedAt) >= l.service.long.timeSlice {
-		l.releaseCore()
-		err = l.acquireCore()
+func (l *longRequest) yieldIfDue() error {
+	if time.Since(l.sliceStartedAt) < l.service.long.timeSlice {
+		return nil
 	}
-	return l.runTime >= l.class.maxRunTime || l.sliceStartedAt.Sub(l.admittedAt) >= l.service.long.maxAdmittedTime, err
+	l.releaseCore()
+	return l.acquireCore()
+}
+
+// isExpired extends the limits by twice the setup, so that a scan spends at most half of its time on that.
+func (l *longRequest) isExpired(wasSetup bool) bool {
+	previous, elapsed := l.checked, requestTime{l.runTime, l.sliceStartedAt.Sub(l.admittedAt)}
+	l.checked = elapsed
+	if wasSetup {
+		l.setup.running += elapsed.running - previous.running
+		l.setup.admitted += elapsed.admitted - previous.admitted
+		return false
+	}
+	return elapsed.running >= l.class.maxRunTime+2*l.setup.running || elapsed.admitted >= l.service.long.maxAdmittedTime+2*l.setup.admitted
 }
 
 func (l *longRequest) readPages() error {

@@ -29,7 +29,15 @@ type readModel struct {
 	filterProgram []byte
 }
 
-func newReadModel(t *testing.T, seed uint64) *readModel {
+// timeLimits makes one time limit of long requests expire at once, or none.
+var timeLimits = map[string]func(*fixture){
+	"unlimited":     nil,
+	"page run time": func(f *fixture) { f.service.long.page.maxRunTime = 0 },
+	"bulk run time": func(f *fixture) { f.service.long.bulk.maxRunTime = 0 },
+	"admitted time": func(f *fixture) { f.service.long.maxAdmittedTime = 0 },
+}
+
+func newReadModel(t *testing.T, seed uint64, configure func(*fixture)) *readModel {
 	random := rand.New(rand.NewPCG(seed, 0))
 	getText := func(id int) string {
 		if id%3000 == 7 {
@@ -39,7 +47,7 @@ func newReadModel(t *testing.T, seed uint64) *readModel {
 	}
 	m := &readModel{random: random, before: make([][]byte, modelRowCount+200), filterProgram: buildProgram(t, "a%", "1%")}
 	m.fixture = newFixture(t, fixtureOptions{
-		rowCount: modelRowCount, rowsPerFile: 250 << random.IntN(6), getText: getText,
+		rowCount: modelRowCount, rowsPerFile: 250 << random.IntN(6), getText: getText, configure: configure,
 		pageCacheBytes: int64(seed % 2 << 24), rowCacheBytes: int64(seed % 3 << 17), coreCount: 1 + random.IntN(2),
 	})
 	for id := range modelRowCount {
@@ -99,6 +107,12 @@ func (m *readModel) drawItem(header *readwire.Header) (item readwire.Item, answe
 }
 
 func TestAnswersDependOnNoCacheLimitOrLayout(t *testing.T) {
+	for name, configure := range timeLimits {
+		t.Run(name, func(t *testing.T) { checkAnswers(t, configure) })
+	}
+}
+
+func checkAnswers(t *testing.T, configure func(*fixture)) {
 	getRowCacheHits := trackMetric(t, "row_cache_hits_total", "")
 	getRequestCounts := map[string]func() int{}
 	for _, path := range []string{"memory", "device", "delta", "long", "bulk"} {
@@ -106,7 +120,7 @@ func TestAnswersDependOnNoCacheLimitOrLayout(t *testing.T) {
 	}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			m := newReadModel(t, seed)
+			m := newReadModel(t, seed, configure)
 			for range 40 {
 				header := readwire.Header{
 					Timestamp: changeTimestamp - m.random.Uint64N(2), MaxBytes: 600_000, SpanKeyLimit: m.random.IntN(2) * 500,

@@ -116,6 +116,8 @@ func (e *executor) appendPoint(value []byte, exists bool) error {
 	}
 	value, isMatch, err := e.evaluator.Apply(e.item.Start, value)
 	switch {
+	case err != nil && isInterruption(err):
+		return err
 	case err != nil:
 		r.appendFailure(err)
 	case !isMatch:

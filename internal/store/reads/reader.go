@@ -39,5 +39,6 @@ func (r *Reader) readPages() error {
 	return nil
 }
 
-func (r *Reader) yieldIfDue() (isExpired bool, err error) { return false, nil }
-func (r *Reader) reserveMemory(int) error                 { return nil }
+func (r *Reader) yieldIfDue() error       { return nil }
+func (r *Reader) isExpired(bool) bool     { return false }
+func (r *Reader) reserveMemory(int) error { return nil }

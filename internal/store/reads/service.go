@@ -104,6 +104,7 @@ func (s *Service) acquireExecutor(permissions scheduling) *executor {
 
 func (s *Service) releaseExecutor(e *executor) {
 	e.releaseViews()
+	e.evaluator.Unload()
 	if e.isDeltaSlow() {
 		s.deltaSlowUntil.Store(time.Now().Add(slowDeltaPeriod).UnixNano())
 	}

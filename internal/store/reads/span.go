@@ -3,7 +3,6 @@ package reads
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -67,7 +66,7 @@ func (e *executor) scanSpan(usesDelta bool) error {
 	e.merged.SetSelection(segment.FieldMask(e.evaluator.GetSkippedFields()), e.evaluator.GetFieldConditions())
 	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, e.span.mergeEntry)
 	err := e.merged.Err()
-	if _, isInterrupted := errors.AsType[interruption](err); isInterrupted {
+	if isInterruption(err) {
 		return err
 	}
 	if err != nil {
@@ -147,7 +146,11 @@ func (w *spanWriter) addKey(key, value []byte, exists bool) bool {
 		var err error
 		value, exists, err = w.runProgram(key, value)
 		if err != nil {
-			w.failure = err
+			if isInterruption(err) {
+				w.interruption = err
+			} else {
+				w.failure = err
+			}
 			return w.stopBefore(key)
 		}
 	}

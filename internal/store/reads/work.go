@@ -19,6 +19,8 @@ const (
 	maxSharedTime = 500 * time.Microsecond
 	// maxSharedEntryBytes is the size of the largest entry or page that a shared goroutine handles.
 	maxSharedEntryBytes = 256 << 10
+	// The setup of a program above maxSmallProgramBytes can take a large part of a request's time.
+	maxSmallProgramBytes = 4 << 10
 	// maxDeltaReadTime is the time for which a shared goroutine may wait for Pebble's files.
 	maxDeltaReadTime = 500 * time.Microsecond
 )
@@ -27,8 +29,11 @@ const (
 type dedicatedGoroutine interface {
 	// readPages returns when the device has read the request's page set.
 	readPages() error
-	// yieldIfDue lets other work run, and reports whether the request should end at the next key.
-	yieldIfDue() (isExpired bool, err error)
+	// yieldIfDue lets other work run.
+	yieldIfDue() error
+	// isExpired reports whether the request should end at the next key. wasSetup means that the
+	// request that continues it would repeat the work since the last call.
+	isExpired(wasSetup bool) bool
 	// reserveMemory precedes the handling of a page or an entry above maxSharedEntryBytes.
 	reserveMemory(size int) error
 }
@@ -46,6 +51,8 @@ type scheduling struct {
 	work, nextCheckWork int
 	lastEntryCost       int
 	firstCheckAt        time.Time
+	// setupStepCount is the evaluator's at the last reading of the clock, or -1.
+	setupStepCount int
 	// largestValueBytes is exact only above maxSharedEntryBytes.
 	largestValueBytes int
 }
@@ -53,6 +60,16 @@ type scheduling struct {
 func (s *scheduling) startRequest() {
 	s.work, s.nextCheckWork = 0, clockInterval
 	s.firstCheckAt = time.Time{}
+	s.setupStepCount = -1
+}
+
+// CheckInterrupt runs within a long evaluation of a filter. A request expires only between keys, so that it makes progress.
+func (s *scheduling) CheckInterrupt() error {
+	if s.dedicated == nil {
+		return errIsLong
+	}
+	s.nextCheckWork = 0
+	return s.dedicated.yieldIfDue()
 }
 
 // chargeEntry precedes the filtering of an entry, and counts its key.
@@ -72,11 +89,19 @@ func (e *executor) chargeEntry(value []byte) error {
 	if err := s.admitSize(len(value)); err != nil {
 		return err
 	}
-	isExpired, err := s.checkClock(cost)
-	if isExpired {
+	s.nextCheckWork = s.work + clockInterval
+	if s.dedicated == nil {
+		return s.checkSharedTime(cost)
+	}
+	if err := s.dedicated.yieldIfDue(); err != nil {
+		return err
+	}
+	previousCount := s.setupStepCount
+	s.setupStepCount = e.evaluator.CountSetupSteps()
+	if s.dedicated.isExpired(s.setupStepCount != previousCount && len(r.header.Program) > maxSmallProgramBytes) {
 		r.budget.keyCount = 0
 	}
-	return err
+	return nil
 }
 
 // chargeSkippedEntries counts entries that were rejected undecoded, and are assumed to resemble the last one.
@@ -96,17 +121,15 @@ func (s *scheduling) admitSize(size int) error {
 	return s.dedicated.reserveMemory(size)
 }
 
-func (s *scheduling) checkClock(nextCost int) (isExpired bool, err error) {
-	s.nextCheckWork = s.work + clockInterval
+// checkSharedTime returns errIsLong if the request must leave its shared goroutine.
+func (s *scheduling) checkSharedTime(nextCost int) error {
 	switch {
-	case s.dedicated != nil:
-		return s.dedicated.yieldIfDue()
 	case nextCost > maxSharedWork:
-		return false, errIsLong
+		return errIsLong
 	case s.firstCheckAt.IsZero():
 		s.firstCheckAt = time.Now()
 	case s.work > maxSharedWork && time.Since(s.firstCheckAt) > maxSharedTime:
-		return false, errIsLong
+		return errIsLong
 	}
-	return false, nil
+	return nil
 }
