@@ -27,6 +27,8 @@ const (
 	EventWithdrawn
 	// EventOverdue permits a hedge, and may be repeated. A reply or a failure still follows.
 	EventOverdue
+	// EventTimedOut means that a store which answers others has left the request pending for too long. It is repeated.
+	EventTimedOut
 	// EventValidated means that the check of the batch's transaction has returned.
 	EventValidated
 )

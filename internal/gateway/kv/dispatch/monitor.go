@@ -145,7 +145,28 @@ func (m *monitor) checkPending(s *StoreConnection, now monotonic.Instant) bool {
 		m.nextCheckTime = min(m.nextCheckTime, silenceStart+maxSilence)
 	}
 	s.cancelAbandonedLocked(overdueSendTime)
+	s.reportTimeoutsLocked(now)
 	return hasQueries
+}
+
+// reportTimeoutsLocked leaves the requests pending, so that they keep their position in the store's queue.
+func (s *StoreConnection) reportTimeoutsLocked(now monotonic.Instant) {
+	// A repetition adds to the load of busy stores, so a queue gets somewhat longer than a failure.
+	queueTimeout := s.dispatcher.UnavailableTimeout * 3 / 2
+	for id := s.pending.firstID; id < s.pending.nextID; id++ {
+		current := s.pending.get(id)
+		if !current.isPending || current.isProbe() {
+			continue
+		}
+		timeoutCount := int32((now - current.sendTime) / queueTimeout)
+		if timeoutCount <= 0 {
+			break
+		}
+		if timeoutCount > current.timeoutCount {
+			current.timeoutCount = timeoutCount
+			current.handle.Deliver(EventTimedOut, nil)
+		}
+	}
 }
 
 // tryBlameStore reports whether the silence of s counts as its store's. A stall of the gateway's own link silences

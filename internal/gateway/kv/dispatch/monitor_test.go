@@ -45,6 +45,7 @@ func TestOnlyALongSilenceIsExemptFromTheBudget(t *testing.T) {
 		"scans of a silent store":                 {true, time.Second, 3, requestCount},
 	} {
 		d := newTestDispatcher()
+		d.UnavailableTimeout = 2 * time.Minute
 		d.RecordFirstAttempts(test.budgetCount*tokensPerRepetition, false)
 		s, inbox := addTestConnection(d, requestCount, now-time.Minute)
 		s.isBulk, s.lastReplyTime = test.isBulk, now-test.silence
@@ -55,6 +56,19 @@ func TestOnlyALongSilenceIsExemptFromTheBudget(t *testing.T) {
 		require.Equal(t, test.silence == 0 || test.hedgedCount == 0, s.store.Health.Load() == route.Healthy, name)
 		require.Equal(t, requestCount, s.pending.getLength(), "age alone fails no request")
 	}
+}
+
+func TestQueuedRequestIsReportedOnceForEachTimeout(t *testing.T) {
+	const sendTime = time.Hour
+	d := newTestDispatcher()
+	s, inbox := addTestConnection(d, 1, sendTime)
+	s.isBulk = true
+	for index, expectedCount := range []int{0, 1, 2, 2, 3} {
+		s.lastReplyTime = sendTime + time.Duration(index+1)*d.UnavailableTimeout
+		d.monitor.checkPending(s, s.lastReplyTime)
+		require.Equal(t, expectedCount, countEvents(inbox))
+	}
+	require.Equal(t, 1, s.pending.getLength())
 }
 
 func TestSaturatedStoreIsAvoidedBeforeItIsHedged(t *testing.T) {

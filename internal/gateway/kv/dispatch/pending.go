@@ -7,6 +7,8 @@ type pendingRequest struct {
 	handle    ReplyHandle
 	sendTime  monotonic.Instant
 	isPending bool
+	// timeoutCount is the number of EventTimedOut that were delivered.
+	timeoutCount int32
 }
 
 // isProbe reports whether the monitor sent the request.

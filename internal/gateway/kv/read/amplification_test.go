@@ -53,6 +53,27 @@ func (f readFixture) testBusyStoreIsNotAskedTwice(t *testing.T) {
 	require.Equal(t, 1, queued.Stats().Requests)
 }
 
+func (f readFixture) testQueuedRequestTimesOut(t *testing.T) {
+	proxy := kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{UnavailableTimeout: time.Second, HedgeDelay: time.Minute, DisableHotCache: true})
+	reader, otherReader := kvtest.BeginReader(t, client), kvtest.BeginReader(t, client)
+	var requestCount atomic.Int32
+	proxy.InjectIntoReads(func(string) kvtest.Fault { return kvtest.Fault{IsDropped: requestCount.Add(1) == 1} })
+	queued := f.startOnePoint(reader, false)
+	defer queued.Release()
+	deadline := time.Now().Add(kvtest.WaitTimeout)
+	for isDone := false; !isDone; isDone, _ = queued.Poll() {
+		require.True(t, time.Now().Before(deadline), "the request that the store never answers was not repeated")
+		// These replies keep the store from being silent. An error here only ends the test's request sooner.
+		other := f.startOnePoint(otherReader, false)
+		_ = other.Wait(t.Context())
+		other.Release()
+	}
+	if err := queued.Wait(t.Context()); err != nil {
+		kvtest.RequireCode(t, pgerrcode.SystemError, err)
+	}
+}
+
 func (f readFixture) testAbandonedRequestsAreCancelled(t *testing.T) {
 	for _, isBulk := range []bool{false, true} {
 		proxy := kvtest.StartFaultProxy(t)

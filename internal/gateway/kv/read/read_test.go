@@ -58,6 +58,7 @@ func TestReads(t *testing.T) {
 	t.Run("ByteCapHolds", f.testByteCapHolds)
 	t.Run("SilentStoreIsAvoidedAndRestored", f.testSilentStoreIsAvoidedAndRestored)
 	t.Run("NoReplicaIsAnError", f.testNoReplicaIsAnError)
+	t.Run("QueuedRequestTimesOut", f.testQueuedRequestTimesOut)
 	t.Run("OverloadIsPushedBack", f.testOverloadIsPushedBack)
 	t.Run("BusyStoreIsNotAskedTwice", f.testBusyStoreIsNotAskedTwice)
 	t.Run("AbandonedRequestsAreCancelled", f.testAbandonedRequestsAreCancelled)

@@ -19,6 +19,7 @@ type request struct {
 	store                             *route.Store
 	timestamp                         uint64
 	isAnswered, isRefused, wasOverdue bool
+	hasTimedOut                       bool
 	// isPromoted marks bulk work that is sent as a page request.
 	isPromoted bool
 	// hasDuplicate reports that the request is a hedge or was hedged.

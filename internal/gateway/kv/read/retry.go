@@ -96,6 +96,26 @@ func (b *Batch) handleFailure(requestIndex int32, isWithdrawn bool) {
 	}
 }
 
+// handleTimeout gives the unsettled items of a request one more timeout if another replica can be asked, and
+// otherwise fails the batch.
+func (b *Batch) handleTimeout(requestIndex int32) {
+	memberIndex := b.requests[requestIndex].firstMember
+	for memberIndex >= 0 && b.items[b.members[memberIndex].itemIndex].isSettled {
+		memberIndex = b.members[memberIndex].next
+	}
+	if memberIndex < 0 {
+		return
+	}
+	requestCount := len(b.requests)
+	if current := &b.requests[requestIndex]; !current.hasTimedOut {
+		current.hasTimedOut, current.wasOverdue = true, false
+		b.hedge(requestIndex)
+	}
+	if len(b.requests) == requestCount && b.state == batchReading {
+		b.finish(route.NewUnavailableError(b.members[memberIndex].groupID, "replica"))
+	}
+}
+
 // hedge repeats the unsettled items of a request that are still in flight, at better replicas that they have not tried.
 func (b *Batch) hedge(requestIndex int32) {
 	current := &b.requests[requestIndex]

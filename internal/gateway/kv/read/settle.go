@@ -48,14 +48,14 @@ func (b *Batch) countRequiredReplies() (count int) {
 func (b *Batch) handleEvents() {
 	b.eventRuns = b.inbox.TakeEvents(b.eventRuns[:0])
 	b.prefetchItems()
-	var overdue []int32
+	var overdue []dispatch.Event
 	for _, run := range b.eventRuns {
 		prefetchBytes(run[:min(len(run), maxPrefetchBytes)])
 		for len(run) > 0 && b.state != batchDone {
 			var e dispatch.Event
 			e, run = dispatch.DecodeEvent(run)
-			if e.Kind == dispatch.EventOverdue {
-				overdue = append(overdue, e.RequestIndex)
+			if e.Kind == dispatch.EventOverdue || e.Kind == dispatch.EventTimedOut {
+				overdue = append(overdue, e)
 			} else {
 				b.handleEvent(&e)
 			}
@@ -63,9 +63,13 @@ func (b *Batch) handleEvents() {
 	}
 	clear(b.eventRuns)
 	// Hedges go last, since the reply to an overdue request may already be here.
-	for _, requestIndex := range overdue {
-		if b.state == batchReading && !b.requests[requestIndex].isAnswered {
-			b.hedge(requestIndex)
+	for _, e := range overdue {
+		switch {
+		case b.state != batchReading || b.requests[e.RequestIndex].isAnswered:
+		case e.Kind == dispatch.EventTimedOut:
+			b.handleTimeout(e.RequestIndex)
+		default:
+			b.hedge(e.RequestIndex)
 		}
 	}
 }
