@@ -1,12 +1,12 @@
 package mvcc
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,11 +62,11 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 				testStore: newTestStore(t, intents.DefaultLimits), peer: newTestStore(t, intents.DefaultLimits),
 				random: rand.New(rand.NewPCG(seed, 0)), timestamp: 1, owner: 1, rows: map[string]string{},
 			}
+			var linkCount atomic.Int32
 			lossRandom := rand.New(rand.NewPCG(seed, 1))
 			r.onFileOperation.Store(new(func(operation errorfs.Op) error {
-				// MemFS.Link can deadlock with CrashClone. Pebble copies the file instead.
 				if operation.Kind == errorfs.OpLink {
-					return errors.ErrUnsupported
+					linkCount.Add(1)
 				}
 				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 					r.recordCrash(operation, lossRandom)
@@ -80,6 +80,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			require.Greater(t, len(r.disks), 100)
+			require.Positive(t, linkCount.Load())
 			for _, crashed := range r.disks {
 				crashed.checkRecovery(t)
 			}
@@ -90,6 +91,8 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 func (r *crashRun) recordCrash(operation errorfs.Op, random *rand.Rand) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.linkMutex.Lock()
+	defer r.linkMutex.Unlock()
 	config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
 	r.disks = append(r.disks, crashedDisk{r.fs.CrashClone(config), fmt.Sprintf("%+v", operation), [3][]loggedEntry{1: slices.Clone(r.logs[1]), 2: slices.Clone(r.logs[2])}})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,6 +49,20 @@ type testStore struct {
 	reader *reads.Reader
 	// onFileOperation, unless it holds nil, precedes each file operation, and can fail it.
 	onFileOperation *atomic.Pointer[func(errorfs.Op) error]
+	// linkMutex separates MemFS.Link from MemFS.CrashClone, with which it can deadlock.
+	linkMutex *sync.Mutex
+}
+
+// serializedLinkFS holds mutex during each Link.
+type serializedLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f serializedLinkFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
 }
 
 func newTestStore(t testing.TB, limits intents.Limits) *testStore {
@@ -60,8 +75,8 @@ func newTestStore(t testing.TB, limits intents.Limits) *testStore {
 func (s *testStore) open() {
 	var err error
 	hook := new(atomic.Pointer[func(errorfs.Op) error])
-	s.onFileOperation = hook
-	fileSystem := errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s.onFileOperation, s.linkMutex = hook, new(sync.Mutex)
+	fileSystem := errorfs.Wrap(serializedLinkFS{s.fs, s.linkMutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if call := hook.Load(); call != nil {
 			return (*call)(operation)
 		}
