@@ -35,13 +35,19 @@ type footer struct {
 	sections          []section
 	unitCounts        []uint64
 	separators        stringList
+	// separatorBase is described by countSharedBytes.
+	separatorBase []byte
 }
 
 func (f *footer) addPage(firstKey, lastKey []byte, contents Estimate) {
 	if len(f.unitCounts) == 0 {
 		f.firstKey = append(f.firstKey, firstKey...)
 	} else {
-		f.separators.addString(getSeparator(f.lastKey, firstKey))
+		separator := getSeparator(f.lastKey, firstKey)
+		f.separators.addString(separator)
+		if isSeparatorBase(separator, countSharedBytes(f.separatorBase, separator)) {
+			f.separatorBase = append(f.separatorBase[:0], separator...)
+		}
 	}
 	f.lastKey = append(f.lastKey[:0], lastKey...)
 	f.unitCounts = append(f.unitCounts, uint64(contents.Size/UnitSize))

@@ -2,11 +2,14 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -38,4 +41,56 @@ func TestSplitKeyIsStrictlyInsideSpan(t *testing.T) {
 		require.InDelta(t, 5000+10_000*fraction, position, 400)
 	}
 	require.Nil(t, file.index.FindSplitKey(entries[0].key, entries[5].key, 0.5))
+}
+
+func TestIndexOfLongKeysIsSmallAndFindsEveryKey(t *testing.T) {
+	for _, versionCount := range []int{2, 20, 300} {
+		random := rand.NewChaCha8([32]byte{byte(versionCount)})
+		var entries []entry
+		for urlIndex := range 1200 / versionCount {
+			url := make([]byte, 3000)
+			_, _ = random.Read(url)
+			for version := range versionCount {
+				key := binary.BigEndian.AppendUint32(encoding.AppendIndexID(nil, 1), uint32(urlIndex))
+				value := make([]byte, 900)
+				_, _ = random.Read(value)
+				entries = append(entries, entry{key: binary.BigEndian.AppendUint32(append(key, url...), uint32(version)), value: value})
+			}
+		}
+		file := buildFile(t, newTestWriter(), entries)
+		require.Less(t, int64(file.index.MemorySize()), file.summary.Size/pageBytesPerSeparatorByte)
+		iterator := NewIterator(bytes.NewReader(file.data), file.index, IteratorOptions{})
+		for _, expected := range entries {
+			value, found, err := iterator.Get(expected.key)
+			require.True(t, found, err)
+			require.Equal(t, expected.value, value)
+		}
+	}
+}
+
+// The separators are those of an earlier release, which ended pages anywhere.
+func TestSeparatorsShareTheirLongPrefixes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var keys [][]byte
+	for range 2000 {
+		key := bytes.Repeat([]byte{byte(random.IntN(5))}, []int{3, 63, 64, 65, 3000, 3000, 3000}[random.IntN(7)])
+		for range random.IntN(8) {
+			key = append(key, byte(random.IntN(4)))
+		}
+		keys = append(keys, key)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	var stored stringList
+	for index := 0; index < len(keys); index += 2 {
+		stored.addString(keys[index])
+	}
+	var separators separatorIndex
+	separators.parse(new(varint.NewReader(appendSeparators(nil, &stored))), stored.getCount())
+	require.Less(t, separators.getMemorySize(), len(stored.data)/10)
+	for index, key := range keys {
+		require.Equal(t, (index+1)/2, separators.countBelow(key, false))
+		require.Equal(t, index/2+1, separators.countBelow(key, true))
+		require.Equal(t, stored.getString(index/2), separators.getSeparator(index/2))
+	}
 }

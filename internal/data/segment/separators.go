@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -20,6 +21,10 @@ const (
 	headLength = 8
 	// searchRadius is the expected error of guessPosition.
 	searchRadius = 4
+	// minSharedBytes is the least first part that separators share in memory.
+	minSharedBytes = 64
+	// A Writer extends a page until it has pageBytesPerSeparatorByte for each byte that the next separator takes in memory.
+	pageBytesPerSeparatorByte = 32
 )
 
 // separatorIndex holds the separators between the pages of a file, in 8 bytes each where possible.
@@ -33,6 +38,25 @@ type separatorIndex struct {
 	// suffixes has all bytes after prefix of each separator that its head does not determine, and an
 	// empty string for the others. It is the zero value if the heads determine all separators.
 	suffixes stringList
+	// sharedParts is nil unless a string in suffixes omits a first part that an earlier one has.
+	sharedParts []sharedPart
+}
+
+// sharedPart is the first length bytes of a string in separatorIndex.suffixes.
+type sharedPart struct{ index, length uint32 }
+
+// countSharedBytes returns the length of the first part of separator that is kept in memory only in base, which is the last
+// earlier separator that has minSharedBytes and shares nothing.
+func countSharedBytes(base, separator []byte) int {
+	length := getCommonPrefixLength(base, separator)
+	if length < minSharedBytes || len(separator)-length > UnitSize/pageBytesPerSeparatorByte {
+		return 0
+	}
+	return length
+}
+
+func isSeparatorBase(separator []byte, sharedBytes int) bool {
+	return sharedBytes == 0 && len(separator) >= minSharedBytes
 }
 
 func loadHead(suffix []byte) uint64 {
@@ -59,10 +83,22 @@ func (s *separatorIndex) parse(reader *varint.Reader, count int) {
 	s.prefix = append(s.prefixBuffer[:0], reader.ReadBytes()...)
 	s.heads = make([]uint64, count)
 	suffixes := stringList{ends: make([]uint32, 0, count)}
+	var base []byte
+	baseIndex := 0
 	for index := range count {
 		suffix := reader.ReadBytes()
 		s.heads[index] = loadHead(suffix)
-		if len(suffix) <= headLength && !bytes.HasSuffix(suffix, []byte{0}) {
+		// A byte remains, because an empty string stands for the head.
+		switch sharedBytes := countSharedBytes(base, suffix[:max(len(suffix)-1, 0)]); {
+		case sharedBytes > 0:
+			if s.sharedParts == nil {
+				s.sharedParts = make([]sharedPart, count)
+			}
+			s.sharedParts[index] = sharedPart{uint32(baseIndex), uint32(sharedBytes)}
+			suffix = suffix[sharedBytes:]
+		case isSeparatorBase(suffix, sharedBytes):
+			base, baseIndex = suffix, index
+		case len(suffix) <= headLength && !bytes.HasSuffix(suffix, []byte{0}):
 			suffix = nil
 		}
 		suffixes.addString(suffix)
@@ -78,7 +114,7 @@ func (s *separatorIndex) parse(reader *varint.Reader, count int) {
 // appendSuffix appends the bytes of a separator that follow prefix.
 func (s *separatorIndex) appendSuffix(buffer []byte, index int) []byte {
 	if suffix := s.getStoredSuffix(index); len(suffix) > 0 {
-		return append(buffer, suffix...)
+		return append(append(buffer, s.getSharedPart(index)...), suffix...)
 	}
 	for head := s.heads[index]; head != 0; head <<= 8 {
 		buffer = append(buffer, byte(head>>56))
@@ -91,6 +127,14 @@ func (s *separatorIndex) getStoredSuffix(index int) []byte {
 		return nil
 	}
 	return s.suffixes.getString(index)
+}
+
+func (s *separatorIndex) getSharedPart(index int) []byte {
+	if s.sharedParts == nil {
+		return nil
+	}
+	part := s.sharedParts[index]
+	return s.suffixes.getString(int(part.index))[:part.length]
 }
 
 func (s *separatorIndex) getSeparator(index int) []byte {
@@ -145,7 +189,11 @@ func (s *separatorIndex) narrowSearch(head uint64) (low, high int) {
 }
 
 func (s *separatorIndex) isSuffixBelow(index int, suffix []byte, isInclusive bool) bool {
-	stored := s.getStoredSuffix(index)
+	shared := s.getSharedPart(index)
+	if !bytes.HasPrefix(suffix, shared) {
+		return bytes.Compare(shared, suffix) < 0
+	}
+	stored, suffix := s.getStoredSuffix(index), suffix[len(shared):]
 	if len(stored) == 0 {
 		stored = s.appendSuffix(make([]byte, 0, headLength), index)
 	}
@@ -154,5 +202,5 @@ func (s *separatorIndex) isSuffixBelow(index int, suffix []byte, isInclusive boo
 }
 
 func (s *separatorIndex) getMemorySize() int {
-	return len(s.prefix) + headLength*len(s.heads) + s.suffixes.getMemorySize()
+	return len(s.prefix) + headLength*len(s.heads) + s.suffixes.getMemorySize() + int(unsafe.Sizeof(sharedPart{}))*len(s.sharedParts)
 }

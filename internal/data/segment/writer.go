@@ -155,6 +155,7 @@ func (w *Writer) flushBatch(isFinal bool) {
 	row := 0
 	for row < rowCount {
 		pageRowCount, unitCount := w.builder.choosePageSize(row, rowCount, w.pageRowCount)
+		pageRowCount, unitCount = w.extendPage(row, pageRowCount, unitCount)
 		remainingSize := size - w.batch.strings.getOffset(2*row)
 		if !isFinal && row+pageRowCount == rowCount && remainingSize < batchSize/2 {
 			break
@@ -171,6 +172,29 @@ func (w *Writer) flushBatch(isFinal bool) {
 		w.batch.strings.data = bytes.Clone(w.batch.strings.data)
 		w.buffer = nil
 	}
+}
+
+// extendPage adds rows to the planned page while its end would take a long separator, since those stay in memory.
+func (w *Writer) extendPage(firstRow, rowCount, unitCount int) (extendedRowCount, extendedUnitCount int) {
+	base := w.footer.separatorBase
+	if w.footer.total.EntryCount > 0 {
+		// The footer does not have the separator before this page yet.
+		if first := getSeparator(w.footer.lastKey, w.batch.Key(firstRow)); isSeparatorBase(first, countSharedBytes(base, first)) {
+			base = first
+		}
+	}
+	endRow, maxEndRow := firstRow+rowCount, min(w.batch.Len(), firstRow+maxPageRowCount)
+	for ; endRow < maxEndRow; endRow++ {
+		separator := getSeparator(w.batch.Key(endRow-1), w.batch.Key(endRow))
+		estimatedPageBytes := unitCount * UnitSize * (endRow - firstRow) / rowCount
+		if (len(separator)-countSharedBytes(base, separator))*pageBytesPerSeparatorByte <= estimatedPageBytes {
+			break
+		}
+	}
+	if endRow == firstRow+rowCount {
+		return rowCount, unitCount
+	}
+	return endRow - firstRow, getUnitCount(w.builder.planPage(firstRow, endRow-firstRow))
 }
 
 func (w *Writer) yield() {

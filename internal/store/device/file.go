@@ -73,9 +73,12 @@ func (f *File) readCounted(buffer []byte, offset int64) (int, error) {
 }
 
 func openBuffered(path string) (*File, error) {
-	file, err := os.Open(path)
+	file, err := openWhenPossible(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
+	}
+	if isDescriptorScarce(file) {
+		return WrapFile(reopenedFile{path, os.O_RDONLY}), file.Close()
 	}
 	return WrapFile(file), nil
 }

@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"math"
 	"os"
 	"sync"
 
@@ -13,19 +14,23 @@ const reservedDescriptorCount = 16 << 10
 // growDescriptorTable pays once for a large table. Otherwise the open that doubles it blocks for tens of
 // milliseconds. A failure costs only that.
 var growDescriptorTable = sync.OnceFunc(func() {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return
-	}
-	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, reservedDescriptorCount))-1); err == nil {
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, min(GetDescriptorLimit(), reservedDescriptorCount)-1); err == nil {
 		unix.Close(descriptor)
 	}
 })
 
+// GetDescriptorLimit returns the number of files that the process can have open.
+func GetDescriptorLimit() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
 // OpenFile opens a synced file, for direct reads if its file system has them.
 func OpenFile(path string) (*File, error) {
 	growDescriptorTable()
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	const flags = os.O_RDONLY | unix.O_DIRECT
+	file, err := openWhenPossible(path, flags)
 	if errors.Is(err, unix.EINVAL) {
 		return openBuffered(path)
 	}
@@ -36,6 +41,9 @@ func OpenFile(path string) (*File, error) {
 	// Both calls only save resources: the pages that writing left in the kernel's cache, and an inode update per read.
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
 	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+	if isDescriptorScarce(file) {
+		return &File{reader: reopenedFile{path, flags}, isDirect: true}, file.Close()
+	}
 
 	f := &File{reader: file, isDirect: true, descriptor: uint32(descriptor)}
 	f.mode.Store(modeNoWait)

@@ -4,12 +4,16 @@ package device
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // NewLogFileSystem returns vfs.Default.
 func NewLogFileSystem() vfs.FS { return vfs.Default }
+
+// GetDescriptorLimit assumes no limit on this system.
+func GetDescriptorLimit() int { return math.MaxInt32 }
 
 // OpenFile opens a synced file.
 func OpenFile(path string) (*File, error) { return openBuffered(path) }

@@ -74,6 +74,12 @@ func (b *Batch) DeleteVersionsThrough(space Space, first, last []byte) {
 	_ = b.get().DeleteRange(b.key, b.end, nil)
 }
 
+// DeleteVersionsUpTo removes the versions of key at or below timestamp.
+func (b *Batch) DeleteVersionsUpTo(space Space, key []byte, timestamp uint64) {
+	b.key, b.end = space.appendVersionKey(b.key[:0], key, timestamp), space.appendVersionKey(b.end[:0], key, 0)
+	_ = b.get().DeleteRange(b.key, b.end, nil)
+}
+
 // Commit makes the writes visible to new cursors, without making them durable, and empties the batch.
 func (b *Batch) Commit() error {
 	batch := b.get()

@@ -34,6 +34,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/device"
 )
 
 const (
@@ -157,7 +158,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		FlushDelayDeleteRange: rangeDeletionFlushDelay,
 		// Purge relies on manifests being replaced as soon as that pays.
 		MaxManifestFileSize:        1,
-		MaxOpenFiles:               4096,
+		MaxOpenFiles:               min(device.GetDescriptorLimit()/4, 4096),
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(machine.GetCoreCount()/2, 1), 3) },
 		Logger:                     logger{},
 		EventListener: &pebble.EventListener{

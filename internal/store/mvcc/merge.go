@@ -31,6 +31,9 @@ type merge struct {
 	// While isCapturing, captured gets the versions that are written to the interval, packed.
 	isCapturing bool
 	captured    []byte
+	// The versions of the current part's hotKey go directly into resultDelta.
+	hotKey      []byte
+	resultDelta *layout.Summary
 }
 
 // GetMergeHorizon returns the highest timestamp at which no version can be added any more, and no read can start below.
@@ -160,6 +163,8 @@ func (m *merge) recordVersion(version layout.Entry) {
 	case bytes.Compare(version.Key, m.partStart) < 0 || !layout.IsBelow(version.Key, m.end):
 	case version.Timestamp <= m.horizon:
 		m.isCancelled.Store(true)
+	case m.hotKey != nil && bytes.Equal(version.Key, m.hotKey):
+		m.resultDelta.Add(version)
 	case m.isCapturing:
 		m.captured = appendVersion(m.captured, version)
 	}

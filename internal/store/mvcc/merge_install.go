@@ -25,12 +25,15 @@ var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionC
 // merged, and the others survive.
 type mergePart struct {
 	end []byte
-	// The merged versions have keys in [firstKey, lastKey]. merged has the first few, without their values.
+	// The merged versions have keys in [firstKey, lastKey], or hotKey. merged has the first few, without their values.
 	firstKey, lastKey []byte
-	merged            []mergedVersion
-	mergedCount       int
-	// survivors is packed.
+	// hotKey, unless it is nil, is the last key, and has too many survivors to write them again.
+	hotKey      []byte
+	merged      []mergedVersion
+	mergedCount int
+	// survivors is packed, and those of the last key begin at keyOffset.
 	survivors []byte
+	keyOffset int
 	// lastExtent is the one that the part has reached, and scanned counts the part's versions in it.
 	lastExtent *layout.Extent
 	scanned    layout.Statistics
@@ -63,6 +66,7 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 	g.applyMutex.Lock()
 	m.end = result.End
 	m.isCapturing, m.captured = true, nil
+	m.hotKey, m.resultDelta = nil, result.Delta
 	delta.Open(g.engine.db, disk.CheckView)
 	list := g.list
 	g.applyMutex.Unlock()
@@ -71,7 +75,8 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 	var previousKey []byte
 	var err error
 	delta.ScanVersions(g.getSpace(spaceVersions), m.partStart, m.end, func(stored disk.Version) bool {
-		if len(part.survivors) >= limits.survivorBytes && !bytes.Equal(stored.Key, previousKey) {
+		isNewKey := !bytes.Equal(stored.Key, previousKey)
+		if isNewKey && (len(part.survivors) >= limits.survivorBytes || part.hotKey != nil) {
 			part.end = bytes.Clone(stored.Key)
 			return false
 		}
@@ -80,13 +85,16 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 			part.lastExtent, part.scanned = list.Find(stored.Key), layout.Statistics{}
 		}
 		part.scanned.Add(version)
-		if part.mergedCount == 0 && !bytes.Equal(stored.Key, previousKey) {
+		if isNewKey && part.mergedCount == 0 {
 			// No deletion will cover the earlier keys.
 			part.survivors = part.survivors[:0]
 		}
+		if isNewKey {
+			part.keyOffset = len(part.survivors)
+		}
 		previousKey = append(previousKey[:0], stored.Key...)
 		if version.Timestamp > m.horizon {
-			part.survivors = appendVersion(part.survivors, version)
+			m.addSurvivor(part, version)
 			result.Delta.Add(version)
 		} else {
 			part.addMerged(stored, limits)
@@ -97,11 +105,27 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 	return part, errors.Join(err, delta.Err())
 }
 
-func (p *mergePart) addMerged(stored disk.Version, limits installLimits) {
-	if p.mergedCount == 0 {
-		p.firstKey = bytes.Clone(stored.Key)
+// addSurvivor precedes the merged versions of the same key, which are older.
+func (m *merge) addSurvivor(part *mergePart, version layout.Entry) {
+	switch {
+	case part.hotKey != nil:
+	case len(part.survivors)-part.keyOffset < m.group.engine.installLimits.survivorBytes:
+		part.survivors = appendVersion(part.survivors, version)
+	default:
+		part.hotKey, part.survivors = bytes.Clone(version.Key), part.survivors[:part.keyOffset]
+		m.group.applyMutex.Lock()
+		defer m.group.applyMutex.Unlock()
+		m.hotKey = part.hotKey
 	}
-	p.lastKey = append(p.lastKey[:0], stored.Key...)
+}
+
+func (p *mergePart) addMerged(stored disk.Version, limits installLimits) {
+	if p.hotKey == nil {
+		if p.mergedCount == 0 {
+			p.firstKey = bytes.Clone(stored.Key)
+		}
+		p.lastKey = append(p.lastKey[:0], stored.Key...)
+	}
 	p.mergedCount++
 	if p.mergedCount <= limits.pointDeletionCount {
 		p.merged = append(p.merged, mergedVersion{bytes.Clone(stored.Key), stored.Timestamp, len(stored.Value)})
@@ -117,6 +141,7 @@ func (m *merge) installPart(result layout.Extent, part *mergePart) error {
 	if m.isCancelled.Load() {
 		return ErrMergeCancelled
 	}
+	m.hotKey = nil
 	captured, _ := decodeVersions(m.captured)
 	for _, version := range captured {
 		if layout.IsBelow(version.Key, part.end) {
@@ -129,7 +154,12 @@ func (m *merge) installPart(result layout.Extent, part *mergePart) error {
 			batch.DeleteVersion(space, version.key, version.timestamp, version.valueBytes)
 		}
 	} else {
-		batch.DeleteVersionsThrough(space, part.firstKey, part.lastKey)
+		if part.firstKey != nil {
+			batch.DeleteVersionsThrough(space, part.firstKey, part.lastKey)
+		}
+		if part.hotKey != nil {
+			batch.DeleteVersionsUpTo(space, part.hotKey, m.horizon)
+		}
 		for _, version := range survivors {
 			if bytes.Compare(part.firstKey, version.Key) <= 0 && bytes.Compare(version.Key, part.lastKey) <= 0 {
 				batch.PutVersion(space, version.Key, version.Timestamp, version.GetHeader(), version.Value)

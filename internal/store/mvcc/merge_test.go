@@ -123,6 +123,43 @@ func TestVersionsWrittenWhileAPartIsReadSurviveItsRangeDeletion(t *testing.T) {
 	require.Equal(t, 1, s.countVersions(1))
 }
 
+func TestMergeHoldsFewVersionsOfAHotKey(t *testing.T) {
+	const horizon, lastTimestamp = 20, 100
+	for _, coldKeyCount := range []int{0, 1, 10} {
+		s := newTestStore(t, intents.DefaultLimits)
+		s.engine.installLimits = installLimits{survivorBytes: 1000, pointDeletionCount: 5}
+		hotKey, nextKey := buildKey(1, 50), buildKey(1, 51)
+		getValue := func(timestamp uint64) string { return fmt.Sprintf("%0500d", timestamp) }
+		for index := range coldKeyCount {
+			s.commit(1, uint64(2+index), newPut(buildKey(1, index), "cold"))
+		}
+		for timestamp := uint64(12); timestamp < lastTimestamp; timestamp++ {
+			s.commit(1, timestamp, newPut(hotKey, getValue(timestamp)), newPut(nextKey, getValue(timestamp)))
+		}
+		s.raiseWatermark(1, horizon)
+		var delta disk.Cursor
+		m := &merge{group: s.getGroup(1), pacer: s.engine.newScanPacer(t.Context())}
+		view, err := m.begin(&delta)
+		require.NoError(t, err)
+		delta.Close()
+		view.Release()
+		part, err := m.readPart(layout.Extent{Delta: layout.NewEmptySummary()})
+		require.NoError(t, err)
+		s.commit(1, lastTimestamp, newPut(hotKey, getValue(lastTimestamp)), newPut(nextKey, "x"))
+		require.Less(t, len(part.survivors)+len(m.captured), 500)
+		m.unregister()
+
+		s.mergeAll(1, 1<<20)
+		require.Equal(t, 2*(lastTimestamp-horizon), s.countVersions(1))
+		for timestamp := uint64(horizon); timestamp <= lastTimestamp; timestamp++ {
+			require.Equal(t, getValue(timestamp), s.get(1, timestamp, hotKey))
+		}
+		for index := range coldKeyCount {
+			require.Equal(t, "cold", s.get(1, horizon, buildKey(1, index)))
+		}
+	}
+}
+
 func TestMergeIsCancelledByWhateverReplacesItsKeys(t *testing.T) {
 	for name, interfere := range map[string]func(s *testStore){
 		"move":     func(s *testStore) { s.apply(1, CommandBeginExport, buildMove(1, 1, 2)) },
