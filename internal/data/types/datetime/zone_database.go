@@ -28,8 +28,8 @@ var listZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
 	loaders["utc"] = func() *time.Location { return time.UTC }
 	loaders["posixrules"] = loaders["america/new_york"]
 	// "localtime" names the host's own zone, so no built-in rules can replace it.
-	loaders["localtime"] = sync.OnceValue(func() *time.Location {
-		location, _ := time.LoadLocation("localtime") // It is nil if the host has no such zone.
+	loaders[hostZoneName] = sync.OnceValue(func() *time.Location {
+		location, _ := time.LoadLocation(hostZoneName) // It is nil if the host has no such zone.
 		return location
 	})
 	return loaders
@@ -46,11 +46,14 @@ func loadArchivedZone(archive fs.FS, name string) (location *time.Location) {
 	return location
 }
 
+// normalizeZoneName removes the prefixes "posix/" and "right/", under which many operating systems also have each zone. Leap seconds are ignored.
+func normalizeZoneName(name string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(name), "posix/"), "right/")
+}
+
 // findNamedZone ignores the case of name, and returns nil if the database has no such zone.
-// Many operating systems also have each zone under the prefixes "posix/" and "right/". Leap seconds are ignored.
 func findNamedZone(name string) *time.Location {
-	name = strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(name), "posix/"), "right/")
-	if load := listZoneLoaders()[name]; load != nil {
+	if load := listZoneLoaders()[normalizeZoneName(name)]; load != nil {
 		return load()
 	}
 	return nil

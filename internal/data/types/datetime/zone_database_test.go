@@ -32,6 +32,7 @@ func TestZonesIgnoreHostAndLetterCase(t *testing.T) {
 		_, offset := time.Date(2024, time.January, 1, 0, 0, 0, 0, location).Zone()
 		require.Equal(t, expectedHours*3600, offset, name)
 	}
+	require.Equal(t, "Asia/Tokyo", datetime.FindHostZoneEquivalent())
 	for _, file := range archive.File {
 		location, err := datetime.LoadSettingZone(strings.ToLower(file.Name))
 		require.NoError(t, err)

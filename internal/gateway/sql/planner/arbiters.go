@@ -35,6 +35,14 @@ func findArbiters(table *logical.Table, clause *pg.OnConflictClause) ([]*catalog
 	if err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(arbiters, target.matches) {
+		// The index may have been defined with the zone localtime.
+		if replaced, err := replaceHostZone(&pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}); err == nil {
+			if target, err = bindConflictTarget(table, replaced.GetInferClause()); err != nil {
+				return nil, err
+			}
+		}
+	}
 	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool { return !target.matches(index) })
 	if len(arbiters) == 0 {
 		return nil, newError(noLocation, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -41,7 +41,11 @@ func newTableBinder(table *catalog.Table) (*binder, *scope) {
 // DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
 // depends on the session gets the value that it has in ctx. All expressions of an index share totals.
 func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
-	node, err := resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
+	node, err := replaceHostZone(node)
+	if err != nil {
+		return nil, err
+	}
+	node, err = resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
 		return b.bindIndexExpression(s, node, isPredicate)
 	})
 	if err != nil {

@@ -1,0 +1,28 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+)
+
+func TestIndexDoesNotStoreHostZone(t *testing.T) {
+	table := &catalog.Table{Name: "visits", Columns: []catalog.Column{{Name: "at", Type: types.TimestampTZ}, {Name: "zone", Type: types.Text}}}
+	for _, text := range []string{"at AT TIME ZONE 'LocalTime'", "date_trunc('day', at, 'posix/localtime'::text)", "timezone(coalesce(zone, 'localtime'), at)"} {
+		node, err := parser.ParseExpression(text)
+		require.NoError(t, err)
+		defined, err := DefineIndexExpression(&expr.Context{}, node, table, false, &expr.StoredTotals{})
+		if zoneName := datetime.FindHostZoneEquivalent(); zoneName == "" {
+			require.ErrorContains(t, err, "an index cannot use time zone")
+		} else {
+			require.NoError(t, err)
+			require.Contains(t, defined.Text, "'"+zoneName+"'")
+		}
+	}
+}

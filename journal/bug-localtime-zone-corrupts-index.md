@@ -1,0 +1,10 @@
+# An index on the zone localtime depended on the machine
+
+- **Found by:** An independent tester of compatibility (a model).
+- **Symptom:** With different zones in a cluster, the index missed rows, accepted duplicates and returned a deleted row.
+- **Cause:** Each process computed keys with its own zone.
+- **Fix:** A new index stores the name of a built-in zone that has the gateway's offsets, or is refused if there is none. ON CONFLICT matches it under both names.
+- **Test:** `TestIndexDoesNotStoreHostZone`, `TestZonesIgnoreHostAndLetterCase`.
+- **Cost:** A query must name that zone to use the index.
+- **Rejected:** Refusing the index would break dumps of d01c3c0, and UTC would change results.
+- **Remains:** An index that d01c3c0 stored, and one whose zone is the value `localtime` of a column, still need machines with one zone.
