@@ -134,12 +134,14 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 }
 
 // sequenceSettingChanges makes each set_config of the select list follow the earlier targets, which must see the previous
-// setting. It skips a query with group keys, since those are computed before any target that reads an aggregate.
+// setting. It skips group keys, since those are computed before any target that reads an aggregate.
 func sequenceSettingChanges(result *boundSelect) {
-	if len(result.query.GroupKeys) > 0 {
-		return
-	}
 	targetSlots := logical.GetInputSlots(listValues(result.targets)...)
+	var keySlots logical.SlotSet
+	for _, key := range result.query.GroupKeys {
+		keySlots.Add(key.Slot)
+	}
+	targetSlots.RemoveAll(keySlots)
 	precedesChange := false
 	for i, definition := range slices.Backward(result.query.Definitions) {
 		if targetSlots.Has(definition.Slot) && !result.ownSlots.Has(definition.Slot) {

@@ -140,8 +140,22 @@ func (b *binder) bindReturning(s *scope, nodes []*pg.Node, statement *Statement)
 	}
 	if err == nil {
 		b.setResult(statement, targets)
+		sequenceReturnedSettingChanges(s, targets)
 	}
 	return err
+}
+
+// sequenceReturnedSettingChanges makes each set_config of RETURNING follow the new values of the row and the earlier targets.
+func sequenceReturnedSettingChanges(s *scope, targets []target) {
+	targetSlots := logical.GetInputSlots(listValues(targets)...)
+	precedesChange := false
+	for i, definition := range slices.Backward(s.block.Definitions) {
+		isNewValue := s.ownSlots.Has(definition.Slot)
+		if isNewValue || targetSlots.Has(definition.Slot) {
+			precedesChange = precedesChange || !isNewValue && expr.ChangesSetting(definition.Value)
+			s.block.Definitions[i].IsSequenced = definition.IsSequenced || precedesChange
+		}
+	}
 }
 
 // findTargetColumn returns the position of the column that an INSERT or a SET clause names.

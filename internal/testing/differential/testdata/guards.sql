@@ -78,6 +78,14 @@ SELECT created_at::date, current_setting('timezone'), set_config('timezone', 'As
 SELECT max(created_at)::date, set_config('timezone', 'Asia/Tokyo', true) FROM gd_events;
 SELECT (max(created_at) OVER ())::date, created_at::text, set_config('timezone', 'Asia/Tokyo', true) FROM gd_events;
 SELECT id, id + share_count, set_config('timezone', 'Asia/Tokyo', true) FROM gd_users FULL JOIN gd_rules USING (id) WHERE id < 4 ORDER BY 3, 1;
+UPDATE gd_events SET created_at = created_at RETURNING created_at::date, set_config('timezone', 'Asia/Tokyo', true), created_at::date;
+UPDATE gd_events SET created_at = date_trunc('day', created_at) + interval '20 hours' RETURNING set_config('timezone', 'Asia/Tokyo', true);
+SELECT created_at::date, set_config('timezone', 'Asia/Tokyo', true) FROM gd_events GROUP BY created_at;
+SELECT max(created_at)::date, created_at::date, set_config('timezone', 'Asia/Tokyo', true), max(created_at)::date FROM gd_events GROUP BY 2;
+SELECT max(created_at)::date, set_config('timezone', 'Asia/Tokyo', true) FROM gd_events GROUP BY ROLLUP (created_at);
+SELECT count(*) + 1, set_config('timezone', 'Asia/Tokyo', true) FROM gd_events GROUP BY 2;
+DELETE FROM gd_events RETURNING created_at::text, set_config('timezone', 'Asia/Tokyo', true);
+INSERT INTO gd_events VALUES ('2024-01-01 20:00+00') RETURNING created_at::date, set_config('timezone', 'Asia/Tokyo', true), created_at::date;
 SELECT generate_series(1, 2) + 1, set_config('timezone', 'Asia/Tokyo', true);
 DROP TABLE gd_events, gd_users, gd_rules, gd_keys, gd_products, gd_items;
 DROP SEQUENCE gd_calls;
