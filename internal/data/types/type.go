@@ -249,9 +249,10 @@ func (t Type) String() string {
 		return fmt.Sprintf("%s(%d)", name, t.Modifier()-modifierOffset)
 	case t.Kind == KindInterval:
 		return name + " " + t.getIntervalField()
-	default:
+	case t.Kind == KindTimestamp || t.Kind == KindTimestampTZ:
 		return fmt.Sprintf("timestamp(%d)%s", t.Modifier(), name[len("timestamp"):])
 	}
+	return name
 }
 
 // FormatCastName returns SQL that denotes t. That is String, except that "character" alone would mean char(1).

@@ -127,6 +127,7 @@ func testSplitOptions(_ *testing.T, client, _ *sqltest.Client) {
 	for _, options := range []string{"split_count = 4", "split_count = 0, split_min = 1, split_max = 2", "split_points = 'x', colour = 1"} {
 		client.Expect("CREATE INDEX ON split (name) WITH ("+options+")", "ERROR 22023")
 	}
+	client.Expect("CREATE INDEX ON split (name) WITH (split_points = '"+strings.Repeat("m", 40000)+"')", "ERROR 54000")
 }
 
 func testHashBuckets(_ *testing.T, first, second *sqltest.Client) {

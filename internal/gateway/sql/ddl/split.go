@@ -75,6 +75,11 @@ func (s *statement) applyIndexOptions(table *catalog.Table, index *catalog.Index
 			return nil, err
 		}
 	}
+	for _, point := range split.points {
+		if keyBytes := len(table.NewKeyColumn(index.KeyColumns[0]).Append(encoding.AppendIndexID(nil, index.ID), point)); keyBytes > encoding.MaxKeyBytes {
+			return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a key of split_points has %d bytes, but can have at most %d", keyBytes, encoding.MaxKeyBytes)
+		}
+	}
 	split.rangeCount = integers["split_count"]
 	split.low, split.high = integers["split_min"], integers["split_max"]
 	if len(integers) > 0 &&

@@ -82,6 +82,10 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 		return build(o, name, arguments)
 	}
 	f := functions[name]
+	if getLookupType(name) != "" {
+		// The call has another number of arguments, and so does not resolve.
+		f.parameters = []types.Type{types.Text}
+	}
 	if name == "pg_get_viewdef" && len(arguments) > 0 {
 		oid, err := o.NewOIDCast("regclass", arguments[0])
 		if err != nil {

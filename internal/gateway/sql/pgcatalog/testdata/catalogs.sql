@@ -32,3 +32,5 @@ SELECT relname, ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.
 SELECT t.relname, i.relname FROM pg_class t LEFT JOIN pg_index ON indrelid = t.oid LEFT JOIN pg_class i ON i.oid = indexrelid
 	WHERE t.relnamespace = 2200 ORDER BY 1, 2
 SELECT pg_size_pretty(10239::int8), pg_size_pretty(10240::int8), pg_size_pretty(123456789012::int8), 'int4'::regtype
+SELECT format_type(23, 8), format_type(16, 8), format_type(1007, 8)
+SELECT to_regclass()
