@@ -5,4 +5,4 @@
 - **Cause:** Only the relations of a query, and some tables of schema statements, were checked.
 - **Fix:** Definitions of views and defaults, type names, sequence functions with a name and all schema statements check the schema. A cached plan records the check. The search path omits schemas that the user may not use, as in PostgreSQL.
 - **Test:** `session/testdata/revoked_privileges.sql`, which is compared with PostgreSQL.
-- **Cost:** An unqualified name in such a schema gives 42P01 in place of 42501. A bare cast to `regclass` or `regtype` is still unchecked: its lookup is shared by the users of a plan, and gives only what `pg_class` shows.
+- **Cost:** An unqualified name in such a schema gives 42P01 in place of 42501.

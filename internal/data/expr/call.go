@@ -150,9 +150,14 @@ func returnArgument(_ *Context, values arguments) (types.Datum, error) { return 
 
 // NewStableCall returns a call of a function that another package defines. It receives NULL arguments too.
 func NewStableCall(name string, result types.Type, parameters []types.Type, operands []Expr, evaluate func([]types.Datum) (types.Datum, error)) (Expr, error) {
+	return NewSessionCall(name, result, parameters, operands, func(_ *Context, values []types.Datum) (types.Datum, error) { return evaluate(values) })
+}
+
+// NewSessionCall is NewStableCall for a function that needs the context.
+func NewSessionCall(name string, result types.Type, parameters []types.Type, operands []Expr, evaluate func(*Context, []types.Datum) (types.Datum, error)) (Expr, error) {
 	overload, operands, err := resolveFunction(name, []*function{{
 		name: name, parameters: parameters, result: result, volatility: stable, acceptsNull: true,
-		evaluateList: func(_ *Context, values []types.Datum) (types.Datum, error) { return evaluate(values) },
+		evaluateList: evaluate,
 	}}, operands)
 	if err != nil {
 		return nil, err

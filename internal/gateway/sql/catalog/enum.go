@@ -67,14 +67,72 @@ func IsEnumName(name *pg.TypeName, enum *types.Enum) bool {
 		(len(parts) == 1 || parts[len(parts)-2].GetString_().GetSval() == enum.Schema)
 }
 
-// NamesEnum reports whether text, a stored expression of a table, has a cast to enum.
-func NamesEnum(text string, enum *types.Enum) (isNamed bool) {
-	root, _ := parser.ParseExpression(text) // The text was formatted from a syntax tree.
+// resolveEnumName returns the index in candidates of the enum that name, which may be nil, stands for, or -1. As when stored
+// text is bound, a built-in type of Ordex comes first, and then the first match.
+func resolveEnumName(name *pg.TypeName, candidates []types.Type) int {
+	if parts := name.GetNames(); len(parts) == 1 {
+		if _, err := types.LookupName(parts[0].GetString_().GetSval(), nil); err == nil {
+			return -1
+		}
+	}
+	return slices.IndexFunc(candidates, func(candidate types.Type) bool { return IsEnumName(name, candidate.GetEnum()) })
+}
+
+// ListCastEnumIDs returns the IDs of the enums that the casts in root, a constraint or an index expression of t, name.
+func (t *Table) ListCastEnumIDs(root *pg.Node) (ids []uint32) {
+	columnTypes := t.ListColumnTypes()
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		isNamed = isNamed || IsEnumName(node.GetTypeCast().GetTypeName(), enum)
-		return !isNamed
+		if index := resolveEnumName(node.GetTypeCast().GetTypeName(), columnTypes); index >= 0 {
+			ids = append(ids, GetTypeID(columnTypes[index]))
+		}
+		return true
 	})
-	return isNamed
+	return ids
+}
+
+// NamesEnum reports whether text, a stored expression of t, has a cast to enum.
+func (t *Table) NamesEnum(text string, enum *types.Enum) bool {
+	root, _ := parser.ParseExpression(text) // The text was formatted from a syntax tree.
+	return slices.Contains(t.ListCastEnumIDs(root), enum.OID-FirstUserOID)
+}
+
+// KeepEnumCasts makes each cast in t, a clone of previous, name the enum that it names in previous, if a column still has that.
+// It follows a change of the name of an enum or of the type of a column.
+func (t *Table) KeepEnumCasts(previous *Table) error {
+	if !slices.ContainsFunc(t.Columns, func(column Column) bool { return column.TypeID != 0 }) {
+		return nil
+	}
+	return t.EditTrees(func(root *pg.Node, defaultOf *Column) error {
+		before, after := previous.ListColumnTypes(), t.ListColumnTypes()
+		if defaultOf != nil {
+			position, _ := t.FindColumn(defaultOf.Name)
+			before, after = before[position:position+1], after[position:position+1]
+		}
+		syntaxtree.Walk(root, func(node *pg.Node) bool {
+			name := node.GetTypeCast().GetTypeName()
+			if index := resolveEnumName(name, before); index >= 0 {
+				restoreEnumName(name, before[index].GetEnum(), after)
+			}
+			return true
+		})
+		return nil
+	})
+}
+
+// restoreEnumName makes name stand for the version of previous that is among candidates, if there is one.
+func restoreEnumName(name *pg.TypeName, previous *types.Enum, candidates []types.Type) {
+	index := slices.IndexFunc(candidates, func(candidate types.Type) bool { return candidate.Element().OID() == previous.OID })
+	if index < 0 {
+		return
+	}
+	enum := candidates[index].GetEnum()
+	if enum.Name == previous.Name && enum.Schema == previous.Schema && resolveEnumName(name, candidates) == index {
+		return
+	}
+	name.Names = []*pg.Node{pg.MakeStrNode(enum.Name)}
+	if needsSchema(enum) || resolveEnumName(name, candidates) != index {
+		name.Names = []*pg.Node{pg.MakeStrNode(enum.Schema), pg.MakeStrNode(enum.Name)}
+	}
 }
 
 // ReplaceEnums changes the copies of enum definitions that a clone of a table or view has, so that the rows of

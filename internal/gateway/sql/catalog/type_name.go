@@ -61,15 +61,10 @@ func (t *Table) QualifyEnums() *Table {
 	return qualified
 }
 
-// qualifyEnumName resolves name, which may be nil, as the binder resolves stored text: a built-in type of Ordex comes first,
-// and then the first match in candidates.
+// qualifyEnumName adds the schema to name, which may be nil, if the enum among candidates that it stands for needs that.
 func qualifyEnumName(name *pg.TypeName, candidates []types.Type) {
-	index := slices.IndexFunc(candidates, func(candidate types.Type) bool { return IsEnumName(name, candidate.GetEnum()) })
-	if index < 0 {
-		return
-	}
-	enum := candidates[index].GetEnum()
-	if _, err := types.LookupName(enum.Name, nil); err != nil && needsSchema(enum) {
+	if index := resolveEnumName(name, candidates); index >= 0 && needsSchema(candidates[index].GetEnum()) {
+		enum := candidates[index].GetEnum()
 		name.Names = []*pg.Node{pg.MakeStrNode(enum.Schema), pg.MakeStrNode(enum.Name)}
 	}
 }

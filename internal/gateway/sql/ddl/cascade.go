@@ -96,7 +96,7 @@ func (s *statement) dropDependentParts(before *catalog.Catalog, table *catalog.T
 	for position := range next.Columns {
 		switch column := &next.Columns[position]; {
 		case column.TypeID != 0 && isDangling([]catalog.Dependency{{ID: column.TypeID}}, "column "+column.Name):
-			err = cmp.Or(s.dropColumn(next, column.Name, false), removeEnumUses(next, table.Columns[position].Type.GetEnum(), func(part string) error {
+			err = cmp.Or(s.dropColumn(next, column.Name, false), removeEnumUses(table, next, table.Columns[position].Type.GetEnum(), func(part string) error {
 				return s.checkCascade(before.GetEntry(table.Columns[position].TypeID), part+" of "+catalog.DescribeEntry(table), behavior)
 			}))
 		case isDangling(column.DefaultDependencies, "default value for column "+column.Name):

@@ -102,6 +102,9 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 	isChanged := func(positions []int) bool {
 		return slices.ContainsFunc(changes, func(change typeChange) bool { return slices.Contains(positions, change.position) })
 	}
+	if err := next.KeepEnumCasts(table); err != nil {
+		return err
+	}
 	for i, check := range next.Checks {
 		if !isChanged(table.ListCheckColumns(check)) {
 			continue

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -213,7 +214,7 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 		return nil, err
 	}
 	text, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table)
-	if err != nil {
+	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err
 	}
 	isTaken := func(name string) bool { return isConstraintNameTaken(table, name) }

@@ -97,7 +97,7 @@ func (s *statement) replaceEnum(previous, next *catalog.Object) error {
 		changed := catalog.CloneEntry(entry)
 		catalog.ReplaceEnums(changed, map[uint32]types.Type{oldEnum.OID: next.GetEnumType()})
 		if table, isTable := changed.(*catalog.Table); isTable && previous.GetKey() != next.GetKey() {
-			if err := renameType(table, oldEnum, next); err != nil {
+			if err := table.KeepEnumCasts(entry.(*catalog.Table)); err != nil {
 				return err
 			}
 		}
@@ -106,17 +106,12 @@ func (s *statement) replaceEnum(previous, next *catalog.Object) error {
 	return nil
 }
 
-func renameType(table *catalog.Table, oldEnum *types.Enum, next *catalog.Object) error {
-	parts := []*pg.Node{pg.MakeStrNode(next.GetSchemaName()), pg.MakeStrNode(next.Name)}
-	// Without its schema, the name of a built-in type would stand for that type.
-	if _, err := types.LookupName(next.Name, nil); next.Schema == "" && err != nil {
-		parts = parts[1:]
+// checkEnumCasts fails unless the user may name the enums that node, a new constraint or index expression of table, casts to.
+func (s *statement) checkEnumCasts(table *catalog.Table, node *pg.Node) (err error) {
+	for _, id := range table.ListCastEnumIDs(node) {
+		err = cmp.Or(err, s.schema.CheckSchemaUsage(s.host.GetPrincipal(), s.schema.GetObject(id)))
 	}
-	return table.EditSyntax(func(node *pg.Node) {
-		if name := node.GetTypeCast().GetTypeName(); catalog.IsEnumName(name, oldEnum) {
-			name.Names = parts
-		}
-	})
+	return err
 }
 
 // renameLabel changes the SQL text of tables and views, before their enum changes.
@@ -146,14 +141,14 @@ func (s *statement) renameLabel(renaming planner.LabelRenaming) error {
 	return nil
 }
 
-// removeEnumUses removes the constraints and indexes of table that name enum, if no column has that type any more. They
+// removeEnumUses removes the constraints and indexes of table, a clone of previous, that name enum, if no column has that type any more. They
 // take its definition from such a column. report is called first for each.
-func removeEnumUses(table *catalog.Table, enum *types.Enum, report func(part string) error) (err error) {
+func removeEnumUses(previous, table *catalog.Table, enum *types.Enum, report func(part string) error) (err error) {
 	if enum == nil || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Type.Element().OID() == enum.OID }) {
 		return nil
 	}
 	isRemoved := func(part string, texts ...string) bool {
-		if !slices.ContainsFunc(texts, func(text string) bool { return catalog.NamesEnum(text, enum) }) {
+		if !slices.ContainsFunc(texts, func(text string) bool { return previous.NamesEnum(text, enum) }) {
 			return false
 		}
 		err = cmp.Or(err, report(part))
@@ -170,18 +165,18 @@ func removeEnumUses(table *catalog.Table, enum *types.Enum, report func(part str
 	return err
 }
 
-// checkEnumUses follows a change of previous that may have removed the last column of an enum.
+// checkEnumUses follows a change of previous that may have removed the last column of an enum, or the first of its name.
 func checkEnumUses(previous, next *catalog.Table) (err error) {
 	for position, column := range previous.Columns {
 		if err != nil || column.TypeID == next.Columns[position].TypeID {
 			continue
 		}
-		err = removeEnumUses(next, column.Type.GetEnum(), func(part string) error {
+		err = removeEnumUses(previous, next, column.Type.GetEnum(), func(part string) error {
 			return sqlerror.Newf(pgerrcode.FeatureNotSupported, "%s names type %s, so its table must keep a column of that type", part, column.Type.Element()).
 				WithHint("Drop " + part + " first.")
 		})
 	}
-	return err
+	return cmp.Or(err, next.KeepEnumCasts(previous))
 }
 
 // matchRestoredEnum verifies that the values of an enum in a backup mean the same in an existing one.

@@ -59,3 +59,24 @@ func TestEnumsAcrossGateways(t *testing.T) {
 		first.Expect("COMMIT", "ERROR 40001")
 	})
 }
+
+func TestCastsKeepTheirEnum(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	for _, change := range []string{
+		"ALTER TYPE billing.status RENAME TO payment_state",
+		"ALTER SCHEMA billing RENAME TO archive; CREATE SCHEMA billing",
+		"ALTER TYPE billing.phase RENAME TO other; ALTER TYPE billing.status RENAME TO phase; ALTER TYPE billing.other RENAME TO status",
+		"ALTER TYPE status RENAME TO text; ALTER TYPE public.text RENAME TO state",
+		"ALTER TABLE orders ALTER phase TYPE billing.status USING 'due'",
+		"DROP TYPE billing.status CASCADE",
+	} {
+		client.MustRun(`DROP SCHEMA IF EXISTS public, billing, archive CASCADE; CREATE SCHEMA public; CREATE SCHEMA billing;
+			CREATE TYPE status AS ENUM ('open', 'closed'); CREATE TYPE billing.status AS ENUM ('due', 'closed'); CREATE TYPE billing.phase AS ENUM ('due');
+			CREATE TABLE orders (phase billing.phase, state status DEFAULT 'open'::status CHECK (state <> 'closed'::status),
+				payment billing.status, id int CHECK (id::text <> '0'))`)
+		client.MustRun(change)
+		client.Expect("INSERT INTO orders (id) VALUES (1)", "INSERT 0 1")
+		client.Expect("INSERT INTO orders (state) VALUES ('closed')", "ERROR 23514")
+	}
+}

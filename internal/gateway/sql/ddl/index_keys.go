@@ -17,6 +17,9 @@ import (
 // newIndex returns the index that node declares, and the names of its columns for a default name.
 func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *catalog.Index, names []string, err error) {
 	index = &catalog.Index{Name: node.Idxname, Unique: node.Unique}
+	if err := s.checkEnumCasts(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}); err != nil {
+		return nil, nil, err
+	}
 	var totals expr.StoredTotals
 	for _, element := range node.IndexParams {
 		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), &totals)

@@ -67,7 +67,7 @@ func GetCommand(node *pg.Node) string {
 	case *pg.Node_IndexStmt:
 		return "CREATE INDEX"
 	case *pg.Node_AlterTableStmt:
-		return "ALTER TABLE"
+		return "ALTER " + formatEnumName(node.AlterTableStmt.Objtype.String(), "OBJECT_")
 	case *pg.Node_RenameStmt:
 		return getRenameCommand(node.RenameStmt)
 	case *pg.Node_AlterDatabaseSetStmt:

@@ -54,7 +54,11 @@ func (s *statement) checkViewColumns(view *catalog.View) error {
 }
 
 func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependencies []catalog.Dependency) error {
-	entry, err := s.resolveEntry(catalog.KindView, wrapName(name, nil))
+	// As in PostgreSQL, CREATE on the schema suffices.
+	entry, err := s.findEntry(catalog.KindView, wrapName(name, nil))
+	if err == nil {
+		err = s.host.GetPrincipal().CheckOwner(entry)
+	}
 	if err != nil {
 		return err
 	}

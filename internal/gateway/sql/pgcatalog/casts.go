@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -163,14 +164,15 @@ func (o *Objects) NewOIDCast(typeName string, operand expr.Expr) (expr.Expr, err
 
 // NewArrayCast casts an array of names to one of an identifier type, which evaluates to the OIDs.
 func (o *Objects) NewArrayCast(typeName string, operand expr.Expr) (expr.Expr, error) {
-	return expr.NewStableCall(typeName, types.OID.Array(), []types.Type{types.Text.Array()}, []expr.Expr{operand}, func(values []types.Datum) (types.Datum, error) {
+	checkUsage := o.newUsageCheck(typeName, operand)
+	return expr.NewSessionCall(typeName, types.OID.Array(), []types.Type{types.Text.Array()}, []expr.Expr{operand}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
 		if values[0].IsNull() {
 			return types.Null, nil
 		}
 		var oids []types.Datum
 		for name := range values[0].Elements() {
 			oid, err := o.lookUpOID(typeName, name, false)
-			if err != nil {
+			if err := cmp.Or(err, checkUsage(ctx, name, oid)); err != nil {
 				return types.Null, err
 			}
 			oids = append(oids, oid)
@@ -194,13 +196,39 @@ func (o *Objects) lookUpOID(typeName string, name types.Datum, isOptional bool) 
 }
 
 func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
-	call, err := expr.NewStableCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(values []types.Datum) (types.Datum, error) {
-		return o.lookUpOID(typeName, values[0], isOptional)
+	checkUsage := o.newUsageCheck(typeName, name)
+	call, err := expr.NewSessionCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
+		oid, err := o.lookUpOID(typeName, values[0], isOptional)
+		return oid, cmp.Or(err, checkUsage(ctx, values[0], oid))
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &identifier{call, o, typeName}, nil
+}
+
+// newUsageCheck returns the check that the session may use the schema of the object that a value of operand has named. Names
+// from rows are exempt, because clients take them from information_schema, which lists objects regardless of privileges.
+func (o *Objects) newUsageCheck(typeName string, operand expr.Expr) func(ctx *expr.Context, name, oid types.Datum) error {
+	isExempt := o.IsInStoredText || readsRow(operand)
+	return func(ctx *expr.Context, name, oid types.Datum) error {
+		source, hasSession := ctx.Session.(Source)
+		if _, err := strconv.ParseUint(name.Text(), 10, 32); isExempt || !hasSession || oid.IsNull() || err == nil {
+			return nil
+		}
+		if relation, isRelation := o.byOID[oid.Int()]; isRelation {
+			return o.catalog.CheckSchemaUsage(source.GetPrincipal(), relation.table.entry)
+		}
+		if dataType, _ := o.catalog.LookupType(uint32(oid.Int()), -1); typeName == "regtype" && dataType.GetEnum() != nil {
+			return o.catalog.CheckSchemaUsage(source.GetPrincipal(), o.catalog.GetObject(catalog.GetTypeID(dataType)))
+		}
+		return nil
+	}
+}
+
+func readsRow(value expr.Expr) bool {
+	_, isColumn := value.(*expr.Column)
+	return isColumn || slices.ContainsFunc(value.Operands(), readsRow)
 }
 
 // IsName reports whether value is a name, or an identifier that was cast from one.

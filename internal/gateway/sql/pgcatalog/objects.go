@@ -99,6 +99,8 @@ func (o object) listColumnNumbers(positions []int) []int {
 type Objects struct {
 	catalog *catalog.Catalog
 	*relationIndex
+	// IsInStoredText spares the reader of a view the privileges that its names need.
+	IsInStoredText bool
 }
 
 type relationIndex struct {
@@ -116,9 +118,9 @@ var latestObjects atomic.Pointer[Objects]
 // GetObjects returns the objects of schema.
 func GetObjects(schema *catalog.Catalog) *Objects {
 	if latest := latestObjects.Load(); latest != nil && latest.catalog.HasSameContents(schema) {
-		return &Objects{schema, latest.relationIndex}
+		return &Objects{catalog: schema, relationIndex: latest.relationIndex}
 	}
-	o := &Objects{schema, &relationIndex{byOID: map[int64]object{}, byName: map[string][]*numberedTable{}}}
+	o := &Objects{catalog: schema, relationIndex: &relationIndex{byOID: map[int64]object{}, byName: map[string][]*numberedTable{}}}
 	for _, descriptor := range schema.ListTables() {
 		table := &numberedTable{Table: descriptor, entry: descriptor}
 		for _, reference := range schema.ListReferences(table.GetKey()) {
@@ -132,7 +134,7 @@ func GetObjects(schema *catalog.Catalog) *Objects {
 		table := &catalog.Table{ID: entry.ID, Name: entry.Name, Properties: entry.Properties, Columns: catalog.GetColumns(entry)}
 		o.add(&numberedTable{Table: table, entry: entry})
 	}
-	latestObjects.Store(o)
+	latestObjects.Store(new(*o))
 	return o
 }
 

@@ -198,6 +198,12 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) {
+		if literal := node.Arg.GetAConst().GetSval(); name == "regclass" && literal != nil && b.stored != nil && b.stored.isBeingDefined {
+			// The readers of a view are not checked.
+			if entry, _ := b.catalog.ResolveRelationText(literal.Sval); entry != nil && b.catalog.CheckNameUse(entry) != nil {
+				return nil, b.catalog.CheckNameUse(entry)
+			}
+		}
 		return b.bindSystemCall(s, []*pg.Node{node.Arg}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
 			if len(node.TypeName.ArrayBounds) > 0 {
 				return objects.NewArrayCast(name, arguments[0])

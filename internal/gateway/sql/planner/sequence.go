@@ -70,6 +70,15 @@ func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr
 // isNamed reports that each execution looks a name up.
 func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNamed bool, err error) {
 	literal := cmp.Or(node.GetTypeCast().GetArg(), node).GetAConst().GetSval()
+	// As in PostgreSQL, a view that passes text looks the name up for each reader. A default has no catalog for that.
+	if castName, _ := getBuiltInName(node.GetTypeCast().GetTypeName().GetNames()); literal != nil && (castName == "text" || castName == "varchar") &&
+		b.stored != nil && b.stored.isBeingDefined && s.clause != defaultClause {
+		literal = nil
+		b.stored.qualifyLater(func() {
+			typeName := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("regclass")}, Typemod: -1}
+			node.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: node.Node}, TypeName: typeName}}
+		})
+	}
 	if b.stored == nil || literal == nil {
 		oid, err = b.bindSystemCall(s, []*pg.Node{node}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
 			isNamed = pgcatalog.IsName(arguments[0])

@@ -58,5 +58,6 @@ func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcata
 		return nil, err
 	}
 	b.systemObjects = pgcatalog.GetObjects(b.catalog)
+	b.systemObjects.IsInStoredText = b.stored != nil
 	return newCall(b.systemObjects, arguments)
 }

@@ -14,8 +14,35 @@ GRANT SELECT ON payroll.salaries, scratch.grades, scratch.salaries TO analyst
 GRANT ALL ON payroll.payslips TO analyst
 SELECT 'junior'::payroll.grade
 SELECT nextval('payroll.payslips')
+CREATE VIEW scratch.named AS SELECT nextval('payroll.payslips'::text)
+CREATE VIEW scratch.identified AS SELECT 'payroll.salaries'::regclass::oid > 0 AS is_found
+CREATE TABLE scratch.reviews (grade payroll.grade CHECK (grade = 'junior'::payroll.grade))
+CREATE SCHEMA reports
+CREATE VIEW reports.own AS SELECT 1 AS n
+GRANT CREATE ON SCHEMA reports TO analyst
+GRANT SELECT ON scratch.named, scratch.identified TO analyst
+ALTER VIEW reports.own OWNER TO analyst
+ALTER TABLE scratch.reviews OWNER TO analyst
+SELECT * FROM scratch.named
+SELECT 'payroll.salaries'::regclass
 
 SET ROLE analyst
+SELECT 'payroll.salaries'::regclass
+SELECT 'payroll.salaries_pkey'::regclass
+SELECT to_regclass('payroll.salaries')
+SELECT '{payroll.salaries}'::regclass[]
+SELECT 'payroll.grade'::regtype
+SELECT count(*) FROM pg_attribute WHERE attrelid = 'payroll.salaries'::regclass
+SELECT nextval('payroll.payslips'::regclass::oid)
+SELECT pg_relation_size('payroll.salaries') >= 0
+SELECT * FROM scratch.named
+SELECT * FROM scratch.identified
+CREATE VIEW scratch.indirect AS SELECT nextval('payroll.payslips'::regclass::oid)
+CREATE OR REPLACE VIEW reports.own AS SELECT 2 AS n
+ALTER TABLE scratch.reviews ADD CHECK (grade = 'junior'::payroll.grade)
+CREATE INDEX ON scratch.reviews (grade) WHERE grade = 'junior'::payroll.grade
+CREATE INDEX ON scratch.reviews (grade) WHERE grade = 'junior'
+INSERT INTO scratch.reviews VALUES ('junior')
 SELECT 'junior'::payroll.grade
 SELECT nextval('payroll.payslips')
 SELECT setval('payroll.payslips'::regclass, 1)
@@ -69,5 +96,5 @@ SET ROLE analyst
 CREATE TABLE payroll.notes (note text)
 RESET ROLE
 SELECT has_table_privilege('analyst', 'scratch.cards', 'SELECT'), has_table_privilege('successor', 'payroll.notes', 'SELECT')
-DROP SCHEMA scratch, payroll CASCADE
+DROP SCHEMA scratch, payroll, reports CASCADE
 DROP ROLE analyst, successor
