@@ -25,6 +25,7 @@ const fatalErrorTimeout = time.Second
 
 var (
 	errDisconnected = sqlerror.New(pgerrcode.ConnectionFailure, "connection to the client was lost")
+	errTerminated   = sqlerror.New(pgerrcode.AdminShutdown, "terminating connection due to administrator command")
 	errIdleTimeout  = sqlerror.New(pgerrcode.IdleInTransactionSessionTimeout,
 		"terminating connection due to idle-in-transaction timeout")
 )
@@ -59,6 +60,8 @@ type connection struct {
 	output  output
 	session *session.Session
 	state   atomic.Int32
+	// terminationCause is set once another goroutine has ended the connection.
+	terminationCause atomic.Pointer[sqlerror.Error]
 
 	// isReady is set from ReadyForQuery until the next message.
 	isReady bool
@@ -95,10 +98,22 @@ func (c *connection) serve() {
 	for err == nil {
 		err = c.handleMessage()
 	}
+	if cause := c.terminationCause.Load(); cause != nil && c.session != nil {
+		err = cause
+	}
 	if !errors.Is(err, errDisconnected) {
 		c.socket.setDeadline(time.Now().Add(fatalErrorTimeout))
 		c.output.writeEncoded(newErrorResponse("FATAL", sqlerror.Convert(err)))
 		_ = c.output.flush() // The connection ends either way.
+	}
+}
+
+// terminate makes the connection send cause and end, once the caller has canceled its statement. Any goroutine may call it.
+func (c *connection) terminate(cause *sqlerror.Error) {
+	if c.terminationCause.CompareAndSwap(nil, cause) {
+		_ = c.socket.CloseRead() // It fails only on a closed socket.
+		// A client that does not read would block the next write.
+		time.AfterFunc(fatalErrorTimeout, c.socket.shutDown)
 	}
 }
 
@@ -163,6 +178,8 @@ func (c *connection) handleMessage() error {
 	}
 	c.isReady = false
 	switch {
+	case (messageType == messageQuery || messageType == messageExecute) && c.terminationCause.Load() != nil:
+		return errDisconnected
 	case messageType == messageTerminate:
 		return errDisconnected
 	case messageType == messageSync:
@@ -172,6 +189,10 @@ func (c *connection) handleMessage() error {
 	}
 	err = c.dispatchMessage(messageType)
 	if err != nil {
+		// Any other outcome, such as that of a commit, is reported as usual. The next read ends the connection.
+		if c.terminationCause.Load() != nil && (errors.Is(err, errDisconnected) || sqlerror.HasCode(err, pgerrcode.AdminShutdown)) {
+			return errDisconnected
+		}
 		if _, isFatal := errors.AsType[*fatalError](err); isFatal {
 			return err
 		}

@@ -149,6 +149,7 @@ func TestProtocol(t *testing.T) {
 		"a half-close ends the session":                    testHalfClose,
 		"a Sync may be late or follow a Close":             testLateSync,
 		"warnings are sent while the statement runs":       testWarningsAreSent,
+		"a terminated session gets 57P01":                  testTermination,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)) })
 	}
@@ -305,4 +306,20 @@ func testWarningsAreSent(t *testing.T, _ *cluster.Cluster, client, observer *sql
 	observer.Expect(getState(client), "active")
 	require.NoError(t, client.CancelRequest(t.Context()))
 	require.Contains(t, receiveUntil(t, client, "ReadyForQuery"), "ErrorResponse 57014")
+}
+
+func testTermination(t *testing.T, c *cluster.Cluster, stalled, observer *sqltest.Client) {
+	terminate := func(client *sqltest.Client, text, state string) {
+		send(t, client, &pgproto3.Query{String: text})
+		observer.WaitUntil(getState(client), state)
+		observer.Expect(fmt.Sprintf("SELECT pg_terminate_backend(%d)", client.PID()), "t")
+		observer.WaitUntil(getState(client), "")
+	}
+	for text, state := range map[string]string{"SELECT pg_sleep(600)": "active", "COPY big FROM STDIN": "active", "BEGIN": "idle in transaction"} {
+		client := sqltest.Connect(t, c.DSNs[0])
+		terminate(client, text, state)
+		require.Contains(t, receiveUntil(t, client, "ErrorResponse"), "ErrorResponse 57P01", text)
+	}
+	terminate(stalled, endlessQuery, "active")
+	requireNoReservation(t, c)
 }

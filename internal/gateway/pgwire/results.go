@@ -143,4 +143,4 @@ func (c *connection) SetInterrupted(isInterrupted bool) {
 	}
 }
 
-func (c *connection) Disconnect() { c.socket.shutDown() }
+func (c *connection) Disconnect() { c.terminate(errTerminated) }

@@ -196,7 +196,7 @@ func (s *Server) drainConnections() {
 		time.Sleep(monitorInterval / 10)
 	}
 	for _, c := range s.listConnections() {
-		c.socket.shutDown()
+		c.terminate(errShutdown)
 	}
 	s.engine.GetRegistry().CancelAll(errShutdown)
 	s.goroutines.Wait()
