@@ -32,11 +32,7 @@ var (
 
 // NewCredentials derives the keys of plaintext with a new salt.
 func NewCredentials(plaintext string) (scram.StoredCredentials, error) {
-	client, err := scram.SHA256.NewClient("", plaintext, "")
-	if err != nil {
-		// PostgreSQL clients use a password as it is if SASLprep refuses it.
-		client, err = scram.SHA256.NewClientUnprepped("", plaintext, "")
-	}
+	client, err := scram.SHA256.NewClientUnprepped("", preparePassword(plaintext), "")
 	if err != nil {
 		return scram.StoredCredentials{}, errors.New("the password is not valid for SCRAM")
 	}
