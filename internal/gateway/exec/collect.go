@@ -39,6 +39,8 @@ type collect struct {
 	hasRows   bool
 	// runOrder is set for a sort whose input has a part of its order.
 	runOrder *runOrder
+	// isSeekingRun is set while such a sort skips the runs before the one that needs another pass.
+	isSeekingRun bool
 	// inputOperators are all that come before the collect in its pipeline.
 	inputOperators []operator
 	// heldEvent ended the run that is being emitted, and is eventPending at other times.
@@ -48,7 +50,7 @@ type collect struct {
 }
 
 func (c *collect) open(demand demand) {
-	c.heldEvent = eventPending
+	c.heldEvent, c.isSeekingRun = eventPending, false
 	c.input.open(c.collector.open(demand))
 }
 
@@ -67,7 +69,7 @@ func (c *collect) next(isRequired bool) (event, error) {
 		return eventRow, c.collector.emit(c.outputIndex - 1)
 	}
 	e := c.heldEvent
-	if e == eventQueryEnd && c.collector.startNextPass() {
+	if (e == eventQueryEnd || c.runOrder != nil) && c.collector.startNextPass() {
 		c.restartInput()
 		return c.next(isRequired)
 	}
@@ -93,6 +95,10 @@ func (c *collect) takeInput(isRequired bool) error {
 		if err != nil || e == eventPending {
 			return err
 		}
+		if c.isSeekingRun && e == eventRow && !c.runOrder.precedes(c.query.row) {
+			continue
+		}
+		c.isSeekingRun = false
 		if e != eventRow || c.runs.startsRun(c.query.row) && c.hasRows {
 			c.heldEvent = e
 			c.heldRow.save(c.query.row)
@@ -133,6 +139,9 @@ func (c *collect) restartInput() {
 	c.query.budget.releaseUnusedCapacity()
 	c.heldEvent = eventPending
 	c.outputIndex, c.outputEnd = 0, 0
+	if c.runOrder != nil {
+		c.isSeekingRun, c.hasRows = true, false
+	}
 	c.input.open(demand{})
 }
 

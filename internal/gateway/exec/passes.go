@@ -193,21 +193,40 @@ func (s *sorter) isPassFull() bool {
 	return s.account.isNearBudget(usedBytes/2) || s.passes.maxBytes > 0 && usedBytes > s.passes.maxBytes
 }
 
+func (s *sorter) allowsPasses() bool {
+	return s.passes.mayRepeatInput && s.query.budget.limitBytes >= minMultiPassBudgetBytes && (s.rowLimit == 0 || s.rowLimit > maxLazyRows)
+}
+
+// trySmallerPass also starts the passes over a run of an incremental sort. Each of those reads the earlier runs
+// again, so only a run that has failed to fit gets them.
 func (s *sorter) trySmallerPass() bool {
 	p := &s.passes
-	if !p.isEnabled || s.isTruncated || !s.account.isWorthDividing() {
+	startsPasses := s.isPresorted && p.maxBytes == 0 && s.allowsPasses()
+	if !p.isEnabled && !startsPasses || s.isTruncated || !s.account.isWorthDividing() || s.restartCount >= maxPassCount {
 		return false
 	}
+	p.isEnabled = true
+	s.countRestart()
 	p.maxBytes = min(s.account.usedBytes, cmp.Or(p.maxBytes, math.MaxInt)) * 3 / 5
 	p.end, p.laterRowCount = nil, 0
 	s.spare.close()
 	return true
 }
 
+func (s *sorter) countRestart() {
+	if s.isPresorted {
+		s.restartCount++
+	}
+}
+
 func (s *sorter) startNextPass() bool {
 	if s.passes.end == nil {
+		if s.isPresorted {
+			s.passes = sortPasses{mayRepeatInput: s.passes.mayRepeatInput}
+		}
 		return false
 	}
+	s.countRestart()
 	s.reset()
 	s.passes = sortPasses{mayRepeatInput: true, isEnabled: true, start: s.passes.end, maxBytes: s.passes.maxBytes}
 	return true

@@ -37,6 +37,8 @@ type sorter struct {
 	mayTruncate, isOverflowed bool
 	keepsFirstRow             bool
 	passes                    sortPasses
+	// restartCount is the number of times that an incremental sort has started its input again.
+	restartCount int
 }
 
 func (s *sorter) open(output demand) demand {
@@ -45,9 +47,7 @@ func (s *sorter) open(output demand) demand {
 		s.rowLimit = 1
 	}
 	s.passes = sortPasses{mayRepeatInput: s.passes.mayRepeatInput}
-	if s.passes.mayRepeatInput && s.query.budget.limitBytes >= minMultiPassBudgetBytes && (s.rowLimit == 0 || s.rowLimit > maxLazyRows) {
-		s.passes.isEnabled = true
-	}
+	s.passes.isEnabled, s.restartCount = !s.isPresorted && s.allowsPasses(), 0
 	if !s.isPresorted || output.groupRows == 0 {
 		return demand{}
 	}

@@ -14,7 +14,7 @@ func (o *optimizer) allowPasses(steps []plan.Step, allowsSorts bool) {
 		case *plan.Aggregate:
 			step.MayRepeatInput = o.unorderedGroupings[step]
 		case *plan.Sort:
-			step.MayRepeatInput = allowsSorts && step.PresortedCount == 0 && !step.MayTruncate
+			step.MayRepeatInput = allowsSorts && !step.MayTruncate
 		case *plan.Alternatives:
 			for index, branch := range step.Branches {
 				o.allowPasses(branch, allowsSorts && (step.Condition != nil || index == len(step.Branches)-1 && step.FallbackCount > 0))
