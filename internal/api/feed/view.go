@@ -125,7 +125,8 @@ func (c *Catalog) GetSettings() *metapb.DatabaseSettings {
 
 // ListTables returns Tables without the objects that have no rows.
 func (c *Catalog) ListTables() []*metapb.Table {
-	return slices.DeleteFunc(slices.Clone(c.Tables), (*metapb.Table).GetIsObject)
+	// An entry without a name and indexes only announces the lock of a sequence.
+	return slices.DeleteFunc(slices.Clone(c.Tables), func(table *metapb.Table) bool { return table.IsObject || table.Name == "" && len(table.Indexes) == 0 })
 }
 
 // GetTable returns the table with the ID, or nil.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
@@ -20,6 +21,10 @@ func (t *Transaction) lockSequence(ctx context.Context, id uint32) (*catalog.Seq
 	if err := t.host.LockSequence(ctx, id); err != nil {
 		return nil, err
 	}
+	definition, err := encodeFenceEntry()
+	if err != nil {
+		return nil, err
+	}
 	entryID, transactionID := sequence.GetFenceEntryID(id), t.host.GetWrites().GetID()
 	t.lockedSequenceIDs = append(t.lockedSequenceIDs, id)
 	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: entryID, TransactionId: transactionID, IsRemoval: true})
@@ -29,10 +34,17 @@ func (t *Transaction) lockSequence(ctx context.Context, id uint32) (*catalog.Seq
 		return &metapb.CatalogChange{Tables: []*metapb.TableChange{{
 			TableId: entryID, ExpectedVersion: snapshot.Catalog.GetTable(entryID).GetVersion(),
 			Table: &metapb.Table{
-				Id: entryID, Name: stagingTableName, Version: timestamp, WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp},
+				Id: entryID, Name: stagingTableName, Version: timestamp, Definition: definition,
+				WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp},
 			},
 		}}}, nil
 	})
+}
+
+// encodeFenceEntry returns the smallest descriptor of a staging table, since admin check of version 2 decodes every entry. Its index has no ranges.
+func encodeFenceEntry() ([]byte, error) {
+	index := &catalog.Index{State: catalog.IndexBuilding, KeyColumns: []catalog.KeyColumn{{}}}
+	return (&catalog.Table{Columns: []catalog.Column{{Type: types.Int8}}, Indexes: []*catalog.Index{index}}).EncodeDescriptor()
 }
 
 // stopSequence is lockSequence that also waits until running statements no longer use reserved values. It reports whether the lock is new.
