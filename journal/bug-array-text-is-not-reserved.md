@@ -1,6 +1,6 @@
 # The text of an array was not reserved
 
-- Found by: an independent tester of resource limits (a model).
+- Found by: an independent tester of the gateway under stress (a model).
 - Symptom: `SELECT array_agg(1e131071) FROM generate_series(1, 10000)` built 1.3 GB of text, also under `::text`, `to_json` and `concat`.
 - Cause: the reservation was a multiple of the stored size, but a numeric of 10 bytes can print as 131,072.
 - Fix: `types.EstimateOutputBytes` measures arrays and numerics before result rows, `RETURNING` rows, casts, `concat` and the JSON constructors print them.

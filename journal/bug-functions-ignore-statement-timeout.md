@@ -1,11 +1,11 @@
 # Functions ignored statement_timeout
 
-- Found by: an independent tester of resource limits (a model).
+- Found by: an independent tester of the gateway under stress (a model).
 - Symptom: `btrim`, `LIKE` and rows of expensive functions still ran 11 s after a timeout of 1 s.
 - Cause: cancellation was checked once in 256 rows, and never within a row. `btrim` was quadratic for a long set that is not ASCII.
 - Fix: expressions count their work (bytes of arguments, digits of large numerics, steps of `LIKE`, of regular expressions and of array searches), and ask
   `Context.Interrupter` after each 2^20 units. The planner gives up folding at the first such check. Trimming uses a map for a long set. A pattern that fails
-  to compile is cached like one that succeeds.
-- Test: `TestLongEvaluationIsInterrupted`, `TestTrimWithLongCutset`.
+  to compile is cached like one that succeeds. The expressions of indexes are interrupted in writing statements and `COPY`, but not while an index is built.
+- Test: `TestLongEvaluationIsInterrupted`, `TestTrimWithLongCutset`, `TestTimeoutEndsIndexExpression`.
 - Cost: one addition and one comparison for each call with an argument of variable size (not timed). A regular expression whose size times that of the text exceeds 2^24
   reads the text through a reader, without the search for a literal prefix.

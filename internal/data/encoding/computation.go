@@ -64,6 +64,8 @@ func (c *Computation) listExpressions() []expr.Expr {
 
 // Computer evaluates the expressions of indexes, and reuses its memory. The zero value is ready.
 type Computer struct {
+	// Interrupter may be nil. It must be set before the first Apply.
+	Interrupter expr.Interrupter
 	context *expr.Context
 	row     []types.Datum
 }
@@ -80,6 +82,7 @@ func (c *Computer) Apply(layout *IndexLayout, row []types.Datum) ([]types.Datum,
 func (c *Computer) extendRow(computation *Computation, row []types.Datum) ([]types.Datum, error) {
 	if c.context == nil {
 		c.context = expr.NewIndexContext()
+		c.context.Interrupter = c.Interrupter
 	}
 	if computation.Predicate != nil {
 		if isIncluded, err := computation.Predicate.Eval(c.context, row); err != nil || !isIncluded.Bool() {

@@ -90,6 +90,8 @@ var exchanges = []messages{
 	// COPY ignores the first Sync, so the failing statement rolls its rows back.
 	slices.Concat(execute("COPY t FROM STDIN"), messages{&pgproto3.Sync{}, &pgproto3.CopyData{Data: []byte("11\tc\n")}, &pgproto3.CopyDone{}},
 		execute("INSERT INTO t VALUES (1)")),
+	execute("COPY (SELECT 1 UNION ALL SELECT 2) TO STDOUT (FORMAT binary)"),
+	execute("COPY (SELECT 1 WHERE false) TO STDOUT (FORMAT binary)"),
 	// A finished portal has no more rows, or cannot be run.
 	append(execute("INSERT INTO t VALUES (12)"), &pgproto3.Execute{}),
 	append(execute("SET statement_timeout = 0"), &pgproto3.Execute{}),

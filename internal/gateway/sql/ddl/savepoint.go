@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -53,4 +54,25 @@ func cloneChanges(changes map[uint32]*pendingChange) map[uint32]*pendingChange {
 		result[tableID] = new(*change)
 	}
 	return result
+}
+
+// EstimateAddedBytes returns the memory that s keeps beyond previous, which may be nil.
+func (s *Savepoint) EstimateAddedBytes(previous *Savepoint) int {
+	const changeBytes = 96
+	previous = cmp.Or(previous, &Savepoint{})
+	sizeBytes := changeBytes * (len(s.changes) + len(s.objectChanges) + len(s.retiredCounters))
+	if previous.schema == nil || !s.schema.HasSameContents(previous.schema) {
+		sizeBytes += s.schema.EstimateOwnBytes()
+	}
+	for tableID, change := range s.changes {
+		if earlier := previous.changes[tableID]; change.working != nil && (earlier == nil || earlier.working != change.working) {
+			sizeBytes += change.working.EstimateOwnBytes()
+		}
+	}
+	for objectID, change := range s.objectChanges {
+		if change.working != nil && change.working != previous.objectChanges[objectID].working {
+			sizeBytes += change.working.EstimateOwnBytes()
+		}
+	}
+	return sizeBytes
 }

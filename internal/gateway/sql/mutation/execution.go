@@ -41,7 +41,7 @@ func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table,
 func (e *Execution) End() {
 	writer := e.Writer
 	writer.Sink, writer.Observer = nil, nil
-	writer.writtenBytes = 0
+	writer.writtenBytes, writer.host = 0, nil
 	writer.computer, writer.oldComputer = encoding.Computer{}, encoding.Computer{}
 	if cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
 		writer = Writer{}

@@ -1,7 +1,9 @@
 package mutation_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -9,7 +11,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -63,4 +67,30 @@ func TestWrites(t *testing.T) {
 		writers.Wait()
 		observer.Expect("SELECT count(*), min(total), max(total) FROM counters", fmt.Sprintf("%d|%d|%[2]d", keyCount, clientCount))
 	})
+}
+
+// countingSink counts the entries of new rows.
+type countingSink struct {
+	mutation.Sink
+	entryCount int
+}
+
+func (s *countingSink) PutNew(_, _ []byte) { s.entryCount++ }
+func (s *countingSink) Insert(_, _ []byte) { s.entryCount++ }
+
+var errNoMemory = errors.New("no memory")
+
+type exhaustedHost struct{}
+
+func (exhaustedHost) CheckInterrupt() error { return nil }
+func (exhaustedHost) ReserveWrites() error  { return errNoMemory }
+
+func TestEntriesOfLargeRowAreReservedAsTheyAreWritten(t *testing.T) {
+	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE notes (id int PRIMARY KEY, body text)").GetTable("notes")
+	table.Indexes = slices.Repeat(table.Indexes, 60)
+	sink := &countingSink{}
+	writer := mutation.Writer{Sink: sink}
+	writer.SetHost(exhaustedHost{})
+	require.ErrorIs(t, writer.InsertRow(table, []types.Datum{types.NewInt(1), types.NewText(strings.Repeat("x", 4_000_000))}), errNoMemory)
+	require.Equal(t, 3, sink.entryCount)
 }

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -37,6 +38,16 @@ type RowObserver interface {
 	AcceptsUpdate(oldRow, newRow []types.Datum) bool
 }
 
+// Host is the statement for which a Writer works.
+type Host interface {
+	expr.Interrupter
+	// ReserveWrites pays for the entries that the Sink has buffered.
+	ReserveWrites() error
+}
+
+// maxUnreservedBytes is the size of one row's entries from which each further one is reserved at once.
+const maxUnreservedBytes = 8 << 20
+
 // Writer encodes index entries into Sink. It checks no constraint other than the size limits.
 type Writer struct {
 	Sink Sink
@@ -44,10 +55,25 @@ type Writer struct {
 	Observer RowObserver
 	// LoadsDump replaces MaxRowBytes by MaxDumpedRowBytes.
 	LoadsDump bool
+	// host may be nil.
+	host Host
 	// writtenBytes is the size of the entries since the last TakeWrittenBytes.
 	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
 	computer, oldComputer        encoding.Computer
+}
+
+// SetHost makes the expressions of indexes cancelable. An interrupted one may leave out a write without an error, so the
+// caller must ask host.CheckInterrupt before it keeps the writes.
+func (w *Writer) SetHost(host Host) {
+	w.host, w.computer.Interrupter, w.oldComputer.Interrupter = host, host, host
+}
+
+func (w *Writer) reserveLargeRow() error {
+	if w.writtenBytes < maxUnreservedBytes || w.host == nil {
+		return nil
+	}
+	return w.host.ReserveWrites()
 }
 
 // TakeWrittenBytes returns the size of the entries that were written or deleted since the last call.
@@ -76,6 +102,7 @@ func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
 	isUnique, err := w.encodeEntry(index, row)
 	if err == nil {
 		w.writeNewEntry(isUnique)
+		err = w.reserveLargeRow()
 	}
 	return err
 }
@@ -87,6 +114,9 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 	changesKey := false
 	for i, index := range table.Indexes {
 		changesUniqueKey, err := w.updateEntry(index, i == 0, oldRow, newRow)
+		if err == nil {
+			err = w.reserveLargeRow()
+		}
 		if err != nil {
 			return err
 		}

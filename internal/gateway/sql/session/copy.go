@@ -91,7 +91,7 @@ func (p *portal) runCopyTo(prepared *preparedStatement, node *pg.CopyStmt) error
 	}
 	p.isFinal = true
 	p.client.BeginCopyOut(format, len(columns))
-	if err := p.sendCopyRows(copyformat.NewWriter(config, &p.context.Environment)); err != nil {
+	if err := p.sendCopyRows(copyformat.NewWriter(config, &p.context.Environment), format); err != nil {
 		return err
 	}
 	p.client.EndCopyOut()
@@ -99,7 +99,7 @@ func (p *portal) runCopyTo(prepared *preparedStatement, node *pg.CopyStmt) error
 }
 
 // sendCopyRows sends one message per row, as clients expect.
-func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
+func (p *portal) sendCopyRows(writer *copyformat.Writer, format types.Format) error {
 	send := func(data []byte, err error) error {
 		if err != nil || len(data) == 0 {
 			return err
@@ -115,19 +115,23 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer) error {
 	isDump := p.isInDumpMode()
 	buffer, err := writer.AppendHeader(nil)
 	for p.rowCount = 0; ; p.rowCount++ {
-		if err := send(buffer, err); err != nil {
-			return err
+		// Clients expect the binary header in the message of the first row, or of the trailer.
+		if p.rowCount > 0 || format == types.TextFormat {
+			if err := send(buffer, err); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
 		}
 		var row []types.Datum
 		row, err = p.readRow()
 		if row == nil {
-			return send(writer.AppendTrailer(buffer[:0]), err)
+			return send(writer.AppendTrailer(buffer), err)
 		}
 		// The row is in the writer's buffer and in the client's.
-		if err := p.client.ReserveOutput(2 * OutputBytesPerValueByte * countValueBytes(row)); err != nil {
+		if err := p.client.ReserveOutput(2 * p.estimateOutputBytes(row)); err != nil {
 			return err
 		}
-		buffer, err = writer.AppendRow(buffer[:0], row[:len(p.columns)])
+		buffer, err = writer.AppendRow(buffer, row[:len(p.columns)])
 		if isDump && err == nil {
 			err = checkDumpedRowSize(row[:len(p.columns)])
 		}

@@ -167,6 +167,7 @@ func (p *portal) getInputReservation(readerBytes int) int {
 // insertCopyRows writes and prepares every row of the tracker's reader.
 func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error {
 	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker, LoadsDump: p.isInDumpMode()}
+	writer.SetHost(functionHost{p.components})
 	writer.Observer = p.transaction.ObserveRows(target.table.Table)
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
@@ -179,7 +180,9 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 		if err == nil {
 			err = writer.InsertRow(target.table.Table, row)
 		}
-		if err != nil {
+		if _, isOfEarlierRow := errors.AsType[*kv.KeyExistsError](err); isOfEarlierRow {
+			return err
+		} else if err != nil {
 			return reader.AddContext(err)
 		}
 		if err := p.held.memory.GrowTo(ctx, p.engine.pool, p.getInputReservation(reader.GetReservedBytes())+tracker.getSizeBytes()); err != nil {

@@ -21,6 +21,7 @@ func TestLargeValuesAreReserved(t *testing.T) {
 	const longArray = "array_agg(1e131071)"
 	for _, query := range []string{
 		"SELECT " + longArray + " FROM generate_series(1, 1000)",
+		"COPY (SELECT " + longArray + " FROM generate_series(1, 1000)) TO STDOUT",
 		"SELECT length(" + longArray + "::text) FROM generate_series(1, 1000)",
 		"SELECT 1 FROM sizes, ROWS FROM (" + repeatList("unnest(ARRAY[repeat(note, 4000000)])", ", ", 40) + ")",
 		"SELECT 1 FROM sizes WHERE note = repeat('x', 15000001) OR note = repeat('x', 15000002) OR note = repeat('x', 15000003)",
@@ -28,7 +29,7 @@ func TestLargeValuesAreReserved(t *testing.T) {
 		"SELECT cardinality(" + strings.Repeat("ARRAY[repeat(note, 4000000), cardinality(", 40) + "ARRAY[1]" + strings.Repeat(")::text]", 40) + ") FROM sizes",
 		"CREATE TABLE split (id int PRIMARY KEY WITH (split_count = 1048576, split_min = 1, split_max = 2000000000))",
 	} {
-		require.Regexp(t, "^ERROR (53000|54000)", client.Run(query), "%.100s", query)
+		require.Regexp(t, "(?m)^ERROR (53000|54000)", client.Run(query), "%.100s", query)
 	}
 	// The memory of a set is released after its last row.
 	client.Expect("SELECT count(*) FROM generate_series(1, 200) n, unnest(ARRAY[repeat('x', 1000000 + n)])", "200")
@@ -54,4 +55,28 @@ func TestScansOfSessionsAreReserved(t *testing.T) {
 		outcome = client.Run(fmt.Sprintf("DECLARE c%d CURSOR FOR TABLE pg_stat_activity; MOVE 1 IN c%d", index, index))
 	}
 	require.Contains(t, outcome, "ERROR 53000")
+}
+
+func TestSavepointsOfSchemaChangesAreReserved(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t, "--memory-limit=128MiB").DSNs[0])
+	columns := make([]string, 1000)
+	for index := range columns {
+		columns[index] = fmt.Sprintf("column%d int", index)
+	}
+	client.MustRun("CREATE TABLE wide (" + strings.Join(columns, ", ") + ")")
+	const savepoint = "COMMENT ON COLUMN wide.column0 IS 'a column'; SAVEPOINT s;"
+	client.MustRun("BEGIN; " + strings.Repeat(savepoint+"RELEASE s;", 100) + "ROLLBACK")
+	require.Contains(t, client.Run("BEGIN; "+strings.Repeat(savepoint, 100)), "ERROR 53000")
+}
+
+func TestTimeoutEndsIndexExpression(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE notes (id int PRIMARY KEY, body text, pattern text)")
+	client.MustRun("CREATE INDEX ON notes (id) WHERE body LIKE pattern")
+	client.MustRun("SET statement_timeout = '200ms'")
+	client.Expect("INSERT INTO notes VALUES (1, repeat('a', 2000000), '%' || repeat('a_', 500000) || 'b%')", "ERROR 57014")
+	client.MustRun("RESET statement_timeout")
+	client.Expect("SELECT count(*) FROM notes", "0")
 }

@@ -88,20 +88,24 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	}
 	execution := &p.execution
 	execution.Begin(p.transaction.GetWrites(), plan.Statement, plan.Compiled.target, &p.context)
+	execution.SetHost(functionHost{p.components})
 	defer execution.End()
 	if plan.Mutation != nil {
 		execution.Observer = p.transaction.ObserveRows(plan.Mutation.Table)
 	}
 	for p.rowCount = 0; ; {
 		row, err := p.query.Next(p.getContext())
-		if err == nil && row == nil {
-			return p.endWrites(isLast)
-		}
-		if err == nil {
+		if err == nil && row != nil {
 			err = p.applyRow(execution, row, holdsRows)
 		}
 		if err != nil {
 			return p.confirmRowError(plan, err)
+		}
+		if err := p.backend.GetCancellation(); err != nil {
+			return err
+		}
+		if row == nil {
+			return p.endWrites(isLast)
 		}
 	}
 }
@@ -124,7 +128,7 @@ func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, hold
 	previousBytes := execution.GetSizeBytes()
 	isAffected, err := execution.ApplyRow(row)
 	if err != nil {
-		return err
+		return p.transaction.ConvertWriteError(err)
 	}
 	if err := p.chargeHeldBytes(execution.GetSizeBytes() - previousBytes); err != nil {
 		return err
@@ -147,6 +151,9 @@ func (p *portal) endWrites(isLast bool) error {
 	}
 	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))
 }
+
+// ReserveWrites implements mutation.Host.
+func (h functionHost) ReserveWrites() error { return h.transaction.ReserveWriteMemory(h.getContext()) }
 
 // LockRows implements planner.LockTaker.
 func (h functionHost) LockRows(locks []planner.RowLock, rows [][]types.Datum, maxCount int) ([]int, error) {

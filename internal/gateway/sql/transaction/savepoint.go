@@ -63,6 +63,13 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	if len(t.savepoints) == 0 || t.savepoints[len(t.savepoints)-1].settings != added.settings {
 		added.totalBytes += t.settings.GetSizeBytes()
 	}
+	if added.schemaChanges != nil {
+		var previous *ddl.Savepoint
+		if len(t.savepoints) > 0 {
+			previous = t.savepoints[len(t.savepoints)-1].schemaChanges
+		}
+		added.totalBytes += added.schemaChanges.EstimateAddedBytes(previous)
+	}
 	t.savepoints = append(t.savepoints, added)
 	t.settings.FixModes()
 	return nil

@@ -1,9 +1,9 @@
 package transaction
 
 import (
-	"slices"
 	"cmp"
 	"context"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"

@@ -68,7 +68,7 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", t.settings.Current.MaxTransactionBytes).
 			WithHint("Use several transactions, or raise the setting.")
 	}
-	if err := t.reserveWriteMemory(ctx); err != nil {
+	if err := t.ReserveWriteMemory(ctx); err != nil {
 		return err
 	}
 	if t.writes.NeedsLargerBuffer() && t.services.Pool.GetReservedBytes() < t.services.Pool.GetLimitBytes()/4 {
@@ -77,9 +77,9 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 	return t.writes.FlushIfFull(ctx)
 }
 
-// reserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
+// ReserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
 // the running flushes and reuses their memory, which waiting for the pool would never free.
-func (t *Transaction) reserveWriteMemory(ctx context.Context) error {
+func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
 	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()
 	missingBytes := t.writes.GetSizeBytes() + keyBytes - t.writeMemory.GetReservedBytes()
 	if missingBytes > 0 && pool.GetReservedBytes()+int64(missingBytes) > pool.GetLimitBytes()/2 {
