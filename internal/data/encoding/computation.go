@@ -66,8 +66,8 @@ func (c *Computation) listExpressions() []expr.Expr {
 type Computer struct {
 	// Interrupter may be nil. It must be set before the first Apply.
 	Interrupter expr.Interrupter
-	context *expr.Context
-	row     []types.Datum
+	context     *expr.Context
+	row         []types.Datum
 }
 
 // Apply returns the row from which layout encodes the entry of a table row, or nil if that has no entry.
