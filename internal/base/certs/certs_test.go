@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/filesync/filesynctest"
 )
 
 func generateDirectory(t *testing.T, hosts ...string) string {
@@ -108,4 +110,19 @@ func TestNodesRefuseTheMonitorCertificate(t *testing.T) {
 	}
 	require.NoError(t, acceptClient(nodeName))
 	require.ErrorContains(t, acceptClient(monitorName), "a node certificate is required")
+}
+
+func TestFailedRenewalKeepsTheKeyPair(t *testing.T) {
+	directory := generateDirectory(t, "db.example")
+	require.Error(t, Generate(directory, []string{"bücher.example"}, time.Hour))
+	require.NoError(t, verifyNodeCertificate(t, directory, directory, "db.example"))
+}
+
+func TestGenerateSyncsTheDirectories(t *testing.T) {
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "certs")
+	syncedNames := filesynctest.RecordDirectorySyncs(t)
+	require.NoError(t, Generate(directory, nil, time.Hour))
+	require.Equal(t, []string{"certs"}, syncedNames[parent])
+	require.ElementsMatch(t, []string{"ca.key", "ca.crt", "node.key", "node.crt", "monitor.key", "monitor.crt"}, syncedNames[directory])
 }

@@ -93,7 +93,9 @@ func loadOrCreateAuthority(directory string, validity time.Duration) (tls.Certif
 	key, err := readPEM(base+".key", x509.ParsePKCS8PrivateKey)
 	// A node key without the authority belongs to a cluster that a new authority could not join.
 	if errors.Is(err, fs.ErrNotExist) && !hasFile(directory, nodeName+".key") {
-		key, err = createKey(base + ".key")
+		if key, err = generateKey(); err == nil {
+			err = writeKey(base+".key", key)
+		}
 	}
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("loading the authority's key: %w", err)
@@ -105,7 +107,11 @@ func loadOrCreateAuthority(directory string, validity time.Duration) (tls.Certif
 	template := newTemplate("Ordex cluster authority", validity)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
-	if err := writeCertificate(base+".crt", template, signer.Public(), &tls.Certificate{Leaf: template, PrivateKey: key}); err != nil {
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), key)
+	if err == nil {
+		err = writePEM(base+".crt", "CERTIFICATE", certificate, 0o644)
+	}
+	if err != nil {
 		return tls.Certificate{}, err
 	}
 	return loadKeyPair(directory, authorityName)
@@ -120,33 +126,30 @@ func newTemplate(commonName string, validity time.Duration, usages ...x509.ExtKe
 	}
 }
 
-// issueKeyPair writes base.key and base.crt.
+// issueKeyPair writes base.key and base.crt. If template is invalid, both stay as they are.
 func issueKeyPair(base string, template *x509.Certificate, issuer *tls.Certificate) error {
-	key, err := createKey(base + ".key")
+	key, err := generateKey()
 	if err != nil {
 		return err
 	}
-	return writeCertificate(base+".crt", template, key.Public(), issuer)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	if err := writeKey(base+".key", key); err != nil {
+		return err
+	}
+	return writePEM(base+".crt", "CERTIFICATE", certificate, 0o644)
 }
 
-func createKey(path string) (*ecdsa.PrivateKey, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
+func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+func writeKey(path string, key crypto.PrivateKey) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		return nil, err
-	}
-	return key, writePEM(path, "PRIVATE KEY", encoded, 0o600)
-}
-
-func writeCertificate(path string, template *x509.Certificate, key crypto.PublicKey, issuer *tls.Certificate) error {
-	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key, issuer.PrivateKey)
-	if err != nil {
 		return err
 	}
-	return writePEM(path, "CERTIFICATE", certificate, 0o644)
+	return writePEM(path, "PRIVATE KEY", encoded, 0o600)
 }
 
 func hasFile(directory, name string) bool {

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/filesync/filesynctest"
 )
 
 func writeText(path, text string, result error) error {
@@ -48,4 +50,11 @@ func TestWriteFileWritesThroughFIFO(t *testing.T) {
 	content, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.Equal(t, "rows", string(content))
+}
+
+func TestWriteFileSyncsDirectoryAfterRename(t *testing.T) {
+	directory := t.TempDir()
+	syncedNames := filesynctest.RecordDirectorySyncs(t)
+	require.NoError(t, writeText(filepath.Join(directory, "dump.sql"), "rows", nil))
+	require.Equal(t, []string{"dump.sql"}, syncedNames[directory])
 }
