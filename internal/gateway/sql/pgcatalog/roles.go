@@ -97,6 +97,18 @@ func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.E
 		user, _ := expr.NewFunction("current_user", nil)
 		arguments = append([]expr.Expr{user}, arguments...)
 	}
+	// The name of the role is text, whereas that of the object is SQL.
+	if len(arguments) > 0 && !ConvertToOID(arguments[0]).Type().IsInteger() {
+		arguments[0], err = expr.NewStableCall(name, types.Text, []types.Type{types.Text}, []expr.Expr{arguments[0]}, func(values []types.Datum) (types.Datum, error) {
+			if values[0].IsNull() {
+				return types.Null, nil
+			}
+			return types.NewText(catalog.QuoteName(values[0].Text())), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	for i, typeName := range []string{"regrole", privilegeFunctions[name]}[:min(len(arguments), 2)] {
 		arguments[i], err = o.NewOIDCast(typeName, arguments[i])
 		if err != nil {

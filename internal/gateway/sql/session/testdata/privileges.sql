@@ -18,6 +18,10 @@ GRANT SELECT ON orders TO nobody
 GRANT INSERT, UPDATE ON orders TO service
 SELECT grantee, privilege_type FROM information_schema.table_privileges WHERE table_name = 'orders' AND grantee <> current_user ORDER BY 1, 2
 SELECT has_table_privilege('dashboard', 'orders', 'SELECT'), has_table_privilege('dashboard', 'orders', 'INSERT, DELETE'), has_schema_privilege('shop', 'USAGE')
+CREATE ROLE "Readers"
+SELECT has_table_privilege('Readers', 'orders', 'SELECT'), has_table_privilege('readers'::regrole, 'orders', 'SELECT')
+SELECT has_table_privilege(rolname, 'orders', 'SELECT'), has_table_privilege(oid, 'orders', 'SELECT') FROM pg_roles WHERE rolname = 'Readers'
+DROP ROLE "Readers"
 PREPARE cards AS SELECT card FROM buyers
 EXECUTE cards
 
