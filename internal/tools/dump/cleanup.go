@@ -43,7 +43,7 @@ func getCreatedObject(node *pg.Node) (command string, object objectName) {
 
 // recordCreation takes the result of the statement that creates object. Unless that is a refusal, it may have committed.
 func (r *restorer) recordCreation(command string, object objectName, result error) {
-	if code := sqlclient.GetSQLState(result); r.existing[object] || object == publicSchema || code != "" && !isOutcomeUnknown(code) {
+	if code := sqlclient.GetSQLState(result); r.existing[object] || object == publicSchema && r.hasPublicSchema || code != "" && !isOutcomeUnknown(code) {
 		return
 	}
 	if object.schema == "" {

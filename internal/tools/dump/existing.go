@@ -56,10 +56,32 @@ func (r *restorer) listExistingObjects(ctx context.Context) error {
 		r.existing[changed], r.existingStatements[string(row[0])+";"] = true, true
 		isEmpty = isEmpty && (changed == publicSchema || changed == currentUser)
 	}
+	_, r.hasPublicSchema = r.existing[publicSchema]
 	if !isEmpty {
-		r.existing[publicSchema], r.existing[currentUser] = true, true
+		r.existing[publicSchema], r.existing[currentUser] = r.hasPublicSchema, true
 	}
 	return cmp.Or(objects.Err, statements.Err)
+}
+
+func needsPublicSchema(node *pg.Node) bool {
+	for _, option := range node.GetAlterDefaultPrivilegesStmt().GetOptions() {
+		if option.GetDefElem().Defname == "schemas" && option.GetDefElem().Arg.GetList().Items[0].GetString_().GetSval() == catalog.PublicSchemaName {
+			return true
+		}
+	}
+	_, created := getCreatedObject(node)
+	return created.schema == catalog.PublicSchemaName || getChangedObject(node) == publicSchema
+}
+
+// createPublicSchema makes up for a target that has dropped or renamed the built-in schema, which a dump does not create.
+func (r *restorer) createPublicSchema(ctx context.Context) error {
+	if r.hasPublicSchema {
+		return nil
+	}
+	defer func() { r.hasPublicSchema = true }()
+	r.propertyStatements = append(r.propertyStatements, "GRANT USAGE ON SCHEMA public TO PUBLIC;")
+	node := &pg.Node{Node: &pg.Node_CreateSchemaStmt{CreateSchemaStmt: &pg.CreateSchemaStmt{Schemaname: catalog.PublicSchemaName}}}
+	return r.executeStatement(ctx, "CREATE SCHEMA public", node)
 }
 
 // getChangedObject returns the role or schema whose properties a statement of a dump sets, or the zero value.

@@ -42,6 +42,7 @@ type restorer struct {
 	// existing has the objects that precede the restore, and existingStatements the statements that describe them.
 	existing           map[objectName]bool
 	existingStatements map[string]bool
+	hasPublicSchema    bool
 	// dropStatements undo the statements that have created something, last first. lastDropStatements, for roles and schemas,
 	// have their own transaction, since they fail if another client has begun to use one.
 	dropStatements, lastDropStatements []string
@@ -162,7 +163,13 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		return errors.New("it is not a single statement")
 	}
 	node := tree.Stmts[0].Stmt
-	switch changed := getChangedObject(node); {
+	changed := getChangedObject(node)
+	if needsPublicSchema(node) {
+		if err := r.createPublicSchema(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
 	case changed.kind != "" && r.existing[changed]:
 		if statement = strings.TrimSpace(statement); !r.existingStatements[statement] {
 			slog.Warn("skipped a statement that would change an existing role or schema", "statement", statement)

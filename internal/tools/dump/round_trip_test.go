@@ -205,3 +205,21 @@ func TestObsoleteDumpClientIsRefused(t *testing.T) {
 	_, err = client.Prepare(t.Context(), "", firstQuery, nil)
 	require.Equal(t, "0A000", sqltest.GetCode(err))
 }
+
+func TestUnusualDefinitionsAreRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE SCHEMA shop; CREATE TABLE shop.items (id int PRIMARY KEY); ALTER TABLE shop.items ADD UNIQUE (id);
+		CREATE TABLE items (id serial); ALTER SEQUENCE items_id_seq RENAME TO "back\slash"; CREATE VIEW has_items AS SELECT FROM items;
+		SET search_path = shop; CREATE VIEW public.watched AS SELECT relname::text FROM pg_class WHERE oid = 'items'::regclass; RESET search_path;
+		ALTER TABLE shop.items RENAME TO products; CREATE ROLE application; GRANT INSERT ON items TO application`)
+	const query = "TABLE watched; SELECT count(*) FROM has_items; SELECT count(*) FROM pg_indexes WHERE tablename = 'products'"
+	const expected = "products\n0\n2"
+	client.Expect(query, expected)
+	postgresDSN := clustertest.StartPostgres(t).DSN
+	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP SCHEMA shop CASCADE; DROP TABLE items CASCADE"))
+	sqltest.Connect(t, postgresDSN).Expect(query, expected)
+	client.Expect(query, expected)
+	client.MustRun("SET ROLE application; INSERT INTO items DEFAULT VALUES")
+}

@@ -29,7 +29,7 @@ func (t *Table) FormatDefinition() string {
 		elements = append(elements, t.formatColumn(&t.Columns[position]))
 	}
 	for _, index := range t.ListVisibleIndexes() {
-		if index.IsConstraint {
+		if index.IsConstraint && !t.isRepeatedKey(index) {
 			element := "CONSTRAINT " + QuoteName(index.Name) + " " + t.FormatConstraint(index)
 			if index != t.GetPrimaryIndex() {
 				element += index.formatOptions()
@@ -44,6 +44,14 @@ func (t *Table) FormatDefinition() string {
 		}
 	}
 	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
+}
+
+// isRepeatedKey reports whether index is a constraint with the columns of an earlier one. CREATE TABLE of PostgreSQL would drop it.
+func (t *Table) isRepeatedKey(index *Index) bool {
+	indexes := t.ListVisibleIndexes()
+	return index.IsConstraint && slices.ContainsFunc(indexes[:slices.Index(indexes, index)], func(earlier *Index) bool {
+		return earlier.IsConstraint && slices.Equal(earlier.ListKeyPositions(), index.ListKeyPositions()) && slices.Equal(earlier.IncludeColumns, index.IncludeColumns)
+	})
 }
 
 // formatOptions returns the WITH clause of the options that last beyond the creation of i.

@@ -61,10 +61,12 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 	for _, table := range c.ListTables() {
 		s.addDefaults(table)
 		s.addChecksWithSideEffects(table)
+		s.addRepeatedKeys(table)
 	}
 	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
 		return nil, err
 	}
+	s.addOwners()
 	for _, entry := range c.ListEntries() {
 		s.addProperties(entry)
 	}
@@ -135,6 +137,15 @@ func (s *script) addChecksWithSideEffects(table *Table) {
 	}
 }
 
+// addRepeatedKeys adds the UNIQUE constraints that FormatDefinition omits.
+func (s *script) addRepeatedKeys(table *Table) {
+	for _, index := range table.ListVisibleIndexes() {
+		if table.isRepeatedKey(index) {
+			s.add(AfterTables, "ALTER TABLE %s ADD CONSTRAINT %s %s%s", FormatName(table), QuoteName(index.Name), table.FormatConstraint(index), index.formatOptions())
+		}
+	}
+}
+
 // addViews adds the views among objects, each after those that it reads.
 func (s *script) addViews(objects []*Object, isAdded map[uint32]bool) error {
 	for _, view := range objects {
@@ -154,18 +165,44 @@ func (s *script) addViews(objects []*Object, isAdded map[uint32]bool) error {
 		for i, name := range names {
 			names[i] = QuoteName(name)
 		}
-		s.add(AfterTables, "CREATE VIEW %s (%s) AS %s", FormatName(view), strings.Join(names, ", "), query)
+		columnList := ""
+		if len(names) > 0 {
+			columnList = " (" + strings.Join(names, ", ") + ")"
+		}
+		s.add(AfterTables, "CREATE VIEW %s%s AS %s", FormatName(view), columnList, query)
 	}
 	return nil
 }
 
-func (s *script) addProperties(entry Entry) {
-	properties, target := entry.GetProperties(), strings.ToUpper(string(entry.GetKind()))+" "+FormatName(entry)
-	// A sequence that a column owns has the owner of its table.
-	if object, _ := entry.(*Object); properties.GetOwnerID() != AdministratorID && (entry.GetKind() != KindSequence || len(object.Dependencies) == 0) {
-		s.add(AfterTables, "ALTER %s OWNER TO %s", target, s.formatGrantee(properties.OwnerID))
+func formatTarget(entry Entry) string {
+	return strings.ToUpper(string(entry.GetKind())) + " " + FormatName(entry)
+}
+
+// addOwners precedes the grants, since a change of the owner revokes those to the former one.
+func (s *script) addOwners() {
+	addOwner := func(entry Entry, initialOwnerID uint32) {
+		if ownerID := entry.GetProperties().GetOwnerID(); ownerID != initialOwnerID {
+			s.add(AfterTables, "ALTER %s OWNER TO %s", formatTarget(entry), s.formatGrantee(ownerID))
+		}
 	}
-	if entry.GetID() == PublicSchemaID && slices.Equal(properties.Grants, builtInObjects[0].Grants) {
+	for _, entry := range s.ListEntries() {
+		if entry.GetKind() != KindSequence {
+			addOwner(entry, AdministratorID)
+		}
+	}
+	for _, sequence := range s.ListObjects(KindSequence) {
+		// One that a column owns has followed its table.
+		if table, _ := s.FindOwningColumn(sequence); table != nil {
+			addOwner(sequence, table.GetOwnerID())
+		} else {
+			addOwner(sequence, AdministratorID)
+		}
+	}
+}
+
+func (s *script) addProperties(entry Entry) {
+	properties, target := entry.GetProperties(), formatTarget(entry)
+	if entry.GetID() == PublicSchemaID && entry.GetName() == PublicSchemaName && slices.Equal(properties.Grants, builtInObjects[0].Grants) {
 		properties = &Properties{Comment: properties.Comment}
 	} else if entry.GetKey() == KindSchema.getKey(PublicSchemaName) {
 		s.add(AfterTables, "REVOKE ALL ON %s FROM PUBLIC", target)

@@ -64,17 +64,23 @@ func FormatNextValueCall(sequenceName string) string {
 	return "nextval(" + types.QuoteText(sequenceName) + "::regclass)"
 }
 
-// updateSequenceName gives a sequence its current name, if cast names one of dependencies.
-func (c *Catalog) updateSequenceName(cast *pg.TypeCast, dependencies []Dependency) {
+// updateRelationLiteral gives a relation its current name, if cast names one of dependencies or one on searchPath.
+func (c *Catalog) updateRelationLiteral(cast *pg.TypeCast, dependencies []Dependency, searchPath []string) {
 	literal, typeName := cast.GetArg().GetAConst().GetSval(), cast.GetTypeName().GetNames()
 	if literal == nil || typeName[len(typeName)-1].GetString_().GetSval() != "regclass" {
 		return
 	}
 	for _, dependency := range dependencies {
-		if entry := c.GetEntry(dependency.ID); dependency.Name == literal.Sval && entry != nil && entry.GetKind() == KindSequence {
+		if entry := c.GetEntry(dependency.ID); dependency.Name == literal.Sval && entry != nil && entry.GetKind() != KindType {
 			literal.Sval = c.FormatVisibleName(entry, entry.GetName())
 			return
 		}
+	}
+	// A view of an earlier release has no dependency for it.
+	stored := *c
+	stored.SearchPath = searchPath
+	if entry, _ := stored.ResolveRelationText(literal.Sval); entry != nil {
+		literal.Sval = c.FormatVisibleName(entry, entry.GetName())
 	}
 }
 
@@ -93,7 +99,7 @@ func (c *Catalog) FormatDefault(column *Column) string {
 	}
 	root, _ := parser.ParseExpression(stored) // The text was formatted from a syntax tree.
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		c.updateSequenceName(node.GetTypeCast(), column.DefaultDependencies)
+		c.updateRelationLiteral(node.GetTypeCast(), column.DefaultDependencies, c.SearchPath)
 		return true
 	})
 	if text, err := parser.FormatExpression(root); err == nil {

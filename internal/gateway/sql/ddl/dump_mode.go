@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
 // isSettingOn takes the name of a built-in boolean setting.
@@ -25,7 +26,7 @@ func (s *statement) createSerialSequence(sequence *catalog.Object, options []*pg
 	table := s.schema.GetEntry(owner[0].ID).(*catalog.Table)
 	next := table.Clone()
 	column := &next.Columns[owner[0].Columns[0]]
-	if column.Default != "" || column.Identity != catalog.IdentityNone || !column.Type.IsInteger() {
+	if column.Default != "" || column.Identity != catalog.IdentityNone || !column.Type.IsInteger() || table.Schema != sequence.Schema {
 		return false, nil
 	}
 	column.Identity, column.Sequence = catalog.IdentityByDefault, *sequence.Sequence
@@ -39,5 +40,7 @@ func (s *statement) isSerialDefault(column catalog.Column, node *pg.Node) bool {
 	if node == nil || !column.SequenceObject.IsSerial || !s.isSettingOn(catalog.DumpModeSetting) {
 		return false
 	}
-	return s.setDefault(&column, node) == nil && column.Default == catalog.FormatNextValueCall(catalog.FormatName(s.schema.GetObject(column.GetSequenceID())))
+	call, err := parser.ParseExpression(catalog.FormatNextValueCall(catalog.FormatName(s.schema.GetObject(column.GetSequenceID()))))
+	expected := column
+	return err == nil && s.setDefault(&expected, call) == nil && s.setDefault(&column, node) == nil && column.Default == expected.Default
 }

@@ -66,7 +66,8 @@ func (s *statement) changeOwner(objectType pg.ObjectType, name *pg.Node, spec *p
 	if err != nil || owner.ID == entry.GetProperties().GetOwnerID() {
 		return err
 	}
-	if sequence, isObject := entry.(*catalog.Object); isObject && sequence.Sequence != nil && len(sequence.Dependencies) > 0 {
+	if sequence, isObject := entry.(*catalog.Object); isObject && sequence.Sequence != nil && len(sequence.Dependencies) > 0 &&
+		(sequence.IsInTable || !s.isSettingOn(catalog.DumpModeSetting)) {
 		return sqlerror.NewUnsupported("changing the owner of a sequence without that of its table")
 	}
 	return s.transferEntry(entry, owner.ID)

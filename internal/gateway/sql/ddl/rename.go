@@ -67,7 +67,7 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	if !isObject {
 		return s.moveTable(entry.(*catalog.Table), destination.Schema, name)
 	}
-	if object.IsInTable && object.Schema != destination.Schema {
+	if table := s.findOwningTable(object); table != nil && object.Schema != destination.Schema && table.Schema != destination.Schema {
 		return sqlerror.NewUnsupported("moving the sequence of a column into another schema")
 	}
 	next := object.Clone()
@@ -77,6 +77,14 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	}
 	s.replaceObject(object, next)
 	return nil
+}
+
+// findOwningTable returns nil unless object is a sequence that a column owns.
+func (s *statement) findOwningTable(object *catalog.Object) (table *catalog.Table) {
+	if object.Kind == catalog.KindSequence {
+		table, _ = s.schema.FindOwningColumn(object)
+	}
+	return table
 }
 
 func (s *statement) moveTable(table *catalog.Table, schema, name string) error {

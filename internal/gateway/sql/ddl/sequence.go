@@ -233,7 +233,11 @@ func (s *statement) resolveSequenceOwner(owned *catalog.Object, names []string) 
 	if err != nil {
 		return nil, err
 	}
-	if table.Schema != owned.Schema {
+	switch {
+	case s.isSettingOn(catalog.DumpModeSetting): // Earlier releases let a sequence and its table differ in both.
+	case table.GetOwnerID() != owned.GetOwnerID():
+		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to")
+	case table.Schema != owned.Schema:
 		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	}
 	positions, err := findColumns(table, names[len(names)-1:])

@@ -204,7 +204,11 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 				return nil, b.catalog.CheckNameUse(entry)
 			}
 		}
-		return b.bindSystemCall(s, []*pg.Node{node.Arg}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+		argument := node.Arg
+		if name == "regclass" && len(node.TypeName.ArrayBounds) == 0 && s.clause != defaultClause {
+			argument = b.followRelationLiteral(argument)
+		}
+		return b.bindSystemCall(s, []*pg.Node{argument}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
 			if len(node.TypeName.ArrayBounds) > 0 {
 				return objects.NewArrayCast(name, arguments[0])
 			}
