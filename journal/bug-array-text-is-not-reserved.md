@@ -7,3 +7,5 @@
   The expressions of an index may take 128 MiB for this outside their limit of 16 MiB, so that a stored row can still compute its entry for a deletion.
 - Test: `TestLargeValuesAreReserved`, `TestEstimateCoversOutputOfArrays`, `TestIndexExpressionAdmitsWorkspace`.
 - Cost: one more pass over each array that is printed (not timed). A conversion of an array to more than about 64 MiB of text gets 54000.
+- Related: a literal array of such numerics did the same in `EXPLAIN`, `GROUP BY` and a default, and a stored one in the detail of an error. `FormatText` now writes a number with more than
+  1,000 zeros with an exponent (`TestTextForMessagesIsCompactAndExact`).

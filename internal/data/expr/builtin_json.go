@@ -114,7 +114,12 @@ func IsJSONSetFunction(name string) bool {
 func (r registry) addJSONBOperators() {
 	t := types.JSONB
 	for wholeIndex, name := range []string{"@>", "<@"} {
-		r.add(name, types.Bool, func(_ *Context, values arguments) (types.Datum, error) {
+		r.add(name, types.Bool, func(ctx *Context, values arguments) (types.Datum, error) {
+			// The test can read one operand for each member of the other.
+			const bytesPerMember = 8
+			if err := ctx.countWork(len(values[0].Bytes()) * len(values[1].Bytes()) / bytesPerMember); err != nil {
+				return types.Null, err
+			}
 			isContained, err := values[wholeIndex].JSON().Contains(values[1-wholeIndex].JSON())
 			return types.NewBool(isContained), err
 		}, t, t)
@@ -201,7 +206,7 @@ func setJSONPath(ctx *Context, values []types.Datum) (types.Datum, error) {
 	for i, step := range steps {
 		path[i] = step.Bytes()
 	}
-	return types.NewJSONResult(values[0].JSON().SetPath(path, values[2].JSON(), len(values) < 4 || values[3].Bool()))
+	return types.NewJSONResult(values[0].JSON().SetPath(path, values[2].JSON(), len(values) < 4 || values[3].Bool(), ctx.countWork))
 }
 
 func newJSONScalarConversion(target types.Type) conversion {

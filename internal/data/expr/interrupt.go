@@ -43,13 +43,25 @@ func (c *Context) checkInterrupt() error {
 	return nil
 }
 
-// countNumericWork counts the digits of a large numeric, which can be 10,000 times its size.
+// countNumericWork counts the digits of a large numeric, which can be 10,000 times its size. value may be NULL, or the
+// empty result of a failed operation.
 func (c *Context) countNumericWork(value types.Datum) error {
 	const unitsPerDigit = 16
-	if value.IsNull() || value.Numeric().IsSmall() {
+	if !value.Numeric().HasHeader() || value.Numeric().IsSmall() {
 		return nil
 	}
 	return c.countWork(unitsPerDigit * value.Numeric().GetMaxTextBytes())
+}
+
+// CountAggregateWork precedes the addition of a value of t to an aggregate. It returns the error of the Interrupter.
+func (c *Context) CountAggregateWork(t types.Type, value types.Datum) error {
+	const unitsPerValue = 8
+	if t.Kind == types.KindNumeric && !t.IsArray {
+		if err := c.countNumericWork(value); err != nil {
+			return err
+		}
+	}
+	return c.countWork(unitsPerValue + len(value.Bytes()))
 }
 
 // interruptibleComparator is for repeated comparisons, each of which can read both values whole.

@@ -66,3 +66,9 @@ func TestTrimWithLongCutset(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "xéx", result.Text())
 }
+
+func TestFailedNumericOperationCountsNoWork(t *testing.T) {
+	zero := mustBuild(ParseNumberLiteral("0.0"))
+	_, err := mustBuild(NewOperator("/", zero, zero)).Eval(&Context{}, nil)
+	require.ErrorContains(t, err, "division by zero")
+}

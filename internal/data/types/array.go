@@ -46,8 +46,7 @@ func AppendElements(elements []Datum, array Datum) []Datum {
 	return elements
 }
 
-func newArrayTextOutput(elementType Type) OutputFunc {
-	appendElement := GetOutputFunc(elementType, TextFormat)
+func newArrayTextOutput(appendElement OutputFunc) OutputFunc {
 	return func(buffer []byte, value Datum, environment *Environment) []byte {
 		buffer = append(buffer, '{')
 		start := len(buffer)

@@ -101,7 +101,7 @@ func GetOutputFunc(t Type, format Format) OutputFunc {
 	case format == TextFormat && t.IsVector:
 		return appendVectorText
 	case format == TextFormat:
-		return newArrayTextOutput(t.Element())
+		return newArrayTextOutput(GetOutputFunc(t.Element(), TextFormat))
 	default:
 		return newArrayBinaryOutput(t.Element())
 	}
@@ -145,7 +145,17 @@ func FormatText(t Type, value Datum) string {
 	if value.IsNull() {
 		return "null"
 	}
-	return string(GetOutputFunc(t, TextFormat)(nil, value, &Environment{}))
+	format := GetOutputFunc(t, TextFormat)
+	if t.Kind == KindNumeric {
+		// Nothing reserves this text, and the usual form can be 10,000 times as large as the value.
+		format = func(buffer []byte, number Datum, _ *Environment) []byte {
+			return number.Numeric().AppendCompactText(buffer)
+		}
+		if t.IsArray {
+			format = newArrayTextOutput(format)
+		}
+	}
+	return string(format(nil, value, &Environment{}))
 }
 
 // ApplyModifier rounds a non-NULL value to the precision of t, which is not an array type, or

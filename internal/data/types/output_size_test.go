@@ -22,3 +22,14 @@ func TestEstimateCoversOutputOfArrays(t *testing.T) {
 		}
 	}
 }
+
+func TestTextForMessagesIsCompactAndExact(t *testing.T) {
+	arrayType := types.Numeric.Array()
+	value, err := types.ParseText(arrayType, "{1e131071,-12345e5000,1.2300e-16000,-7e-2001,0e-3000,1.50,NaN,NULL}", nil)
+	require.NoError(t, err)
+	text := types.FormatText(arrayType, value)
+	require.Less(t, len(text), 100)
+	parsed, err := types.ParseText(arrayType, text, nil)
+	require.NoError(t, err)
+	require.True(t, parsed.IsIdentical(value), text)
+}

@@ -141,6 +141,9 @@ func (a *aggregator) accumulate(groupIndex, callIndex int) (byteCount int, err e
 	var value types.Datum
 	if argument := call.Function.Argument; argument != nil {
 		value, err = argument.Eval(q.context, q.row)
+		if err == nil && value.IsBytes() {
+			err = q.context.CountAggregateWork(argument.Type(), value)
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -1,7 +1,9 @@
 package decimal
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -150,6 +152,31 @@ func (n Number) GetMaxTextBytes() int {
 		return len("-Infinity")
 	}
 	return len("-.") + max(n.getWeight()+1, 1)*digitWidth + n.Scale()
+}
+
+// AppendCompactText is AppendText, but writes a number with more than 1,000 leading or trailing zeros with an exponent.
+// Parse gives the same value and scale for both.
+func (n Number) AppendCompactText(buffer []byte) []byte {
+	const maxZeroCount = 1000
+	if !n.IsFinite() || n.GetMaxTextBytes() <= n.getDigitCount()*digitWidth+maxZeroCount {
+		return n.AppendText(buffer)
+	}
+	if n.Sign() == 0 {
+		return fmt.Appendf(buffer, "0e-%d", n.Scale())
+	}
+	var digits []byte
+	for index := range n.getDigitCount() {
+		digits = appendDigit(digits, n.getDigit(index))
+	}
+	significant := bytes.TrimRight(digits, "0")
+	exponent := (n.getWeight()+1)*digitWidth - len(significant)
+	if n.Scale() > 0 {
+		significant, exponent = append(significant, strings.Repeat("0", exponent+n.Scale())...), -n.Scale()
+	}
+	if n.Sign() < 0 {
+		buffer = append(buffer, '-')
+	}
+	return fmt.Appendf(buffer, "%se%d", bytes.TrimLeft(significant, "0"), exponent)
 }
 
 func (n Number) String() string { return string(n.AppendText(nil)) }

@@ -145,7 +145,8 @@ func (v Value) replaceElement(index int, replacement Value) (Value, error) {
 }
 
 // SetPath implements jsonb_set, and #- if replacement is nil. mayCreate lets it add the last step of path.
-func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool) (_ Value, err error) {
+// Each step rebuilds its container, whose size it first passes to countWork, which can end the operation.
+func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool, countWork func(byteCount int) error) (_ Value, err error) {
 	if len(path) == 0 || v.GetKind() < Array {
 		return v, nil
 	}
@@ -155,7 +156,10 @@ func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool) (_ Valu
 	}
 	child := v.GetChild(path[0])
 	if len(path) > 1 {
-		replacement, err = child.SetPath(path[1:], replacement, mayCreate)
+		replacement, err = child.SetPath(path[1:], replacement, mayCreate, countWork)
+	}
+	if err == nil {
+		err = countWork(len(v))
 	}
 	switch {
 	case err != nil || child == nil && (!mayCreate || len(path) > 1):

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -142,10 +143,17 @@ func convertDuplicateError(table *catalog.Table, err error) error {
 	return err
 }
 
+// writerHost implements mutation.Host for a statement that only inserts entries, and flushes them after each row.
+type writerHost struct{ statement *statement }
+
+func (h writerHost) CheckInterrupt() error { return context.Cause(h.statement.ctx) }
+func (writerHost) ReserveWrites() error    { return nil }
+
 // writeEntries adds the entry of every row that the transaction sees to its writes.
 func (s *statement) writeEntries(table *catalog.Table, index *catalog.Index) error {
 	writes := s.host.GetWrites()
 	writer := mutation.Writer{Sink: writes}
+	writer.SetHost(writerHost{s})
 	err := s.scanIndex(s.host.GetReader(), table, table.GetPrimaryIndex(), index.Layout.ListInputColumns(), keySpan{}, func(row []types.Datum) error {
 		if err := writer.InsertEntry(index, row); err != nil {
 			return err

@@ -30,6 +30,7 @@ func (s *statement) rewriteRows(source, current, next *catalog.Table, convert fu
 	}
 	writes := s.host.GetWrites()
 	writer, row := mutation.Writer{Sink: writes}, make([]types.Datum, len(next.Columns))
+	writer.SetHost(writerHost{s})
 	err = s.scanRows(s.host.GetReader(), source, func(sourceRow []types.Datum) error {
 		copy(row, sourceRow)
 		err := convert(row)

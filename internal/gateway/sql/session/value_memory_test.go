@@ -77,6 +77,11 @@ func TestTimeoutEndsIndexExpression(t *testing.T) {
 	client.MustRun("CREATE INDEX ON notes (id) WHERE body LIKE pattern")
 	client.MustRun("SET statement_timeout = '200ms'")
 	client.Expect("INSERT INTO notes VALUES (1, repeat('a', 2000000), '%' || repeat('a_', 500000) || 'b%')", "ERROR 57014")
+	client.Expect("SELECT sum(1e131000) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM generate_series(1, 20000)", "ERROR 57014")
 	client.MustRun("RESET statement_timeout")
 	client.Expect("SELECT count(*) FROM notes", "0")
+	client.MustRun("CREATE TABLE drafts (id int PRIMARY KEY, body text, pattern text)")
+	client.MustRun("INSERT INTO drafts VALUES (1, repeat('a', 2000000), '%' || repeat('a_', 500000) || 'b%')")
+	client.MustRun("BEGIN; SET LOCAL statement_timeout = '200ms'")
+	client.Expect("CREATE INDEX ON drafts (id) WHERE body LIKE pattern", "ERROR 57014")
 }

@@ -172,8 +172,11 @@ func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState
 		state.accumulator.Reset()
 		state.start, state.end = start, start
 	}
-	for ; state.end < end; state.end++ {
+	for valueType := c.Arguments[0].Type(); state.end < end; state.end++ {
 		arguments := p.getRow(state.end)[c.FirstField:]
+		if err := ctx.CountAggregateWork(valueType, arguments[0]); err != nil {
+			return types.Null, err
+		}
 		if isIncluded := arguments[1]; isIncluded.IsNull() || !isIncluded.Bool() {
 			continue
 		}
