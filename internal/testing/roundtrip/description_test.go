@@ -41,6 +41,9 @@ func mustQueryRows(t *testing.T, client *sqltest.Client, statement string) [][]s
 type fact struct {
 	// subject is the role or schema that the fact belongs to, or empty. A restore leaves an existing one as it is.
 	subject, text string
+	// relation is set for the result of a table or a view, and isDenied if that is an error about privileges.
+	relation string
+	isDenied bool
 }
 
 const publicSubject = "schema public"
@@ -80,8 +83,8 @@ var portableQueries = map[string]string{
 // effectivePrivilegeQueries also work on both, but depend on the memberships of existing roles.
 var effectivePrivilegeQueries = map[string]string{
 	"privilege": "SELECT '', nspname, relname, rolname, privilege FROM" + relations + `, pg_roles r, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'USAGE']) AS privilege
-		WHERE NOT starts_with(rolname::text, 'pg_') AND CASE WHEN relkind = 'S' AND privilege <> 'INSERT' THEN has_sequence_privilege(rolname, c.oid, privilege)
-			WHEN relkind IN ('r', 'v') AND privilege <> 'USAGE' THEN has_table_privilege(rolname, c.oid, privilege) END`,
+		WHERE NOT starts_with(rolname::text, 'pg_') AND CASE WHEN relkind = 'S' AND privilege <> 'INSERT' THEN has_sequence_privilege(r.oid, c.oid, privilege)
+			WHEN relkind IN ('r', 'v') AND privilege <> 'USAGE' THEN has_table_privilege(r.oid, c.oid, privilege) END`,
 }
 
 var ordexQueries = map[string]string{
@@ -105,15 +108,15 @@ func listFacts(t *testing.T, client *sqltest.Client, queries ...map[string]strin
 	for _, queriesByKind := range queries {
 		for kind, query := range queriesByKind {
 			for _, row := range mustQueryRows(t, client, query) {
-				facts = append(facts, fact{row[0], fmt.Sprintf("%s %q", kind, row)})
+				facts = append(facts, fact{subject: row[0], text: fmt.Sprintf("%s %q", kind, row)})
 			}
 		}
 	}
 	for _, relation := range mustQueryRows(t, client, selectRelations("'r', 'v'")) {
 		rows, code := queryRows(t, client, "TABLE "+relation[0])
-		facts = append(facts, fact{"", fmt.Sprintf("result of %q: %d rows, SQLSTATE %q", relation[0], len(rows), code)})
+		facts = append(facts, fact{relation: relation[0], isDenied: code == "42501", text: fmt.Sprintf("result of %q: %q", relation[0], code)})
 		for _, row := range rows {
-			facts = append(facts, fact{"", fmt.Sprintf("row of %q: %q", relation[0], row)})
+			facts = append(facts, fact{relation: relation[0], text: fmt.Sprintf("row of %q: %q", relation[0], row)})
 		}
 	}
 	return facts
@@ -188,7 +191,7 @@ func listInsertPrivileges(t *testing.T, client *sqltest.Client) (facts []fact) {
 			client.MustRun("BEGIN;\nSET LOCAL ROLE " + role[0])
 			_, code := queryRows(t, client, "EXPLAIN INSERT INTO "+table[0]+" DEFAULT VALUES")
 			client.MustRun("ROLLBACK")
-			facts = append(facts, fact{"", fmt.Sprintf("insert by %q into %q: %q", role[0], table[0], code)})
+			facts = append(facts, fact{text: fmt.Sprintf("insert by %q into %q: %q", role[0], table[0], code)})
 		}
 	}
 	return facts

@@ -15,6 +15,9 @@ import (
 // placeholderPattern matches <kind>, <kind2> for another of the same kind, and <'kind> for its SQL as a string literal.
 var placeholderPattern = regexp.MustCompile(`<('?)([a-z_]+)([0-9]?)>`)
 
+// missingObject replaces a placeholder for which no object exists.
+const missingObject = "missing"
+
 // generator runs random statements. It takes their objects from the catalog, so it needs no model of the schema.
 type generator struct {
 	*sqltest.Client
@@ -34,6 +37,9 @@ func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'
 func (g *generator) runTemplates(templates []string, count int) {
 	for range count {
 		statement := g.expandTemplate(pickOne(g.random, templates), map[string]string{})
+		if strings.Contains(statement, missingObject) {
+			continue
+		}
 		_, code := queryRows(g.t, g.Client, statement)
 		require.Contains(g.t, []int{0, 5}, len(code), "%s: %s", statement, code)
 		require.NotEqual(g.t, "XX000", code, "%s, after: %q", statement, g.history)
@@ -74,11 +80,11 @@ func (g *generator) chooseValue(kind string, choices map[string]string) string {
 	return g.chooseRow(g.expandTemplate(objectQueries[kind], choices))
 }
 
-// chooseRow returns one value of query, or a name that makes the statement fail.
+// chooseRow returns one value of query, or missingObject.
 func (g *generator) chooseRow(query string) string {
 	rows, _ := queryRows(g.t, g.Client, query+" ORDER BY 1")
 	if len(rows) == 0 {
-		return "missing"
+		return missingObject
 	}
 	return pickOne(g.random, rows)[0]
 }

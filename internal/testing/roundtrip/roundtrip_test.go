@@ -138,6 +138,13 @@ func (s *snapshot) testNonEmptyTarget(t *testing.T, restore func(*testing.T, str
 	if !hasSubject(facts, publicSubject) { // A dump does not show the built-in schema if that is empty and unchanged.
 		restoredFacts = removeSubject(restoredFacts, publicSubject)
 	}
+	// A view has the privileges of its owner, which differ if that is, or is a member of, an existing role.
+	for _, denied := range slices.Concat(restoredFacts, facts) {
+		if denied.isDenied && !slices.ContainsFunc(existingFacts, func(existing fact) bool { return existing.relation == denied.relation }) {
+			isResult := func(item fact) bool { return item.relation == denied.relation }
+			restoredFacts, facts = slices.DeleteFunc(restoredFacts, isResult), slices.DeleteFunc(facts, isResult)
+		}
+	}
 	assertSameFacts(t, append(restoredFacts, existingFacts...), facts)
 	assert.Equal(t, sequenceStates, listSequenceStates(t, client, sequences))
 	assertNextValues(t, client, s.nextValues)

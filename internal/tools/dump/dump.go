@@ -60,12 +60,21 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if err != nil {
 		return 0, fmt.Errorf("list tables: %w", err)
 	}
+	settings, err := queryPairs(ctx, connection, "CALL ordex_list_database_settings()")
+	if err != nil {
+		return 0, fmt.Errorf("list database settings: %w", err)
+	}
 	if err := checkViews(ctx, connection); err != nil {
 		return 0, err
 	}
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)
 	fmt.Fprint(output, headerLine, sessionStatements)
+	for _, setting := range settings {
+		if strings.EqualFold(setting.Name, "timezone") { // A CHECK can depend on it.
+			fmt.Fprintf(output, "SET %s;\n", catalog.FormatSetting(setting.Name, setting.Value))
+		}
+	}
 	if err := writeStatements(ctx, connection, output, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
 		return 0, fmt.Errorf("dump objects: %w", err)
 	}
@@ -84,9 +93,7 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if err := writeSequenceValues(ctx, connection, output); err != nil {
 		return 0, fmt.Errorf("dump sequences: %w", err)
 	}
-	if err := writeDatabaseSettings(ctx, connection, output); err != nil {
-		return 0, fmt.Errorf("dump database settings: %w", err)
-	}
+	writeDatabaseSettings(output, settings)
 	fmt.Fprintf(output, "\n"+trailerFormat, rowCount)
 	return rowCount, output.Flush()
 }
@@ -154,15 +161,13 @@ func (w rowWriter) Write(row []byte) (int, error) {
 const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
 	FROM pg_catalog.pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
 
-func writeDatabaseSettings(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
-	settings, err := queryPairs(ctx, connection, "CALL ordex_list_database_settings()")
-	if err != nil || len(settings) == 0 {
-		return err
+func writeDatabaseSettings(output io.Writer, settings []pair) {
+	if len(settings) == 0 {
+		return
 	}
 	fmt.Fprint(output, settingsStartLine)
 	for _, setting := range settings {
 		fmt.Fprintf(output, "ALTER DATABASE ordex SET %s;\n", catalog.FormatSetting(setting.Name, setting.Value))
 	}
 	fmt.Fprint(output, settingsEndLine)
-	return nil
 }

@@ -176,12 +176,23 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		}
 	case node.GetAlterDatabaseSetStmt() != nil || strings.HasPrefix(statement, catalog.DatabaseGrantPrefix):
 		r.databaseStatements = append(r.databaseStatements, statement)
+	case node.GetVariableSetStmt() != nil:
+		return r.executeOnAllConnections(ctx, statement)
 	case changed.kind != "":
 		r.propertyStatements = append(r.propertyStatements, statement)
 	default:
 		return r.executeStatement(ctx, qualifyTargets(statement, node), node)
 	}
 	return nil
+}
+
+func (r *restorer) executeOnAllConnections(ctx context.Context, statement string) (err error) {
+	for i := 0; i < cap(r.connections) && err == nil; i++ {
+		connection := <-r.connections
+		err = connection.Exec(ctx, statement).Close()
+		r.connections <- connection
+	}
+	return err
 }
 
 func (r *restorer) executeStatement(ctx context.Context, statement string, node *pg.Node) error {

@@ -39,3 +39,23 @@ func TestConstraintCannotChangeSessionOfRestore(t *testing.T) {
 		target.Expect("INSERT INTO app.a VALUES ('bad')", "ERROR 23514")
 	}
 }
+
+func TestRowsThatPassedMutableChecksAreRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	sqltest.Connect(t, dsn).MustRun("ALTER DATABASE ordex SET TimeZone = 'America/New_York'")
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE orders (created_at timestamptz, day date, CHECK (day = created_at::date));
+		INSERT INTO orders VALUES ('2026-03-01 21:00', '2026-03-01')`)
+	_, err := Restore(t.Context(), clustertest.StartPostgres(t, "timezone=UTC").DSN, strings.NewReader(writeDump(t, dsn)), 8)
+	require.NoError(t, err)
+
+	client.MustRun(`CREATE TABLE offers (id int CHECK (id > 0), ends_at timestamptz CHECK (ends_at >= now())); INSERT INTO offers VALUES (1, now());
+		CREATE ROLE application; GRANT INSERT ON offers TO application`)
+	dumpAndRestore(t, dsn, "DROP TABLE orders, offers; ALTER DATABASE ordex RESET ALL")
+	client.Expect("SELECT count(*) FROM offers; SELECT bool_and(convalidated) FROM pg_constraint", "1\nt")
+	client.MustRun("SET ordex.dump_mode = on")
+	client.Expect("COPY offers FROM STDIN\n0\t\\N\n", "\nERROR 23514")
+	client.MustRun("SET ROLE application")
+	client.Expect("COPY offers FROM STDIN\n2\t2000-01-01\n", "\nERROR 23514")
+}

@@ -58,13 +58,13 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 	for _, sequence := range c.ListSequences() {
 		s.addSequence(sequence)
 	}
+	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
+		return nil, err
+	}
 	for _, table := range c.ListTables() {
 		s.addDefaults(table)
 		s.addChecksWithSideEffects(table)
 		s.addRepeatedKeys(table)
-	}
-	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
-		return nil, err
 	}
 	s.addOwners()
 	for _, entry := range c.ListEntries() {

@@ -124,6 +124,10 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 		return err
 	}
 	config.KeepsByteOrderMark = p.isDumpCopy(node)
+	// The rows of a dump were checked at another time, and in other sessions. An owner could also drop the constraints.
+	if p.isInDumpMode() && p.transaction.GetPrincipal().CheckOwner(table) == nil {
+		target.table = target.table.OmitMutableChecks()
+	}
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
 	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows); err != nil {
