@@ -169,7 +169,8 @@ func (m *member) transferToPreferredLeader() {
 		return
 	}
 	for _, follower := range m.configuration.peers {
-		if follower.node.ID != voters[0].GetId() || !m.canLeadWell(follower) {
+		// A store at its reserve would hand the leadership on.
+		if follower.node.ID != voters[0].GetId() || !m.canLeadWell(follower) || follower.diskLevel.Load() != diskHasSpace {
 			continue
 		}
 		m.leading.preferredLeaderTickCount++
