@@ -141,6 +141,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		Membership:          store.Membership,
 		Hints:               l.buildHints(),
 	}
+	reply.IsBypassed = !l.stores.isLive(view.Topology, store.Id, time.Now())
 	// For placement a stalled store is silent, so its replicas are replaced after the repair delay.
 	if !request.IsStalled {
 		reply.Instructions = l.supervisor.HandleReport(store.Id, request.Replicas)

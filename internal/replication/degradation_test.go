@@ -281,3 +281,21 @@ func TestReplicaWithBlockedDiskNamesNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeFindsTheBlockedDiskOfAnIdleStore(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const blockDuration = 30 * time.Second
+		time.Sleep(10 * time.Second)
+		store := c.listFollowers(1)[0]
+		host := store.process.Load().host
+		store.disk.syncDelay.Store(int64(blockDuration))
+		host.ProbeDisk()
+		time.Sleep(blockDuration / 2)
+		store.disk.syncDelay.Store(0)
+		assert.True(t, host.IsStalled())
+		time.Sleep(blockDuration)
+		assert.False(t, host.IsStalled())
+		c.crash(store)
+		c.start(store)
+	})
+}

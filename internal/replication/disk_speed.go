@@ -37,6 +37,16 @@ func (d *diskSpeed) recordSync(duration time.Duration) {
 // HasSlowDisk reports whether the last several fsyncs were all very slow.
 func (h *Host) HasSlowDisk() bool { return h.diskSpeed.failingCount.Load() >= failingSyncCount }
 
+// ProbeDisk starts a small write to the log, so that a blocked disk stalls the Host even if its groups are idle.
+func (h *Host) ProbeDisk() {
+	h.inbox.offerTask(func() {
+		if replicas := h.ListReplicas(); len(replicas) > 0 && h.getDiskLevel() < diskExhausted {
+			replicas[0].log.RepeatPromise()
+			h.deferral.isSyncRequired = true
+		}
+	})
+}
+
 func (m *member) resignIfDiskIsSlow() {
 	l := m.leading
 	if !m.host.HasSlowDisk() || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {

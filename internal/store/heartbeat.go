@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
 const (
@@ -43,6 +44,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			return err
 		} else {
 			s.host.FollowInstructions(reply.Instructions)
+			s.superviseBulkCalls(reply.IsBypassed)
 			select {
 			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
 			default:
@@ -57,6 +59,19 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 		case <-s.host.ReportNeeded():
 			time.Sleep(minHeartbeatGap)
 		}
+	}
+}
+
+// superviseBulkCalls keeps a job from waiting for a handler that never returns from a blocked disk. Once other stores
+// can do its work, the store closes the connection, so that the caller treats it as unreachable.
+func (s *server) superviseBulkCalls(isBypassed bool) {
+	connections := s.node.ListBusyConnections(transport.ClassBulk)
+	if isBypassed {
+		for _, connection := range connections {
+			connection.Close()
+		}
+	} else if len(connections) > 0 {
+		s.host.ProbeDisk()
 	}
 }
 

@@ -932,8 +932,10 @@ type HeartbeatReply struct {
 	// unpublished_index_ids lists the indexes whose bulk job had not ended at gc_watermark.
 	UnpublishedIndexIds []uint32     `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
 	Hints               *LeaderHints `protobuf:"bytes,16,opt,name=hints,proto3" json:"hints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// is_bypassed means that the store is stalled, and each of its groups has a replica that is not.
+	IsBypassed    bool `protobuf:"varint,17,opt,name=is_bypassed,json=isBypassed,proto3" json:"is_bypassed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1013,6 +1015,13 @@ func (x *HeartbeatReply) GetHints() *LeaderHints {
 		return x.Hints
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetIsBypassed() bool {
+	if x != nil {
+		return x.IsBypassed
+	}
+	return false
 }
 
 // TopologyRequest selects groups, with the stores of their replicas. No IDs selects everything.
@@ -1825,7 +1834,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x13latency_nanoseconds\x18\f \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
 	"\rhas_slow_disk\x18\r \x01(\bR\vhasSlowDisk\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x0e \x01(\bR\tisStalled\"\xdb\x02\n" +
+	"is_stalled\x18\x0e \x01(\bR\tisStalled\"\xfc\x02\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -1836,7 +1845,9 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\ris_superseded\x18\n" +
 	" \x01(\bR\fisSuperseded\x122\n" +
 	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\x12-\n" +
-	"\x05hints\x18\x10 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\".\n" +
+	"\x05hints\x18\x10 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\x12\x1f\n" +
+	"\vis_bypassed\x18\x11 \x01(\bR\n" +
+	"isBypassed\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +

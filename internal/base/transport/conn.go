@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -229,7 +230,7 @@ func (c *Conn) run(l *link) {
 		c.pendingTaken.Signal()
 		c.pendingTaken.L.Unlock()
 	})
-	c.checkCluster()
+	c.checkPeer()
 	c.Flush()
 	r := &receiver{conn: c}
 	c.cancel(l.socket.watchInput(r.readAvailable))
@@ -238,8 +239,10 @@ func (c *Conn) run(l *link) {
 	r.closeHandlers()
 }
 
-func (c *Conn) checkCluster() {
-	if err := checkClusterID(c.node.ClusterID(), c.link.remote.clusterID); err != nil {
+// checkPeer repeats the checks of the handshake, after the node's cluster ID or version has changed.
+func (c *Conn) checkPeer() {
+	remote := c.link.remote
+	if err := cmp.Or(checkClusterID(c.node.ClusterID(), remote.clusterID), checkVersions(c.node.getVersions(), remote.versions)); err != nil {
 		c.cancel(err)
 	}
 }

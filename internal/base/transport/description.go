@@ -50,11 +50,20 @@ func (n *Node) GetClusterVersion() version.Cluster {
 	return max(version.Cluster(n.clusterVersion.Load()), n.config.Versions.Oldest)
 }
 
-// RaiseClusterVersion records that meta has activated a version. Builds that lack it can no longer connect.
+// RaiseClusterVersion records that meta has activated a version. Builds that lack it lose their connections, and can open no others.
 func (n *Node) RaiseClusterVersion(active version.Cluster) {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.clusterVersion.Store(max(n.clusterVersion.Load(), uint32(active)))
+	previous := n.clusterVersion.Swap(max(n.clusterVersion.Load(), uint32(active)))
+	n.mutex.Unlock()
+	if uint32(active) > previous {
+		for _, c := range n.listConnections() {
+			c.checkPeer()
+		}
+	}
+}
+
+func (n *Node) getVersions() version.Range {
+	return version.Range{Oldest: n.GetClusterVersion(), Newest: n.config.Versions.Newest}
 }
 
 func checkVersions(local, remote version.Range) error {

@@ -146,7 +146,7 @@ func (n *Node) exchangeHellos(
 	if n.credentials != nil {
 		l.stream, l.isEncrypted = wrapTLS(s, n.credentials.GetNodeConfig()), true
 	}
-	local.versions = version.Range{Oldest: n.GetClusterVersion(), Newest: n.config.Versions.Newest}
+	local.versions = n.getVersions()
 	if _, err := l.stream.Write(local.encode()); err != nil {
 		return nil, fmt.Errorf("sending the handshake (do both nodes use the same --certs-dir?): %w", err)
 	}

@@ -173,7 +173,7 @@ func (n *Node) SetClusterID(id ClusterID) {
 		return
 	}
 	for _, c := range n.listConnections() {
-		c.checkCluster()
+		c.checkPeer()
 	}
 }
 
@@ -201,6 +201,15 @@ func (n *Node) listConnections() []*Conn {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return slices.Collect(maps.Keys(n.connections))
+}
+
+// ListBusyConnections returns the connections of class on which a handler of HandleCall is running.
+func (n *Node) ListBusyConnections(class Class) []*Conn {
+	return slices.DeleteFunc(n.listConnections(), func(c *Conn) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.class != class || len(c.calls.cancels) == 0
+	})
 }
 
 // trackConnection registers c with the monitor until the returned function is called.

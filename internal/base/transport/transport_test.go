@@ -19,6 +19,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 const (
@@ -180,6 +181,30 @@ func TestSlowCallOutlivesPeerTimeout(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestClosingBusyConnectionsFailsOnlyTheCallsOfTheirClass(t *testing.T) {
+	client, server := startNode(t, Config{}), startNode(t, Config{})
+	started, release := make(chan struct{}), make(chan struct{})
+	server.HandleCall(methodTest, func(context.Context, []byte) ([]byte, error) {
+		started <- struct{}{}
+		<-release
+		return nil, nil
+	})
+	startCall := func(class Class) <-chan error {
+		result := make(chan error, 1)
+		require.NoError(t, client.GetPeer(server.Address(), class).StartCall(methodTest, nil, func(_ []byte, err error) { result <- err }))
+		<-started
+		return result
+	}
+	bulkResult, controlResult := startCall(ClassBulk), startCall(ClassControl)
+	for _, c := range server.ListBusyConnections(ClassBulk) {
+		c.Close()
+	}
+	bulkErr := <-bulkResult
+	close(release)
+	require.ErrorIs(t, bulkErr, ErrConnectionLost)
+	require.NoError(t, <-controlResult)
+}
+
 func TestWriteBufferIsBounded(t *testing.T) {
 	peer := startNode(t, Config{PeerTimeout: time.Minute}).GetPeer(startStalledServer(t), ClassBulk)
 	payload := make([]byte, 1<<20)
@@ -196,6 +221,16 @@ func TestClustersRefuseEachOther(t *testing.T) {
 	require.NoError(t, callEcho(t, client, server.Address()), "a node without an ID may join")
 	client.SetClusterID(2)
 	require.ErrorIs(t, callEcho(t, client, server.Address()), ErrClusterMismatch)
+}
+
+func TestUpgradeDisconnectsOlderBuilds(t *testing.T) {
+	oldConfig, newConfig := Config{Versions: version.Range{Oldest: 1, Newest: 1}}, Config{Versions: version.Range{Oldest: 1, Newest: 2}}
+	oldClient, newClient, server := startNode(t, oldConfig), startNode(t, newConfig), startNode(t, newConfig)
+	require.NoError(t, callEcho(t, oldClient, server.Address()))
+	require.NoError(t, callEcho(t, newClient, server.Address()))
+	server.RaiseClusterVersion(2)
+	require.NoError(t, callEcho(t, newClient, server.Address()))
+	require.Eventually(t, func() bool { return callEcho(t, oldClient, server.Address()) != nil }, 20*time.Second, time.Millisecond)
 }
 
 func TestTLSRefusesOtherAuthoritiesAndPlaintext(t *testing.T) {

@@ -47,9 +47,12 @@ func (l *Log) GetPromisedEpoch() uint32 { return l.promisedEpoch }
 func (l *Log) PromiseEpoch(epoch uint32) {
 	if epoch > l.promisedEpoch {
 		l.promisedEpoch = epoch
-		l.store.bufferRecord(recordGroup, l.groupID, uint64(epoch))
+		l.RepeatPromise()
 	}
 }
+
+// RepeatPromise writes the promised epoch again, which changes nothing.
+func (l *Log) RepeatPromise() { l.store.bufferRecord(recordGroup, l.groupID, uint64(l.promisedEpoch)) }
 
 // GetMetadata returns the last value of SetMetadata, or nil.
 func (l *Log) GetMetadata() []byte { return l.metadata }
