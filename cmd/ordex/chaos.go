@@ -31,6 +31,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which everything must work again")
 	flags.DurationVar(&options.MaxOutage, "max-outage", 3*time.Second, "longest interruption that one fault may cause while every majority is healthy; 0 is no limit")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "some of "+strings.Join(chaos.ListFaults(), ",")+" (default: all)")
+	flags.BoolVar(&options.UsesProductionSync, "production-sync", false, "let the servers write as in production; a kill then loses no unsynced bytes, and no disk blocks")
 	flags.IntVar(&options.StoreCount, "stores", 0, "number of stores (default: 3 to 9, from the seed)")
 	flags.StringVar(&options.Directory, "output-dir", "", "directory for the histories, logs and data of failed runs (default: a temporary one)")
 	flags.BoolVar(&options.KeepAll, "keep", false, "keep the files of clean runs too")

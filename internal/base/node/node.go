@@ -37,6 +37,8 @@ type Config struct {
 	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
 	// memory and a copy of every written byte (journal/fault-injection.md).
 	DropUnsyncedWrites bool
+	// SyncBlockDirectory, with DropUnsyncedWrites, blocks every sync while it has a file whose name is the process ID.
+	SyncBlockDirectory string
 	// ForeignComponents belong to other roles. Their metrics, ordex_<component>_..., are registered
 	// because all roles share one binary, and are left out of /metrics.
 	ForeignComponents []string
@@ -52,7 +54,9 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxProcs, "gomaxprocs", 0, "limit on the cores that run Go code at once (default: all)")
 	flags.BoolVar(&c.HasFixedThreadCount, "fixed-threads", false, "always use --gomaxprocs threads, and not only as many as the load needs")
 	flags.BoolVar(&c.DropUnsyncedWrites, "drop-unsynced-writes", false, "for fault tests: keep written data in memory until it is synced")
+	flags.StringVar(&c.SyncBlockDirectory, "sync-block-dir", "", "for fault tests: block syncs while this directory has a file named by the process ID")
 	_ = flags.MarkHidden("drop-unsynced-writes")
+	_ = flags.MarkHidden("sync-block-dir")
 }
 
 // Run sets up the process and runs serve until it returns. serve calls markReady once it accepts
@@ -71,7 +75,7 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	}
 	machine.SetProcessorLimit(runtime.GOMAXPROCS(0))
 	if config.DropUnsyncedWrites {
-		vfs.Default = volatileFS{vfs.Default}
+		vfs.Default = volatileFS{FS: vfs.Default, blockDirectory: config.SyncBlockDirectory}
 	}
 	var hasStarted atomic.Bool
 	if config.HTTPAddress != "" {

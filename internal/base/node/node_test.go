@@ -100,7 +100,7 @@ func TestInvalidSettings(t *testing.T) {
 
 func TestVolatileFileReachesTheKernelOnlyOnSync(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	file, err := volatileFS{vfs.Default}.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := volatileFS{FS: vfs.Default}.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	defer file.Close()
 	requireContent := func(expected string) {

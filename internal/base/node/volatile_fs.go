@@ -2,7 +2,11 @@ package node
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,33 +16,46 @@ import (
 // and closing, reading or examining a file handle writes its bytes out.
 type volatileFS struct {
 	vfs.FS
+	// blockDirectory is Config.SyncBlockDirectory.
+	blockDirectory string
 }
 
 func (f volatileFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapVolatile(f.FS.Create(name, category))
+	return f.wrapVolatile(f.FS.Create(name, category))
 }
 
 func (f volatileFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrapVolatile(f.FS.OpenReadWrite(name, category, options...))
+	return f.wrapVolatile(f.FS.OpenReadWrite(name, category, options...))
 }
 
 func (f volatileFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapVolatile(f.FS.ReuseForWrite(oldName, newName, category))
+	return f.wrapVolatile(f.FS.ReuseForWrite(oldName, newName, category))
 }
 
 func (f volatileFS) Unwrap() vfs.FS { return f.FS }
 
-func wrapVolatile(file vfs.File, err error) (vfs.File, error) {
+func (f volatileFS) wrapVolatile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &volatileFile{File: file}, nil
+	return &volatileFile{File: file, fileSystem: f}, nil
+}
+
+func (f volatileFS) waitUntilUnblocked() {
+	const pollInterval = 10 * time.Millisecond
+	for f.blockDirectory != "" {
+		if _, err := os.Stat(filepath.Join(f.blockDirectory, strconv.Itoa(os.Getpid()))); err != nil {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 type volatileFile struct {
 	vfs.File
-	mutex   sync.Mutex
-	pending []pendingWrite
+	fileSystem volatileFS
+	mutex      sync.Mutex
+	pending    []pendingWrite
 }
 
 type pendingWrite struct {
@@ -76,8 +93,13 @@ func (f *volatileFile) flush() error {
 	return nil
 }
 
-func (f *volatileFile) Sync() error     { return errors.Join(f.flush(), f.File.Sync()) }
-func (f *volatileFile) SyncData() error { return errors.Join(f.flush(), f.File.SyncData()) }
+func (f *volatileFile) flushAndSync(syncFile func() error) error {
+	f.fileSystem.waitUntilUnblocked()
+	return errors.Join(f.flush(), syncFile())
+}
+
+func (f *volatileFile) Sync() error     { return f.flushAndSync(f.File.Sync) }
+func (f *volatileFile) SyncData() error { return f.flushAndSync(f.File.SyncData) }
 func (f *volatileFile) Close() error    { return errors.Join(f.flush(), f.File.Close()) }
 
 // SyncTo promises nothing unless it reports a full sync.

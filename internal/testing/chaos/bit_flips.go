@@ -13,11 +13,10 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
-// flipBit damages a segment file or a Pebble table of the faulty disk, under the running store, which must repair it.
+// flipBit damages a segment file of the faulty disk, under the running store, which must repair it.
 func (t *testbed) flipBit(random *rand.Rand) (fault, error) {
 	fileChoice, offsetChoice := random.IntN(1<<30), random.Int64()
-	pattern := drawElement(random, "data/*.sst", "data/segments/*.seg", "data/segments/*.seg")
-	paths, err := filepath.Glob(filepath.Join(t.faultyDisk.DataDirectory, pattern))
+	paths, err := filepath.Glob(filepath.Join(t.faultyDisk.DataDirectory, "data/segments/*.seg"))
 	if len(paths) == 0 {
 		return fault{detail: "no file"}, err
 	}

@@ -34,8 +34,18 @@ func TestShortCampaign(t *testing.T) {
 	require.Positive(t, result.PlanChangeCount)
 }
 
-// Each subtest has a cluster, so they run in parallel only with each other.
+func TestRunWithProductionSync(t *testing.T) {
+	t.Parallel()
+	result, err := Run(t.Context(), RunOptions{
+		Seed: 4, Duration: 15 * time.Second, Directory: t.TempDir(), Binary: clustertest.BuildBinary(t), UsesProductionSync: true,
+	})
+	require.NoError(t, err)
+	t.Log(result)
+	require.Empty(t, result.Violations)
+}
+
 func TestServiceContinuesWithAHealthyMajority(t *testing.T) {
+	t.Parallel()
 	for _, kind := range outageKinds {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()

@@ -46,8 +46,14 @@ var faultKinds = []faultKind{
 	{"rollback", 2, (*testbed).rollBackDisk},
 	{"empty_disk", 1, (*testbed).emptyDisk},
 	{"corrupt_disk", 1, (*testbed).corruptDisk},
-	{"flip_bit", 3, (*testbed).flipBit},
+	{"flip_bit", 2, (*testbed).flipBit},
+	{"damage_delta", 3, (*testbed).damageDelta},
+	{"block_disk", 1, (*testbed).blockDisk},
+	{"block_meta_disk", 1, (*testbed).blockMetaDisk},
 }
+
+// stallDurations has the time for which a fault must last before the cluster reacts to it.
+var stallDurations = map[string]time.Duration{"block_disk": storeStallDuration, "block_meta_disk": metaStallDuration}
 
 // drawProcess favors stores and meta's leader.
 func (t *testbed) drawProcess(random *rand.Rand) *cluster.Process {

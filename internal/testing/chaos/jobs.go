@@ -46,6 +46,11 @@ func (c *client) dropJobTables(ctx context.Context, names ...string) error {
 
 // importTable imports into a new table, which must then have all rows, or none if the import failed.
 func (c *client) importTable(ctx context.Context, event *history.Event) error {
+	return c.importTableWithHook(ctx, event, nil)
+}
+
+// importTableWithHook is importTable with an importer.Options.OnSent.
+func (c *client) importTableWithHook(ctx context.Context, event *history.Event, onSent func()) error {
 	if !c.isOrdex {
 		return nil
 	}
@@ -56,7 +61,7 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 		return err
 	}
 	input := importer.Input{GetSample: func() []byte { return nil }}
-	damagesRuns := !c.isFinal && c.backupDirectory != "" && c.random.IntN(3) == 0
+	damagesRuns := onSent == nil && !c.isFinal && c.backupDirectory != "" && c.random.IntN(3) == 0
 	for part := range int64(importPartCount) {
 		var data strings.Builder
 		for number := part; number < importRowCount; number += importPartCount {
@@ -72,7 +77,7 @@ func (c *client) importTable(ctx context.Context, event *history.Event) error {
 			return io.NopCloser(strings.NewReader(data.String())), nil
 		}})
 	}
-	_, importErr := importer.Run(ctx, importer.Options{DSNs: c.dsns, Table: name, ConnectionCount: 1}, input)
+	_, importErr := importer.Run(ctx, importer.Options{DSNs: c.dsns, Table: name, ConnectionCount: 1, OnSent: onSent}, input)
 	for _, column := range []string{"id", "number"} {
 		var rowCount, sum int64
 		_, err := c.query(ctx, func(values row) {

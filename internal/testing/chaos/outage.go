@@ -39,6 +39,8 @@ var outageKinds = []outageKind{
 	{"cut_zones", func(t *testbed, _ context.Context) (fault, error) { return t.cutZones(nil) }},
 	{"cut_store", (*testbed).cutLeadingStore},
 	{"kill_zone", (*testbed).restartMetaWithoutZone},
+	{"block_disk", (*testbed).blockLeadingStore},
+	{"block_meta_disk", (*testbed).blockMetaLeader},
 	{"delay", func(t *testbed, ctx context.Context) (fault, error) {
 		return t.slowLeadingStore(ctx, func(store *cluster.Process) (fault, error) {
 			return t.addRules(store.Name, network.Rule{From: listNames(store), To: listNames(t.cluster.GetProcesses()...), Delay: slowStoreDelay})
@@ -162,7 +164,7 @@ func (r *run) checkOutage(ctx context.Context, random *rand.Rand) error {
 	for gateway := range probes {
 		r.result.OutageSeconds = max(r.result.OutageSeconds, probes[gateway].maxGap.Seconds())
 	}
-	if limit := r.options.MaxOutage; err == nil && limit > 0 && r.result.OutageSeconds > limit.Seconds() {
+	if limit := r.options.MaxOutage + stallDurations[kind.name]; err == nil && r.options.MaxOutage > 0 && r.result.OutageSeconds > limit.Seconds() {
 		err = history.Violation{Promise: history.Progress, Description: fmt.Sprintf("%s alone interrupted the service for more than %s", kind.name, limit)}
 	}
 	return err

@@ -65,6 +65,16 @@ var plantedBugs = []plantedBug{
 	newViewReuseBug("reuse_view_of_reformed_source", "reform_move_source"),
 	newViewReuseBug("reuse_view_in_reformed_destination", "reform_move_destination"),
 	{
+		name: "seal_with_removed_parts", path: "internal/gateway/bulk/seal.go",
+		old: "if items != nil &&", new: "if false &&",
+		otherPatches: []sourcePatch{
+			{"internal/gateway/bulk/rounds.go", "if !slices.EqualFunc(parts, seal.Parts,", "if false && !slices.EqualFunc(parts, seal.Parts,"},
+			{"internal/gateway/bulk/completeness.go", "if attachedCount != sentCount {", "if false {"},
+			{"internal/gateway/bulk/client.go", "if state == job.StateSucceeded &&", "if false &&"},
+		},
+		faults: []string{"overlap_import_seals"}, promise: history.Completeness,
+	},
+	{
 		name: "keep_entry_outside_predicate", path: "internal/gateway/sql/mutation/writer.go",
 		old: "		w.Sink.Delete(w.oldKey)\n		return false, err", new: "		return false, err",
 		promise: history.Snapshot,

@@ -32,6 +32,7 @@ var reformationKinds = []reformationKind{
 	{"reform_move_source", (*reformation).reformMoveSource},
 	{"reform_move_destination", (*reformation).reformMoveDestination},
 	{"reform_import", (*reformation).reformImport},
+	{"overlap_import_seals", (*reformation).overlapImportSeals},
 }
 
 // reformation is one group that is re-formed from survivor, while its leader is stopped and its third store is empty.

@@ -33,6 +33,8 @@ type RunOptions struct {
 
 	// Faults restricts the faults to some of ListFaults.
 	Faults []string
+	// UsesProductionSync runs the servers' own way of writing. A kill then loses no unsynced bytes, and no disk can block.
+	UsesProductionSync bool
 	// StoreCount is drawn from the seed by default.
 	StoreCount int
 	// Binary and Flags are as in cluster.Options.
@@ -56,6 +58,9 @@ func ListFaults() []string {
 }
 
 func (o *RunOptions) hasFault(name string) bool {
+	if o.UsesProductionSync && stallDurations[name] > 0 {
+		return false
+	}
 	return len(o.Faults) == 0 || slices.Contains(o.Faults, name)
 }
 

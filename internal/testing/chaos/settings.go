@@ -15,7 +15,6 @@ const gatewayMemoryLimitBytes = 256 << 20
 // gigabytes, happen within a short run.
 var flagChoices = map[cluster.Role][][]string{
 	cluster.RoleMeta: {
-		{"--drop-unsynced-writes"},
 		{"--gc-delay=100ms", "--gc-delay=1s", "--gc-delay=3s"},
 		{"--repair-delay=2s", "--repair-delay=5s"},
 		{"", "--max-range-size=128KiB", "--max-range-size=1MiB"},
@@ -24,7 +23,6 @@ var flagChoices = map[cluster.Role][][]string{
 	},
 	cluster.RoleStore: {
 		{fmt.Sprintf("--max-disk-size=%d", storeDiskBytes)},
-		{"--drop-unsynced-writes"},
 		{"--cache-size=1MiB", "--cache-size=4MiB", "--cache-size=64MiB"},
 		{"", "--log-segment-size=16KiB", "--log-segment-size=256KiB"},
 		{"--row-cache-percent=0", "--row-cache-percent=25", "--row-cache-percent=80", "--row-cache-percent=80"},

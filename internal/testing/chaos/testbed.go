@@ -59,7 +59,11 @@ func startTestbed(ctx context.Context, options RunOptions, record *history.Histo
 	clusterOptions.GetProcessFlags = func(process cluster.ProcessInfo) []string {
 		proxyAddress, err := t.network.AddProcess(process.Name, process.Address)
 		proxyErr = errors.Join(proxyErr, err)
-		return append([]string{"--proxy", proxyAddress}, options.Flags[process.Role]...)
+		flags := []string{"--proxy", proxyAddress}
+		if process.Role != cluster.RoleGateway && !options.UsesProductionSync {
+			flags = append(flags, "--drop-unsynced-writes", "--sync-block-dir", getSyncBlockDirectory(options.Directory))
+		}
+		return append(flags, options.Flags[process.Role]...)
 	}
 	var err error
 	t.cluster, err = cluster.Start(ctx, clusterOptions)
@@ -122,6 +126,7 @@ func (t *testbed) injectFault(ctx context.Context, injectorName string, kind fau
 	if err != nil || f.end == nil {
 		return err
 	}
+	_ = wait.Sleep(ctx, stallDurations[kind.name]) // The fault must end also after ctx.
 	sleepRandomly(ctx, random, t.settings.maxFaultDuration)
 	return t.runExclusively(f.end)
 }
