@@ -26,8 +26,9 @@ func (d directory) ListStores() []placement.Store {
 }
 
 // GetGroupBytes is called only by a running Supervisor, so the member leads.
-func (d directory) GetGroupBytes(groupID uint32) uint64 {
-	return d.server.leader.Load().stores.getGroupReport(groupID).GetSizeBytes()
+func (d directory) GetGroupBytes(groupID uint32) (sizeBytes uint64, isReported bool) {
+	report := d.server.leader.Load().stores.getGroupReport(groupID)
+	return report.GetSizeBytes(), report != nil
 }
 
 func (d directory) GetDiskUsage(storeID uint32) diskspace.Usage {

@@ -125,7 +125,7 @@ func (d *metaDirectory) ListGroups() []*replicationpb.GroupRecord {
 	return slices.SortedFunc(maps.Values(d.groups), func(a, b *replicationpb.GroupRecord) int { return int(a.GetId()) - int(b.GetId()) })
 }
 
-func (*metaDirectory) GetGroupBytes(uint32) uint64 { return 0 }
+func (*metaDirectory) GetGroupBytes(uint32) (uint64, bool) { return 0, true }
 
 func (*metaDirectory) GetDiskUsage(uint32) diskspace.Usage {
 	return diskspace.Usage{CapacityBytes: 1 << 30, AvailableBytes: 1 << 30}

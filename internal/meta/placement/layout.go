@@ -18,6 +18,8 @@ const (
 	settleTime = 5 * time.Second
 	// unavailableDelay is how long a group is without a leader before it gets no new ranges.
 	unavailableDelay = 2 * time.Second
+	// restartDelay is how long the repair of a group of unknown size waits for a leader, which would report it.
+	restartDelay = 20 * time.Second
 )
 
 // layout is the view of the cluster from which one round plans.
@@ -63,8 +65,11 @@ type groupState struct {
 	// leader is the leader's report if it has seen record, or nil.
 	leader *replicationpb.ReplicaReport
 	// assigned lists the stores that the group has once its move has finished.
-	assigned                 []*storeState
-	sizeBytes                uint64
+	assigned       []*storeState
+	sizeBytes      uint64
+	isSizeReported bool
+	// mayBeRestarting is set while the group has lacked a leader for at most restartDelay.
+	mayBeRestarting          bool
 	isUnavailable, isUpdated bool
 }
 
@@ -124,6 +129,7 @@ func (g *groupState) findLeader(seen *observations, now time.Time) {
 		g.observed.lastLeaderTime = now.Add(reportTimeout)
 	}
 	g.isUnavailable = leader == nil && (g.record.GetIsUnavailable() || now.Sub(g.observed.lastLeaderTime) > unavailableDelay)
+	g.mayBeRestarting = now.Sub(g.observed.lastLeaderTime) <= restartDelay
 }
 
 func (l *layout) countLostStores(group *groupState) int {

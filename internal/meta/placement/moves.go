@@ -67,6 +67,10 @@ func (l *layout) replaceStores(group *groupState, reason moveReason, mustLeave f
 	if group.isUpdated || !isAllowed || !slices.ContainsFunc(group.assigned, mustLeave) {
 		return
 	}
+	// Only a leader reports the size, which decides where the group fits (I24).
+	if !group.isSizeReported && group.mayBeRestarting && !group.observed.isLost {
+		return
+	}
 	// Without a live replica there is nothing to copy from.
 	if !slices.ContainsFunc(l.getStores(group.record.GetStoreIds()), func(store *storeState) bool { return store.isLive && !store.isLost }) {
 		return

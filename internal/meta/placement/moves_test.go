@@ -48,6 +48,18 @@ func TestRepairStopsBeforeTheReserve(t *testing.T) {
 	assert.Zero(t, f.buildLayout().storesByID[1].replicaCount)
 }
 
+func TestRepairWaitsForTheSizesOfGroups(t *testing.T) {
+	f := newFleet(6, 3)
+	f.capacityBytes, f.groupBytes = 9*gibibyte, 2*gibibyte
+	f.isSilent[1], f.lacksSizeReports = true, true
+	f.runUntilIdle()
+	assert.Zero(t, f.moveCount)
+	f.lacksSizeReports = false
+	f.runUntilIdle()
+	assert.Equal(t, 1, f.moveCount)
+	f.requireNoDiskNearReserve(t)
+}
+
 func TestLongZoneOutageFillsNoDisk(t *testing.T) {
 	for _, usedGiB := range []uint64{14, 19} {
 		f := newFullFleet(30, usedGiB*gibibyte)

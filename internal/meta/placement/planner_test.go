@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 
 // fleet runs the planner against stores that complete any move within a round.
 type fleet struct {
+	lacksSizeReports bool
 	// Directory is nil. The planner uses only the sizes.
 	Directory
 	groupBytes uint64
@@ -64,7 +65,12 @@ func (f *fleet) buildLayout() *layout {
 	return current
 }
 
-func (f *fleet) GetGroupBytes(uint32) uint64 { return f.groupBytes }
+func (f *fleet) GetGroupBytes(uint32) (uint64, bool) {
+	if f.lacksSizeReports {
+		return 0, false
+	}
+	return f.groupBytes, true
+}
 
 func (f *fleet) GetDiskUsage(storeID uint32) diskspace.Usage {
 	capacityBytes := cmp.Or(f.diskBytes[storeID], f.capacityBytes)

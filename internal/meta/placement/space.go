@@ -10,7 +10,7 @@ func (l *layout) setSizes(directory Directory) {
 	}
 	for _, group := range l.groups {
 		l.adjustCounts(group, -1)
-		group.sizeBytes = directory.GetGroupBytes(group.record.GetId())
+		group.sizeBytes, group.isSizeReported = directory.GetGroupBytes(group.record.GetId())
 		l.adjustCounts(group, 1)
 	}
 }

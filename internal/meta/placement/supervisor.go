@@ -54,7 +54,7 @@ type Directory interface {
 	// ListGroups includes the dropped groups.
 	ListGroups() []*replicationpb.GroupRecord
 	// GetGroupBytes and GetDiskUsage return the last reported values, or zero. The Supervisor calls them under its lock.
-	GetGroupBytes(groupID uint32) uint64
+	GetGroupBytes(groupID uint32) (sizeBytes uint64, isReported bool)
 	GetDiskUsage(storeID uint32) diskspace.Usage
 	// GetRequiredPosition returns the highest position of the group that a record
 	// in meta depends on.
