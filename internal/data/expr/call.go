@@ -41,6 +41,8 @@ type function struct {
 	volatility volatility
 	// acceptsNull is set if a NULL argument does not make the result NULL.
 	acceptsNull bool
+	// ignoresSessionAbbreviations marks a copy from IgnoreSessionAbbreviations.
+	ignoresSessionAbbreviations bool
 	// evaluateList replaces evaluate if a call can have more values than arguments holds. If both
 	// are nil, PostgreSQL has the overload and Ordex refuses it.
 	evaluate     evaluator

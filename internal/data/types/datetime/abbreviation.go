@@ -104,9 +104,36 @@ func findAbbreviation(name string, sessionLocation *time.Location) Zone {
 	return Zone{{location: location}}
 }
 
-// mayBeSessionAbbreviation reports whether the meaning of a zone name can depend on the session's time zone.
-func mayBeSessionAbbreviation(name string) bool {
+// MayBeSessionAbbreviation reports whether the meaning of a zone name can depend on the session's time zone.
+func MayBeSessionAbbreviation(name string) bool {
 	return name != "" && !strings.Contains(name, "/") && !slices.Contains(universalAbbreviations, strings.ToUpper(name))
+}
+
+// RedefinesZoneName reports whether a name that is valid in every session has another meaning under sessionLocation than
+// under UTC. An empty name stands for all names.
+func RedefinesZoneName(sessionLocation *time.Location, name string) bool {
+	isRedefined := func(abbreviation string, zone Zone) bool {
+		usual, err := LoadZone(abbreviation, nil)
+		return err == nil && !slices.Contains(universalAbbreviations, abbreviation) && !slices.EqualFunc(zone, usual, haveSameMeaning)
+	}
+	abbreviations := listAbbreviations(sessionLocation)
+	if name != "" {
+		name = strings.ToUpper(name)
+		return abbreviations[name] != nil && isRedefined(name, abbreviations[name])
+	}
+	for abbreviation, zone := range abbreviations {
+		if isRedefined(abbreviation, zone) {
+			return true
+		}
+	}
+	return false
+}
+
+// haveSameMeaning compares a period of a session's abbreviation, which has a fixed offset, with a usual one.
+func haveSameMeaning(period, usual zonePeriod) bool {
+	start, end := getTime(0, usual.location).ZoneBounds()
+	isFixed := start.IsZero() && end.IsZero()
+	return isFixed && GetOffset(0, period.location) == GetOffset(0, usual.location) && (usual.source == nil || period.start.Equal(usual.start))
 }
 
 // listAbbreviations returns the meanings of all abbreviations that location has ever used.
@@ -117,11 +144,15 @@ func listAbbreviations(location *time.Location) map[string]Zone {
 	if cached, isCached := zoneHistories.Load(location.String()); isCached {
 		return cached.(map[string]Zone)
 	}
-	zones := map[string]Zone{}
+	zones, isNamed := map[string]Zone{}, findNamedZone(location.String()) != nil
 	for start := (time.Time{}).In(location); start.Year() <= lastTransitionYear; {
 		name, offset := start.Zone()
-		name = zoneWordPattern.FindString(name) // The name of a POSIX zone includes its offset.
-		if periods := zones[name]; periods == nil || GetOffset(0, periods[len(periods)-1].location) != int64(offset) {
+		if !isNamed {
+			// The name of a POSIX zone includes its offset.
+			name = posixZonePattern.ReplaceAllString(name, "${letters}${quoted}")
+		}
+		name = strings.ToUpper(name)
+		if periods := zones[name]; name != "" && (periods == nil || GetOffset(0, periods[len(periods)-1].location) != int64(offset)) {
 			zones[name] = append(periods, zonePeriod{start, time.FixedZone("", offset), location})
 		}
 		_, end := start.ZoneBounds()
@@ -134,7 +165,7 @@ func listAbbreviations(location *time.Location) map[string]Zone {
 		}
 		start = end
 	}
-	if findNamedZone(location.String()) != nil {
+	if isNamed {
 		zoneHistories.Store(location.String(), zones)
 	}
 	return zones

@@ -340,7 +340,7 @@ func DependsOnSession(text string, hasZone bool) bool {
 	}
 	switch fields.specialWord {
 	case "":
-		return hasZone && !fields.hasZone || mayBeSessionAbbreviation(fields.zoneName)
+		return hasZone && !fields.hasZone || MayBeSessionAbbreviation(fields.zoneName)
 	case "epoch", "infinity", "-infinity":
 		return false
 	}

@@ -19,7 +19,6 @@ const maxZoneOffset = 16*3600 - 1
 var (
 	// posixZonePattern matches a POSIX zone without daylight saving time. Its offset is west of UTC.
 	posixZonePattern = regexp.MustCompile(`^(?:(?P<letters>[A-Za-z]*)|<(?P<quoted>[^<>]*)>)([+-]?)(\d{1,2})(?::(\d\d))?(?::(\d\d))?$`)
-	zoneWordPattern  = regexp.MustCompile(`[A-Za-z]+`)
 )
 
 // LoadSettingZone returns the zone for a value of the TimeZone setting: a name from the time zone

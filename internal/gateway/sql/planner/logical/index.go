@@ -13,7 +13,7 @@ func (t *Table) GetSlotCount() int { return len(t.Columns) + len(t.ComputedColum
 
 // adoptExpression translates an expression of an index, which may be nil, to the slots of t.
 func (t *Table) adoptExpression(root expr.Expr) expr.Expr {
-	return expr.Rewrite(root, func(node expr.Expr) expr.Expr {
+	return expr.Rewrite(expr.IgnoreSessionAbbreviations(root), func(node expr.Expr) expr.Expr {
 		if column, isColumn := node.(*expr.Column); isColumn {
 			return t.GetColumn(column.Slot)
 		}

@@ -9,12 +9,14 @@ import (
 
 // Prover decides whether expressions are the same, and whether conditions imply another. It may fail to find a proof.
 type Prover struct {
+	// IgnoresSession takes a zone name to mean in every session what it does in an index.
+	IgnoresSession bool
 	// IsTrue reports whether a condition that reads no column is known to hold.
 	IsTrue func(condition expr.Expr) bool
 }
 
 // ConstantProver knows the values of constants, but not those of parameters.
-var ConstantProver = Prover{IsTrue: func(condition expr.Expr) bool {
+var ConstantProver = Prover{IgnoresSession: true, IsTrue: func(condition expr.Expr) bool {
 	if expr.DependsOnContext(condition) {
 		return false
 	}
@@ -32,7 +34,11 @@ func (p Prover) AreSame(left, right expr.Expr) bool {
 		return leftType.IsArray == rightType.IsArray && types.HaveSameRepresentation(leftType.Element(), rightType.Element()) &&
 			p.IsTrue(expr.NewIdentityTest(left, right))
 	}
-	return expr.AreEqualFunc(left, right, p.areSameOperands)
+	if !expr.AreEqualFunc(left, right, p.areSameOperands) {
+		return false
+	}
+	test := expr.NewSameZoneTest(left, right)
+	return test == nil || p.IgnoresSession || p.IsTrue(test)
 }
 
 // areSameOperands also compares the types that select an overload, since AreEqualFunc compares functions by name.
