@@ -39,3 +39,17 @@ func TestBackupBesideRestartsOfIdentity(t *testing.T) {
 	truncating.Wait()
 	require.NoError(t, err)
 }
+
+func TestTablesThatShareSerialSequenceAreRestoredInAnyOrder(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, `CREATE TABLE invoices (id serial PRIMARY KEY);
+		CREATE TABLE credit_notes (id int PRIMARY KEY DEFAULT nextval('invoices_id_seq'));
+		INSERT INTO invoices DEFAULT VALUES; INSERT INTO credit_notes DEFAULT VALUES`)
+	client.MustRun("DROP TABLE credit_notes, invoices")
+	for _, name := range []string{"credit_notes", "invoices"} {
+		_, err := Restore(t.Context(), options, Selection{TableName: name})
+		require.NoError(t, err)
+		client.MustRun("INSERT INTO " + name + " DEFAULT VALUES")
+	}
+	client.Expect("SELECT count(DISTINCT id) FROM (TABLE invoices UNION ALL TABLE credit_notes) AS documents", "4")
+}

@@ -26,6 +26,9 @@ func listRestoredRequirements(saved *catalog.Catalog, entry catalog.Entry) []uin
 // selectObjects decides which objects are created and which are reused: an existing schema or role, and anything that a
 // single table needs. What only a reused object needs in the backup is left out.
 func (r *restoredCatalog) selectObjects(schema *catalog.Catalog) error {
+	if r.isPartial {
+		r.reuseSerialSequences(schema)
+	}
 	isVisited := map[uint32]bool{}
 	for pendingIDs := r.requiredIDs; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
 		object := r.saved.GetObject(pendingIDs[0])
@@ -53,6 +56,22 @@ func (r *restoredCatalog) selectObjects(schema *catalog.Catalog) error {
 	}
 	slices.SortFunc(r.objects, func(a, b *catalog.Object) int { return cmp.Compare(a.ID, b.ID) })
 	return nil
+}
+
+// reuseSerialSequences lets the serial columns of a single table use the existing sequences with their names that no column
+// owns. The restore of another table that shares such a sequence creates it that way.
+func (r *restoredCatalog) reuseSerialSequences(schema *catalog.Catalog) {
+	table := r.tables[0]
+	for _, sequence := range table.ListSequenceObjects() {
+		column, saved := &table.Columns[sequence.Dependencies[0].Columns[0]], r.saved.GetObject(sequence.ID)
+		existing := r.findExisting(schema, saved)
+		if column.SequenceObject.IsSerial && sequence.Name == saved.Name && existing != nil && len(existing.Dependencies) == 0 {
+			removeIdentity(column)
+			name := catalog.FormatName(saved)
+			column.Default, column.DefaultDependencies = catalog.FormatNextValueCall(name), []catalog.Dependency{{ID: saved.ID, Name: name}}
+			r.reused = append(r.reused, reusedObject{saved, existing})
+		}
+	}
 }
 
 // findExisting returns the object of schema that has the name of saved, unless the restore replaces that object.
