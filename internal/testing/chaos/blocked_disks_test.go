@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
+	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 func TestIndexBuildOutlivesABlockedDisk(t *testing.T) {
@@ -29,4 +31,23 @@ func TestIndexBuildOutlivesABlockedDisk(t *testing.T) {
 	result := client.ExecParams(ctx, "SELECT amount FROM orders ORDER BY amount LIMIT 9000", nil, nil, nil, nil).Read()
 	require.NoError(t, result.Err)
 	require.Len(t, result.Rows, 8000)
+}
+
+func TestWriteFindsANewLeaderThroughDistantReplicas(t *testing.T) {
+	t.Parallel()
+	bed, err := startTestbed(t.Context(), RunOptions{
+		Seed: 1, Directory: t.TempDir(), Binary: clustertest.BuildBinary(t), StoreCount: 3,
+		Flags: map[cluster.Role][]string{cluster.RoleGateway: {"--unavailable-timeout=1m"}},
+	}, history.New())
+	require.NoError(t, err)
+	defer bed.close()
+	client := sqltest.Connect(t, bed.cluster.DSNs[0])
+	client.MustRun("CREATE TABLE orders (id int PRIMARY KEY, amount int) WITH (split_count = 8, split_min = 0, split_max = 80)")
+	client.MustRun("INSERT INTO orders SELECT generate_series(1, 80, 2)")
+	leader, _, err := bed.findLeadingStore(t.Context())
+	require.NoError(t, err)
+	bed.network.AddRule(network.Rule{From: listNames(bed.cluster.Stores...), To: listNames(bed.cluster.Gateways...), Delay: 200 * time.Millisecond})
+	_, err = bed.blockSyncs(leader)
+	require.NoError(t, err)
+	client.MustRun("INSERT INTO orders SELECT generate_series(2, 80, 2)")
 }

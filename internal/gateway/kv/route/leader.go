@@ -20,6 +20,8 @@ const (
 	// leaderCheckInterval is how long a write waits for a presumed leader before, and between,
 	// asking the other replicas whether they follow a new one.
 	leaderCheckInterval = 150 * time.Millisecond
+	// leaderProbeTimeout is far longer, since every replica may be distant or busy.
+	leaderProbeTimeout = 2 * time.Second
 	// BulkWriteBytes is the request size from which a write uses the bulk connection.
 	BulkWriteBytes = 64 << 10
 	// writeTimeoutFactor times Config.UnavailableTimeout ends a write. It covers re-forming a group.
@@ -187,11 +189,17 @@ func (g *Group) replaceLeader(failedStoreID, suggestedStoreID uint32) {
 
 // waitForOtherLeader returns when the leader hint has moved away from presumed, or at the deadline.
 func (c *Cluster) waitForOtherLeader(ctx context.Context, deadline time.Time, route *Group, presumed *Replica) {
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
 	for time.Now().Before(deadline) {
 		// The writes that wait for a group share one check per interval.
 		if now, last := monotonic.Now(), route.lastLeaderCheckTime.Load(); now-monotonic.Instant(last) >= leaderCheckInterval/2 &&
 			route.lastLeaderCheckTime.CompareAndSwap(last, int64(now)) {
-			c.checkLeader(ctx, route, presumed)
+			for i := range route.Replicas {
+				if other := &route.Replicas[i]; other != presumed {
+					go c.checkLeader(ctx, route, presumed, other, stopWaiting)
+				}
+			}
 		}
 		if route.leaderStoreID.Load() != presumed.storeID || wait.Sleep(ctx, leaderCheckInterval/2) != nil {
 			return
@@ -199,31 +207,27 @@ func (c *Cluster) waitForOtherLeader(ctx context.Context, deadline time.Time, ro
 	}
 }
 
-// checkLeader sends an empty request to each other replica. A leader accepts it, and a follower names
-// its leader.
-func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed *Replica) {
-	for i := range route.Replicas {
-		other := &route.Replicas[i]
-		if other == presumed {
-			continue
-		}
-		callContext, cancel := context.WithTimeout(ctx, leaderCheckInterval)
-		var outcome storepb.Outcome
-		err := other.Store.WritePeer.CallProto(callContext, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
-		cancel()
-		if c.IsFromReplacedEpoch(route.Descriptor.Id, &outcome) {
-			continue
-		}
-		leaderStoreID := outcome.LeaderStoreId
-		if outcome.Code == storepb.Code_CODE_OK {
-			leaderStoreID = other.storeID
-		}
-		if err == nil && leaderStoreID == presumed.storeID {
-			c.Node.SuggestRelay(presumed.Store.WritePeer.Address(), other.Store.WritePeer.Address())
-		}
-		if err == nil && leaderStoreID != presumed.storeID && route.findReplica(leaderStoreID) >= 0 {
-			route.replaceLeader(presumed.storeID, leaderStoreID)
-			return
-		}
+// checkLeader sends an empty request to other. A leader accepts it, and a follower names its leader. If that
+// is not presumed, it moves the hint and calls onChange.
+func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed, other *Replica, onChange func()) {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	var outcome storepb.Outcome
+	startTime := time.Now()
+	err := other.Store.WritePeer.CallProto(ctx, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
+	if err != nil || c.IsFromReplacedEpoch(route.Descriptor.Id, &outcome) {
+		return
+	}
+	leaderStoreID := outcome.LeaderStoreId
+	if outcome.Code == storepb.Code_CODE_OK {
+		leaderStoreID = other.storeID
+	}
+	// A store that answers late is no better path.
+	if leaderStoreID == presumed.storeID && time.Since(startTime) < leaderCheckInterval {
+		c.Node.SuggestRelay(presumed.Store.WritePeer.Address(), other.Store.WritePeer.Address())
+	}
+	if leaderStoreID != presumed.storeID && route.findReplica(leaderStoreID) >= 0 {
+		route.replaceLeader(presumed.storeID, leaderStoreID)
+		onChange()
 	}
 }
