@@ -494,6 +494,9 @@ type PrepareRequest struct {
 	// checks_deletions, from cluster version 3 on, adds no intent. A key is blocked only by an intent to delete it, and
 	// has a conflict only if it was deleted after read_timestamp.
 	ChecksDeletions bool `protobuf:"varint,12,opt,name=checks_deletions,json=checksDeletions,proto3" json:"checks_deletions,omitempty"`
+	// reports_locked_duplicates, from cluster version 3 on, refuses an insert of an existing key at once unless
+	// another transaction has written the key.
+	ReportsLockedDuplicates bool `protobuf:"varint,13,opt,name=reports_locked_duplicates,json=reportsLockedDuplicates,proto3" json:"reports_locked_duplicates,omitempty"`
 	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
 	InsertCheck *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
 	// must_spill is added by the leader if a replica lacks the memory for the intents.
@@ -598,6 +601,13 @@ func (x *PrepareRequest) GetSkipLocked() *SkipLocked {
 func (x *PrepareRequest) GetChecksDeletions() bool {
 	if x != nil {
 		return x.ChecksDeletions
+	}
+	return false
+}
+
+func (x *PrepareRequest) GetReportsLockedDuplicates() bool {
+	if x != nil {
+		return x.ReportsLockedDuplicates
 	}
 	return false
 }
@@ -1062,7 +1072,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"isUnlogged\x12#\n" +
 	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
-	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xfb\x03\n" +
+	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xb7\x04\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -1074,7 +1084,8 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x0eprevious_index\x18\b \x01(\x04R\rpreviousIndex\x128\n" +
 	"\vskip_locked\x18\t \x01(\v2\x17.ordex.store.SkipLockedR\n" +
 	"skipLocked\x12)\n" +
-	"\x10checks_deletions\x18\f \x01(\bR\x0fchecksDeletions\x12;\n" +
+	"\x10checks_deletions\x18\f \x01(\bR\x0fchecksDeletions\x12:\n" +
+	"\x19reports_locked_duplicates\x18\r \x01(\bR\x17reportsLockedDuplicates\x12;\n" +
 	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\x12\x1d\n" +
 	"\n" +
 	"must_spill\x18\x0e \x01(\bR\tmustSpill\"\\\n" +

@@ -18,6 +18,8 @@ const (
 type heldKey struct {
 	// blockers are the intents of other transactions that conflict with the write.
 	blockers []*storepb.LockHolder
+	// hasBlockingWrite reports that one of blockers is not a lock.
+	hasBlockingWrite bool
 	// ownMode is the strongest mode in which the prepare's transaction holds the key.
 	ownMode storepb.LockMode
 	// isHeldEarlier reports that it has held the key since an earlier sequence.
@@ -42,6 +44,7 @@ func (c *Command) findHeldKeys(request *storepb.PrepareRequest, writes []storepb
 		if found.owner.Record.Id != request.Transaction.Id {
 			if mode.ConflictsWith(writes[index].Kind.GetLockMode()) {
 				held.blockers = append(held.blockers, &storepb.LockHolder{Transaction: found.owner.Record, Sequence: found.getFirstSequence(), Mode: mode})
+				held.hasBlockingWrite = held.hasBlockingWrite || !found.Kind.IsLock()
 			}
 			return
 		}

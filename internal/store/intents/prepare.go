@@ -100,12 +100,16 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		if held.ownSequence >= request.Sequence {
 			continue
 		}
-		if len(held.blockers) > 0 {
+		var isConflict, exists bool
+		// A blocker that has only locked the key cannot remove a duplicate.
+		if len(held.blockers) == 0 || request.ReportsLockedDuplicates && write.Kind == storepb.Insert && !held.hasBlockingWrite {
+			isConflict, exists = c.checkVersion(request, write, held)
+		}
+		isDuplicate := exists && write.Kind == storepb.Insert
+		if len(held.blockers) > 0 && !isDuplicate {
 			blocked = c.addHolders(blocked, write, held.blockers)
 			continue
 		}
-		isConflict, exists := c.checkVersion(request, write, held)
-		isDuplicate := exists && write.Kind == storepb.Insert
 		switch {
 		case isConflict && conflict == nil:
 			conflict = &storepb.Outcome{Code: storepb.Code_CODE_CONFLICT, Key: bytes.Clone(write.Key), IsDuplicate: isDuplicate}
@@ -114,6 +118,9 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		}
 		if isConflict && !request.LocksOnConflict {
 			return nil, conflict
+		}
+		if len(held.blockers) > 0 {
+			continue
 		}
 		if isConflict {
 			write.Kind = write.Kind.GetLockMode().GetLockKind()

@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -104,7 +105,7 @@ func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
 	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
 		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
 		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(), SkipLocked: request.skipLocked,
-		ChecksDeletions: f.kind == flushDeletionChecks,
+		ChecksDeletions: f.kind == flushDeletionChecks, ReportsLockedDuplicates: t.client.Node.GetClusterVersion() >= version.Integrity,
 	})
 }
 
