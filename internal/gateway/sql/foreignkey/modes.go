@@ -72,7 +72,7 @@ func (q *Queue) setModes(schema *catalog.Catalog, names []string, isDeferred boo
 	// This also copies the modes, which savepoints share.
 	q.FollowRenames(schema)
 	for _, name := range names {
-		if err := checkDeferrable(schema, name); err != nil {
+		if err := checkConstraintName(schema, name, isDeferred); err != nil {
 			return err
 		}
 		q.modes = slices.DeleteFunc(q.modes, func(mode constraintMode) bool { return mode.reference != nil && mode.reference.Name == name })
@@ -87,14 +87,17 @@ func (q *Queue) setModes(schema *catalog.Catalog, names []string, isDeferred boo
 	return nil
 }
 
-func checkDeferrable(schema *catalog.Catalog, name string) error {
+func checkConstraintName(schema *catalog.Catalog, name string, isDeferred bool) error {
 	err := sqlerror.Newf(pgerrcode.UndefinedObject, `constraint "%s" does not exist`, name)
 	for _, table := range schema.ListTables() {
-		if key := table.FindForeignKey(name); key != nil && key.IsDeferrable {
-			return nil
-		} else if key != nil || table.FindIndex(name) != nil {
-			err = sqlerror.Newf(pgerrcode.WrongObjectType, `constraint "%s" is not deferrable`, name)
+		key, index := table.FindForeignKey(name), table.FindIndex(name)
+		if key == nil && table.FindCheck(name) == nil && (index == nil || !index.IsConstraint) {
+			continue
 		}
+		if !isDeferred || key != nil && key.IsDeferrable {
+			return nil
+		}
+		err = sqlerror.Newf(pgerrcode.WrongObjectType, `constraint "%s" is not deferrable`, name)
 	}
 	return err
 }

@@ -36,3 +36,10 @@ UPDATE events SET amount = 1.000 WHERE kind = 'b'
 SELECT amount FROM events WHERE amount = 1
 DELETE FROM events WHERE kind = 'a' RETURNING *
 SELECT rowid FROM events
+
+-- Only DEFERRED needs a deferrable constraint.
+CREATE TABLE modes (id int PRIMARY KEY CONSTRAINT modes_check CHECK (id > 0), parent_id int CONSTRAINT modes_parent REFERENCES modes); CREATE INDEX modes_index ON modes (parent_id)
+BEGIN; SET CONSTRAINTS modes_parent, modes_check, modes_pkey IMMEDIATE; COMMIT
+SELECT 1; SET CONSTRAINTS modes_parent DEFERRED
+SELECT 1; SET CONSTRAINTS modes_check DEFERRED
+SELECT 1; SET CONSTRAINTS modes_index IMMEDIATE
