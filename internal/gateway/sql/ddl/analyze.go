@@ -44,7 +44,7 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 		return err
 	}
 	if s.isAlone {
-		return s.manager.editTable(s.ctx, table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		return s.editUnlockedTable(table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 			current.Statistics = collected
 			return nil
 		}})

@@ -173,31 +173,44 @@ type tableEdit struct {
 	apply func(schema *catalog.Catalog, table *catalog.Table) error
 	// keepsWriters lets the transactions that wrote to the previous version commit.
 	keepsWriters bool
+	// waiter is nil for an edit that does not wait for the table's lock.
+	waiter LockWaiter
 }
 
-// buildChange returns the change that applies e to the version of target in schema, which may have another name.
-func (e tableEdit) buildChange(schema *catalog.Catalog, target *catalog.Table) (*metapb.CatalogChange, error) {
+// buildEditChange returns the change that applies edit to the version of target at snapshot, which may have another name.
+func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, target *catalog.Table, edit tableEdit) (*metapb.CatalogChange, error) {
+	if edit.waiter != nil {
+		if _, err := waitForTableLock(ctx, edit.waiter, snapshot, target.ID); err != nil {
+			return nil, err
+		}
+	}
+	schema, err := m.LoadCatalog(snapshot)
+	if err != nil {
+		return nil, err
+	}
 	current, found := schema.GetEntry(target.ID).(*catalog.Table)
 	if !found {
 		return nil, newConcurrentChangeError(target)
 	}
 	next := current.Clone()
-	if err := e.apply(schema, next); err != nil {
+	if err := edit.apply(schema, next); err != nil {
 		return nil, err
 	}
-	change, err := newTableChange(current, next, e.keepsWriters)
+	change, err := newTableChange(current, next, edit.keepsWriters)
 	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
 }
 
 // editTable commits edit on the current version of target.
 func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tableEdit) error {
 	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		schema, err := m.LoadCatalog(snapshot)
-		if err != nil {
-			return nil, err
-		}
-		return edit.buildChange(schema, target)
+		return m.buildEditChange(ctx, snapshot, target, edit)
 	})
+}
+
+// editUnlockedTable is editTable for a step of the statement. It waits while another transaction has locked target.
+func (s *statement) editUnlockedTable(target *catalog.Table, edit tableEdit) error {
+	edit.waiter = s.host
+	return s.manager.editTable(s.ctx, target, edit)
 }
 
 func newConcurrentChangeError(entry catalog.Entry) error {

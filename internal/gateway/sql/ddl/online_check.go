@@ -85,7 +85,7 @@ func newPendingCheckEdit(pending catalog.Check, change func(*catalog.Table, *cat
 
 func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 	var pending catalog.Check
-	err := s.manager.editTable(s.ctx, table, tableEdit{apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+	err := s.editUnlockedTable(table, tableEdit{apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		pending = catalog.Check{}
 		check, err := build.add(current)
 		if err == nil {
@@ -99,7 +99,7 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 		err = s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error { return s.validatePendingCheck(reader, table, publication) })
 	}
 	if err == nil {
-		err = s.manager.editTable(s.ctx, table, publication)
+		err = s.editUnlockedTable(table, publication)
 	}
 	if err != nil && pending.IsPending() {
 		s.manager.undoStep(func(ctx context.Context) error {

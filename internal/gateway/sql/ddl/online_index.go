@@ -78,14 +78,14 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 // commitEdit commits a new version of the table, and puts the job in state. It fails if the table was truncated, or
 // lost a column of the index.
 func (b *indexBuild) commitEdit(state metapb.JobState, apply func(*catalog.Catalog, *catalog.Table) error) error {
-	edit := tableEdit{keepsWriters: state == job.StateSucceeded, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
+	edit := tableEdit{waiter: b.host, keepsWriters: state == job.StateSucceeded, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
 		if current.GetPrimaryIndex().ID != b.table.GetPrimaryIndex().ID || hasDroppedColumn(current, b.index) {
 			return newConcurrentChangeError(current)
 		}
 		return apply(schema, current)
 	}}
-	return b.manager.commitJobChange(b.ctx, b.job, state, func(_ *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-		return edit.buildChange(schema, b.table)
+	return b.manager.commitJobChange(b.ctx, b.job, state, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
+		return b.manager.buildEditChange(b.ctx, reader.Snapshot(), b.table, edit)
 	})
 }
 

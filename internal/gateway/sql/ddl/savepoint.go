@@ -19,6 +19,7 @@ type Savepoint struct {
 	droppedCounterCount int
 	alteredCounterCount int
 	lockedSequenceCount int
+	fenceCount          int
 	settings            *metapb.DatabaseSettings
 }
 
@@ -29,9 +30,19 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	}
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
-		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
+		droppedCounterCount: len(t.droppedCounters), settings: t.settings, fenceCount: len(t.fenceRemovals),
 		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.lockedSequenceIDs),
 	}, nil
+}
+
+// RemoveFencesAfter precedes the release of the locks that were taken after savepoint, which is nil for the beginning.
+func (t *Transaction) RemoveFencesAfter(ctx context.Context, savepoint *Savepoint) error {
+	keptCount := cmp.Or(savepoint, &Savepoint{}).fenceCount
+	err := t.manager.changeFences(ctx, t.fenceRemovals[keptCount:]...)
+	if err == nil {
+		t.fenceRemovals = t.fenceRemovals[:keptCount:keptCount]
+	}
+	return err
 }
 
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were

@@ -79,7 +79,7 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 		}
 		return err
 	}
-	assignment, err := t.manager.commitAssignment(ctx, target, value, isCalled, t.fenceRemovals)
+	assignment, err := t.manager.commitAssignment(ctx, t.host, target, value, isCalled, t.fenceRemovals)
 	if err == nil {
 		t.host.RecordAssignment(assignment)
 		t.adoptAssignment(assignment)
@@ -150,12 +150,13 @@ func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
 }
 
 // AssignSequence is setval, committed at once.
-func (m *Manager) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) (SequenceAssignment, error) {
-	return m.commitAssignment(ctx, target, value, isCalled, nil)
+func (m *Manager) AssignSequence(ctx context.Context, waiter LockWaiter, target *catalog.Object, value int64, isCalled bool) (SequenceAssignment, error) {
+	return m.commitAssignment(ctx, waiter, target, value, isCalled, nil)
 }
 
 // commitAssignment commits a setval on its own. The table of target keeps its write fence if that is among ownFences.
-func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, value int64, isCalled bool, ownFences []*metapb.FenceChange) (SequenceAssignment, error) {
+func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, target *catalog.Object, value int64, isCalled bool,
+	ownFences []*metapb.FenceChange) (SequenceAssignment, error) {
 	assignment := SequenceAssignment{id: target.ID}
 	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
@@ -175,7 +176,8 @@ func (m *Manager) commitAssignment(ctx context.Context, target *catalog.Object, 
 		if slices.ContainsFunc(ownFences, func(own *metapb.FenceChange) bool { return own.TransactionId == fence.GetTransactionId() }) {
 			changes[0].Table.WriteFence = fence
 		}
-		return &metapb.CatalogChange{Tables: changes}, nil
+		_, err = waiter.WaitForTableLock(ctx, changes[0].TableId, fence)
+		return &metapb.CatalogChange{Tables: changes}, err
 	})
 	return assignment, err
 }

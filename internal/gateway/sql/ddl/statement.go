@@ -93,10 +93,15 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	t.schema = t.host.ApplySearchPath(t.schema)
 	t.adoptEarlierAssignments()
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
-	if err := s.executeNode(node); err != nil || isAlone {
+	previous := t.schema
+	err := s.executeNode(node)
+	if err == nil && !isAlone {
+		err = t.lockChangedTables(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	return t.lockChangedTables(ctx)
+	return t.waitForLockedTables(ctx, previous)
 }
 
 func (s *statement) executeNode(node *pg.Node) error {

@@ -2,18 +2,72 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
+
+// LockWaiter lets a change of a table's descriptor wait for the transaction that has locked the table, whose commit a new
+// version would refuse.
+type LockWaiter interface {
+	// WaitForTableLock waits if fence, which may be nil, announces another transaction's lock.
+	WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error)
+}
+
+// ErrChangedDuringLockWait marks a 40001 that the previous holder of a table's lock has caused, so that a retry can succeed.
+var ErrChangedDuringLockWait = errors.New("the catalog changed during a wait for a table lock")
+
+func markLockWaitConflict(err error) error {
+	if sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
+		return errors.Join(err, ErrChangedDuringLockWait)
+	}
+	return err
+}
+
+func waitForTableLock(ctx context.Context, waiter LockWaiter, snapshot *kv.Snapshot, tableID uint32) (hasWaited bool, err error) {
+	return waiter.WaitForTableLock(ctx, tableID, snapshot.Catalog.GetTable(tableID).GetWriteFence())
+}
+
+// waitForLockedTables follows a statement, for the tables that it has changed without locking them. previous has the
+// versions from before the statement.
+func (t *Transaction) waitForLockedTables(ctx context.Context, previous *catalog.Catalog) error {
+	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
+		if change := t.changes[tableID]; change.committed == nil || change.lockTimestamp != 0 || previous.GetEntry(tableID) == t.schema.GetEntry(tableID) {
+			continue
+		}
+		hasWaited, err := waitForTableLock(ctx, t.host, t.host.GetReader().Snapshot(), tableID)
+		if hasWaited {
+			err = markLockWaitConflict(t.host.RenewSnapshot(ctx))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveStaleFence is for a holder of the table's shared lock, which shows that the owner of fence has released or lost its own.
+func (m *Manager) RemoveStaleFence(ctx context.Context, tableID uint32, fence *metapb.WriteFence) error {
+	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		if snapshot.Catalog.GetTable(tableID).GetWriteFence().GetTransactionId() != fence.TransactionId {
+			return nil, nil
+		}
+		return &metapb.CatalogChange{Fences: []*metapb.FenceChange{{TableId: tableID, TransactionId: fence.TransactionId, IsRemoval: true}}}, nil
+	})
+}
 
 // lockTable makes the writers of a changed table wait until the transaction ends. Correctness does not depend on it: the
 // commit is refused if the table was written all the same.
 func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) error {
 	tableID, transactionID := change.committed.ID, t.host.GetWrites().GetID()
-	return t.host.LockTable(ctx, tableID, func() error {
+	return markLockWaitConflict(t.host.LockTable(ctx, tableID, func() error {
 		t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
 		if err := t.manager.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID}); err != nil {
 			return err
@@ -22,7 +76,7 @@ func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) erro
 			change.lockTimestamp = reader.Snapshot().Timestamp
 			return nil
 		})
-	})
+	}))
 }
 
 // lockChangedTables follows a statement that is not alone in its transaction. Other statements may copy the rows

@@ -25,6 +25,7 @@ const (
 
 // Host is the SQL transaction to which a Transaction belongs.
 type Host interface {
+	LockWaiter
 	// GetReader returns the reader at the transaction's snapshot.
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.

@@ -112,10 +112,8 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 	t.savepoints, t.foreignKeys, t.copiedTables = t.savepoints[:index+1], target.foreignKeys, target.copiedTables
 	t.restorePortalsAndSettings(target)
 	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
-	if t.writes != nil {
-		if err := t.writes.RollBackTo(ctx, target.writes); err != nil {
-			return err
-		}
+	if err := t.rollBackWritesAndFences(ctx, target); err != nil {
+		return err
 	}
 	t.rollBackAdvisoryLocks(target.advisoryLocks)
 	if err := t.restoreSchema(target.schemaChanges); err != nil {
@@ -129,12 +127,20 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 // which lets the others of a deadlock go on.
 func (t *Transaction) releaseAfterError(target savepoint) {
 	t.restorePortalsAndSettings(target)
-	if t.writes != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
-		defer cancel()
-		_ = t.writes.RollBackTo(ctx, target.writes) // ROLLBACK TO repeats it.
-	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	_ = t.rollBackWritesAndFences(ctx, target) // ROLLBACK TO repeats it.
 	t.rollBackAdvisoryLocks(target.advisoryLocks)
+}
+
+func (t *Transaction) rollBackWritesAndFences(ctx context.Context, target savepoint) (err error) {
+	if t.writes != nil {
+		err = t.writes.RollBackTo(ctx, target.writes)
+	}
+	if err == nil && t.schemaChanges != nil {
+		err = t.schemaChanges.RemoveFencesAfter(ctx, target.schemaChanges)
+	}
+	return err
 }
 
 // restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not

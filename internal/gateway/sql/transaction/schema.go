@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"context"
+	"errors"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -52,7 +53,7 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 		t.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname())
 	}
 	// A retry would scan the table again, only to meet the same writers.
-	return !t.schemaChanges.RequiresNoWrites(), err
+	return !t.schemaChanges.RequiresNoWrites() || errors.Is(err, ddl.ErrChangedDuringLockWait), err
 }
 
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
@@ -68,7 +69,7 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 		t.schema = t.schemaChanges.GetCatalog()
 		return err
 	}
-	assignment, err := t.services.Schemas.AssignSequence(ctx, target, value, isCalled)
+	assignment, err := t.services.Schemas.AssignSequence(ctx, t, target, value, isCalled)
 	if err == nil && !t.hasSnapshotPerStatement() {
 		t.RecordAssignment(assignment)
 	}

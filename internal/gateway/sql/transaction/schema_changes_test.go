@@ -50,6 +50,8 @@ func runPairTests(t *testing.T, tests map[string]func(clientPair)) {
 func TestConcurrentSchemaChanges(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
+		"ROLLBACK TO removes a table's write fence":       testRollbackRemovesFence,
+		"other changes of a table wait for a migration":   testChangeWaitsForMigration,
 		"a writer waits for a migration":                  testWriterWaitsForMigration,
 		"a migration fails if its copy missed a write":    testCopyMissesWrite,
 		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
@@ -83,6 +85,32 @@ func testWriterWaitsForMigration(c clientPair) {
 			c.expectAfterWait(c.second, insertItem, "INSERT 0 1", func() { c.first.MustRun("COMMIT") })
 			c.first.Expect("SELECT id, amount FROM items ORDER BY id", "1|100\n2|200")
 		}
+	}
+}
+
+func testRollbackRemovesFence(c clientPair) {
+	for _, ending := range []string{"ROLLBACK TO attempt", "SELECT 1 / 0"} {
+		c.first.MustRun(createItems + ";" + createFamily)
+		c.second.MustRun(beginReadCommitted + "INSERT INTO parents VALUES (3)")
+		c.first.MustRun(beginReadCommitted + "CREATE TABLE unrelated (id int); SAVEPOINT attempt; ALTER TABLE items ADD note text")
+		c.first.Run(ending)
+		c.second.Expect(insertItem+"; COMMIT", "INSERT 0 1\nCOMMIT")
+		c.first.MustRun("ROLLBACK TO attempt; ALTER TABLE items ADD note text")
+		c.expectAfterWait(c.second, "DELETE FROM items", "DELETE 2", func() { c.first.MustRun("ROLLBACK") })
+	}
+}
+
+func testChangeWaitsForMigration(c clientPair) {
+	for change, expected := range map[string]string{
+		"ANALYZE items": "ANALYZE", "SELECT setval('items_number_seq', 50)": "50", "COMMENT ON TABLE items IS 'a'": "COMMENT",
+		"CREATE INDEX ON items (amount)": "CREATE INDEX", "ALTER TABLE items ADD CHECK (amount > 0)": "ALTER TABLE",
+		"ALTER TABLE items ADD other text": "ALTER TABLE", "ALTER TABLE children ADD FOREIGN KEY (parent_id) REFERENCES items": "ALTER TABLE",
+	} {
+		c.first.MustRun(createFamily + `; DROP TABLE IF EXISTS items;
+			CREATE TABLE items (id int PRIMARY KEY, amount int, number serial); INSERT INTO items VALUES (1, 100)`)
+		c.first.MustRun(beginReadCommitted + "ALTER TABLE items ADD note text")
+		c.expectAfterWait(c.second, change, expected, func() { c.first.MustRun("COMMIT") })
+		c.second.Expect("SELECT id FROM items WHERE note IS NULL", "1")
 	}
 }
 

@@ -37,6 +37,19 @@ func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence fu
 	return t.RenewSnapshot(ctx)
 }
 
+// WaitForTableLock implements ddl.LockWaiter. The shared lock ends with the statement.
+func (t *Transaction) WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error) {
+	key := newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_SHARE)
+	if fence == nil || fence.AdmitsWriters || fence.TransactionId == t.GetID() || t.getAdvisoryLocks().IsHeld(key) {
+		return false, nil
+	}
+	if err := t.acquireTableLock(ctx, tableID, key.Mode); err != nil {
+		return false, err
+	}
+	t.advisoryLocks.RemoveTransactionUse(key)
+	return true, nil
+}
+
 // RenewSnapshot implements ddl.Host.
 func (t *Transaction) RenewSnapshot(ctx context.Context) error {
 	if !t.MayChangeSnapshot() {
@@ -68,6 +81,9 @@ func (t *Transaction) waitForFence(ctx context.Context, table *catalog.Table, us
 	switch {
 	case !fence.AdmitsWriters:
 		err = t.acquireTableLock(ctx, table.ID, storepb.LockMode_LOCK_MODE_SHARE)
+		if err == nil {
+			err = t.services.Schemas.RemoveStaleFence(ctx, table.ID, fence)
+		}
 	case use != ChangesRows || slices.Contains(t.lockedTableIDs, table.ID) || len(t.updatePauses) > 0:
 		// The statement that has paused updates may be waiting for this transaction's rows, or for its pause.
 		return false, nil
