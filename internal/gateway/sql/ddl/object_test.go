@@ -2,6 +2,7 @@ package ddl_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,8 +27,14 @@ func TestObjectsAcrossGateways(t *testing.T) {
 				first.MustRun(`DROP SCHEMA IF EXISTS race CASCADE; DROP ROLE IF EXISTS racer; CREATE ROLE racer; CREATE SCHEMA race;
 					CREATE SEQUENCE race.s; CREATE TABLE race.t (id int, note text); CREATE VIEW race.ids AS SELECT id FROM race.t`)
 				first.MustRun("BEGIN; " + statements[index])
-				second.MustRun(statements[1-index])
-				first.Expect("COMMIT", "ERROR 40001")
+				if change := "SET LOCAL lock_timeout = '100ms'; " + statements[1-index]; strings.HasPrefix(statements[index], "ALTER TABLE") {
+					second.Expect(change, "SET\nERROR 55P03")
+					first.Expect("COMMIT", "COMMIT")
+					second.Expect(change, "SET\nERROR 42703")
+				} else {
+					second.MustRun(statements[1-index])
+					first.Expect("COMMIT", "ERROR 40001")
+				}
 			}
 		}
 	})
