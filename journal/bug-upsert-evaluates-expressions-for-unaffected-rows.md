@@ -6,5 +6,4 @@
 - **Fix:** They are guarded by the row's action.
 - **Test:** `keys.sql` in `testing/differential`.
 - **Cost:** Not timed.
-- **Remains:** RETURNING is still evaluated for a row that conflicts only with an earlier row of the statement, or with a
-  concurrent write.
+- **See also:** bug-returning-runs-for-row-skipped-within-statement.md.

@@ -29,6 +29,8 @@ type Execution struct {
 	// plan does not see them, since a statement does not read its own writes.
 	writtenKeys     map[string]bool
 	writtenKeyBytes int
+	// trackedKeys has the arguments of TrackKey whose rows are still in the plan.
+	trackedKeys map[string]bool
 }
 
 // Begin starts statement. table is its compiled target, or nil if it has no Mutation.
@@ -84,6 +86,7 @@ func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUp
 func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datum) (isAffected bool, err error) {
 	clause := mutation.OnConflict
 	proposedRow := row[clause.ProposedOffset:]
+	e.untrackKeys(mutation, row)
 	if err := e.table.CheckRow(e.context, proposedRow); err != nil {
 		return false, err
 	}
@@ -127,6 +130,39 @@ func (e *Execution) IsKeyVacated(index *catalog.Index, row []types.Datum) bool {
 	isUnique := e.encodeUniqueKey(index, row)
 	isTaken, isKnown := e.writtenKeys[string(e.key)]
 	return isUnique && isKnown && !isTaken
+}
+
+// TrackKey implements planner.ConflictTracker.
+func (e *Execution) TrackKey(index *catalog.Index, row []types.Datum) (isUnwritten bool) {
+	if !e.encodeUniqueKey(index, row) || len(e.key) > MaxKeyBytes {
+		return true
+	}
+	if e.trackedKeys == nil {
+		e.trackedKeys = map[string]bool{}
+	}
+	e.trackedKeys[string(e.key)] = true
+	return !e.writtenKeys[string(e.key)]
+}
+
+func (e *Execution) untrackKeys(mutation *planner.Mutation, row []types.Datum) {
+	if len(e.trackedKeys) == 0 {
+		return
+	}
+	for _, index := range mutation.OnConflict.Arbiters {
+		if e.encodeUniqueKey(index, row[mutation.OnConflict.ProposedOffset:]) {
+			delete(e.trackedKeys, string(e.key))
+		}
+	}
+	if mutation.OnConflict.IsUpdate && e.encodeUniqueKey(mutation.Table.GetPrimaryIndex(), row[mutation.OldOffset:]) {
+		delete(e.trackedKeys, string(e.key))
+	}
+}
+
+// LockTrackedKeys follows an error of the plan, which may have come from any of their rows.
+func (e *Execution) LockTrackedKeys() {
+	for key := range e.trackedKeys {
+		e.Sink.Lock([]byte(key), storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
+	}
 }
 
 // encodeUniqueKey sets e.key, and reports whether row has an entry in index that no other row may share.

@@ -56,10 +56,17 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	}
 	s.sources = []*source{newRowSource(table.Alias, table.Table, newRow)}
 	actionColumn := b.slots.Define(s.query, "action", action)
-	returningScope := s.withRowVersions(table.Table, oldRow, newRow).withGuard(func() ([]expr.Expr, expr.Expr, error) {
-		isWritten, err := expr.NewComparison(expr.NotEqual, actionColumn, newAction(SkipRow))
-		return nil, isWritten, err
-	})
+	isWritten, err := expr.NewComparison(expr.NotEqual, actionColumn, newAction(SkipRow))
+	if err != nil {
+		return nil, err
+	}
+	returningScope := s.withRowVersions(table.Table, oldRow, newRow).withGuard(b.newConflictGuard(s, isWritten, func() (expr.Expr, error) {
+		test, err := trackProposedRow(conflict.Arbiters, proposed)
+		if err != nil || !conflict.IsUpdate {
+			return test, err
+		}
+		return expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{trackExistingRow(table)}, test)
+	}))
 	if err := b.bindReturning(returningScope, node.ReturningList, statement); err != nil {
 		return nil, err
 	}
@@ -93,7 +100,7 @@ func (b *binder) bindConflictUpdate(s *scope, clause *pg.OnConflictClause, table
 	existing := newTableSource(table)
 	s.register(existing)
 	updateScope := s.withSources([]*source{existing, newRowSource("excluded", table.Table, proposed)})
-	updateScope = updateScope.withGuard(func() ([]expr.Expr, expr.Expr, error) { return nil, hasConflict, nil })
+	updateScope = updateScope.withGuard(b.newConflictGuard(s, hasConflict, func() (expr.Expr, error) { return trackExistingRow(table), nil }))
 	assignmentScope, bindCondition := b.guardByCondition(updateScope, clause.WhereClause, "WHERE")
 	values, err := b.bindAssignments(assignmentScope, table.Table, clause.TargetList)
 	if err != nil {

@@ -16,12 +16,22 @@ import (
 type ConflictTracker interface {
 	// IsKeyVacated reports whether the statement has updated the row that had the key of row in index, and changed that key.
 	IsKeyVacated(index *catalog.Index, row []types.Datum) bool
+	// TrackKey precedes expressions whose error stands only if no other transaction is changing the key of row in index.
+	// It reports false if an earlier row of the statement has written that key.
+	TrackKey(index *catalog.Index, row []types.Datum) (isUnwritten bool)
 }
 
-// keyStillTaken is false for a proposed row whose conflict an earlier row of the statement has removed.
-type keyStillTaken struct {
-	index    *catalog.Index
-	proposed []expr.Expr
+// keyTest asks the ConflictTracker about the key of row in index. It is true without a tracker.
+type keyTest struct {
+	name  string
+	test  func(ConflictTracker, *catalog.Index, []types.Datum) bool
+	index *catalog.Index
+	row   []expr.Expr
+}
+
+// isKeyStillTaken is false for a proposed row whose conflict an earlier row of the statement has removed.
+func isKeyStillTaken(tracker ConflictTracker, index *catalog.Index, row []types.Datum) bool {
+	return !tracker.IsKeyVacated(index, row)
 }
 
 func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalog.Index) bool {
@@ -34,10 +44,7 @@ func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalo
 // excludeVacatedKeys turns hadConflict, which describes the table before the statement, into the condition
 // that the conflict remains. It also returns the conflicting row, which is otherwise NULL.
 func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catalog.Index, proposed tableRow, hadConflict expr.Expr) (expr.Expr, tableRow, error) {
-	isTaken := &keyStillTaken{index: index}
-	for _, column := range proposed {
-		isTaken.proposed = append(isTaken.proposed, column)
-	}
+	isTaken := &keyTest{"still_taken", isKeyStillTaken, index, listExpressions(proposed)}
 	condition, err := expr.NewAnd(hadConflict, isTaken)
 	if err != nil {
 		return nil, nil, err
@@ -53,23 +60,30 @@ func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catal
 	return hasConflict, oldRow, nil
 }
 
-func (k *keyStillTaken) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
-	values := make([]types.Datum, len(k.proposed))
+func (k *keyTest) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
+	values := make([]types.Datum, len(k.row))
 	for _, position := range k.index.Layout.ListInputColumns() {
-		values[position], err = k.proposed[position].Eval(ctx, row)
+		values[position], err = k.row[position].Eval(ctx, row)
 		if err != nil {
 			return types.Null, err
 		}
 	}
 	tracker, isTracked := ctx.Session.(ConflictTracker)
-	return types.NewBool(!isTracked || !tracker.IsKeyVacated(k.index, values)), nil
+	return types.NewBool(!isTracked || k.test(tracker, k.index, values)), nil
 }
 
-func (k *keyStillTaken) String() string        { return "still_taken(" + k.index.Name + ")" }
-func (k *keyStillTaken) Type() types.Type      { return types.Bool }
-func (k *keyStillTaken) Operands() []expr.Expr { return k.proposed }
-func (k *keyStillTaken) HasSideEffect()        {}
+func (k *keyTest) String() string        { return k.name + "(" + k.index.Name + ")" }
+func (k *keyTest) Type() types.Type      { return types.Bool }
+func (k *keyTest) Operands() []expr.Expr { return k.row }
+func (k *keyTest) HasSideEffect()        {}
 
-func (k *keyStillTaken) WithOperands(operands []expr.Expr) expr.Expr {
-	return &keyStillTaken{k.index, operands}
+func (k *keyTest) WithOperands(operands []expr.Expr) expr.Expr {
+	return &keyTest{k.name, k.test, k.index, operands}
+}
+
+func listExpressions(row tableRow) (values []expr.Expr) {
+	for _, column := range row {
+		values = append(values, column)
+	}
+	return values
 }

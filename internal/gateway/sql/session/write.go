@@ -115,9 +115,10 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
 	code := sqlerror.Convert(err).Code
 	locksFirst := len(plan.Locks) > 0 || plan.Mutation.OnConflict != nil
-	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) {
+	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.CardinalityViolation {
 		return err
 	}
+	p.execution.LockTrackedKeys()
 	if failed, isOfRow := errors.AsType[*planner.ConflictRowError](err); isOfRow {
 		p.transaction.GetWrites().Lock(failed.Key, storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
 	}

@@ -12,3 +12,13 @@ INSERT INTO stock VALUES ('a', 1, 1) ON CONFLICT (sku) DO UPDATE SET quantity = 
 INSERT INTO stock VALUES ('a', 1, 1) ON CONFLICT (sku) DO UPDATE SET code = 4
 INSERT INTO stock VALUES ('a', 1, 1) ON CONFLICT (quantity) DO NOTHING
 SELECT * FROM stock ORDER BY sku
+
+-- RETURNING is not evaluated for a row that conflicts with an earlier one of the statement.
+CREATE TABLE sizes (id int PRIMARY KEY, code text UNIQUE, size int); CREATE SEQUENCE size_numbers
+INSERT INTO sizes VALUES (1, 'a', 5), (1, 'b', 0), (2, 'a', 0), (3, NULL, 2), (4, NULL, 1) ON CONFLICT DO NOTHING RETURNING 10 / size, nextval('size_numbers')
+INSERT INTO sizes VALUES (5, 'e', 5), (5, 'f', 0) ON CONFLICT DO NOTHING RETURNING (SELECT 10 / size)
+INSERT INTO sizes SELECT n / 2, NULL, 1 - n % 2 FROM generate_series(20, 29) n ON CONFLICT (id) DO NOTHING RETURNING id, 10 / size
+INSERT INTO sizes VALUES (6, 'g', 0) ON CONFLICT DO NOTHING RETURNING 10 / size
+INSERT INTO sizes VALUES (1, 'a', 2), (7, 'h', 2) ON CONFLICT (id) DO UPDATE SET size = (SELECT sizes.size + excluded.size) RETURNING 14 / size
+INSERT INTO sizes VALUES (8, 'i', 2), (8, 'j', 2) ON CONFLICT (id) DO UPDATE SET size = 1 RETURNING 14 / size
+SELECT * FROM sizes ORDER BY id
