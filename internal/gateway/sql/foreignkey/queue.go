@@ -31,43 +31,11 @@ func (q *Queue) Enforce(host Host, changes *Recorder) error {
 	q.ownParents = append(q.ownParents, changes.ownParents...)
 	q.ownParents = q.ownParents[max(len(q.ownParents)-maxOwnParentCount, 0):]
 	q.unvalidatedWrites = append(q.unvalidatedWrites, changes.unvalidatedWrites...)
-	var moves rowMoves
-	if slices.ContainsFunc(changes.batches, func(b *batch) bool { return b.change == parentUpdated }) && changes.reusesKeys() {
-		moves = rowMoves{}
+	run := actionRun{host: host, queue: q, changes: changes}
+	if err := run.runActions(); err != nil {
+		return err
 	}
-	var checks []*batch
-	actionCount, moveBytes := 0, 0
-	for pending := changes.batches; len(pending) > 0; pending = pending[1:] {
-		b := pending[0]
-		if b.change != childWritten {
-			q.ownParents = nil
-		}
-		if b.getAction() == catalog.NoAction {
-			checks = append(checks, b)
-			continue
-		}
-		further, err := b.runAction(host, moves)
-		if err != nil {
-			return err
-		}
-		q.sizeBytes += further.GetSizeBytes() - b.sizeBytes
-		b.columns = nil
-		if further == nil {
-			continue
-		}
-		actionCount++
-		for _, next := range further.batches {
-			next.sourceNumber = actionCount
-		}
-		if further.moves != nil {
-			further.moves.apply()
-			moveBytes += further.moves.sizeBytes
-		}
-		q.unvalidatedWrites = append(q.unvalidatedWrites, further.unvalidatedWrites...)
-		pending = append(pending, further.batches...)
-	}
-	q.sizeBytes -= moveBytes
-	return q.checkOrDefer(host, checks, actionCount > 0)
+	return q.checkOrDefer(host, run.checks, run.actionCount > 0)
 }
 
 // checkOrDefer makes the checks that are due. mayBeOutdated reports that rows may have changed again since their batch.

@@ -21,6 +21,7 @@ const (
 	maxBatchBytes    = 256 << 10
 	// batchOverheadBytes approximates the memory of an empty batch.
 	batchOverheadBytes = 128
+	rowNumberBytes     = 8
 )
 
 type change uint8
@@ -41,6 +42,9 @@ type batch struct {
 	sizeBytes int
 	// sourceNumber tells apart the statements of one Enforce whose changes made the batches.
 	sourceNumber int
+	// rowNumbers has the number of each key's row in its statement, and is nil without an action.
+	rowNumbers     []int
+	referenceIndex int
 }
 
 // Recorder collects the changes of one attempt of a statement. It implements mutation.RowObserver.
@@ -180,7 +184,7 @@ func (r *Recorder) addKey(referenceIndex int, kind change, positions []int, rows
 	}
 	sizeBytes := 0
 	if b == nil || len(b.columns[0]) == maxBatchKeyCount || b.sizeBytes >= maxBatchBytes {
-		b = &batch{Reference: r.references[referenceIndex], change: kind, columns: make([][]types.Datum, len(rows)*len(positions))}
+		b = &batch{Reference: r.references[referenceIndex], change: kind, referenceIndex: referenceIndex, columns: make([][]types.Datum, len(rows)*len(positions))}
 		r.openBatches[referenceIndex][kind] = b
 		r.batches = append(r.batches, b)
 		sizeBytes = batchOverheadBytes
@@ -192,6 +196,10 @@ func (r *Recorder) addKey(referenceIndex int, kind change, positions []int, rows
 		if value.IsBytes() {
 			sizeBytes += len(value.Bytes())
 		}
+	}
+	if hasAction(b) {
+		b.rowNumbers = append(b.rowNumbers, r.rowCount)
+		sizeBytes += rowNumberBytes
 	}
 	b.sizeBytes += sizeBytes
 	r.sizeBytes += sizeBytes

@@ -51,6 +51,8 @@ func haveSameNames(earlier, current *catalog.Table, positions []int) bool {
 type Host interface {
 	// RunStatement returns the rows of statement, and its changes, which may be nil.
 	RunStatement(statement Statement) (rows [][]types.Datum, changes *Recorder, err error)
+	// TakeWriteSavepoint returns the function that undoes the writes and locks of the later statements.
+	TakeWriteSavepoint() (undo func() error)
 	// IsReadCommitted reports whether every statement has a new snapshot.
 	IsReadCommitted() bool
 }

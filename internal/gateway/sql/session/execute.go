@@ -118,7 +118,7 @@ func (p *portal) startWithRestarts(isLast bool) error {
 			return errResultTypeChanged
 		}
 		if err == nil && !p.isInternal {
-			err = p.transaction.EnforceForeignKeys()
+			err = p.transaction.EnforceForeignKeys(p.getContext())
 		}
 		if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
 			p.portals.closeOthers(p)

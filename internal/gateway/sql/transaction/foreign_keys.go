@@ -28,11 +28,11 @@ func (t *Transaction) HasPendingKeyChecks() bool {
 }
 
 // EnforceForeignKeys follows a client's statement, whose query is closed and whose writes are prepared.
-func (t *Transaction) EnforceForeignKeys() error {
+func (t *Transaction) EnforceForeignKeys(ctx context.Context) error {
 	if t.keyChanges == nil {
 		return nil
 	}
-	return t.foreignKeys.Enforce(foreignKeyHost{t}, t.takeKeyChanges())
+	return t.foreignKeys.Enforce(foreignKeyHost{t, ctx}, t.takeKeyChanges())
 }
 
 func (t *Transaction) takeKeyChanges() *foreignkey.Recorder {
@@ -47,7 +47,7 @@ func (t *Transaction) SetConstraints(ctx context.Context, names []string, isDefe
 	if err != nil {
 		return err
 	}
-	return t.foreignKeys.SetConstraints(foreignKeyHost{t}, schema, names, isDeferred)
+	return t.foreignKeys.SetConstraints(foreignKeyHost{t, ctx}, schema, names, isDeferred)
 }
 
 // checkDeferredConstraints works on a copy of the queue, so that a retry of the transaction defers the same checks.
@@ -59,7 +59,7 @@ func (t *Transaction) checkDeferredConstraints(ctx context.Context) error {
 // ValidateForeignKey implements ddl.Host.
 func (t *Transaction) ValidateForeignKey(reference *catalog.Reference) error {
 	t.schema = t.schemaChanges.GetCatalog()
-	return foreignkey.Validate(foreignKeyHost{t}, reference)
+	return foreignkey.Validate(foreignKeyHost{Transaction: t}, reference)
 }
 
 // ValidateImportedTable is a ddl.ImportValidator. The transaction must have no other statement.
@@ -73,7 +73,11 @@ func (t *Transaction) ValidateImportedTable(ctx context.Context, imported *catal
 }
 
 // foreignKeyHost implements foreignkey.Host.
-type foreignKeyHost struct{ *Transaction }
+type foreignKeyHost struct {
+	*Transaction
+	// ctx is needed only for actions.
+	ctx context.Context
+}
 
 func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]types.Datum, changes *foreignkey.Recorder, err error) {
 	if !statement.KeepsSnapshot {
@@ -92,6 +96,14 @@ func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]t
 		err = cmp.Or(err, h.restoreSnapshot(detached))
 	}
 	return rows, h.takeKeyChanges(), err
+}
+
+func (h foreignKeyHost) TakeWriteSavepoint() (undo func() error) {
+	savepoint, writtenBytes, writtenRowCount := h.writes.GetSavepoint(), h.writtenBytes, h.writtenRowCount
+	return func() error {
+		h.writtenBytes, h.writtenRowCount = writtenBytes, writtenRowCount
+		return h.writes.RollBackTo(h.ctx, savepoint)
+	}
 }
 
 // restoreSnapshot returns to the snapshot of a detached reader, and moves the schema changes back onto its catalog.

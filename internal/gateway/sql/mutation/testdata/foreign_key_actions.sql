@@ -76,3 +76,24 @@ SET CONSTRAINTS first_key DEFERRED
 ALTER TABLE mode_children DROP CONSTRAINT first_key
 INSERT INTO mode_children VALUES (4)
 ROLLBACK
+
+-- The actions succeed only row by row.
+CREATE TABLE tasks (tenant_id int, member_id int, project_id int, number int, UNIQUE (tenant_id, number),
+	FOREIGN KEY (tenant_id, member_id) REFERENCES members ON UPDATE CASCADE, FOREIGN KEY (tenant_id, project_id) REFERENCES projects ON UPDATE CASCADE)
+INSERT INTO tasks VALUES (0, NULL, 1, 1), (1, 1, NULL, 1), (2, 1, 1, 1)
+UPDATE tenants SET id = id - 1
+SELECT * FROM tasks ORDER BY tenant_id
+SELECT * FROM memberships ORDER BY tenant_name, member_id
+CREATE TABLE people (id int PRIMARY KEY)
+CREATE TABLE reviews (id int PRIMARY KEY, reviewer_id int REFERENCES people ON DELETE RESTRICT,
+	editor_id int REFERENCES people ON DELETE SET NULL CHECK (editor_id IS NOT NULL), owner_id int REFERENCES people ON DELETE CASCADE)
+CREATE TABLE remarks (review_id int REFERENCES reviews ON DELETE SET NULL, person_id int REFERENCES people)
+INSERT INTO people SELECT generate_series(1, 9); INSERT INTO reviews VALUES (1, 2, 9, 1), (2, 9, 4, 3), (3, 5, 9, 6), (4, 8, 9, 7)
+INSERT INTO remarks VALUES (1, NULL), (2, NULL), (4, 8)
+DELETE FROM people WHERE id IN (1, 2)
+BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO people VALUES (10); DELETE FROM people WHERE id IN (3, 4); COMMIT
+DELETE FROM people WHERE id IN (5, 6)
+DELETE FROM people WHERE id IN (7, 8)
+SELECT * FROM people ORDER BY id
+SELECT * FROM reviews ORDER BY id
+SELECT * FROM remarks ORDER BY review_id

@@ -1,0 +1,10 @@
+# Two cascades gave a false duplicate key
+
+- **Found by:** A developer of the locks (a model).
+- **Symptom:** `UPDATE tenants SET id = id - 1` gave 23505 in a grandchild's composite key, where PostgreSQL succeeds.
+- **Cause:** Each action runs for a batch of keys. PostgreSQL runs all actions of one row before those of the next.
+- **Fix:** If an action violates a constraint, and the order could matter, the actions are undone and repeated row by row.
+- **Test:** `sql/mutation/testdata/foreign_key_actions.sql`: "The actions succeed only row by row".
+- **Cost:** 8 bytes for each key with an action. A real violation is reported later, after one statement for each earlier row and
+  action. Not timed.
+- **Remains:** Beyond 2,048 such statements, or 1 MiB of keys, the first error stands.
