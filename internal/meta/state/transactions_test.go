@@ -196,3 +196,20 @@ func TestCounters(t *testing.T) {
 	d.CollectGarbage()
 	require.EqualValues(t, 1, reserve(0, 0))
 }
+
+func TestCommitRequiresThatARetiredCounterIsUnchanged(t *testing.T) {
+	d := newDriver(t)
+	reserve := func(count uint64) uint64 {
+		reply := &metapb.CounterReply{}
+		d.Run(metapb.MethodReserveCounter, &metapb.CounterRequest{Name: "id", Count: count}, reply)
+		return reply.First
+	}
+	retire := func(nextValue uint64) metapb.Outcome {
+		return d.Commit(&metapb.Commit{CatalogChange: &metapb.CatalogChange{RetiredCounters: map[string]uint64{"id": nextValue}}}).Outcome
+	}
+	require.EqualValues(t, 1, reserve(10))
+	require.Equal(t, metapb.Outcome_OUTCOME_TABLE_CHANGED, retire(1))
+	require.EqualValues(t, 11, reserve(0))
+	require.Equal(t, committed, retire(11))
+	require.Equal(t, uint64(metapb.RetiredCounterValue+11), reserve(0))
+}
