@@ -78,8 +78,16 @@ type Check struct {
 	IsNotValid bool   `json:"not_valid,omitempty"`
 	Comment    string `json:"comment,omitempty"`
 	// BuilderSnapshot is set until the statement that adds the constraint has checked those rows. Once the GC
-	// watermark has passed it, the constraint is abandoned.
+	// watermark has passed it, or meta has aborted Builder, the constraint is abandoned.
 	BuilderSnapshot uint64 `json:"builder_snapshot,omitempty"`
+	// Builder is the transaction of that statement, from cluster version 3 on.
+	Builder CheckBuilder `json:"builder,omitzero"`
+}
+
+// CheckBuilder identifies a transaction to meta.
+type CheckBuilder struct {
+	TransactionID uint64 `json:"transaction_id"`
+	GatewayID     uint64 `json:"gateway_id"`
 }
 
 // IsPending reports whether the statement that adds c has not succeeded yet. Writes enforce c all the same.

@@ -19,6 +19,7 @@
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
 // once the GC watermark has passed the snapshot that their transaction had pinned, or their job has ended.
+// A pending constraint is removed as soon as meta regards its gateway as dead.
 //
 // Imports, backups and restores are here too, since they read or replace whole tables.
 package ddl

@@ -7,6 +7,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
@@ -26,7 +28,7 @@ type checkBuild struct {
 }
 
 func markValid(_ *catalog.Table, check *catalog.Check) {
-	check.IsNotValid, check.BuilderSnapshot = false, 0
+	check.IsNotValid, check.BuilderSnapshot, check.Builder = false, 0, catalog.CheckBuilder{}
 }
 
 func (s *statement) addCheckOnline(table *catalog.Table, constraint *pg.Constraint) error {
@@ -75,7 +77,7 @@ func removeCheck(table *catalog.Table, check *catalog.Check) {
 func newPendingCheckEdit(pending catalog.Check, change func(*catalog.Table, *catalog.Check)) tableEdit {
 	return tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		check := current.FindCheck(pending.Name)
-		if check == nil || check.BuilderSnapshot != pending.BuilderSnapshot {
+		if check == nil || check.BuilderSnapshot != pending.BuilderSnapshot || check.Builder != pending.Builder {
 			return newConcurrentChangeError(current)
 		}
 		change(current, check)
@@ -90,6 +92,9 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 		check, err := build.add(current)
 		if err == nil {
 			check.IsNotValid, check.BuilderSnapshot = true, s.host.GetReader().Snapshot().Timestamp
+			if client := s.manager.client; client.Node.GetClusterVersion() >= version.Integrity {
+				check.Builder = catalog.CheckBuilder{TransactionID: s.host.GetWrites().GetID(), GatewayID: client.GetGatewayID()}
+			}
 			pending = *check
 		}
 		return err
@@ -137,7 +142,8 @@ func (s *statement) validateCheck(table *catalog.Table, name string) error {
 	return s.validateRows(next)
 }
 
-// removeAbandonedChecks removes the pending constraints whose statement no longer pins its snapshot.
+// removeAbandonedChecks removes the pending constraints whose statement has ended, or whose gateway is dead. A statement that
+// still runs would fail to publish its constraint.
 func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
 		schema, err := m.LoadCatalog(reader.Snapshot())
@@ -146,11 +152,21 @@ func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 		}
 		for _, table := range schema.ListTables() {
 			for _, check := range table.Checks {
-				if check.IsPending() && check.BuilderSnapshot < reader.Snapshot().GCWatermark {
+				isAbandoned, statusError := m.isCheckAbandoned(ctx, reader.Snapshot(), check)
+				if err = errors.Join(err, statusError); isAbandoned {
 					err = errors.Join(err, m.editTable(ctx, table, newPendingCheckEdit(check, removeCheck)))
 				}
 			}
 		}
 		return err
 	})
+}
+
+func (m *Manager) isCheckAbandoned(ctx context.Context, snapshot *kv.Snapshot, check catalog.Check) (bool, error) {
+	if !check.IsPending() || check.Builder.TransactionID == 0 {
+		return check.IsPending() && check.BuilderSnapshot < snapshot.GCWatermark, nil
+	}
+	builder := &metapb.TransactionRef{Id: check.Builder.TransactionID, GatewayId: check.Builder.GatewayID, Snapshot: check.BuilderSnapshot}
+	reply, err := m.client.Meta.Abort(ctx, []*metapb.TransactionRef{builder}, true)
+	return err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING, err
 }

@@ -28,3 +28,26 @@ func TestOnlineCheckFollowsARenameOfItsTable(t *testing.T) {
 		other.Expect("INSERT INTO renamed VALUES (-1)", test.insertResult)
 	}
 }
+
+func TestCheckOfDeadGatewayIsRemovedBesideAnOlderSnapshot(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other, reader := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (1)")
+	reader.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items")
+	for _, store := range c.Stores {
+		store.Pause()
+	}
+	var migration sync.WaitGroup
+	migration.Go(func() { _ = migrator.Exec(t.Context(), "ALTER TABLE items ADD CHECK (amount > 0)").Close() })
+	const countChecks = "SELECT relchecks FROM pg_class WHERE relname = 'items'"
+	other.WaitUntil(countChecks, "1")
+	c.Gateways[0].Kill()
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	migration.Wait()
+	other.WaitUntil(countChecks, "0")
+	other.Expect("INSERT INTO items VALUES (-1)", "INSERT 0 1")
+	reader.Expect("SELECT * FROM items", "1")
+}
